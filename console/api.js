@@ -7,8 +7,9 @@ const ANSWER_MS_MAX = 7000;
 export const session = {
   // Whether the last answer came through the demo, which can kill and restart nodes.
   isDemo: false,
-  // Whose key it is, once a status has said so.
+  // Whose key it is, and the last status, once there is one.
   broker: undefined,
+  status: undefined,
   get key() {
     return sessionStorage.getItem(KEY_ITEM);
   },
@@ -33,8 +34,12 @@ export async function call(path, body) {
   } catch {
     throw { code: "unavailable", message: "the gateway does not answer" };
   }
-  if (answer.error) throw answer.error;
   if (path.startsWith("v1/")) session.isDemo = response.headers.has("keelhaul-demo");
-  if (path === "v1/status") session.broker = answer.broker;
+  if (answer.error) throw answer.error;
+  if (path === "v1/status") Object.assign(session, { broker: answer.broker, status: answer });
   return answer;
 }
+
+// One page of a list. Parameters without a value are left out.
+export const page = (path, parameters) =>
+  call(`${path}?${new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== undefined))}`);

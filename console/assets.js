@@ -1,4 +1,4 @@
-// The assets' symbols. A symbol never changes, so the list is fetched again only when an unknown asset turns up.
+// The assets' symbols. A venue may have a million, so each is fetched when it is first shown. A symbol never changes.
 
 import { call } from "./api.js";
 import { link } from "./page.js";
@@ -7,32 +7,35 @@ import { link } from "./page.js";
 const REFETCH_MS = 10_000;
 
 const symbols = new Map();
-let fetched = { at: -Infinity, done: null };
+const missing = new Set();
+setInterval(() => missing.clear(), REFETCH_MS);
 
-async function fetchAll() {
-  for (let from = 0; from !== undefined; ) {
-    const page = await call(`v1/assets?from=${from}`);
-    page.assets.forEach(({ asset, symbol }) => symbols.set(asset, symbol));
-    from = page.next;
+export async function learnSymbols(assets) {
+  for (const asset of assets.filter((asset) => asset !== undefined).map(Number)) {
+    if (symbols.has(asset) || missing.has(asset)) continue;
+    try {
+      symbols.set(asset, (await call(`v1/assets/${asset}`)).symbol);
+    } catch (error) {
+      // Without its symbol, an asset is shown by number.
+      if (error.code !== "not_found") return;
+      missing.add(asset);
+    }
   }
 }
 
-function refetch(notBefore = -Infinity) {
-  const now = performance.now();
-  if (fetched.at < Math.max(now - REFETCH_MS, notBefore)) fetched = { at: now, done: fetchAll() };
-  return fetched.done;
+async function withSymbol(symbol) {
+  const { assets } = await call(`v1/assets?symbol=${encodeURIComponent(symbol)}`);
+  return assets.map(({ asset }) => asset);
 }
 
-export async function learnSymbols(assets) {
-  // Without symbols, assets are shown by number.
-  if (assets.some((asset) => asset !== undefined && !symbols.has(Number(asset)))) await refetch().catch(() => {});
-}
-
-// The assets that have this symbol, and those that have it in any case, in a list that is newer than the question.
-export async function assetsCalled(name, askedAt) {
-  await refetch(askedAt);
-  const alike = [...symbols.keys()].filter((asset) => symbols.get(asset).toLowerCase() === name.toLowerCase());
-  return { exact: alike.filter((asset) => symbols.get(asset) === name), alike };
+// The assets that have this symbol, or else those that have it all in capitals or all in small letters.
+export async function assetsCalled(name) {
+  if (!/^[ -~]{1,32}$/.test(name)) return { found: [] };
+  for (const spelling of new Set([name, name.toUpperCase(), name.toLowerCase()])) {
+    const found = await withSymbol(spelling);
+    if (found.length > 0) return { found, differsInCase: spelling !== name };
+  }
+  return { found: [] };
 }
 
 export const assetLink = (asset) => link(`asset ${asset}`, symbols.get(Number(asset)) ?? `asset ${asset}`);

@@ -2,7 +2,8 @@
 
 import { call, session } from "./api.js";
 import { Span, events } from "./figures.js";
-import { showNodes } from "./nodes.js";
+import { showNodes, showProcesses } from "./nodes.js";
+import { showInstructions } from "./open-items.js";
 import { brief, byId, duration, searchAddress, whole, write } from "./page.js";
 import { health, showHealth, showHottest, showReruns, showStages } from "./panels.js";
 import { WINDOW_MS, plot } from "./plot.js";
@@ -77,11 +78,15 @@ async function refresh() {
     if (["unauthenticated", "recovered"].includes(error.code)) return false;
     showHealth("red", `Out of touch: ${error.message}`);
   }
+  const knowsProcesses = !status && session.isDemo && (await showProcesses().then(() => true, () => false));
+  byId("cluster").classList.toggle("live", knowsProcesses);
   document.querySelector("main").classList.toggle("stale", !status);
   if (status) {
     record(status);
     show(samples.at(-1));
     showFound();
+    byId("unsettled").hidden = status.feature_level < 2;
+    if (status.feature_level >= 2) showInstructions();
     recent ??= showRecent(status).finally(() => (recent = null));
   }
   return true;

@@ -1,6 +1,7 @@
 // Every node as a tile, grouped by role. Tiles are made once and then kept, so a click never misses.
 
 import { call, session } from "./api.js";
+import { Span } from "./figures.js";
 import { byId, bytes, duration, html, percent, write } from "./page.js";
 
 // In the order that a transaction meets them.
@@ -40,7 +41,7 @@ function makeTile({ name }, isSmall) {
 
 function makeGroup(role, nodes) {
   const isSmall = nodes.length > ROOMY_TILES_MAX;
-  const heading = html("h3", {}, `${role}s`, html("small", {}, ROLES[role].job));
+  const heading = html("h3", {}, `${role}s`, html("small", {}, ROLES[role]?.job ?? ""));
   const tiles = html(
     "ul",
     { class: isSmall ? "small" : "" },
@@ -51,7 +52,7 @@ function makeGroup(role, nodes) {
 
 function showTile({ name, up, ready, not_ready, leader, metrics }, span) {
   const tile = byId(name);
-  const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", "not ready"];
+  const [tone, state] = !up ? ["red", "down"] : ready ? ["teal", "healthy"] : ["amber", ready === false ? "not ready" : "running"];
   const load = span.rate(name, "cpu_seconds_total");
   const details = () => [
     ...(not_ready ? [`since ${not_ready}`] : []),
@@ -60,7 +61,7 @@ function showTile({ name, up, ready, not_ready, leader, metrics }, span) {
     `up ${duration(1000 * (metrics.uptime_seconds ?? 0))}`,
   ];
   tile.className = tone;
-  tile.title = `${name}: ${[state, ...(up ? details() : [])].join(", ")}`;
+  tile.title = `${name}: ${[state, ...(up && ready !== undefined ? details() : [])].join(", ")}`;
   tile.querySelector("em").textContent = leader ? "leader" : "";
   tile.querySelector(".work").textContent = ready ? percent(load) : state;
   tile.querySelector("progress").value = up ? load : 0;
@@ -71,8 +72,8 @@ function showTile({ name, up, ready, not_ready, leader, metrics }, span) {
 }
 
 export function showNodes({ nodes, broker }, span) {
-  const groups = Object.keys(ROLES).map((role) => [role, nodes.filter((node) => node.role === role)]);
-  const names = nodes.map((node) => node.name).join();
+  const groups = [...new Set([...Object.keys(ROLES), ...nodes.map((node) => node.role)])].map((role) => [role, nodes.filter((node) => node.role === role)]);
+  const names = nodes.map((node) => node.name).sort().join();
   if (names !== shownNames) {
     byId("nodes").replaceChildren(
       ...groups.filter(([, group]) => group.length).map((group) => makeGroup(...group)),
@@ -86,4 +87,10 @@ export function showNodes({ nodes, broker }, span) {
     `with each one's load, as a share of one core${mayKill ? ". Kill any of them, and watch" : ""}`,
   );
   nodes.forEach((node) => showTile(node, span));
+}
+
+// Without a gateway there is no status, but the demo still knows which processes run, and can restart the others.
+export async function showProcesses() {
+  const nodes = (await call("demo/nodes")).map((node) => ({ ...node, metrics: {} }));
+  showNodes({ nodes, broker: 0 }, new Span([{ nodes }]));
 }

@@ -47,10 +47,30 @@ export const table = (rows) =>
     ...rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]),
   );
 
-// Rows under headings. The last column is a figure.
-export function grid(headings, rows) {
-  const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
+// Rows under headings. The last columns are figures.
+export function grid(headings, rows, figures = 1) {
+  const kind = (place) => (place >= headings.length - figures ? { class: "figure" } : {});
+  const row = (tag, cells) => html("tr", {}, ...cells.map((cell, place) => html(tag, kind(place), cell)));
   return html("div", { class: "grid" }, html("table", {}, row("th", headings), ...rows.map((cells) => row("td", cells))));
+}
+
+// Links to the other pages of what a query lists. The browser's back button leads to the page before.
+export function pager(query, after, next) {
+  const ways = [...(after ? [link(query, "← first page")] : []), ...(next === undefined ? [] : [link(`${query} after ${next}`, "more →")])];
+  return ways.length ? [html("p", { class: "quiet pager" }, ...ways)] : [];
+}
+
+const REST_MS_MAX = 20_000;
+
+// Makes a refresh skip its turn while the last is under way, and then for twice as long as that took.
+export function paced(refresh) {
+  let notBefore = 0;
+  return () => {
+    const began = performance.now();
+    if (began < notBefore) return;
+    notBefore = Infinity;
+    refresh().finally(() => (notBefore = performance.now() + Math.min(2 * (performance.now() - began), REST_MS_MAX)));
+  };
 }
 
 // Times come as in `2027-01-04T16:29:58.042Z`.

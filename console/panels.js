@@ -3,13 +3,18 @@
 import { sum } from "./figures.js";
 import { byId, bytes, duration, html, link, percent, searchAddress, update, whole, write } from "./page.js";
 
-export const STAGES = {
+const STAGES = {
   sequenced: "durable on a majority",
   executed: "has its result",
   anchored: "its state root is on the ledger",
+  certified: "published, or held by the mirrors",
   published: "anyone can re-execute it",
   final: "deeper than any rewrite",
 };
+
+// Without mirrors, whatever is certified is published.
+export const stagesOf = ({ nodes }) =>
+  Object.keys(STAGES).filter((name) => name !== "certified" || nodes.some((node) => node.role === "mirror"));
 
 const CAUSES = {
   arguments: "arguments changed",
@@ -25,15 +30,39 @@ const counter = (nodes) => (role, test) => nodes.filter((node) => node.role === 
 
 export function showHealth(tone, text) {
   byId("health").className = `pill ${tone}`;
+  byId("health").title = text;
   write("health", text);
+  document.body.classList.toggle("emergency", tone === "red");
+  document.title = tone === "red" ? `⚠ ${text}` : "Keelhaul";
+}
+
+// Ten of the base ledger's usual slots.
+const STALL_MS = 120_000;
+// How far settlement had come, and since when it has had more to do.
+let progress = {};
+
+// Why nothing more can become final, if that is so.
+function settlementStop({ nodes, executed, anchored, final }) {
+  const count = counter(nodes);
+  if (progress.anchored !== anchored || progress.final !== final || final === executed) progress = { anchored, final, since: Date.now() };
+  if (2 * count("ledger", (node) => node.up) <= count("ledger", () => true)) return "most of the base ledger is down";
+  const stopped = ["executor", "poster"].find((role) => count(role, (node) => node.up) === 0);
+  if (stopped) return `no ${stopped} is running`;
+  const stalledMs = Date.now() - progress.since;
+  return stalledMs > STALL_MS ? `nothing has reached the base ledger for ${duration(stalledMs)}` : null;
 }
 
 // A tone, and the one thing that an operator most needs to know.
-export function health({ nodes, halted, outage }) {
+export function health(status) {
+  const { nodes, halted, outage } = status;
+  const stop = settlementStop(status);
+  byId("settlement").classList.toggle("stopped", stop !== null || halted !== null);
   const count = counter(nodes);
   const [down, behind] = [nodes.filter((node) => !node.up), nodes.filter((node) => node.up && !node.ready)];
   const named = (some) => (some.length === 1 ? some[0].name : `${some.length} nodes`);
   if (halted !== null) return ["red", `Halted: the challenge of batch ${halted} was upheld`];
+  const wrong = nodes.find((node) => node.metrics.wrong_batch > 0)?.metrics.wrong_batch;
+  if (wrong) return ["red", `The referee has found batch ${wrong} to be wrong`];
   if (count("sequencer", (node) => node.leader) === 0) {
     const advice = count("sequencer", (node) => !node.up) > 0 ? ". Restart every sequencer" : "";
     return ["red", `No majority: transactions are refused${advice}`];
@@ -43,6 +72,7 @@ export function health({ nodes, halted, outage }) {
   const missing = VITAL_ROLES.find((role) => count(role, (node) => node.ready) === 0);
   if (missing) return ["red", `No ${missing} is ready`];
   if (outage) return ["red", `Transactions are refused: ${outage}`];
+  if (stop) return ["red", `Settlement has stopped: ${stop}`];
   if (down.length > 0) return ["amber", `Serving, with ${named(down)} down`];
   if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} not ready`];
   return ["teal", `All ${nodes.length} nodes healthy`];
@@ -52,15 +82,15 @@ const timeToDrain = (seconds) =>
   seconds === null ? "not known yet" : seconds === 0 ? "under 1 s" : duration(seconds * 1000);
 
 export function showStages(status) {
-  const stage = ([name, meaning], place) => {
+  const stage = (name, place) => {
     const isKnown = name in status;
     const behind = BigInt(status.sequenced) - BigInt(status[name] ?? 0);
     const lag = place === 0 || !isKnown ? "" : behind === 0n ? "level" : `${whole(behind)} behind`;
     const heading = html("h3", {}, name, html("small", {}, lag));
     const number = html("b", { id: `stage-${name}` }, isKnown ? whole(status[name]) : "unknown");
-    return html("li", {}, heading, number, html("span", { class: "quiet" }, meaning));
+    return html("li", {}, heading, number, html("span", { class: "quiet" }, STAGES[name]));
   };
-  update(byId("stages"), Object.entries(STAGES).map(stage));
+  update(byId("stages"), stagesOf(status).map(stage));
   const count = counter(status.nodes);
   const hasArchive = count("archive", (node) => node.up) > 0;
   const backlog = `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`;

@@ -4,6 +4,7 @@ import { accountsGrid, isOwn } from "./accounts.js";
 import { call } from "./api.js";
 import { assetLink, learnSymbols } from "./assets.js";
 import { accountLink, byId, clock, grid, html, link, note, update, whole } from "./page.js";
+import { amountOf } from "./records.js";
 
 const ROWS = 10;
 const PAGE_ENTRIES = 200;
@@ -29,7 +30,8 @@ async function fetchEntries(executed) {
 }
 
 function entryRow({ seq, time, tx, status, amount }) {
-  const [giver, taker] = [tx.from ?? tx.seller, tx.to ?? tx.buyer];
+  const parties = tx.items?.length === 1 ? tx.items[0] : tx;
+  const [giver, taker] = [parties.from ?? parties.seller, parties.to ?? parties.buyer];
   const account = tx.account === undefined ? [] : [accountLink(tx.account)];
   return [
     link(`transaction ${seq}`, whole(seq)),
@@ -38,7 +40,7 @@ function entryRow({ seq, time, tx, status, amount }) {
     tx.asset === undefined ? "" : assetLink(tx.asset),
     html("span", {}, ...(giver === undefined ? account : [accountLink(giver), " → ", accountLink(taker)])),
     html("span", { class: status === "ok" ? "" : "bad" }, status),
-    amount === "0" ? "" : whole(amount),
+    amountOf({ tx, amount }),
   ];
 }
 
@@ -49,8 +51,7 @@ async function activeAccounts() {
     active.add(account);
   }
   const shown = [...active].slice(-ROWS).sort((left, right) => left - right);
-  if (shown.length === 0) return [note("None lately. Search for “accounts” and a number.")];
-  return [await accountsGrid(shown), html("p", { class: "quiet" }, link(`accounts ${shown[0]}`, "page through them all"))];
+  return [shown.length ? await accountsGrid(shown) : note("None lately.")];
 }
 
 // A header never changes, so each is fetched once. Its stage follows from the status.
@@ -63,7 +64,7 @@ async function fetchBatches(latest) {
 }
 
 function batchRow({ number, first, last, root }, status) {
-  const stage = ["final", "published", "anchored"].find((name) => BigInt(last) <= BigInt(status[name] ?? 0));
+  const stage = ["final", "published", "certified", "anchored"].find((name) => BigInt(last) <= BigInt(status[name] ?? 0));
   const count = whole(BigInt(last) - BigInt(first) + 1n);
   return [link(`batch ${number}`, whole(number)), html("span", { class: "hash" }, root.slice(0, 12)), stage ?? ("final" in status ? "executed" : "unknown"), count];
 }

@@ -1,10 +1,12 @@
-// An account: its record, its balances and a page of its statement.
+// An account: its record, its balances, its open items and a page of its statement.
 
-import { call } from "./api.js";
+import { balances } from "./accounts.js";
+import { call, session } from "./api.js";
 import { assetLink, learnSymbols } from "./assets.js";
-import { accountLink, grid, html, link, moment, note, table, whole } from "./page.js";
+import { orders, reservations } from "./open-items.js";
+import { accountLink, grid, html, link, moment, note, whole } from "./page.js";
 
-const BALANCES_SHOWN_MAX = 8;
+const ITEMS_SHOWN_MAX = 8;
 const LINES_SHOWN_MAX = 12;
 const PAGE_LINES = 300;
 
@@ -44,23 +46,27 @@ async function statement(account, end, from) {
   ];
   const headings = ["seq", "time (UTC)", "kind", "counterparty", "asset", "amount"];
   const lines = page.lines.length ? grid(headings, page.lines.map(lineRow)) : note("No lines.");
-  return [html("h3", {}, "statement ", html("small", {}, ...ways)), lines];
+  return [html("h3", {}, "statement ", html("small", {}, ...ways)), html("div", { class: "statement" }, lines)];
+}
+
+async function record(number) {
+  const { broker, frozen, authorities } = await call(`v1/accounts/${number}`);
+  const others = authorities.length ? ` Other brokers that may trade for it: ${whole(authorities.length)}.` : "";
+  return [note(`Carried by ${broker === 0 ? "the venue" : `broker ${broker}`}${frozen ? ", and frozen" : ""}.${others}`)];
 }
 
 export async function account(number, from) {
-  const { seq, broker, frozen, authorities, balances } = await call(`v1/accounts/${number}`);
-  const held = Object.entries(balances);
-  const shown = held.slice(0, BALANCES_SHOWN_MAX);
-  await learnSymbols(shown.map(([asset]) => asset));
-  const facts = [
-    `Carried by ${broker === 0 ? "the venue" : `broker ${broker}`}${frozen ? ", and frozen" : ""}.`,
-    authorities.length ? `Other brokers that may trade for it: ${whole(authorities.length)}.` : "",
-    held.length > shown.length ? `It holds ${whole(held.length - shown.length)} more assets.` : "",
-    `As of transaction ${whole(seq)}.`,
-  ];
+  const { seq } = await call("v1/query", { accounts: [] });
+  const section = async (name, list) => {
+    const parts = session.status?.feature_level < 2 ? [] : await list(number, undefined, ITEMS_SHOWN_MAX).catch((error) => [note(error.message)]);
+    return parts.length ? [html("h3", {}, name), ...parts] : [];
+  };
   return [
-    table(shown.map(([asset, amount]) => [assetLink(asset), whole(amount)])),
-    note(facts.join(" ")),
+    // The record comes with all the balances, which may be too many. They can still be paged through.
+    ...(await record(number).catch((error) => (error.code === "too_large" ? [] : Promise.reject(error)))),
+    ...(await balances(number, undefined, ITEMS_SHOWN_MAX)),
+    ...(await section("reservations", reservations)),
+    ...(await section("orders", orders)),
     ...(await statement(number, Number(seq), from).catch((error) => [note(`No statement: ${error.message}`)])),
   ];
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use keelhaul_bench::{Source, prepare};
 use keelhaul_clearing::BrokerId;
-use keelhaul_client::{Client, Options};
+use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_node::{LocalCluster, interrupt_flag};
 use keelhaul_workload::{Lane, Params, Workload};
 use tokio::net::TcpListener;
@@ -19,12 +19,13 @@ const ACCOUNTS: u32 = 100_000;
 const SLOT_MS: u64 = 3_000;
 /// A rewrite about every minute and a half, and no more history on disk than brokers are promised.
 const SETTINGS: [&str; 2] = ["ledger.rewrite_one_in=30", "archive.history_bytes=33554432"];
+const SET_UP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A folder with this file is the demo's. Made-up traffic must not land in any other.
 const MARK_FILE: &str = "demo";
 
 /// Starts a funded venue with live traffic on this machine, and a console to watch it with
 ///
-/// This is `up` with 100,000 funded accounts, and a base ledger whose slot is 3000 ms. On its own folder it
+/// This is `up` at feature level 2, with 100,000 funded accounts, and a base ledger whose slot is 3000 ms. On its own folder it
 /// resumes.
 #[derive(clap::Args)]
 #[group(skip)]
@@ -62,6 +63,13 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
         let client = Client::new(Options::of(&manifest))?;
         // The demo can do without this, should it be refused.
         _ = client.submit(keelhaul_demo::careless_rule(&params)).await;
+        let patient =
+            Options { on_refusal: OnRefusal::Retry, timeout: SET_UP_TIMEOUT, ..Options::of(&manifest) };
+        let patient = Client::new(patient)?;
+        keelhaul_demo::open_depository(&patient).await.context("the set-up failed")?;
+        if args.rate > 0 {
+            tokio::spawn(keelhaul_demo::run_depository(patient, duration));
+        }
         tokio::spawn(keelhaul_demo::trade(client, traffic, args.rate, duration));
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
         let listener = match bind(args.console_port).await {

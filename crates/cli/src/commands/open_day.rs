@@ -10,7 +10,7 @@ mod stream;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Status};
+use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Status};
 use keelhaul_client::Client;
 use plan::{Plan, State};
 use stream::DayStream;
@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         ensure!(status.broker == u32::from(BrokerId::VENUE.0), "only the venue's key can open a day");
         // The stream's position is read first, so that whatever another run sends from now on conflicts with this plan.
         let stream = DayStream::open(&client, &args.stream).await?;
-        let today = business_date(&client).await?;
+        let today = client.business_date().await?;
         ensure_can_move(&client, today, args.date).await?;
         if status.feature_level < FeatureLevel::SECOND.0.into() {
             remark!("warning: coupons and redemptions are declared only after `keelhaul activate 2`");
@@ -68,16 +68,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Ok(())
     })?;
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(2) })
-}
-
-/// The status may lag, and an old date would make a declared coupon look due.
-async fn business_date(client: &Client) -> anyhow::Result<Date> {
-    let seq = client.query_at(&[], None).await?.seq;
-    if seq == 0 {
-        return Ok(Date::default());
-    }
-    let entry = client.transaction(Seq(seq)).await?.entry.context("the last transaction has no entry")?;
-    entry.date.parse().map_err(anyhow::Error::msg)
 }
 
 async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Result<()> {

@@ -50,6 +50,7 @@ fn the_console_shows_a_live_venue_finds_things_and_kills_nodes() {
     shows_a_live_venue(&mut browser);
     assert_eq!(browser.evaluate("location.hash"), "", "the key does not stay in the address");
     finds_a_transaction_its_batch_and_its_account(&mut browser, paste(clone.path(), &demo.curl));
+    shows_instructions_a_coupon_and_a_funds_cycle(&mut browser);
 
     let listing = json!({"txs": [{"op": "list_asset", "asset": 9_999, "symbol": MARKUP, "kind": "cash"}]});
     let curl = format!("{} -d '{listing}'", demo.curl.split_once(" -d ").unwrap().0);
@@ -62,6 +63,7 @@ fn the_console_shows_a_live_venue_finds_things_and_kills_nodes() {
     for node in ["gateway-0", "sequencer-0", "executor-1"] {
         carries_on_without(&mut browser, node);
     }
+    restarts_the_gateways_when_none_is_left(&mut browser);
     offers_no_killing_to_a_broker_or_at_a_gateway(&mut browser, &manifest(clone.path()));
     serves_a_broker_on_a_phone(&mut browser, clone.path());
     assert_eq!(browser.complaints, Vec::<Value>::new());
@@ -94,8 +96,8 @@ fn finds_a_transaction_its_batch_and_its_account(browser: &mut Browser, seq: u64
     browser.see("#found .account", |text| text.contains("Carried by broker 1") && text.contains("Statement"));
     browser.enter("#query", &format!("account 7 from {seq}"));
     browser
-        .see("#found .account tr:nth-child(2)", |text| text.contains("delivery") && text.ends_with("+500"));
-    browser.click("#found .account tr:nth-child(2) a[href*=asset]");
+        .see("#found .statement tr:nth-child(2)", |text| text.contains("delivery") && text.ends_with("+500"));
+    browser.click("#found .statement tr:nth-child(2) a[href*=asset]");
     browser.see_text("#found .asset", "supply");
     let symbol = browser.see_text("#found .asset dd", "");
     browser.enter("#query", &format!("tx {seq}"));
@@ -115,6 +117,36 @@ fn carries_on_without(browser: &mut Browser, node: &str) {
     browser.see_text(&button, "restart");
     browser.click(&button);
     browser.see_text("#health", "All 22 nodes healthy");
+}
+
+fn shows_instructions_a_coupon_and_a_funds_cycle(browser: &mut Browser) {
+    browser.see_text("#instructions", "T30");
+    browser.enter("#query", "instructions securities");
+    browser.see_text("#found .instructions table", "securities");
+    browser.click("#found .instructions td a");
+    browser.see("#found .instruction", |text| !text.contains("waiting for"));
+    browser.enter("#query", "account 101");
+    browser.see("#found .account", |text| text.contains("payout") && text.contains("Reservations"));
+    browser.keep_picture("demo-account");
+    browser.enter("#query", "HARBOUR");
+    browser.see("#found .asset", |text| text.contains("supply") && !text.contains("10,000,000,000"));
+}
+
+fn restarts_the_gateways_when_none_is_left(browser: &mut Browser) {
+    browser.keep_picture("demo");
+    let buttons = ["#gateway-0 button", "#gateway-1 button"];
+    buttons.iter().for_each(|button| browser.click(button));
+    browser.see_text("#health", "no gateway is running");
+    browser.reload();
+    for button in buttons {
+        browser.see_text(button, "restart");
+    }
+    browser.keep_picture("no-gateways");
+    for button in buttons {
+        browser.click(button);
+        browser.see_text("#health", "");
+    }
+    browser.see_text("#health", "nodes healthy");
 }
 
 fn offers_no_killing_to_a_broker_or_at_a_gateway(browser: &mut Browser, manifest: &Manifest) {
@@ -150,7 +182,7 @@ fn serves_a_broker_on_a_phone(browser: &mut Browser, clone: &Path) {
     browser.enter("#key", &manifest.keys[&1]);
     browser.see_text("#accounts", "CASH-1");
     browser.set_width(375);
-    browser.enter("#query", "accounts 1");
+    browser.enter("#query", "accounts");
     browser.click("#found .accounts p a");
     browser.see("#found .accounts tr:last-child", |text| text.starts_with("40") && text.contains("CASH-1"));
 

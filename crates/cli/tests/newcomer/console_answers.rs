@@ -10,31 +10,37 @@ use tempfile::TempDir;
 use crate::{PROGRAM, browser::Browser, find_or_skip, until};
 
 /// A venue in which broker 1 carries accounts 10 to 19, and the console with the venue's key.
-struct Desk {
-    browser: Browser,
-    cluster: LocalCluster,
-    dir: TempDir,
+pub struct Desk {
+    pub browser: Browser,
+    pub cluster: LocalCluster,
+    pub dir: TempDir,
 }
 
 fn new_id() -> String {
     RequestId::new(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, rand::random()).to_string()
 }
 
-fn payments(from: u32, count: u64) -> Value {
+pub fn payments(from: u32, count: u64) -> Value {
     (1..=count)
         .map(|amount| json!({"op": "transfer", "from": from, "to": 19, "asset": 1, "amount": amount}))
         .collect()
 }
 
-fn cash(asset: u32, symbol: &str) -> Value {
+pub fn cash(asset: u32, symbol: &str) -> Value {
     json!({"op": "list_asset", "asset": asset, "symbol": symbol, "kind": "cash"})
 }
 
 impl Desk {
-    fn open() -> Option<Self> {
+    pub fn open() -> Option<Self> {
+        Self::open_with(&[])
+    }
+
+    pub fn open_with(settings: &[&str]) -> Option<Self> {
+        let settings = settings.iter().map(|&setting| setting.to_owned()).collect();
         let chromium =
             find_or_skip(&["chromium", "chromium-browser", "google-chrome"], "the console in a browser")?;
-        let (dir, options) = (TempDir::new().unwrap(), Options { slot_ms: Some(600), ..Options::default() });
+        let (dir, options) =
+            (TempDir::new().unwrap(), Options { slot_ms: Some(600), settings, ..Options::default() });
         let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
         let mut desk = Self { browser: Browser::start(&chromium), cluster, dir };
         desk.submit(json!([
@@ -62,26 +68,26 @@ impl Desk {
         })
     }
 
-    fn submit(&self, txs: Value) -> u64 {
+    pub fn submit(&self, txs: Value) -> u64 {
         self.send(0, json!({"id": new_id(), "txs": txs}))
     }
 
     /// Searches from an empty page, and gives what is shown first.
-    fn find(&mut self, query: &str) -> String {
+    pub fn find(&mut self, query: &str) -> String {
         self.browser.evaluate("location.hash = ''");
-        self.browser.see_text("#found:empty ~ .most", "");
+        self.browser.see_text("#found:empty ~ #settlement", "");
         self.browser.enter("#query", query);
         self.browser.see("#found", |text| !text.is_empty())
     }
 
-    fn texts(&mut self, selector: &str) -> Vec<String> {
+    pub fn texts(&mut self, selector: &str) -> Vec<String> {
         let script = format!(
             "[...document.querySelectorAll({selector:?})].map(it => it.textContent.replaceAll(',', ''))"
         );
         serde_json::from_value(self.browser.evaluate(&script)).unwrap()
     }
 
-    fn kill(&mut self, role: Role) {
+    pub fn kill(&mut self, role: Role) {
         let nodes = Vec::from_iter(self.cluster.nodes().into_iter().filter(|id| id.role == role));
         nodes.iter().for_each(|&id| self.cluster.kill(id).unwrap());
         nodes.iter().for_each(|id| _ = self.browser.see_text(&format!("#{id} .work"), "down"));
@@ -100,11 +106,11 @@ fn the_latest_statement_ends_with_the_accounts_last_lines_however_long_it_has_be
     ends[1].1.push(desk.submit(payments(11, 1)));
     for (account, due) in ends.into_iter().chain([(14, vec![3])]) {
         desk.find(&format!("account {account}"));
-        assert_eq!(desk.texts("#found td:first-child"), Vec::from_iter(due.iter().map(u64::to_string)));
+        assert_eq!(desk.texts(".statement td:first-child"), Vec::from_iter(due.iter().map(u64::to_string)));
         desk.browser.keep_picture(&format!("statement-{account}"));
     }
     let last = desk.submit(payments(14, 400)).to_string();
-    desk.browser.see("#found tr:last-child td", |text| text.replace(',', "") == last);
+    desk.browser.see(".statement tr:last-child td", |text| text.replace(',', "") == last);
 }
 
 #[test]

@@ -3,6 +3,8 @@
 mod browser;
 mod console;
 mod console_answers;
+mod console_emergencies;
+mod console_lists;
 mod guides;
 mod installing;
 #[path = "../common/programs.rs"]

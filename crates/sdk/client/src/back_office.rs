@@ -1,7 +1,7 @@
 //! What a back office reads: entries with their legs, statements, and the records of accounts and assets.
 
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::{AccountId, AssetId, Seq};
+use keelhaul_clearing::{AccountId, AssetId, Date, Seq};
 
 use crate::{
     Client, Code, Failure, RequestId, Results,
@@ -64,6 +64,16 @@ impl Client {
     /// An asset's terms, mark, supply and rule.
     pub async fn asset(&self, asset: AssetId) -> Result<rpc::AssetRecord, Failure> {
         call!(self, HEDGE_DELAY, get_asset, rpc::AssetRequest { asset: asset.0 })
+    }
+
+    /// For the venue: the business date, after all that was acknowledged before this call.
+    pub async fn business_date(&self) -> Result<Date, Failure> {
+        let seq = self.query_at(&[], None).await?.seq;
+        if seq == 0 {
+            return Ok(Date::default());
+        }
+        let entry = self.transaction(Seq(seq)).await?.entry.unwrap_or_default();
+        entry.date.parse().map_err(|form| Code::Malformed.because(format_args!("an entry's date {form}")))
     }
 
     /// One page of the assets, from this one on.

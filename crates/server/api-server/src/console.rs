@@ -22,6 +22,8 @@ const FILES: &[(&str, &str)] = &files![
     "figures.js",
     "main.js",
     "nodes.js",
+    "open-items.js",
+    "records.js",
     "page.js",
     "panels.js",
     "plot.js",
@@ -29,6 +31,7 @@ const FILES: &[(&str, &str)] = &files![
     "search.js"
 ];
 
+/// Serves them.
 pub fn routes() -> Router {
     FILES.iter().fold(Router::new(), |routes, &(name, text)| {
         let (path, media_type) = match name.rsplit_once('.') {

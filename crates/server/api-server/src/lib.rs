@@ -12,7 +12,7 @@ mod api;
 mod body;
 mod broker_quota;
 mod caller;
-mod console;
+pub mod console;
 mod deadline;
 mod directory;
 mod entries;

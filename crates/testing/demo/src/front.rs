@@ -1,7 +1,7 @@
 //! The address at which the demo shows the console.
 //!
-//! It passes every request on to a gateway that is alive, so the console outlives any one of them. It marks
-//! the answers with the header `keelhaul-demo`, by which the console knows that it may also call
+//! It serves the console's files itself, and passes every other request on to a gateway that is alive. It marks
+//! the answers with the header `keelhaul-demo`, by which the console knows that it may also call `GET /demo/nodes`,
 //! `POST /demo/nodes/NAME/kill` and `/restart`. Those take the venue's key, and become [`NodeCommands`].
 
 use std::{
@@ -19,9 +19,10 @@ use axum::{
     extract::{Path, State},
     http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION},
     response::{IntoResponse, Response},
-    routing::post,
+    routing::{get, post},
 };
 use futures_util::stream;
+use keelhaul_api_server::console;
 use keelhaul_clearing::BrokerId;
 use keelhaul_client::rpc::MESSAGE_BYTES_MAX;
 use keelhaul_manifest::Manifest;
@@ -32,10 +33,11 @@ use keelhaul_protocol::{
 };
 use serde::Deserialize;
 use tokio::{
-    net::TcpListener,
+    net::{TcpListener, TcpStream},
     sync::{mpsc, oneshot},
 };
 
+const DEMO_HEADER: &str = "keelhaul-demo";
 /// A gateway answers within 5 s.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(6);
 /// These speak of the connection to the front. All other headers are passed on, as any may change what a request does.
@@ -93,9 +95,34 @@ pub fn front(listener: TcpListener, manifest: Manifest) -> anyhow::Result<NodeCo
     }
     let (commands, taken) = mpsc::channel(COMMANDS_MAX);
     let front = Front { manifest, venue, http: http.build()?, preferred: 0.into(), commands };
-    let routes = Router::new().route("/demo/nodes/{name}/{action}", post(command)).fallback(pass_on);
-    tokio::spawn(axum::serve(listener, routes.with_state(Arc::new(front))).into_future());
+    let routes = Router::new()
+        .route("/demo/nodes", get(processes))
+        .route("/demo/nodes/{name}/{action}", post(command))
+        .fallback(pass_on);
+    tokio::spawn(
+        axum::serve(listener, routes.with_state(Arc::new(front)).merge(console::routes())).into_future(),
+    );
     Ok(NodeCommands(taken))
+}
+
+impl Front {
+    fn is_venue(&self, headers: &HeaderMap) -> bool {
+        headers.get(AUTHORIZATION).is_some_and(|shown| blake3::hash(shown.as_bytes()) == self.venue)
+    }
+}
+
+/// Which nodes are running, for when no gateway can say.
+async fn processes(State(front): State<Arc<Front>>, headers: HeaderMap) -> Response {
+    if !front.is_venue(&headers) {
+        return refuse(Code::Forbidden.because("only the venue may do this"));
+    }
+    let mut nodes = Vec::new();
+    for node in &front.manifest.nodes {
+        let address = node.url.rsplit('/').next().unwrap_or_default();
+        let is_up = TcpStream::connect(address).await.is_ok();
+        nodes.push(serde_json::json!({"name": node.name, "role": node.role, "up": is_up}));
+    }
+    Json(nodes).into_response()
 }
 
 async fn command(
@@ -103,7 +130,7 @@ async fn command(
     Path((node, action)): Path<(NodeId, Action)>,
     headers: HeaderMap,
 ) -> Response {
-    if headers.get(AUTHORIZATION).is_none_or(|shown| blake3::hash(shown.as_bytes()) != front.venue) {
+    if !front.is_venue(&headers) {
         return refuse(Code::Forbidden.because("only the venue may do this"));
     }
     if !front.manifest.nodes.iter().any(|known| known.name == node.to_string()) {
@@ -151,7 +178,7 @@ async fn pass_on(
 async fn relay(request: reqwest::RequestBuilder) -> reqwest::Result<Response> {
     let answer = request.send().await?;
     let (status, mut headers) = (answer.status(), answer.headers().clone());
-    headers.insert("keelhaul-demo", HeaderValue::from_static("true"));
+    headers.insert(DEMO_HEADER, HeaderValue::from_static("true"));
     // A feed has no end, and no length, so it is passed on as it comes.
     if answer.content_length().is_none() {
         let pieces = stream::try_unfold(answer, async |mut answer| {
@@ -164,5 +191,10 @@ async fn relay(request: reqwest::RequestBuilder) -> reqwest::Result<Response> {
 
 fn refuse(Failure { code, message, .. }: Failure) -> Response {
     let status = StatusCode::from_u16(code.http_status()).expect("every code has a valid status");
-    (status, Json(serde_json::json!({"error": {"code": code.name(), "message": message}}))).into_response()
+    (
+        status,
+        [(DEMO_HEADER, "true")],
+        Json(serde_json::json!({"error": {"code": code.name(), "message": message}})),
+    )
+        .into_response()
 }

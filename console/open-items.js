@@ -1,0 +1,78 @@
+// What is agreed and not yet settled: instructions, reservations and orders.
+
+import { call, page } from "./api.js";
+import { assetLink, learnSymbols } from "./assets.js";
+import { accountLink, byId, grid, html, link, note, paced, pager, table, update, whole } from "./page.js";
+
+const PAGE_ROWS = 20;
+const PANEL_ROWS = 8;
+
+const WAITS = {
+  match: "the other side",
+  date: "its date",
+  hold: "a hold to be lifted",
+  securities: "securities",
+  cash: "cash",
+};
+
+export const instructionLink = ({ seller, buyer, ref }) => link(`instruction ${seller}/${buyer}/${ref}`, `${seller}/${buyer}/${ref}`);
+
+function wait({ waiting_for: cause }) {
+  const tone = cause === undefined ? "teal" : ["match", "date", "hold"].includes(cause) ? "blue" : "amber";
+  return html("span", { class: `key ${tone}` }, cause === undefined ? "nothing" : (WAITS[cause] ?? cause));
+}
+
+export async function instructions(state, after, limit = PAGE_ROWS) {
+  const { instructions, next } = await page("v1/instructions", { state, after, limit });
+  await learnSymbols(instructions.map(({ asset }) => asset));
+  const row = (it) => [instructionLink(it), assetLink(it.asset), it.settle_date, wait(it), whole(it.quantity), whole(it.cash_amount)];
+  const headings = ["seller/buyer/ref", "asset", "settles on", "waiting for", "quantity", "cash"];
+  const filters = Object.keys(WAITS).flatMap((cause) => [" · ", link(`instructions ${cause}`, cause)]);
+  return [
+    instructions.length ? grid(headings, instructions.map(row), 2) : note(next ? "None so far." : "None."),
+    ...pager(state ? `instructions ${state}` : "instructions", after, next),
+    html("p", { class: "quiet" }, "Show those waiting for: ", link("instructions", "anything"), ...filters),
+  ];
+}
+
+export async function instruction(name) {
+  const it = await call(`v1/instructions/${name}`);
+  await learnSymbols([it.asset]);
+  const side = (account, { agreed, held, cancelling }) => {
+    const facts = [agreed ? "has agreed" : "has not agreed", ...(held ? ["holds it"] : []), ...(cancelling ? ["asks to cancel"] : [])];
+    return html("span", {}, link(`account ${account}`), ` ${facts.join(", and ")}`);
+  };
+  const rows = [
+    ["waiting for", wait(it)],
+    ["seller", side(it.seller, it.seller_side)],
+    ["buyer", side(it.buyer, it.buyer_side)],
+    ["asset", assetLink(it.asset)],
+    ["left to deliver", whole(it.quantity)],
+    ["left to pay", whole(it.cash_amount)],
+    ["settles on", it.settle_date],
+    ["in parts", it.partial ? "allowed" : "not allowed"],
+  ];
+  return [table(rows)];
+}
+
+// This and the next give nothing for an account that has none.
+export async function reservations(account, after, limit = PAGE_ROWS) {
+  const { reservations, next } = await page(`v1/accounts/${account}/reservations`, { after, limit });
+  await learnSymbols(reservations.map(({ asset }) => asset));
+  const rows = reservations.map((it) => [it.ref, accountLink(it.to), it.until ?? "released", assetLink(it.asset), whole(it.amount)]);
+  const headings = ["ref", "for account", "until", "asset", "amount"];
+  return [...(rows.length ? [grid(headings, rows)] : []), ...pager(`reservations ${account}`, after, next)];
+}
+
+export async function orders(account, after, limit = PAGE_ROWS) {
+  const { orders, next } = await page(`v1/accounts/${account}/orders`, { after, limit });
+  await learnSymbols(orders.map(({ asset }) => asset));
+  const rows = orders.map((it) => [assetLink(it.asset), it.cycle, whole(it.cash_amount), whole(it.units)]);
+  const headings = ["asset", "cycle", "cash to invest", "units to redeem"];
+  return [...(rows.length ? [grid(headings, rows, 2)] : []), ...pager(`orders ${account}`, after, next)];
+}
+
+export const showInstructions = paced(async () => {
+  const excuse = (error) => [note(`Cannot be shown: ${error.message}`)];
+  update(byId("instructions"), await instructions(undefined, undefined, PANEL_ROWS).catch(excuse));
+});

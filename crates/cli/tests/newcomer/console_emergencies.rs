@@ -1,0 +1,84 @@
+//! The console through rewrites of the base ledger, stopped settlement and a halt.
+
+use std::{fs, process::Command};
+
+use keelhaul_audit::LedgerSource;
+use keelhaul_base_ledger::http;
+use keelhaul_ledger_format::{Kind, Payload, Signed, SigningKey};
+use keelhaul_protocol::{Role, ledger::Request};
+use serde_json::Value;
+
+use crate::{
+    PROGRAM,
+    console_answers::{Desk, payments},
+    until,
+};
+
+impl Desk {
+    /// Where a node's tile is on a phone, a tablet and a desk.
+    fn places(&mut self) -> [Value; 3] {
+        [375, 1_024, 1_440].map(|width| {
+            self.browser.set_width(width);
+            self.browser.evaluate("document.querySelector('#referee-0').getBoundingClientRect().y + scrollY")
+        })
+    }
+
+    fn is_emergency(&mut self) -> bool {
+        self.browser.evaluate("document.querySelector('.emergency #settlement.stopped') !== null") == true
+    }
+
+    /// Signs an entry that holds no batch, and challenges it.
+    fn halt(&mut self) {
+        let plan: Value =
+            serde_json::from_slice(&fs::read(self.dir.path().join("plan.json")).unwrap()).unwrap();
+        let key = SigningKey::derive(&hex::FromHex::from_hex(plan["store_key"].as_str().unwrap()).unwrap());
+        let ledger = http::Client::new(&self.cluster.manifest().ledgers, None).unwrap();
+        let mut ledger = ledger.with_token(self.cluster.ledger_token());
+        let watermarks = ledger.standing().unwrap().tip.watermarks;
+        let payload = Payload { headers: Vec::new(), watermarks, body: "not a body".into() };
+        let entry =
+            Signed { generation: Default::default(), kind: Kind::Batches, payload, certificate: None };
+        let run = |words: &[&str]| {
+            let mut command = Command::new(PROGRAM);
+            command.args(words).arg("--json").arg("--cluster").arg(self.cluster.manifest_path());
+            serde_json::from_slice::<Value>(&command.output().unwrap().stdout).unwrap_or_default()
+        };
+        // A rewrite may take the entry back.
+        let wrong = until(|| {
+            let tip = ledger.head().unwrap().tip();
+            _ = ledger.ask(Request::Append(entry.clone().sign(&key, tip)));
+            let audit = run(&["audit"]);
+            audit["wrong_batch"].as_u64().ok_or(audit.to_string())
+        });
+        run(&["challenge", "--batch", &wrong.to_string()]);
+    }
+}
+
+#[test]
+fn stopped_settlement_and_a_halt_are_emergencies_that_move_no_button_and_a_rewrite_is_none() {
+    let Some(mut desk) = Desk::open_with(&["ledger.rewrite_one_in=5"]) else { return };
+    let last = until(|| {
+        let last = desk.submit(payments(10, 1));
+        (desk.texts("#rewrites") != ["0"]).then_some(last).ok_or("no rewrite".into())
+    });
+    desk.browser.see("#stage-final", |text| text.replace(',', "") == last.to_string());
+    desk.browser.see_text("#health", "nodes healthy");
+    let places = desk.places();
+    assert!(!desk.is_emergency() && places.iter().all(Value::is_number));
+
+    desk.kill(Role::Poster);
+    desk.browser.see_text("#health", "Settlement has stopped: no poster is running");
+    assert_eq!((desk.is_emergency(), desk.places()), (true, places.clone()));
+    desk.browser.keep_picture("settlement-stopped");
+
+    for poster in desk.cluster.nodes().into_iter().filter(|id| id.role == Role::Poster) {
+        desk.cluster.restart(poster).unwrap();
+    }
+    desk.browser.see_text("#health", "nodes healthy");
+    desk.halt();
+    desk.browser.see_text("#health", "Halted");
+    assert_eq!((desk.is_emergency(), desk.places()), (true, places));
+    desk.browser.set_width(375);
+    desk.browser.keep_picture("halted");
+    assert_eq!(desk.browser.complaints, Vec::<Value>::new());
+}
