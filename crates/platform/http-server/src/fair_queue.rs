@@ -2,22 +2,44 @@
 //!
 //! Of the flows that wait, the one whose next item would finish first goes next, if all were served at the same rate. So
 //! flows get equal shares of the cost, a cheap item passes the costly ones of other flows, and an idle flow takes no memory.
+//!
+//! With equal shares alone, the largest of many flows would wait until its calls were overdue, and they would get no answer
+//! in time, not even a refusal. So items that have been passed very often get a part of the turns, oldest first.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
     hash::Hash,
     time::Duration,
 };
 
+/// An item is overdue once so many have been served since it came, which takes a core about a tenth of a second.
+const PASSES_MAX: u64 = 4_096;
+/// Overdue items get one part of the cost for so many that are shared equally.
+const FAIR_PARTS: u32 = 2;
+
+struct Waiting<Item> {
+    item: Item,
+    cost: Duration,
+    /// How many had been served when it came.
+    since: u64,
+}
+
+/// When an item would finish, and a number that breaks ties.
+type Place = (Duration, u64);
+
 #[derive(smart_default::SmartDefault)]
 pub(crate) struct FairQueue<Flow, Item> {
-    /// Each waiting flow's next item and its cost, by when it would finish and then by age.
-    heads: BTreeMap<(Duration, u64), (Flow, Duration, Item)>,
+    /// Each waiting flow's next item.
+    heads: BTreeMap<Place, (Flow, Waiting<Item>)>,
+    heads_by_age: BTreeSet<(u64, Place)>,
     /// What waits behind each of those.
     tails: HashMap<Flow, Tail<Item>>,
     /// When the item that was served last would have finished.
     clock: Duration,
     head_count: u64,
+    served_count: u64,
+    /// The cost that is to be shared equally before the next overdue item.
+    owed: Duration,
     len: usize,
     /// Whether each flow is served from its two ends in turn.
     pub alternates: bool,
@@ -25,7 +47,7 @@ pub(crate) struct FairQueue<Flow, Item> {
 
 #[derive(smart_default::SmartDefault)]
 struct Tail<Item> {
-    items: VecDeque<(Duration, Item)>,
+    items: VecDeque<Waiting<Item>>,
     took_newest: bool,
 }
 
@@ -40,30 +62,45 @@ impl<Flow: Copy + Eq + Hash, Item> FairQueue<Flow, Item> {
 
     pub fn push(&mut self, flow: Flow, cost: Duration, item: Item) {
         self.len += 1;
+        let waiting = Waiting { item, cost, since: self.served_count };
         if let Some(tail) = self.tails.get_mut(&flow) {
-            return tail.items.push_back((cost, item));
+            return tail.items.push_back(waiting);
         }
         self.tails.insert(flow, Tail::default());
-        self.make_head(flow, cost, item);
+        self.make_head(flow, self.clock, waiting);
     }
 
     /// The next item, and its cost.
     pub fn pop(&mut self) -> Option<(Duration, Item)> {
-        let ((finish, _), (flow, cost, item)) = self.heads.pop_first()?;
-        (self.clock, self.len) = (finish, self.len - 1);
+        let (&(since, oldest), (&first, _)) = (self.heads_by_age.first()?, self.heads.first_key_value()?);
+        let is_overdue = self.owed.is_zero() && self.served_count - since >= PASSES_MAX;
+        let place @ (finish, _) = if is_overdue { oldest } else { first };
+        let (flow, Waiting { item, cost, since }) = self.heads.remove(&place).expect("both know each head");
+        self.heads_by_age.remove(&(since, place));
+        (self.served_count, self.len) = (self.served_count + 1, self.len - 1);
+        // A flow keeps its place in spite of an extra turn.
+        let next_start = if is_overdue {
+            self.owed = cost * FAIR_PARTS;
+            finish - cost
+        } else {
+            (self.clock, self.owed) = (self.clock.max(finish), self.owed.saturating_sub(cost));
+            self.clock
+        };
         let tail = self.tails.get_mut(&flow).expect("each head has a tail");
         tail.took_newest = self.alternates && !tail.took_newest;
         match if tail.took_newest { tail.items.pop_back() } else { tail.items.pop_front() } {
-            Some((cost, item)) => self.make_head(flow, cost, item),
+            Some(next) => self.make_head(flow, next_start, next),
             None => drop(self.tails.remove(&flow)),
         }
         assert_eq!(self.heads.len(), self.tails.len(), "each waiting flow has one head");
         Some((cost, item))
     }
 
-    fn make_head(&mut self, flow: Flow, cost: Duration, item: Item) {
+    fn make_head(&mut self, flow: Flow, start: Duration, waiting: Waiting<Item>) {
         self.head_count += 1;
-        self.heads.insert((self.clock + cost, self.head_count), (flow, cost, item));
+        let place = (start + waiting.cost, self.head_count);
+        self.heads_by_age.insert((waiting.since, place));
+        self.heads.insert(place, (flow, waiting));
     }
 }
 
@@ -106,5 +143,22 @@ mod tests {
         ask(&mut queue, 0, COST, 1);
         assert_eq!(serve(&mut queue, 6_001)[0], 0);
         assert!(queue.is_empty() && queue.tails.is_empty());
+    }
+
+    #[test]
+    fn a_large_pool_among_many_busy_flows_waits_a_bounded_time_and_leaves_them_two_thirds() {
+        const POOL: u64 = 5_000;
+        let mut queue = FairQueue::default();
+        (0..POOL).for_each(|_| queue.push(0, COST, (0, 0)));
+        (1..=200).for_each(|flow| queue.push(flow, COST, (flow, 0)));
+        let mut others_served = 0;
+        for now in 0..90_000 {
+            let (flow, since) = queue.pop().unwrap().1;
+            let most = if flow == 0 { PASSES_MAX + 3 * POOL } else { 310 };
+            assert!(now - since <= most, "flow {flow} waited for {} turns", now - since);
+            others_served += u32::from(flow > 0);
+            queue.push(flow, COST, (flow, now));
+        }
+        assert!(others_served >= 60_000, "{others_served}");
     }
 }
