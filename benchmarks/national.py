@@ -11,16 +11,18 @@ and `behind_s` says by how many seconds of the load each stage lagged at the beg
 
 import argparse
 import json
+import re
 import shlex
 import subprocess
 import time
 import urllib.request
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import spending
-from venue import Venue, build, wait_until
+from venue import Venue, build, metrics_page, wait_until
 
 FIGURES = ("offered_rate", "within_200ms_rate", "refused", "unknown", "p50_ms", "p99_ms", "max_ms")
 BESIDE = ("small_brokers", "reads", "statements", "asset_lists", "feed_pages")
@@ -66,6 +68,15 @@ def behind(venue: Venue, rate: int) -> dict[str, float]:
     return {name: round((int(status["executed"]) - int(seq)) / rate, 1) for name, seq in reached.items() if seq}
 
 
+def slow_stages(venue: Venue) -> Counter[str]:
+    """The seconds that slow transactions have spent in each stage, at all gateways."""
+    sums: Counter[str] = Counter()
+    for gateway in venue.of("gateway"):
+        for stage, seconds in re.findall(r'slow_stage_seconds_total.*stage="(\w+)".* (\S+)', metrics_page(gateway)):
+            sums[stage] += round(float(seconds))
+    return sums
+
+
 def figures(report: dict[str, Any]) -> dict[str, object]:
     beside = {
         name: [report[name].get(figure) for figure in ("p50_ms", "p99_ms", "refused")]
@@ -89,10 +100,12 @@ def run(venue: Venue, rate: int, seconds: int, *flags: object, victim: str | Non
             seen = {"killed": victim, "back_s": round(venue.start_node(node), 1)}
         else:
             watched = pids(venue) | {"load": load.pid}
+            slow = slow_stages(venue)
             began, before, lags = time.time(), spending.thread_times(watched), [behind(venue, rate)]
             time.sleep(max(start_at + seconds - 0.5 - time.time(), 0.5))
             seen = spending.micros(spending.thread_times(watched) - before, rate * (time.time() - began))
             seen["behind_s"] = [*lags, behind(venue, rate)]
+            seen["slow_s"] = slow_stages(venue) - slow
         return figures(json.loads(output.result()[0])) | seen
 
 
