@@ -3,7 +3,7 @@
 //! No request needs a privilege, and a node works without them. Threads inherit them, so they are made before any
 //! thread is started. The journal has the measurements.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelhaul_protocol::Role;
 
@@ -63,16 +63,22 @@ fn allow_huge_pages_while_growing() {
 
 /// The allocator keeps freed memory for a long time, and an archive's jobs or a gateway's attackers need buffers of such
 /// different sizes that it would keep as much again as is in use. To clear pages anew is costly, so that is put off
-/// until memory is short.
+/// until memory is short, and has grown since the last time. A large venue's nodes are always above any fixed bound.
 #[expect(unsafe_code, reason = "the allocator has only a C interface for this")]
 fn return_freed_memory_when_large() {
     const PERIOD: Duration = Duration::from_millis(100);
     /// More than the close needs, and far enough below 1 GiB for the jobs that may start meanwhile.
     const KEPT_BYTES_MAX: u64 = 640 << 20;
+    const GROWTH_BYTES_MAX: u64 = 192 << 20;
+    /// What was in use at the last time may have been freed since.
+    const KEPT_TIME_MAX: Duration = Duration::from_secs(10);
+    let (mut left, mut returned_at) = (0, Instant::now());
     while let Some(resident) = keelhaul_runtime::resident_bytes() {
-        if resident > KEPT_BYTES_MAX {
+        let is_due = resident > left + GROWTH_BYTES_MAX || returned_at.elapsed() > KEPT_TIME_MAX;
+        if resident > KEPT_BYTES_MAX && is_due {
             // SAFETY: any thread may call it at any time.
             unsafe { libmimalloc_sys::mi_collect(true) };
+            (left, returned_at) = (keelhaul_runtime::resident_bytes().unwrap_or(0), Instant::now());
         }
         std::thread::sleep(PERIOD);
     }
