@@ -8,7 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from brokers import Brokers, code_of, new_id
-from operator_steps import begin, known_bug
+from operator_steps import begin
 from signing import EMPTY_ENTRY, signed_anew
 from venue import PRUNING, Venue, call, require, wait_for
 from verdict import Model, judge
@@ -116,7 +116,6 @@ def slow_rule(venue, brokers, chance):
     require(len(slow) <= 2048, f"{len(slow)} slow calls came through one gateway before the venue's remedy")
 
 
-@known_bug("beside one broker's slow rule")
 def slow_rule_beside_honest_brokers(venue, brokers, chance):
     begin(venue, brokers, count=100)
     list_a_fund(venue, SLEEPER)

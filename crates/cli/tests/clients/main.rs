@@ -28,7 +28,7 @@ use keelhaul_manifest::Manifest;
 use serde_json::json;
 use venue::{FUNDS, SET_UP, Venue, id_aged};
 
-/// More calls of an unvetted rule than the venue takes in one request.
+/// More calls of a rule than the venue takes in one request.
 const COSTLY: usize = 2_500;
 
 /// The sequence numbers in an answer that has results. A copy of the client's own may have made them `replayed`.

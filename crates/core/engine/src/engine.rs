@@ -3,9 +3,11 @@
 //! The caller drives the engine one [step](Engine::step) at a time, and handles its messages in between. It gets
 //! the results in *runs*, whose lengths it chooses: a resolver asks for one run for each entry of the log.
 
+use std::cell::Cell;
+
 use keelhaul_clearing::{Packed, Seq, Transaction, Write};
-use keelhaul_protocol::speculation::Key;
-use keelhaul_rule_engine::Runner;
+use keelhaul_protocol::speculation::{Key, Trace};
+use keelhaul_rules::worst_case_time;
 use keelhaul_state::State;
 
 use crate::{
@@ -14,7 +16,7 @@ use crate::{
     lookahead::{self, Call, Walk},
     serial_pass::serial_pass,
     traces::Traces,
-    verdicts::{BUDGET, RuleCall, Source, Verdicts},
+    verdicts::{BUDGET, PAUSE_COST, RuleCall, RuleRun, Source, TimedRunner, Verdicts},
     workers::{Job, Workers},
 };
 
@@ -25,6 +27,15 @@ pub const STEP_MAX: usize = 8192;
 const CHAIN_BUDGET: u64 = 2 * BUDGET;
 /// How many transactions a round of looking ahead goes through at most, which takes about 0.1 ms.
 const LOOKAHEAD_MAX: usize = 512;
+
+thread_local! {
+    static ARE_CALLS_SLOW: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Simulated workers have no clock, so their calls take no time. With this, those on this thread take as long as they can.
+pub fn simulate_slow_calls(are_slow: bool) {
+    ARE_CALLS_SLOW.set(are_slow);
+}
 
 /// Running totals of what the engine has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -51,7 +62,7 @@ pub struct Step<'a> {
 #[derive(Default)]
 #[repr(align(128))]
 struct WorkerState {
-    runner: Runner,
+    runner: TimedRunner,
     packers: Packers,
     /// What it has spent in the present round of looking ahead.
     spent: u64,
@@ -74,6 +85,12 @@ pub struct Engine {
     /// Those that the workers are packing, while the serial pass adds to the other.
     closed_journal: Journal,
     calls: Vec<RuleCall>,
+    runs: Vec<RuleRun>,
+    unfinished: Vec<Trace>,
+    /// What a pass may spend.
+    budget: u64,
+    /// The last transaction that cannot be undone.
+    irreversible: Seq,
     /// What the rules that ran on this node have lately cost, beyond what looking ahead for them would have.
     excess: u64,
     /// How many calls the last round of looking ahead ran to their end.
@@ -96,6 +113,10 @@ impl Engine {
             journal: Journal::default(),
             closed_journal: Journal::default(),
             calls: Vec::new(),
+            runs: Vec::new(),
+            unfinished: Vec::new(),
+            budget: BUDGET,
+            irreversible: Seq(0),
             excess: 0,
             last_round_runs: 0,
             contended: Vec::new(),
@@ -106,7 +127,31 @@ impl Engine {
 
     /// Forgets what it has not yet packed, so that it can go on from another state.
     pub fn restart(&mut self) {
-        (self.journal, self.prepared_rules) = (Journal::default(), 0);
+        (self.journal, self.prepared_rules, self.irreversible) = (Journal::default(), 0, Seq(0));
+    }
+
+    /// Has each step end once its rules have cost this much, if that is sooner than usual.
+    #[must_use]
+    pub fn with_budget(self, cost: u64) -> Self {
+        Self { budget: cost.min(BUDGET), ..self }
+    }
+
+    /// Whether all that it has executed from this transaction on can be undone, until it is packed.
+    pub fn can_undo_from(&self, first: Seq) -> bool {
+        first > self.irreversible
+    }
+
+    /// Takes back the last transactions that it executed.
+    ///
+    /// # Panics
+    /// Unless they [can be undone](Self::can_undo_from).
+    pub fn undo(&mut self, state: &mut State, count: usize) {
+        self.journal.undo(count, state);
+    }
+
+    /// The verdicts that the last step needed, and the calls that it ran, each in order.
+    pub fn last_calls(&self) -> (&[RuleCall], &[RuleRun]) {
+        (&self.calls, &self.runs)
     }
 
     /// What it has done so far.
@@ -115,6 +160,7 @@ impl Engine {
     }
 
     /// Executes the first of `transactions`, which is numbered `first`, and as many more as take a few milliseconds.
+    /// If that one's calls are very slow, it takes several steps.
     /// `state` is then exactly what executing them one at a time would have made it.
     ///
     /// Meanwhile it has every one of the `jobs` done, and packs the oldest of the transactions that earlier steps
@@ -141,28 +187,62 @@ impl Engine {
         let looks_ahead = self.excess > BUDGET / 2 && self.workers.count() > 1;
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let pass = |worker: &mut WorkerState| {
-            let verdicts = Verdicts::new(&self.traces, &mut worker.runner, &mut self.calls, runs_through);
+            let verdicts = Verdicts::new(
+                &self.traces,
+                &mut worker.runner,
+                &mut self.calls,
+                &mut self.unfinished,
+                self.budget,
+                runs_through,
+            );
             serial_pass(state, &mut self.journal, verdicts, first, transactions, self.switched_at)
         };
         let passed =
             self.workers.run_alongside(size, &mut self.worker_states, tasks, |it, task| task(it), pass);
         let (mut executed, packed) = (passed.transactions, packing.finish());
         self.totals.overlapped += if self.workers.pay_for(size) { executed as u64 } else { 0 };
+        self.irreversible = self.irreversible.max(passed.irreversible);
+        self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
         if passed.needs_rule {
             let (next, rest) = (Seq(first.0 + executed as u64), &transactions[executed..]);
-            self.look_ahead(state, next, &rest[..rest.len().min(LOOKAHEAD_MAX)]);
+            let dearest = self.look_ahead(state, next, &rest[..rest.len().min(LOOKAHEAD_MAX)]);
             // The members of a group may depend on each other's charges, so the first may still have rules to run.
             let runner = &mut self.worker_states[0].runner;
-            let verdicts = Verdicts::new(&self.traces, runner, &mut self.calls, next);
-            executed +=
-                serial_pass(state, &mut self.journal, verdicts, next, rest, self.switched_at).transactions;
+            let runs_through = if dearest > PAUSE_COST { Seq(0) } else { next };
+            let verdicts = Verdicts::new(
+                &self.traces,
+                runner,
+                &mut self.calls,
+                &mut self.unfinished,
+                self.budget,
+                runs_through,
+            );
+            let passed = serial_pass(state, &mut self.journal, verdicts, next, rest, self.switched_at);
+            executed += passed.transactions;
+            self.irreversible = self.irreversible.max(passed.irreversible);
+            self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
         }
-        assert!(executed > 0 || transactions.is_empty(), "the engine always makes progress");
+        self.gather_runs();
+        assert!(
+            executed > 0 || transactions.is_empty() || !self.runs.is_empty(),
+            "the engine always makes progress"
+        );
         self.traces.release(Seq(first.0 + executed as u64 - 1));
         let run_here: u64 =
             self.calls.iter().filter(|it| it.source != Source::Validated).map(|it| it.cost).sum();
         self.excess = (self.excess + run_here).saturating_sub(executed as u64 * FORECAST_COST).min(BUDGET);
         Step { executed, packed, calls: &self.calls }
+    }
+
+    fn gather_runs(&mut self) {
+        self.runs.clear();
+        self.worker_states.iter_mut().for_each(|worker| self.runs.append(&mut worker.runner.runs));
+        self.runs.sort_by_key(|run| run.seq);
+        if self.workers.are_simulated() {
+            self.runs
+                .iter_mut()
+                .for_each(|run| run.time = worst_case_time(run.cost as u32) * ARE_CALLS_SLOW.get().into());
+        }
     }
 
     /// Has newly installed rules compiled before they are called. It should be called several times a second.
@@ -177,8 +257,9 @@ impl Engine {
         state.apply_all(writes.iter().skip(self.journal.abandon()));
     }
 
-    /// Runs the next costly rules side by side, and files their traces for the serial pass to validate.
-    fn look_ahead(&mut self, state: &State, first: Seq, transactions: &[Transaction]) {
+    /// Runs the next costly rules side by side, and files their traces for the serial pass to validate. Returns the
+    /// greatest of their costs.
+    fn look_ahead(&mut self, state: &State, first: Seq, transactions: &[Transaction]) -> u64 {
         // An abandoned call still costs something, so a round tries only twice what it may hope to finish.
         let calls_max = 2 * self.last_round_runs.max(2 * self.workers.count());
         let walk =
@@ -201,6 +282,8 @@ impl Engine {
         self.last_round_runs = traces.len();
         self.totals.lookahead_rounds += 1;
         self.totals.lookahead_runs += traces.len() as u64;
+        let dearest = traces.iter().map(|trace| trace.cost).max();
         traces.into_iter().for_each(|trace| self.traces.file_local(trace));
+        dearest.unwrap_or_default()
     }
 }

@@ -6,10 +6,12 @@
 use std::ops::Range;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, Write,
+    AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, View, Write,
 };
 use keelhaul_protocol::Formats;
-use keelhaul_state::WriteCoalescer;
+use keelhaul_state::{State, WriteCoalescer};
+
+use crate::undo::Replaced;
 
 /// A long run is packed in pieces of so many transactions, so that several workers can share it. Writes are coalesced
 /// only within a piece, so this is part of what makes every resolver's blocks the same.
@@ -18,9 +20,16 @@ const PIECE: usize = 512;
 /// Something that a transaction did. It owns no memory, so that a journal is emptied without being read.
 #[derive(Clone, Copy)]
 enum Effect {
-    /// A leg, with the balances that the payer was `left` with and the payee `reached`, and the change that it made
-    /// to the number of balances above 0.
-    Leg { from: AccountId, to: AccountId, asset: AssetId, left: Amount, reached: Amount, new_balances: i8 },
+    /// A leg, with the balances that the payer was `left` with and the payee `reached`.
+    Leg {
+        from: AccountId,
+        to: AccountId,
+        asset: AssetId,
+        amount: Amount,
+        left: Amount,
+        reached: Amount,
+        new_balances: i8,
+    },
     /// The commonest detail. A detail is what readers of the block need besides the outcome, and it is its
     /// transaction's last effect.
     Charge(Amount),
@@ -29,8 +38,8 @@ enum Effect {
 }
 
 enum RareEffect {
-    /// With the change that it made to the number of balances above 0, and the formats in force.
-    Write(Write, i8, Formats),
+    /// With the change that it made to the number of balances above 0, the formats in force, and what it replaced.
+    Write(Write, i8, Formats, Option<Replaced>),
     Detail(Detail),
 }
 
@@ -149,12 +158,18 @@ impl Journal {
     pub fn push_leg(&mut self, Leg { from, to, asset, amount }: Leg, left: Amount, reached: Amount) {
         let new_balances = i8::from(reached == amount) - i8::from(left == Amount(0));
         let new_balances = if amount == Amount(0) { 0 } else { new_balances };
-        self.effects.push(Effect::Leg { from, to, asset, left, reached, new_balances });
+        self.effects.push(Effect::Leg { from, to, asset, amount, left, reached, new_balances });
     }
 
     /// Notes any other change.
-    pub fn push_write(&mut self, write: Write, new_balances: i8, formats: Formats) {
-        self.push_rare(RareEffect::Write(write, new_balances, formats));
+    pub fn push_write(
+        &mut self,
+        write: Write,
+        new_balances: i8,
+        formats: Formats,
+        replaced: Option<Replaced>,
+    ) {
+        self.push_rare(RareEffect::Write(write, new_balances, formats, replaced));
     }
 
     /// Ends the present transaction.
@@ -174,7 +189,7 @@ impl Journal {
 
     /// Gives the last transaction, which failed, a write that changes nothing.
     pub fn restate(&mut self, write: Write) {
-        self.push_write(write, 0, Formats::V0_5);
+        self.push_write(write, 0, Formats::V0_5, None);
         let (_, end) = self.outcomes.last_mut().expect("a transaction has ended");
         *end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
     }
@@ -184,6 +199,25 @@ impl Journal {
         let start = self.start_of(self.outcomes.len());
         self.effects.truncate(start.effects as usize);
         self.rare.truncate(start.rare as usize);
+    }
+
+    /// Takes the last transactions back, in the state too.
+    pub fn undo(&mut self, count: usize, state: &mut State) {
+        self.outcomes.truncate(self.outcomes.len().checked_sub(count).expect("they are not packed yet"));
+        let start = self.start_of(self.outcomes.len());
+        for effect in self.effects.drain(start.effects as usize..).rev() {
+            match effect {
+                Effect::Leg { from, to, asset, amount, .. } => {
+                    state.undo_leg(Leg { from, to, asset, amount })
+                }
+                Effect::Charge(_) => {}
+                Effect::Rare => {
+                    if let Some(RareEffect::Write(write, .., replaced)) = self.rare.pop() {
+                        state.apply(&replaced.expect("they can be undone").restored(write));
+                    }
+                }
+            }
+        }
     }
 
     fn push_rare(&mut self, effect: RareEffect) {
@@ -247,7 +281,7 @@ impl Journal {
             let mut new_entries = 0;
             for effect in effects {
                 match *effect {
-                    Effect::Leg { from, to, asset, left, reached, new_balances } => {
+                    Effect::Leg { from, to, asset, left, reached, new_balances, .. } => {
                         new_entries += i32::from(new_balances);
                         packers.writes.push_balance(from, asset, left);
                         packers.writes.push_balance(to, asset, reached);
@@ -255,7 +289,7 @@ impl Journal {
                     Effect::Charge(charge) => packers.details.push(&(place, Detail::Charge(charge))),
                     Effect::Rare => match rare.next().expect("each rare effect is in both lists") {
                         RareEffect::Detail(detail) => packers.details.push_alike(&(place, detail)),
-                        RareEffect::Write(write, new_balances, formats) => {
+                        RareEffect::Write(write, new_balances, formats, _) => {
                             new_entries += i32::from(*new_balances);
                             if let Write::Date(date) = *write {
                                 new_date = Some(date);

@@ -20,14 +20,15 @@ mod lookahead;
 mod serial_pass;
 mod speculator;
 mod traces;
+mod undo;
 mod verdicts;
 mod workers;
 
 pub use conflict::{Conflict, find_conflict};
-pub use engine::{Engine, STEP_MAX, Step, Totals};
+pub use engine::{Engine, STEP_MAX, Step, Totals, simulate_slow_calls};
 pub use forecast::{Expected, FORECAST_COST, Forecast, Moment};
 pub use journal::Executed;
 pub use speculator::{Speculator, WINDOW};
 pub use traces::Traces;
-pub use verdicts::{RuleCall, Source};
+pub use verdicts::{RuleCall, RuleRun, Source};
 pub use workers::{Job, Workers};

@@ -13,14 +13,13 @@ use keelhaul_clearing::{
     execute_movements,
 };
 use keelhaul_protocol::speculation::{Key, ReadSet, Trace};
-use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, HostCall, Run, Verdict};
 use keelhaul_state::State;
 
 use crate::{
     forecast::{Expected, Forecast, GUESS, Moment},
     traces::{Cursor, Traces},
-    verdicts::BUDGET,
+    verdicts::{BUDGET, PAUSE_COST, TimedRunner},
 };
 
 /// A call that has no valid trace.
@@ -54,7 +53,7 @@ impl Walk<'_> {
     }
 
     /// Runs the next links of the chain, until it has spent `budget`.
-    pub fn run_chain(&self, runner: &mut Runner, budget: u64) -> Vec<Call> {
+    pub fn run_chain(&self, runner: &mut TimedRunner, budget: u64) -> Vec<Call> {
         if self.contended.is_empty() {
             return Vec::new();
         }
@@ -65,7 +64,7 @@ impl Walk<'_> {
     }
 
     /// Goes through the legs and lists the calls. At a link of the chain it stops, unless it has a `runner` for it.
-    fn walk(&self, runner: Option<&mut Runner>, budget: u64) -> (Forecast, Vec<Call>) {
+    fn walk(&self, runner: Option<&mut TimedRunner>, budget: u64) -> (Forecast, Vec<Call>) {
         let mut view = Expected::from(self.state);
         let mut finder = CallFinder {
             cursor: self.traces.cursor(),
@@ -117,7 +116,7 @@ fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
 
 impl Call {
     /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
-    pub fn run(&mut self, state: &State, forecast: &Forecast, runner: &mut Runner) -> u64 {
+    pub fn run(&mut self, state: &State, forecast: &Forecast, runner: &mut TimedRunner) -> u64 {
         let view = forecast.at(state, self.moment);
         let mut read_set = ReadSet::new();
         let mut host = |question| {
@@ -127,7 +126,7 @@ impl Call {
         };
         let Self { seq, rule, arguments, .. } = *self;
         let module = state.rule(rule).expect("an asset's rule is installed");
-        let run = runner.run(rule.0, module, &arguments, &mut host);
+        let run = runner.run(seq, rule, module, &arguments, &mut host);
         let mut exact_reads = Vec::from_iter(read_set.iter().filter_map(|&(question, _)| match question {
             HostCall::Balance { account, asset } => Some((AccountId(account as u32), AssetId(asset as u32))),
             _ => None,
@@ -146,7 +145,7 @@ impl Call {
 /// Lists the calls that have no valid trace, and guesses their verdicts.
 struct CallFinder<'a> {
     cursor: Cursor<'a>,
-    runner: Option<&'a mut Runner>,
+    runner: Option<&'a mut TimedRunner>,
     seq: Seq,
     calls: Vec<Call>,
     /// Whether others will read what the present transaction's calls charge, so that the runner runs them instead.
@@ -162,7 +161,7 @@ impl Rules<Expected<'_>> for CallFinder<'_> {
         let moment = view.forecast.now();
         let mut call =
             Call { seq: self.seq, rule, arguments: *arguments, moment, exact_reads: None, trace: None };
-        if let Some(runner) = self.runner.as_mut().filter(|_| self.is_link) {
+        if let Some(runner) = self.runner.as_mut().filter(|_| self.is_link && self.spent <= PAUSE_COST) {
             self.spent += call.run(view.state, &view.forecast, runner);
         }
         let verdict = call.trace.as_ref().map_or(GUESS, |trace| trace.verdict);

@@ -8,7 +8,8 @@ use keelhaul_state::State;
 
 use crate::{
     journal::Journal,
-    verdicts::{BUDGET, LOOKUP_COST, Verdicts},
+    undo::Replaced,
+    verdicts::{LOOKUP_COST, Verdicts},
 };
 
 /// What each further member, item or account of a transaction takes, in a rule's instructions.
@@ -20,6 +21,8 @@ pub(crate) struct PassResult {
     pub transactions: usize,
     /// Whether it stopped because the next one needs a rule to be run.
     pub needs_rule: bool,
+    /// The last transaction that cannot be undone, or 0.
+    pub irreversible: Seq,
 }
 
 /// Executes transactions, of which the first is numbered `first`, until it has spent its budget or must defer one.
@@ -31,22 +34,28 @@ pub(crate) fn serial_pass(
     transactions: &[Transaction],
     switched_at: Option<Seq>,
 ) -> PassResult {
-    let (mut exact, mut prepared) = (Exact { state, journal, spent: 0, formats: Formats::V0_4 }, 0);
+    let is_undoable = state.catalog().rules_digest() != 0;
+    let mut exact =
+        Exact { state, journal, spent: 0, formats: Formats::V0_4, is_undoable, is_irreversible: false };
+    let (mut passed, mut prepared) =
+        (PassResult { transactions: 0, needs_rule: false, irreversible: Seq(0) }, 0);
     for (place, transaction) in transactions.iter().enumerate() {
-        if verdicts.spent + exact.spent > BUDGET {
-            return PassResult { transactions: place, needs_rule: false };
+        if verdicts.spent + exact.spent > verdicts.budget {
+            break;
         }
         if place == prepared {
             prepared += exact.state.prepare(&transactions[place..]);
         }
-        verdicts.seq = Seq(first.0 + place as u64);
+        let steps = transaction.operation.steps();
+        verdicts.begin(Seq(first.0 + place as u64), steps);
         if switched_at.is_some_and(|at| at < verdicts.seq) {
             exact.formats = Formats::V0_5;
         }
         let (outcome, mut detail) = execute_in_detail(transaction, &mut exact, &mut verdicts);
         if verdicts.is_deferred {
             exact.journal.discard();
-            return PassResult { transactions: place, needs_rule: true };
+            passed.needs_rule = !verdicts.is_paused();
+            break;
         }
         let failed_since_switch = outcome.status != Status::Ok && !exact.formats.is_old();
         if failed_since_switch {
@@ -55,10 +64,15 @@ pub(crate) fn serial_pass(
         exact.journal.end(outcome, detail);
         if failed_since_switch && transaction.begins_batch() {
             exact.journal.restate(Write::Date(exact.state.date()));
+            exact.is_irreversible = true;
         }
-        exact.spent += STEP_COST * u64::from(transaction.operation.steps() - 1);
+        exact.spent += STEP_COST * u64::from(steps - 1);
+        passed.transactions += 1;
+        if std::mem::take(&mut exact.is_irreversible) || !is_undoable {
+            passed.irreversible = verdicts.seq;
+        }
     }
-    PassResult { transactions: transactions.len(), needs_rule: false }
+    passed
 }
 
 /// The state after every transaction before the present one. It writes each change in the journal.
@@ -68,6 +82,10 @@ struct Exact<'a> {
     /// The work that long transactions have taken, in a rule's instructions.
     spent: u64,
     formats: Formats,
+    /// Whether it notes what writes replace. While no asset has a rule, nothing can be struck.
+    is_undoable: bool,
+    /// Whether the present transaction has made a write that cannot be taken back.
+    is_irreversible: bool,
 }
 
 impl View for Exact<'_> {
@@ -99,7 +117,9 @@ impl View for Exact<'_> {
             }
             _ => 0,
         };
+        let replaced = self.is_undoable.then(|| Replaced::by(&write, self.state)).flatten();
+        self.is_irreversible |= replaced.is_none();
         self.state.apply(&write);
-        self.journal.push_write(write, new_balances, self.formats);
+        self.journal.push_write(write, new_balances, self.formats, replaced);
     }
 }

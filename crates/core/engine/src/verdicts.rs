@@ -1,8 +1,11 @@
 //! Where a rule's verdict comes from: a valid trace if there is one, and otherwise running the rule.
 
+use std::time::{Duration, Instant};
+
 use keelhaul_clearing::{AssetId, RuleId, Rules, Seq, View, answer};
+use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, HostCall, Run, Verdict};
+use keelhaul_rules::{Arguments, Host, HostCall, Module, Run, Verdict};
 
 use crate::{
     conflict::Conflict,
@@ -10,8 +13,13 @@ use crate::{
 };
 
 /// What one thread may spend on rules and other slow work in one step, in a rule's instructions: about a
-/// millisecond. The transaction that passes it is finished first.
+/// millisecond. The transaction that passes it is finished first, unless it must be [paused](PAUSE_COST).
 pub(crate) const BUDGET: u64 = 4_000_000;
+/// A transaction whose calls have cost this much in one step runs no more of them. It is deferred, and goes on from their
+/// traces. So a step takes about as long as one call at worst, and not as sixteen.
+pub(crate) const PAUSE_COST: u64 = 2 * BUDGET;
+/// How many times as long a rule takes until it is compiled.
+const INTERPRETER_SLOWNESS: u32 = 20;
 /// What it costs to look at one account or to answer one question, counted in a rule's instructions.
 pub(crate) const LOOKUP_COST: u64 = 100;
 
@@ -34,6 +42,47 @@ pub struct RuleCall {
     pub source: Source,
 }
 
+/// One call that ran on this node, whether or not its verdict was then needed.
+#[derive(Clone, Copy, Debug)]
+pub struct RuleRun {
+    /// The transaction that made the call.
+    pub seq: Seq,
+    /// The rule.
+    pub rule: RuleId,
+    /// What it cost.
+    pub cost: u64,
+    /// How long it took, or would have if the compiler had been done with the rule. No result depends on it.
+    pub time: Duration,
+}
+
+/// A runner that times its calls.
+#[derive(Default)]
+pub(crate) struct TimedRunner {
+    runner: Runner,
+    pub runs: Vec<RuleRun>,
+}
+
+impl TimedRunner {
+    pub fn run(
+        &mut self,
+        seq: Seq,
+        rule: RuleId,
+        module: &Module,
+        arguments: &Arguments,
+        host: &mut dyn Host,
+    ) -> Run {
+        let began = Instant::now();
+        let run = self.runner.run(rule.0, module, arguments, host);
+        let time = if self.runner.awaits_compiler() {
+            began.elapsed() / INTERPRETER_SLOWNESS
+        } else {
+            began.elapsed()
+        };
+        self.runs.push(RuleRun { seq, rule, cost: run.cost, time });
+        run
+    }
+}
+
 /// Where a verdict came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -48,8 +97,13 @@ pub enum Source {
 /// Gives verdicts to one transaction after another.
 pub(crate) struct Verdicts<'a> {
     cursor: Cursor<'a>,
-    runner: &'a mut Runner,
+    runner: &'a mut TimedRunner,
     calls: &'a mut Vec<RuleCall>,
+    /// What has run for the present transaction, if that may make several calls.
+    unfinished: &'a mut Vec<Trace>,
+    has_several_calls: bool,
+    /// What the pass may spend.
+    pub budget: u64,
     /// The present transaction.
     pub seq: Seq,
     /// The last transaction whose rules may be run. A later one that needs any is *deferred* to the next pass.
@@ -64,12 +118,37 @@ pub(crate) struct Verdicts<'a> {
 impl<'a> Verdicts<'a> {
     pub fn new(
         traces: &'a Traces,
-        runner: &'a mut Runner,
+        runner: &'a mut TimedRunner,
         calls: &'a mut Vec<RuleCall>,
+        unfinished: &'a mut Vec<Trace>,
+        budget: u64,
         runs_through: Seq,
     ) -> Self {
         let cursor = traces.cursor();
-        Self { cursor, runner, calls, seq: Seq(0), runs_through, is_deferred: false, spent: 0 }
+        Self {
+            cursor,
+            runner,
+            calls,
+            unfinished,
+            has_several_calls: false,
+            budget,
+            seq: Seq(0),
+            runs_through,
+            is_deferred: false,
+            spent: 0,
+        }
+    }
+
+    /// Moves on to a transaction that has so many members or items.
+    #[inline]
+    pub fn begin(&mut self, seq: Seq, steps: u32) {
+        (self.seq, self.has_several_calls) = (seq, steps > 1);
+        self.unfinished.clear();
+    }
+
+    /// Whether the present transaction may run no more calls in this step.
+    pub fn is_paused(&self) -> bool {
+        self.unfinished.iter().map(|trace| trace.cost).sum::<u64>() > PAUSE_COST / BUDGET * self.budget
     }
 }
 
@@ -78,9 +157,21 @@ impl<V: View> Rules<V> for Verdicts<'_> {
         let (traced, source) = self.cursor.find_valid(self.seq, rule, arguments, view, &mut self.spent);
         let (verdict, cost) = match traced {
             Some(trace) => (trace.verdict, trace.cost),
-            None if self.seq <= self.runs_through => {
+            None if self.seq <= self.runs_through && !self.is_paused() => {
                 let module = view.rule(rule).expect("an asset's rule is installed");
-                let run = self.runner.run(rule.0, module, arguments, &mut |asked| Some(answer(view, asked)));
+                let (seq, mut read_set) = (self.seq, ReadSet::new());
+                let mut host = |question| {
+                    let answer = answer(view, question);
+                    if self.has_several_calls {
+                        read_set.push((question, answer));
+                    }
+                    Some(answer)
+                };
+                let run @ Run { verdict, cost } = self.runner.run(seq, rule, module, arguments, &mut host);
+                if self.has_several_calls {
+                    let (module, arguments) = (module.hash(), *arguments);
+                    self.unfinished.push(Trace { seq, rule, module, arguments, read_set, verdict, cost });
+                }
                 self.spent += run.cost;
                 (run.verdict, run.cost)
             }

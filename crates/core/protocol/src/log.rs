@@ -16,6 +16,10 @@ use crate::{
     settlement::BatchNumber,
 };
 
+pub mod rulings;
+
+use rulings::{Objection, Ruling};
+
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogIndex(pub u64);
@@ -52,6 +56,8 @@ pub enum Command {
     Halt(BatchNumber),
     /// From here on the venue writes the [`Formats`](crate::Formats) of 0.5. A leader that knows so begins its term with it.
     SwitchFormats,
+    /// What the resolvers have agreed about earlier entries. There is none before the switch.
+    Ruling(Ruling),
 }
 
 impl Command {
@@ -249,6 +255,8 @@ pub enum Request {
     Unauthorized,
     /// Says that a run of `keelhaul submit` begins or ends.
     FileRun(RunChange),
+    /// What a resolver puts in a block in place of a request that a [`Ruling`] has struck.
+    Struck,
 }
 
 impl Request {
@@ -513,4 +521,8 @@ pub enum LogMessage {
     /// From an archive of a venue that 0.4 began, each second: the log has switched to the formats of 0.5. Sequencers pass it
     /// on to the ledgers.
     Switched,
+    /// From a resolver, and relayed like a halt: append this, unless another ruling may follow that committed entry.
+    ProposeRuling(LogIndex, Ruling),
+    /// From a resolver to the others, again and again while it objects.
+    Objection(Objection),
 }

@@ -13,6 +13,10 @@ pub trait Io {
     fn uptime(&self) -> Time {
         self.now()
     }
+    /// For how long the calling thread has run on a processor. Where nothing can starve it, the time stands in.
+    fn processor_time(&self) -> Time {
+        self.now()
+    }
     /// The time of day. It may jump, and differ between nodes. Where there is none, the node's own time stands in.
     fn wall_clock(&self) -> Timestamp {
         Timestamp(self.now().as_millis() as u64)

@@ -104,6 +104,10 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::Propose(_) => link.is(&[Sequencer], &[Sequencer]),
         LogMessage::Relay(_) => false,
         LogMessage::ProposeHalt(_) => link.is(&[Poster, Sequencer], &[Sequencer]),
+        LogMessage::ProposeRuling(..) => link.is(&[Resolver, Sequencer], &[Sequencer]),
+        LogMessage::Objection(objection) => {
+            link.is(&[Resolver], &[Resolver]) && objection.life.resolver == link.from
+        }
         LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
         LogMessage::Ping(..) => link.is(&[Gateway], &[Sequencer]),
         LogMessage::Pong(..) => link.is(&[Sequencer], &[Gateway]),
@@ -139,7 +143,7 @@ fn is_modest(bundle: &Bundle) -> bool {
 
 fn permits_results(message: &ResultMessage, link: Link) -> bool {
     match message {
-        ResultMessage::Results(_) => link.is(&[Resolver], &[Gateway]),
+        ResultMessage::Results(_) | ResultMessage::SuspendedRules(_) => link.is(&[Resolver], &[Gateway]),
         ResultMessage::ReadResult { .. } => link.is(&[Resolver], &[Gateway, Clerk]),
         ResultMessage::Resend { channel, .. } => {
             link.is(&[Gateway], &[Resolver]) && channel.gateway == link.from

@@ -60,6 +60,8 @@ pub enum Disposition {
     RunRecorded,
     /// The run was not recorded, as its broker has filled its room in the open batch's annex.
     TooManyRuns,
+    /// Nothing was added, as its broker's calls or a rule that it calls held up the log.
+    Struck,
 }
 
 /// Why a request's reference cannot be taken for a new one.
@@ -355,7 +357,7 @@ pub struct Closure {
 /// How far a resolver has come.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
-    /// The last sequence number that it has seen committed.
+    /// The last sequence number that is given out for good.
     pub sequenced: Seq,
     /// The last that has its result.
     pub executed: Seq,
@@ -408,4 +410,7 @@ pub enum ResultMessage {
     /// To every gateway, every 50 ms, from a resolver that has its state. Posters get it too once the venue is halted,
     /// and both they and archives once the feature level has been raised.
     Progress(Progress),
+    /// To every gateway with the progress, while there are any: the rules whose calls were struck, and for how much longer
+    /// each is suspended.
+    SuspendedRules(Vec<(RuleId, Duration)>),
 }

@@ -20,6 +20,7 @@ pub struct Runner {
     rules: FxHashMap<ModuleHash, (Arc<Rule>, TimeBudget)>,
     sandboxes: Sandboxes,
     evictions: u64,
+    awaits_compiler: bool,
 }
 
 impl Runner {
@@ -41,6 +42,7 @@ impl Runner {
         let (rule, time_budget) =
             self.rules.entry(module.hash()).or_insert_with(|| (cache::get(module), TimeBudget::new()));
         rule.mark_used();
+        self.awaits_compiler = rule.code.get().is_none();
         let Some(Some(code)) = rule.code.get().filter(|_| !time_budget.is_overrun()) else {
             let run = Run::of(interpreter::call(&rule.program, arguments, host), arguments);
             compiler::on_interpreted(rule, run.cost);
@@ -59,6 +61,11 @@ impl Runner {
             let mut replay = |host_call| answers.next().or_else(|| host.answer(host_call));
             Run::of(interpreter::call(&rule.program, arguments, &mut replay), arguments)
         })
+    }
+
+    /// Whether the last call was interpreted only because its rule had yet to be compiled.
+    pub fn awaits_compiler(&self) -> bool {
+        self.awaits_compiler
     }
 
     /// Waits until a rule is compiled, and says whether it runs as native code. Only measurements and tests need this.

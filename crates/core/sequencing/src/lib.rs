@@ -160,7 +160,9 @@ impl Registry {
                 self.switch_formats();
                 Admitted::Nothing
             }
-            Command::Seal | Command::Halt(_) | Command::EndRange | Command::Nothing => Admitted::Nothing,
+            Command::Seal | Command::Halt(_) | Command::EndRange | Command::Ruling(_) | Command::Nothing => {
+                Admitted::Nothing
+            }
         })
     }
 
@@ -209,6 +211,7 @@ impl Registry {
                 Disposition::RunRecorded
             }
             Request::Unauthorized => Disposition::Unauthorized,
+            Request::Struck => Disposition::Struck,
         }
     }
 

@@ -26,6 +26,10 @@ const PASSES_MAX: u8 = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(12);
 /// By now the resolver has had the work done elsewhere.
 const RUN_TIMEOUT: Duration = Duration::from_secs(5);
+/// A chunk is cut short once it has taken this long, and so many nanoseconds for each unit of its expected cost. Its calls
+/// have turned slow, and the resolvers must see that for themselves.
+const OVERRUN_MIN: Duration = Duration::from_millis(100);
+const OVERRUN_UNIT_NS: u64 = 2;
 /// A slice is longer when more threads must be woken for it, up to this many times.
 const SLICES_MAX: usize = 3;
 
@@ -233,10 +237,12 @@ impl ChunkRun {
             self.repeated += std::mem::take(&mut worker.second_runs) + worker.missed.len() as u32;
             worker.missed.drain(..).for_each(|missed| self.retry(missed, &mut context.access_patterns));
         }
-        if !self.todo.is_empty() {
+        let is_overrun =
+            self.busy > OVERRUN_MIN + Duration::from_nanos(self.header.cost.saturating_mul(OVERRUN_UNIT_NS));
+        if !self.todo.is_empty() && !is_overrun {
             return false;
         }
-        if !self.wanted.is_empty() {
+        if !self.wanted.is_empty() && !is_overrun {
             self.begin_pass(held, context, io);
             return false;
         }

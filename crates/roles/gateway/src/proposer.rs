@@ -22,15 +22,13 @@ use keelhaul_protocol::{
     timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage, SEQUENCER_PING_TIMEOUT},
 };
 
-use crate::{admission::REQUEST_CALLS_MAX, cluster_view::ClusterView, job::Job};
+use crate::{cluster_view::ClusterView, job::Job};
 
 /// A bundle is closed at this size, so that no entry holds up the log for long.
 const BUNDLE_BYTES: usize = 512 << 10;
 /// Or at this price. Its results come all at once, and a long wait for them would be taken for a stall.
 const BUNDLE_PRICE: Duration = Duration::from_millis(8);
-/// Or at so many calls to rules. If all that a broker may have in flight came to share one bundle, they would be answered
-/// together and the next would share one again, so that its calls were never sent while others ran.
-const BUNDLE_CALLS: u32 = REQUEST_CALLS_MAX / 4;
+
 /// A busy gateway proposes so many bundles in the time of one commit, but within these bounds. More would hardly shorten
 /// the wait, and each costs the leader a packet and a wake-up.
 const BUNDLES_PER_COMMIT: u32 = 3;
@@ -196,15 +194,14 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
-        let (mut jobs, mut price, mut calls, mut bytes) =
-            (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
+        let (mut jobs, mut price, mut bytes) =
+            (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0);
         while price < BUNDLE_PRICE
-            && calls < BUNDLE_CALLS
             && bytes < BUNDLE_BYTES
             && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
         {
             price += job.reservation.map_or(Duration::ZERO, |reservation| reservation.price);
-            calls += job.reservation.map_or(0, |reservation| reservation.possible_calls());
+
             bytes += job.task.bytes();
             jobs.push(job);
         }

@@ -16,8 +16,7 @@ pub struct Settings {
     /// again may be overload. A very high value, such as an hour, switches admission off.
     #[default(80)]
     pub window_ms: u64,
-    /// The rules that the venue has vetted. Calls to any other are admitted by the longest that they can take. Without
-    /// this list, every rule that the venue installs counts as vetted.
+    /// It has no effect, since slow rules are struck. A configuration of 0.4 may still have it.
     pub vetted_rules: Option<BTreeSet<u32>>,
     /// A broker may add this many balances and authorities to the state through each gateway, besides one for every two
     /// of its transactions. Half of them are forgotten each hour.

@@ -47,6 +47,13 @@ pub(crate) struct BlockBuffer {
     readers: BTreeMap<NodeId, BlockReader>,
 }
 
+/// About how much memory a block takes.
+pub(crate) fn size_of_block(block: &Block) -> usize {
+    let size = |request: &Request| REQUEST_OVERHEAD_BYTES + request.transaction_bytes();
+    let results = block.outcomes.bytes().len() + block.writes.bytes().len();
+    BLOCK_OVERHEAD_BYTES + results + block.command.requests().iter().map(size).sum::<usize>()
+}
+
 impl BlockBuffer {
     pub fn new(after: LogIndex) -> Self {
         Self { after, ..Self::default() }
@@ -71,9 +78,7 @@ impl BlockBuffer {
 
     pub fn push(&mut self, block: impl Into<Arc<Block>>) {
         let block = block.into();
-        let size = |request: &Request| REQUEST_OVERHEAD_BYTES + request.transaction_bytes();
-        let results = block.outcomes.bytes().len() + block.writes.bytes().len();
-        let bytes = BLOCK_OVERHEAD_BYTES + results + block.command.requests().iter().map(size).sum::<usize>();
+        let bytes = size_of_block(&block);
         self.blocks.push_back((block, self.pushed_bytes));
         self.pushed_bytes += bytes;
         if self.is_full() {

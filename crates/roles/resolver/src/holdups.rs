@@ -55,11 +55,16 @@ impl Holdups {
                 run.time += total;
             }
             if longest.min(now - entry.since) > HOLDUP_MIN || together > JOINT_HOLDUP_MIN {
-                let found = self.found.entry(broker).or_default();
-                if penalty_end((together, now)) > penalty_end(*found) {
-                    *found = (together, now);
-                }
+                self.name(broker, together, now);
             }
+        }
+    }
+
+    /// Notes that a broker has held up the log for some time, until now.
+    pub fn name(&mut self, broker: BrokerId, time: Duration, now: Time) {
+        let found = self.found.entry(broker).or_default();
+        if penalty_end((time, now)) > penalty_end(*found) {
+            *found = (time, now);
         }
     }
 

@@ -9,6 +9,7 @@
 //! | `subscription` | gets entries from the sequencers |
 //! | `intake` | decodes their requests, checks them against their keys, and numbers their transactions |
 //! | `pipeline` | queues them, and executes each on the exact state |
+//! | `strikes` | says which entries may be answered, and has the log strike requests whose rules are too slow |
 //! | `validator` | drives the engine, which takes a rule's verdict from a trace if that still holds, or else runs the rule |
 //! | `gateway_service`, `read_service` | send gateways their results, and answer their reads |
 //! | `recent_requests` | remembers the latest results, to answer repeats |
@@ -38,6 +39,7 @@ mod read_service;
 mod recent_requests;
 mod rule_list;
 mod settings;
+mod strikes;
 mod subscription;
 mod symbols;
 mod transaction_queue;
@@ -54,7 +56,7 @@ use keelhaul_protocol::{
     archive::ArchiveMessage,
     chain::another_history,
     keys::Keyring,
-    log::{LogIndex, LogMessage},
+    log::{LogIndex, LogMessage, Request, rulings::Place},
     results::ResultMessage,
     speculation::{Cell, Key, SpeculationMessage},
     timing::CatchUp,
@@ -75,6 +77,7 @@ use self::{
     intake::Intake,
     pipeline::Pipeline,
     read_service::{PendingRead, ReadService},
+    strikes::Strikes,
     subscription::Subscription,
     turn::{Readiness, Timers},
     validator::Validator,
@@ -82,6 +85,9 @@ use self::{
 
 /// A reload is given up after this long without a page, by when every archive has been asked.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// What the slowest rule gets through in a microsecond, with room to spare. A step must end before a strike is due.
+const SLOWEST_COST_PER_US: u64 = 20;
 
 /// The resolver role.
 pub struct Resolver {
@@ -103,6 +109,7 @@ pub struct Resolver {
     read_service: ReadService,
     entry_timer: EntryTimer,
     holdups: Holdups,
+    strikes: Strikes,
     clock: VenueClock,
     block_buffer: BlockBuffer,
 }
@@ -132,11 +139,14 @@ impl Resolver {
             intake: Intake::new(initial_keys.clone()),
             pipeline: Pipeline::new(state, Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
-            validator: Validator::new(Engine::new(workers)),
+            validator: Validator::new(
+                Engine::new(workers).with_budget(u64::from(settings.strike_after_us) * SLOWEST_COST_PER_US),
+            ),
             gateway_service: GatewayService::default(),
             read_service: ReadService::new(initial_keys),
             entry_timer: EntryTimer::default(),
             holdups: Holdups::default(),
+            strikes: Strikes::new(id, settings.strike_after()),
             clock: VenueClock::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
         }
@@ -172,6 +182,7 @@ impl Resolver {
             self.intake.clear();
             self.validator.engine.restart();
             self.pipeline = Pipeline::new(state, registry);
+            self.strikes.begin_life(position.index, self.settings.strike_after());
             self.block_buffer = BlockBuffer::new(position.index);
             self.readiness = Readiness::CatchingUp(None);
         }
@@ -196,6 +207,7 @@ impl Resolver {
                     self.dispatcher.on_log_leader(from, &self.topology);
                 }
             }
+            LogMessage::Objection(objection) => self.strikes.on_objection(objection, now),
             push if self.is_loaded() => {
                 let entries = self.subscription.on_push(from, push, self.received(), now);
                 self.intake.push(entries);
@@ -219,6 +231,16 @@ impl Resolver {
             }
             ArchiveMessage::Blocks(blocks) => {
                 self.block_fetcher.on_blocks(from, now);
+                // A block may come before the ruling that struck some of its requests.
+                let struck = Vec::from_iter(blocks.iter().flat_map(|block| {
+                    let places = (0..)
+                        .map(|request| Place { index: block.index, request })
+                        .zip(block.command.requests());
+                    places.filter_map(|(place, request)| matches!(request, Request::Struck).then_some(place))
+                }));
+                if !struck.is_empty() {
+                    self.strike(struck);
+                }
                 for block in blocks {
                     self.pipeline
                         .push_block(Arc::unwrap_or_clone(block))
@@ -236,7 +258,10 @@ impl Resolver {
             SpeculationMessage::ExecutorStatus(status) => {
                 self.dispatcher.executor_pool().on_status(from, status, now)
             }
-            SpeculationMessage::Heartbeat(heartbeat) => self.block_fetcher.on_heartbeat(from, heartbeat, now),
+            SpeculationMessage::Heartbeat(heartbeat) => {
+                self.strikes.on_heartbeat(from, heartbeat.finished, now);
+                self.block_fetcher.on_heartbeat(from, heartbeat, now)
+            }
             _ if !self.is_loaded() => {}
             SpeculationMessage::Claim(header) => {
                 self.dispatcher.on_claim(from, header, self.pipeline.executed(), now)
@@ -389,6 +414,6 @@ impl Node for Resolver {
             )
             .counter("log_hedges_total", "Times that entries were overdue.", self.subscription.hedges)
             .counter("executions_total", "Executions of transactions, repeats included.", executions);
-        self.dispatcher.report(self.validator.report(report))
+        self.strikes.report(self.dispatcher.report(self.validator.report(report)))
     }
 }

@@ -6,7 +6,9 @@
 //! From the back of the queue to its front, an entry is *taken* in and numbered, *executed*, has its results
 //! *packed*, and is *finished* when it leaves as a block.
 
-use std::{collections::VecDeque, sync::Arc};
+mod renumbering;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Transaction, View};
 use keelhaul_engine::{Engine, Executed, Job};
@@ -15,12 +17,13 @@ use keelhaul_protocol::{
     archive::Block,
     chain::Fork,
     history::Particulars,
-    log::{Command, LogIndex},
+    log::{Command, LogIndex, rulings::Ruling},
     results::BundleResult,
 };
 use keelhaul_sequencing::{Admitted, Registry};
 use keelhaul_state::State;
 
+use self::renumbering::Past;
 use crate::{
     entry::NumberedEntry,
     intake::{Intake, Taken},
@@ -51,6 +54,11 @@ pub(crate) struct Pipeline {
     pub recent_requests: RecentRequests,
     pub rule_list: RuleList,
     pub symbols: Symbols,
+    past: Past,
+    /// The rulings that were taken in and are yet to be obeyed, which must be done before the next step.
+    pub rulings: Vec<(LogIndex, Ruling)>,
+    /// How many of the executed transactions no read may show, as their request could still be struck.
+    pub hidden: u64,
 }
 
 impl Pipeline {
@@ -61,6 +69,9 @@ impl Pipeline {
             symbols: Symbols::new(&state),
             rule_list: RuleList::new(&state, position.seq),
             level: state.feature_level(),
+            past: Past::new(registry.clone()),
+            rulings: Vec::new(),
+            hidden: 0,
             state,
             registry,
             entries: VecDeque::new(),
@@ -84,6 +95,11 @@ impl Pipeline {
 
     pub fn executed(&self) -> Seq {
         self.executed
+    }
+
+    /// The last transaction that is executed for good.
+    pub fn shown(&self) -> Seq {
+        Seq(self.executed.0 - self.hidden)
     }
 
     pub fn sequenced(&self) -> Seq {
@@ -131,8 +147,17 @@ impl Pipeline {
     }
 
     fn append(&mut self, taken: Taken) {
-        self.entries.extend(taken.entries);
+        taken.entries.into_iter().for_each(|entry| self.push_entry(entry));
         taken.transactions.into_iter().for_each(|request| self.transactions.extend(request));
+    }
+
+    fn push_entry(&mut self, entry: NumberedEntry) {
+        match &entry.command {
+            Command::Ruling(ruling) => self.rulings.push((entry.index, ruling.clone())),
+            _ if entry.is_before_switch => self.rulings.push((entry.index, Ruling::Stand(entry.index))),
+            _ => {}
+        }
+        self.entries.push_back(entry);
     }
 
     /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
@@ -141,7 +166,7 @@ impl Pipeline {
             let entry = NumberedEntry::admit(&mut self.registry, block.index, block.link, block.command)?;
             let sequenced = entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter());
             self.transactions.extend(sequenced.inspect(|it| self.level = it.level_after(self.level)));
-            self.entries.push_back(entry);
+            self.push_entry(entry);
         }
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
@@ -177,6 +202,7 @@ impl Pipeline {
         through: Seq,
         intake: &mut Intake,
         validator: &mut Validator,
+        count_calls: impl FnOnce(&Self, &Engine, Duration),
         io: &dyn Io,
     ) -> bool {
         let run_lengths = self.complete_lengths();
@@ -194,7 +220,9 @@ impl Pipeline {
         let mut jobs = intake.jobs(&mut self.registry, &mut self.level, &mut taken);
         jobs.push(Job::new(0, || drop(discarded)));
         let first = Seq(self.executed.0 + 1);
-        let (count, packed) = validator.execute(&mut self.state, first, transactions, &run_lengths, jobs, io);
+        let (count, packed, elapsed) =
+            validator.execute(&mut self.state, first, transactions, &run_lengths, jobs, io);
+        count_calls(self, &validator.engine, elapsed);
         self.packed.extend(packed);
         self.pass(count);
         self.append(taken);
@@ -220,6 +248,12 @@ impl Pipeline {
         let complete =
             self.entries.range(self.packed.len()..).take_while(|entry| entry.last <= self.executed);
         complete.map(|entry| entry.length).collect()
+    }
+
+    /// Whether the front entry may be finished by a resolver that may answer for none after `limit`.
+    pub fn may_finish(&self, limit: Option<LogIndex>) -> bool {
+        let is_final = |entry: &NumberedEntry| entry.fetched.is_some() || entry.command.requests().is_empty();
+        self.front().is_some_and(|entry| limit.is_none_or(|limit| entry.index <= limit) || is_final(entry))
     }
 
     /// Finishes the front entry, if it is all executed and packed, or its block is at hand.
@@ -250,6 +284,7 @@ impl Pipeline {
         let NumberedEntry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
         self.finished = index;
         let block = Arc::new(Block { index, link, command, outcomes, particulars, writes });
+        self.discarded.extend(self.past.push(&block, &self.registry));
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return Some((block, None));
         };

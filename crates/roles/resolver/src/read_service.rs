@@ -4,6 +4,9 @@
 //! stands still meanwhile. So they get only a short slice of each turn, and one that needs more takes several turns. Each
 //! broker's reads get only a small part of this thread's time, whichever gateways they come through. A stolen
 //! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
+//!
+//! No read may show a request that could still be struck. So reads of the state wait until such a request is whole, and what
+//! the registry says is *held* until the entries that it had taken in are finished.
 
 mod answers;
 mod balances;
@@ -11,7 +14,7 @@ mod extracts;
 mod item_scan;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
@@ -22,7 +25,7 @@ use keelhaul_protocol::{
     archive::Block,
     keys::Keyring,
     log::LogIndex,
-    results::{Read, ReadResult, ResultMessage},
+    results::{Read, ReadResult, ResultMessage, Standing},
     timing,
 };
 use keelhaul_rule_engine::Runner;
@@ -49,6 +52,9 @@ const PENDING_SIZE_MAX: usize = 4 << 20;
 const READ_SIZE: usize = 50;
 /// Brokers' reads are dropped likewise while their gateway is this far ahead of two thirds of the time.
 const GATEWAY_BURST: Duration = Duration::from_millis(250);
+
+/// Beyond so many held answers, the next are dropped, and asked for again.
+const HELD_MAX: usize = 32_768;
 
 pub(crate) struct PendingRead {
     pub min_seq: Seq,
@@ -114,11 +120,19 @@ struct BrokerReads {
     /// The gateway at whose read its time ran out. The others come next, or a flood at one would starve those after it.
     stopped_at: Option<NodeId>,
     /// The state in which none of its pending reads was ready, so that they need not be checked again until that changes.
-    none_ready_at: Option<(Seq, LogIndex, LogIndex)>,
+    none_ready_at: Option<(Seq, LogIndex, LogIndex, bool)>,
+}
+
+/// An answer that is true only if nothing is struck from the entries `through` this one.
+struct Held {
+    through: LogIndex,
+    asker: (NodeId, u64),
+    found: ReadResult,
 }
 
 #[cfg_attr(test, derive(Default))]
 pub(crate) struct ReadService {
+    held: VecDeque<Held>,
     readers: BTreeMap<BrokerId, BrokerReads>,
     /// The brokers take turns in a circle, which goes on after this one.
     served_last: BrokerId,
@@ -131,6 +145,7 @@ struct Slice<'a> {
     pipeline: &'a Pipeline,
     gateways: &'a mut BTreeMap<NodeId, GatewayLoad>,
     means: &'a mut Means,
+    held: &'a mut VecDeque<Held>,
     io: &'a mut dyn Io,
     now: Time,
     time_left: Duration,
@@ -139,7 +154,13 @@ struct Slice<'a> {
 impl ReadService {
     pub fn new(initial_keys: Keyring) -> Self {
         let means = Means { runner: Runner::default(), initial_keys };
-        Self { readers: BTreeMap::new(), served_last: BrokerId::VENUE, gateways: BTreeMap::new(), means }
+        Self {
+            held: VecDeque::new(),
+            readers: BTreeMap::new(),
+            served_last: BrokerId::VENUE,
+            gateways: BTreeMap::new(),
+            means,
+        }
     }
 
     pub fn push(&mut self, reader: BrokerId, gateway: NodeId, id: u64, pending: PendingRead) {
@@ -164,9 +185,9 @@ impl ReadService {
         if self.readers.is_empty() {
             return Time::MAX;
         }
-        let Self { readers, served_last, gateways, means } = self;
+        let Self { held, readers, served_last, gateways, means } = self;
         let (now, mut wake) = (io.now(), Time::MAX);
-        let mut slice = Slice { pipeline, gateways, means, io, now, time_left: SLICE_TIME };
+        let mut slice = Slice { pipeline, gateways, means, held, io, now, time_left: SLICE_TIME };
         let mut visit = |readers: &mut BTreeMap<_, BrokerReads>, broker, slice: &mut Slice| {
             let Some(reads) = readers.get_mut(&broker) else { return };
             wake = wake.min(reads.serve(broker, slice));
@@ -187,6 +208,20 @@ impl ReadService {
         wake
     }
 
+    /// Sends the held answers that rest on no entry after this one, which is finished or stands.
+    pub fn release_held(&mut self, settled: LogIndex, seq: Seq, io: &mut dyn Io) {
+        while let Some(Held { asker: (gateway, id), found, .. }) =
+            self.held.pop_front_if(|it| it.through <= settled)
+        {
+            io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into());
+        }
+    }
+
+    /// Drops the held answers, as the entries were numbered anew. Gateways ask again.
+    pub fn forget_held(&mut self) {
+        self.held.clear();
+    }
+
     fn long_query(&mut self) -> Option<&mut Copying> {
         match &mut self.readers.get_mut(&BrokerId::VENUE)?.under_way.as_mut()?.read {
             LongRead::Query(copying) => Some(copying),
@@ -199,10 +234,13 @@ impl ReadService {
         self.long_query().into_iter().for_each(|query| query.note(&block.writes));
     }
 
-    /// The last transaction that may be executed before the next [`Self::serve`]. A long query needs the end of an entry.
+    /// The last transaction that may be executed before the next [`Self::serve`]. A long query needs the end of an entry,
+    /// and any other read the end of a request.
     pub fn pause_after(&mut self, pipeline: &Pipeline) -> Seq {
         if self.long_query().is_some_and(|query| query.is_copied()) {
             pipeline.entry_end()
+        } else if pipeline.hidden > 0 && !self.readers.is_empty() {
+            pipeline.begun().map_or(pipeline.executed(), |begun| begun.last)
         } else {
             Seq(u64::MAX)
         }
@@ -210,6 +248,7 @@ impl ReadService {
 
     /// Drops every read, as the state is about to be replaced. Gateways ask again.
     pub fn forget(&mut self) {
+        self.forget_held();
         self.readers.clear();
         self.gateways.clear();
     }
@@ -231,6 +270,9 @@ impl BrokerReads {
 
     fn serve(&mut self, broker: BrokerId, slice: &mut Slice) -> Time {
         let wake = self.begin_reads(broker, slice);
+        if slice.pipeline.hidden > 0 {
+            return wake;
+        }
         let Some(UnderWay { asker, size, ref mut read, asked_at }) = self.under_way else { return wake };
         let (found, time, is_waiting) = match read {
             LongRead::Query(copying) => {
@@ -256,7 +298,8 @@ impl BrokerReads {
     /// Answers the short reads that are ready, and may begin a long one.
     fn begin_reads(&mut self, broker: BrokerId, slice: &mut Slice) -> Time {
         let (pipeline, now) = (slice.pipeline, slice.now);
-        let position @ (seq, index, taken) = (pipeline.executed(), pipeline.finished(), pipeline.taken());
+        let position @ (seq, index, taken, _) =
+            (pipeline.shown(), pipeline.finished(), pipeline.taken(), pipeline.hidden > 0);
         let is_expired = |pending: &PendingRead| now >= pending.asked_at + timing::REQUEST_DEADLINE;
         while !self.pending.is_empty() && self.none_ready_at != Some(position) {
             if self.paid_up_at > now + BURST || slice.time_left.is_zero() {
@@ -264,9 +307,12 @@ impl BrokerReads {
             }
             let is_ready = |pending: &PendingRead| {
                 // The keys wait for no execution, so a gateway that starts during a stall can still hear the venue.
-                let known =
-                    if matches!(pending.read, Read::Keys | Read::KeyChanges(_)) { taken } else { index };
-                pending.min_seq <= seq
+                let is_of_keys = matches!(pending.read, Read::Keys | Read::KeyChanges(_));
+                let known = if is_of_keys { taken } else { index };
+                let is_of_registry =
+                    is_of_keys || matches!(pending.read, Read::Stream(..) | Read::Precedent(_));
+                (pipeline.hidden == 0 || is_of_registry)
+                    && pending.min_seq <= seq
                     && pending.min_index <= known
                     && (self.under_way.is_none() || !is_long(broker, &pending.read))
             };
@@ -332,10 +378,25 @@ impl Slice<'_> {
     ) {
         let load = self.load(gateway);
         load.set_part(broker, load.part(broker) - size);
-        if let Some(found) = found {
-            self.io
-                .send(gateway, ResultMessage::ReadResult { id, seq: self.pipeline.executed(), found }.into());
+        match found {
+            Some(found) if shows_numbering(&found) && self.pipeline.finished() < self.pipeline.taken() => {
+                let held = Held { through: self.pipeline.taken(), asker: (gateway, id), found };
+                self.held.extend((self.held.len() < HELD_MAX).then_some(held));
+            }
+            Some(found) => self
+                .io
+                .send(gateway, ResultMessage::ReadResult { id, seq: self.pipeline.shown(), found }.into()),
+            None => {}
         }
+    }
+}
+
+/// Whether an answer may say that some request has its numbers. That one has none is true, as far as anybody has been told.
+fn shows_numbering(found: &ReadResult) -> bool {
+    match found {
+        ReadResult::Stream(standing) => *standing != Standing::Known { next: 1, is_in_doubt: false },
+        ReadResult::Precedent(precedent, _) => precedent.is_some(),
+        _ => matches!(found, ReadResult::FileRuns(_) | ReadResult::AppliedFiles(..)),
     }
 }
 

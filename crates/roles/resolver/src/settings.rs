@@ -1,6 +1,6 @@
 //! What can be tuned. While the executors work as they should, none of it can change a result.
 
-use std::num::NonZero;
+use std::{num::NonZero, time::Duration};
 
 use keelhaul_engine::Workers;
 use serde::{Deserialize, Serialize};
@@ -60,9 +60,17 @@ pub struct Settings {
     /// repeats. The default is about three seconds of the close.
     #[default(32 << 20)]
     pub block_buffer_bytes: usize,
+    /// Requests are struck once their broker's calls to rules have taken this much longer than they usually do, or a rule's
+    /// very slow calls this long. The penalties are multiples of it.
+    #[default(250_000)]
+    pub strike_after_us: u32,
 }
 
 impl Settings {
+    pub(crate) fn strike_after(&self) -> Duration {
+        Duration::from_micros(self.strike_after_us.into())
+    }
+
     /// Threads for a resolver that will run on the calling thread.
     pub fn threads(&self) -> std::io::Result<Workers> {
         /// With more, the serial pass and the node's own work leave the others too little to do.

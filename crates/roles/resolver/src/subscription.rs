@@ -84,6 +84,10 @@ impl Subscription {
         Self { sequencers: topology.nearest_first(Role::Sequencer, resolver), ..Self::default() }
     }
 
+    pub fn sequencers(&self) -> impl Iterator<Item = NodeId> {
+        self.sequencers.iter().copied()
+    }
+
     /// The end of the log, if a sequencer has named it lately.
     pub fn committed(&self, now: Time) -> Option<LogIndex> {
         self.head.filter(|&(_, heard_at)| now < heard_at + FAILOVER_MAX).map(|(head, _)| head)

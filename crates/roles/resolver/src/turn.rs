@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_clearing::{FeatureLevel, Seq, TooOld, View};
 use keelhaul_protocol::{
     Io, ReplicaClient, Role, Shard, Time,
-    log::{Command, LogIndex, Reference, Request},
+    log::{Command, LogIndex},
     results::{Disposition, Holdup, Progress, ResultMessage},
     speculation::{Heartbeat, SpeculationMessage},
     timing::{self, Periodic},
@@ -61,6 +61,7 @@ impl Resolver {
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
         self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
         self.pipeline.take_in(&mut self.intake, &self.validator.engine);
+        self.obey_rulings(io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         self.block_fetcher.poll(&self.pipeline, io);
         self.subscription.poll(self.received(), self.wants_entries(now), io);
@@ -79,10 +80,14 @@ impl Resolver {
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
             self.entry_timer.wait_for_executors(io.now());
         }
+        self.hide_begun_request();
+        self.seek_ruling(io.now(), io);
         // A resolver that is catching up has only results that were given long ago, and a stale state to read.
         if self.is_current() {
             self.gateway_service.serve(io);
             wake = wake.min(self.read_service.serve(&self.pipeline, io));
+            let settled = self.pipeline.finished().max(self.strikes.roster.stood);
+            self.read_service.release_held(settled, self.pipeline.shown(), io);
             io.flush();
         }
         wake = wake.min(self.block_buffer.serve(io));
@@ -95,11 +100,15 @@ impl Resolver {
     /// Whether to ask the sequencers for more.
     fn wants_entries(&self, now: Time) -> bool {
         let waiting = self.pipeline.sequenced().0 - self.pipeline.executed().0;
+        let has_room = waiting + self.intake.weight() as u64 <= WAITING_TRANSACTIONS_MAX
+            && self.received().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX;
+        let roster = &self.strikes.roster;
+        let awaits_ruling =
+            roster.promise.is_some() || roster.limit().is_some_and(|it| it <= self.pipeline.finished());
         // For a resolver that is far behind, the leader would read old entries from its disk while every commit waited.
         now >= self.timers.listening_until
             && !self.block_fetcher.is_far_behind(self.received(), now)
-            && waiting + self.intake.weight() as u64 <= WAITING_TRANSACTIONS_MAX
-            && self.received().0 - self.pipeline.finished().0 <= WAITING_ENTRIES_MAX
+            && (has_room || awaits_ruling)
     }
 
     /// Executes and finishes entries until `deadline`. True if it got anything done.
@@ -109,14 +118,19 @@ impl Resolver {
         loop {
             // With no room for blocks nothing is executed, but entries are still taken in, so that keys can be revoked.
             let has_room = !self.block_buffer.is_full();
-            let is_late = worked && io.now() >= deadline;
+            let is_late = worked && (io.now() >= deadline || !self.strikes.debts.suspects.is_empty());
             // What is packed costs little to finish, and its brokers are waiting.
+            let limit = self.strikes.roster.limit();
             if has_room
+                && self.pipeline.may_finish(limit)
                 && (!is_late || self.pipeline.has_packed())
                 && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
             {
                 self.block_buffer.push(block.clone());
                 self.read_service.on_block(&block);
+                if !block.command.requests().is_empty() {
+                    self.strikes.answered = block.index;
+                }
                 if let Some(mut result) = result {
                     result.timing = self.entry_timer.timing(result.index, io.now());
                     let times = result.usage.iter().map(|usage| usage.rule_time);
@@ -132,13 +146,18 @@ impl Resolver {
             } else {
                 let through = if has_room {
                     let pause = self.read_service.pause_after(&self.pipeline);
-                    self.dispatcher.release(&self.pipeline, &mut self.validator).min(pause)
+                    let allowed = limit.map_or(Seq(u64::MAX), |limit| self.pipeline.last_of(limit));
+                    self.dispatcher.release(&self.pipeline, &mut self.validator).min(pause).min(allowed)
                 } else {
                     Seq(0)
                 };
-                if !self.pipeline.step(through, &mut self.intake, &mut self.validator, io) {
+                let count = |pipeline: &_, engine: &_, elapsed| {
+                    self.strikes.debts.count(engine, elapsed, executors, pipeline, io)
+                };
+                if !self.pipeline.step(through, &mut self.intake, &mut self.validator, count, io) {
                     break;
                 }
+                self.obey_rulings(io);
             }
             // A step may have executed past a raise of the feature level, but none of its results has left this node yet.
             self.pipeline.state.feature_level().ensure_supported()?;
@@ -160,12 +179,9 @@ impl Resolver {
         if !self.is_current() || self.block_fetcher.furthest(now) >= Some(index) {
             return None;
         }
-        let broker = |request: &Request| {
-            let (reference, transactions) = request.submission()?;
-            reference.map(Reference::broker).or_else(|| Some(transactions.iter().next()?.by))
-        };
+
         let slow = command.requests().iter().zip(times).filter(|(_, time)| !time.is_zero());
-        let requests = slow.filter_map(|(request, time)| Some((broker(request)?, time))).collect();
+        let requests = slow.filter_map(|(request, time)| Some((request.sender()?, time))).collect();
         Some(EntryTimes { index, since, requests, is_finished: index <= self.pipeline.finished() })
     }
 
@@ -192,15 +208,17 @@ impl Resolver {
     fn on_heartbeat_timer(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
-        self.pipeline.discarded = self.block_buffer.trim(
+        self.strikes.debts.review(io);
+        let trimmed = self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, status)| status.durable),
             self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );
+        self.pipeline.discarded.extend(trimmed);
         self.pipeline.recent_requests.trim();
         self.validator.engine.prepare_rules(&self.pipeline.state);
         self.review_readiness(now);
-        let (finished, executed) = (self.pipeline.finished(), self.pipeline.executed());
+        let (finished, executed) = (self.pipeline.finished(), self.pipeline.shown());
         self.send_heartbeat(Heartbeat { finished, executed, buffered_after: self.block_buffer.after() }, io);
         if self.is_current() && self.timers.progress.due(now) {
             self.announce_progress(io);
@@ -229,11 +247,13 @@ impl Resolver {
         io.send_each(others, SpeculationMessage::Heartbeat(heartbeat));
     }
 
-    fn announce_progress(&mut self, io: &mut dyn Io) {
+    pub(crate) fn announce_progress(&mut self, io: &mut dyn Io) {
+        let now = io.now();
+        self.strikes.announce_suspensions(self.topology.of(Role::Gateway), now, io);
         let progress = Progress {
-            holdups: self.review_holdups(io.now()),
-            sequenced: self.pipeline.sequenced(),
-            executed: self.pipeline.executed(),
+            holdups: self.review_holdups(now),
+            sequenced: self.pipeline.last_of(self.strikes.roster.stood).max(self.pipeline.shown()),
+            executed: self.pipeline.shown(),
             index: self.pipeline.finished(),
             key_time: self.pipeline.registry.key_time(),
             keys_version: self.pipeline.registry.keys_version(),

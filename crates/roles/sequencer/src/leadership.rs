@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     Formats, Io, NodeId, Time, Timestamp, Topology,
     chain::{ChainHash, ChainKey},
     clocks::Skew,
-    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal},
+    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal, rulings::Ruling},
 };
 use keelhaul_replicated_log::Replica;
 
@@ -92,6 +92,8 @@ pub struct Leadership {
     pub chain: ChainEnd,
     /// What this term has said of them in the log.
     formats: Formats,
+    /// No ruling is at this index or later. A new leader does not know where the last one is, so it assumes the worst.
+    unruled_from: LogIndex,
     /// The ends of batches, and those of ranges.
     cuts: [Cut; 2],
     channels: BTreeMap<NodeId, OpenChannel>,
@@ -100,10 +102,18 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(term: u64, chain: ChainEnd, now: Time, topology: &Topology) -> Self {
+    pub fn new(term: u64, chain: ChainEnd, next_index: LogIndex, now: Time, topology: &Topology) -> Self {
         let cuts = [(Command::Seal, topology.batch_period()), (Command::EndRange, topology.slot)];
         let cuts = cuts.map(|(command, period)| Cut { command, period, due: now, is_owed: true });
-        Self { term, chain, formats: Formats::V0_4, cuts, channels: BTreeMap::new(), ahead: BTreeMap::new() }
+        Self {
+            term,
+            chain,
+            formats: Formats::V0_4,
+            unruled_from: next_index,
+            cuts,
+            channels: BTreeMap::new(),
+            ahead: BTreeMap::new(),
+        }
     }
 
     pub fn term(&self) -> u64 {
@@ -114,6 +124,16 @@ impl Leadership {
     pub fn announce(&mut self, formats: Formats, replica: &mut Replica) {
         if self.formats < formats && self.chain.append(&Command::SwitchFormats, replica).is_some() {
             self.formats = formats;
+        }
+    }
+
+    /// Appends a ruling only if its proposer, who had `seen` the log up to some entry, knew of all the earlier ones.
+    pub fn append_ruling(&mut self, seen: LogIndex, ruling: Ruling, replica: &mut Replica) {
+        if seen < replica.next_index()
+            && seen.next() >= self.unruled_from
+            && let Some(index) = self.chain.append(&Command::Ruling(ruling), replica)
+        {
+            self.unruled_from = index.next();
         }
     }
 

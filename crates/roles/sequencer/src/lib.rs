@@ -140,6 +140,13 @@ impl Sequencer {
                     }
                 }
             },
+            LogMessage::ProposeRuling(seen, ruling) => {
+                match (self.relay_target(from), &mut self.leadership) {
+                    (Some(leader), _) => io.send(leader, LogMessage::ProposeRuling(seen, ruling).into()),
+                    (None, Some(leadership)) => leadership.append_ruling(seen, ruling, &mut self.replica),
+                    (None, None) => {}
+                }
+            }
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
             LogMessage::Ping(sent, uptime) => {
                 self.clocks.tell(from, uptime, io);
@@ -209,7 +216,8 @@ impl Sequencer {
             && let Some(hash) = payload::hash_through(&mut self.replica, LogIndex(u64::MAX))?
         {
             let chain = ChainEnd { key: self.chain_key, hash };
-            self.leadership = Some(Leadership::new(term, chain, now, &self.topology));
+            self.leadership =
+                Some(Leadership::new(term, chain, self.replica.next_index(), now, &self.topology));
         }
         Ok(())
     }

@@ -32,6 +32,7 @@ mod logs;
 mod mirrors;
 mod replay;
 mod report;
+mod rulings;
 mod stopped_ledger;
 mod succession;
 mod survey;

@@ -161,6 +161,19 @@ impl Logs {
         Ok(None)
     }
 
+    /// As [`Self::entry_after`], for a position that the history has yet to reach. No log is dropped before it has.
+    pub fn peek_after(&mut self, position: Position) -> anyhow::Result<Option<(Link, Command)>> {
+        let left_after = Vec::from_iter(self.logs.iter().map(|log| log.left_after));
+        let entry = self.entry_after(position, false);
+        self.logs.iter_mut().zip(left_after).for_each(|(log, index)| log.left_after = index);
+        entry
+    }
+
+    /// Whether they hold all that was ever committed.
+    pub fn are_complete(&self) -> bool {
+        self.elected().is_some() && !self.may_be_old()
+    }
+
     /// Whether the history's entry at an index is known to have been committed.
     pub fn is_committed(&self, index: LogIndex) -> bool {
         self.knowing_committed(index).next().is_some()

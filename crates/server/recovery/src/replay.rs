@@ -23,6 +23,7 @@ use crate::{
     annexes::{self, TabledAnnexes},
     gaps::Gaps,
     ledger::Bodies,
+    rulings::Rulings,
     survey::Survey,
 };
 
@@ -73,6 +74,14 @@ pub(crate) fn run(
     Replay::new(survey, store, Serial::new(), Registry::default())?.execute()
 }
 
+fn transactions_of(record: &HistoryRecord) -> impl Iterator<Item = keelhaul_clearing::Transaction> {
+    let sequenced =
+        record.command.requests().iter().zip(&record.sequenced).filter(|(_, is_sequenced)| **is_sequenced);
+    sequenced
+        .filter_map(|(request, _)| request.submission())
+        .flat_map(|(_, transactions)| transactions.iter())
+}
+
 struct Replay<'a, 'b> {
     survey: &'a mut Survey<'b>,
     output: Option<NewBackup>,
@@ -91,6 +100,9 @@ struct Replay<'a, 'b> {
     annex_key: AnnexKey,
     tabled: TabledAnnexes,
     gaps: Gaps,
+    rulings: Rulings,
+    /// Whether a request was kept that may have been struck, so that the numbers after it may not be those that were given.
+    is_open_to_strike: bool,
     checkpoint: Option<(Image, Registry)>,
     kept: Kept,
     corrected: Corrected,
@@ -123,6 +135,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             serial,
             registry,
             is_exact: true,
+            rulings: Rulings::default(),
+            is_open_to_strike: false,
             reached,
             bodies,
             gaps,
@@ -198,7 +212,7 @@ impl<'a, 'b> Replay<'a, 'b> {
                     let entry =
                         if self.is_exact { logs.entry_after(self.reached, shows_more)? } else { None };
                     if let Some((link, command)) = entry {
-                        self.take_entry(link, command)?;
+                        self.take_entry(link, command, shows_more)?;
                     } else if !self.adopt_registry()? && !self.bridge(later)? {
                         return self.finish();
                     }
@@ -228,7 +242,7 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     /// Takes an entry that only the sequencers have, as a resolver would.
-    fn take_entry(&mut self, link: Link, mut command: Command) -> anyhow::Result<()> {
+    fn take_entry(&mut self, link: Link, mut command: Command, shows_more: bool) -> anyhow::Result<()> {
         if let Command::Bundle(bundle) = &mut command {
             let level = self.serial.state().catalog().feature_level();
             let submitter = |request| {
@@ -237,6 +251,10 @@ impl<'a, 'b> Replay<'a, 'b> {
             };
             let submitters: Vec<_> = bundle.requests.iter().map(submitter).collect();
             self.survey.keys.authorize(bundle, &submitters, &self.registry)?;
+        }
+        let is_switched = !self.registry.formats().is_old();
+        if is_switched {
+            self.rulings.apply(self.reached, &mut command, &mut self.survey.logs)?;
         }
         let (sequenced, annex) = self.admit(link, &command)?;
         self.reached = self.registry.position();
@@ -256,13 +274,41 @@ impl<'a, 'b> Replay<'a, 'b> {
             revocation_count: self.registry.revocation_count(),
             annex,
         };
-        for mut part in record.split_at_batch_ends() {
+        for mut part in record.clone().split_at_batch_ends() {
             part.execute(&mut self.serial)?;
             self.take(part)?;
         }
-        if self.survey.logs.is_committed(end.index) {
+        let is_end_lost = shows_more || !self.survey.logs.are_complete();
+        if is_switched
+            && is_end_lost
+            && self.rulings.leave_open(end.index, &record.command, self.serial.state())
+        {
+            self.is_open_to_strike = true;
+            self.ensure_tables_agree(&record)?;
+        }
+        if self.survey.logs.is_committed(end.index) && !self.is_open_to_strike {
             self.kept.certain_through = self.last_seq.0;
         }
+        Ok(())
+    }
+
+    /// The tables may go on from where an old log ends, and must not be joined to requests that they lack.
+    fn ensure_tables_agree(&mut self, record: &HistoryRecord) -> anyhow::Result<()> {
+        if record.outcomes.is_empty() {
+            return Ok(());
+        }
+        let bundles =
+            self.survey.tables.read(record.first(), record.end.seq).context("cannot read the store")?;
+        let tabled = Vec::from_iter(bundles.iter().map(HistoryRecord::of_bundle));
+        ensure!(
+            tabled
+                .iter()
+                .flat_map(transactions_of)
+                .zip(transactions_of(record))
+                .all(|(tabled, logged)| tabled == logged),
+            "a request of entry {} was struck after the sequencers' logs that survive had ended; take their folders away",
+            record.end.index.0
+        );
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Block},
     ledger::{Height, LedgerMessage},
     log::{LogEntry, LogIndex, LogMessage},
+    results::{Disposition, ResultMessage},
     settlement::BatchNumber,
 };
 use keelhaul_sim_world::{Delivery, World};
@@ -23,6 +24,8 @@ pub(crate) struct ForkDetector {
     /// By batch and partition. The catalog has none.
     roots: BTreeMap<(BatchNumber, Option<u16>), (NodeId, Hash)>,
     final_entries: BTreeMap<Height, (NodeId, Hash)>,
+    dispositions: BTreeMap<LogIndex, (NodeId, Vec<Disposition>)>,
+    pub objection_count: u64,
     pub violation: Option<Violation>,
 }
 
@@ -38,6 +41,12 @@ impl ForkDetector {
             Delivery::Pass
         });
         fork_detector
+    }
+
+    /// How many requests were answered as struck.
+    pub fn struck_count(&self) -> u64 {
+        self.dispositions.values().flat_map(|(_, all)| all).filter(|&&it| it == Disposition::Struck).count()
+            as u64
     }
 
     fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
@@ -61,6 +70,13 @@ impl ForkDetector {
                     agree(&mut self.entries, from, index, &entry, Check::Durable)
                 })
             }
+            Message::Log(LogMessage::Objection(_)) => {
+                self.objection_count += 1;
+                Ok(())
+            }
+            Message::Results(ResultMessage::Results(results)) => results.iter().try_for_each(|it| {
+                agree(&mut self.dispositions, from, it.index, &it.dispositions, Check::Serial)
+            }),
             Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks
                 .iter()
                 .try_for_each(|block| agree(&mut self.blocks, from, block.index, &**block, Check::Serial)),

@@ -83,6 +83,10 @@ pub const FIRST_CLERK_SEED: u64 = 2_500_000_000;
 /// From this seed up to those of level 2, it has mirrors, and certificates take the place of some bodies or all.
 pub const FIRST_MIRROR_SEED: u64 = 1_500_000_000;
 
+/// From this seed on, a few calls to any rule are slow enough to be struck, and faults come during objections. The odd
+/// ones run at feature level 2.
+pub const FIRST_STRIKE_SEED: u64 = 3_000_000_000;
+
 /// Runs one seed. Its thread is named after it, so that even a panic that aborts says which it was.
 pub fn simulate(seed: u64) -> Outcome {
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run::run(seed));

@@ -37,7 +37,7 @@ pub(crate) struct Nemesis {
     rng: SeededRng,
     /// When each running script's first phase ends, and the phases from that one on.
     scripts: Vec<(Time, VecDeque<Phase>)>,
-    focus: Role,
+    pub focus: Role,
     untrusted_disks: UntrustedDisks,
     withheld: Vec<NodeId>,
     review_at: Time,

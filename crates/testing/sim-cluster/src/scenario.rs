@@ -37,6 +37,8 @@ pub(crate) struct Scenario {
     pub request_gap: Duration,
     /// Whether the largest requests come too, so that batches outgrow the ledger's entries.
     pub has_floods: bool,
+    /// Whether requests are often struck.
+    pub has_strikes: bool,
 }
 
 /// Transactions to send, and accounts to read.
@@ -95,15 +97,16 @@ impl Scenario {
             accounts: if rng.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
             request_gap: Duration::from_millis(pick(rng, &[5, 10, 10, 20, 100])),
             has_floods,
+            has_strikes: false,
         }
     }
 
     /// The same, but at feature level 2 for the seeds that are kept for it.
     pub fn at_level_of(mut self, seed: u64) -> Self {
-        if seed >= crate::FIRST_CLERK_SEED {
+        if (crate::FIRST_CLERK_SEED..crate::FIRST_STRIKE_SEED).contains(&seed) {
             self.add_clerks();
         }
-        if seed < crate::FIRST_LEVEL_2_SEED {
+        if seed < crate::FIRST_LEVEL_2_SEED || (seed >= crate::FIRST_STRIKE_SEED && seed.is_multiple_of(2)) {
             self
         } else {
             Self { traffic: "level-2", has_floods: false, ..self }
@@ -124,6 +127,17 @@ impl Scenario {
         self.topology.nodes.extend((0..count).map(|index| NodeId { role: Role::Mirror, index }));
         self.topology.nodes.sort_unstable();
         self.topology.publish = publish;
+    }
+
+    /// The same, but with strikes for the seeds that are kept for them.
+    pub fn with_strikes_of(mut self, seed: u64) -> Self {
+        if seed >= crate::FIRST_STRIKE_SEED {
+            self.has_strikes = true;
+            self.resolver.strike_after_us = [60, 150, 700][(seed / 2 % 3) as usize];
+            // Only a call that runs on a resolver takes any time.
+            self.resolver.speculation_cost_min = [0, 2_000, u64::MAX, u64::MAX][(seed / 6 % 4) as usize];
+        }
+        self
     }
 
     /// A cluster whose timing is as it is in service, on the main workload.
@@ -150,7 +164,12 @@ impl Scenario {
         if matches!(self.traffic, "conflict" | "level-2") {
             let generate = if self.traffic == "conflict" { conflict::random } else { conflict::level_2 };
             let mut setup = generate(seed, CONFLICT_TRANSACTIONS);
-            let endless = Box::new(setup.split_off(CONFLICT_SETUP_TRANSACTIONS).into_iter().cycle());
+            let mut rest = setup.split_off(CONFLICT_SETUP_TRANSACTIONS);
+            if self.has_strikes {
+                // A request with any of the venue's own operations is never struck.
+                rest.chunks_mut(100).for_each(|some| some.sort_by_key(|it| !it.operation.is_venue_only()));
+            }
+            let endless = Box::new(rest.into_iter().cycle());
             return Traffic { setup, endless, accounts: conflict::accounts().collect() };
         }
         let params = Params {

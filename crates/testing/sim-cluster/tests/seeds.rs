@@ -5,7 +5,8 @@ use std::{num::NonZeroUsize, thread};
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::Role;
 use keelhaul_sim_cluster::{
-    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, Mistake, count, simulate, simulate_all,
+    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_STRIKE_SEED, Mistake, count,
+    simulate, simulate_all,
 };
 
 const SEEDS: u64 = 200;
@@ -86,6 +87,19 @@ fn every_promise_holds_with_mirrors() {
     for kind in ["certificates: overflow", "certificates: never", "bodies after a certificate"] {
         assert!(coverage[&format!("chains with {kind}")] > 0, "there were no chains with {kind}");
     }
+}
+
+#[test]
+fn every_promise_holds_while_requests_are_struck() {
+    let (jobs, mut failures) = (thread::available_parallelism().map_or(1, NonZeroUsize::get), Vec::new());
+    let mut coverage = Coverage::new();
+    simulate_all(FIRST_STRIKE_SEED..FIRST_STRIKE_SEED + SEEDS / 8, jobs, |outcome| {
+        outcome.coverage.iter().for_each(|(name, &times)| count(&mut coverage, name, times));
+        failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
+        true
+    });
+    assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+    assert!(coverage["requests struck"] > 100 && coverage["faults during objections"] > 25, "{coverage:?}");
 }
 
 #[test]

@@ -42,11 +42,6 @@ impl Reservation {
         place: Place::Anywhere,
         answered: Duration::ZERO,
     };
-
-    /// How much it takes of its broker's bound on calls in flight.
-    pub fn possible_calls(&self) -> u32 {
-        self.size.possible_calls
-    }
 }
 
 #[derive(smart_default::SmartDefault)]

@@ -5,32 +5,33 @@ use keelhaul_clearing::{BrokerId, Demands};
 use keelhaul_protocol::{Time, api::Code};
 
 use super::{
-    Admission, Decision, REQUEST_CALLS_MAX, RISK_MAX, Reservation, overload::overloaded, price::Size,
-    queue::Class, submission_of, window::Place,
+    Admission, Decision, Reservation, overload::overloaded, price::Size, queue::Class,
+    rule_limits::REQUEST_CALLS_MAX, submission_of, window::Place,
 };
 use crate::{gateway::ClerkCall, job::Job};
 
 impl<Ticket> Admission<Ticket> {
-    pub(super) fn size_of_calls(&self, call: &ClerkCall) -> Size {
+    /// `None` if any is to a rule that is suspended.
+    pub(super) fn size_of_calls(&self, call: &ClerkCall, now: Time) -> Option<Size> {
         let mut size = Size::EMPTY_REQUEST;
         call.calls.iter().for_each(|&asset| size += self.rules.call_of(asset));
-        size
+        call.calls.iter().all(|&asset| self.rules.suspension_of(asset, now).is_none()).then_some(size)
     }
 
     #[expect(clippy::result_large_err, reason = "either way it holds the job")]
     pub(super) fn decide_for_clerk(
         &mut self,
         job: Job<Ticket>,
-        mut size: Size,
+        calls: Option<Size>,
         now: Time,
     ) -> Decision<Ticket> {
+        let mut size = calls.unwrap_or_default();
         let mut demands = Demands::default();
         for transaction in submission_of(&job).transactions.iter() {
             demands.add(&transaction);
             size.movements = size.movements.saturating_add(transaction.operation.steps());
         }
-        let is_suspended = !size.risk.is_zero() && now < self.limits.suspended_until;
-        if !demands.fit() || size.possible_calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || is_suspended {
+        if !demands.fit() || size.calls > REQUEST_CALLS_MAX || calls.is_none() {
             return Err((job, Code::TooLarge.because("this request could keep others waiting too long")));
         }
 
@@ -39,7 +40,6 @@ impl<Ticket> Admission<Ticket> {
         let may_go = self.rules.is_known
             && self.queue.first().is_none_or(|(class, _)| class == Class::Throttled)
             && (is_idle || self.window.room(Place::Half).is_some_and(|room| price <= room))
-            && !self.is_too_risky(size, now)
             && self.brake.check(BrokerId::VENUE).is_ok();
         if !may_go {
             return Err((job, overloaded()));

@@ -44,13 +44,10 @@ use self::{
     metrics::Metrics,
     price::{AssetRules, CallTimes, Size},
     queue::{Class, FairQueue},
-    rule_limits::{RISK_MAX, RuleLimits},
     shares::Shares,
     window::{Sample, Window},
 };
-pub(crate) use self::{
-    broker::Reservation, price::rules_set_by, rule_limits::REQUEST_CALLS_MAX, shares::Backlog,
-};
+pub(crate) use self::{broker::Reservation, shares::Backlog};
 use crate::{call::Submission, gateway::Caller, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
@@ -102,7 +99,7 @@ pub(crate) struct Admission<Ticket> {
     /// Until then less is tolerated, as overload has just been found.
     shedding_until: Time,
     deadline_timer: Periodic,
-    limits: RuleLimits,
+
     shares: Shares,
     brake: Brake,
     reviewed_at: Time,
@@ -116,7 +113,7 @@ fn submission_of<Ticket>(job: &Job<Ticket>) -> &Submission {
 impl<Ticket> Admission<Ticket> {
     pub fn new(settings: &Settings, topology: &Topology) -> Self {
         Self {
-            rules: AssetRules::new(settings.vetted_rules.clone()),
+            rules: AssetRules::default(),
             window: Window::new(
                 Duration::from_millis(settings.window_ms),
                 topology.of(Role::Gateway).count(),
@@ -132,7 +129,7 @@ impl<Ticket> Admission<Ticket> {
             bearable_at: Time::ZERO,
             shedding_until: Time::ZERO,
             deadline_timer: Periodic::new(DEADLINE_POLL),
-            limits: RuleLimits::default(),
+
             shares: Shares::new(settings),
             brake: Brake::default(),
             reviewed_at: Time::ZERO,
@@ -144,7 +141,7 @@ impl<Ticket> Admission<Ticket> {
     pub fn push(&mut self, job: Job<Ticket>, now: Time) -> Option<Decision<Ticket>> {
         self.window.note_if_idle(now);
         if let Caller::Clerk(call) = &job.ticket {
-            let size = self.size_of_calls(call);
+            let size = self.size_of_calls(call, now);
             return Some(self.decide_for_clerk(job, size, now));
         }
         let id = submission_of(&job).broker;
@@ -258,7 +255,7 @@ impl<Ticket> Admission<Ticket> {
         }
         self.window.in_flight[place as usize] -= price;
         self.brokers[id].sent -= size;
-        self.limits.risk_in_flight -= size.risk;
+
         self.has_more_room = true;
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
             self.metrics.execution.add(id, (price::fixed(size) + rule_time).as_secs_f64());
@@ -290,8 +287,6 @@ impl<Ticket> Admission<Ticket> {
         }
         assert_eq!(self.window.in_flight, by_place);
         assert!(sent.iter().all(|(&id, &size)| self.brokers[id].sent == size));
-        let risk = sent.values().map(|size| size.risk).sum();
-        assert!(self.limits.risk_in_flight == risk && risk <= RISK_MAX);
 
         let (mut count, mut backlog, mut usual) = (0, Duration::ZERO, Duration::ZERO);
         for broker in self.queue.all().map(|id| &self.brokers[id]) {

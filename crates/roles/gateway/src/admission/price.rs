@@ -4,20 +4,18 @@
 //! through.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::{AddAssign, SubAssign},
     time::Duration,
 };
 
-use keelhaul_clearing::{AssetId, Operation, Packed, RuleId, SETTLE_COST_MAX, Seq, Transaction};
+use keelhaul_clearing::{AssetId, Operation, RuleId, SETTLE_COST_MAX, Seq, Transaction};
 use keelhaul_protocol::{
     Time,
-    log::LogIndex,
     results::{
         Progress,
         rule_list::{RuleCursor, RulePage},
     },
-    timing::GATEWAY_CALL_TIMEOUT,
 };
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
@@ -44,10 +42,7 @@ pub(super) struct Size {
     pub movements: u32,
     /// Calls to rules.
     pub calls: u32,
-    /// Those, and the movements of assets that are about to get a rule.
-    pub possible_calls: u32,
-    /// The longest that those of the calls can take whose rules the venue has not vetted.
-    pub risk: Duration,
+
     /// The longest that all of the calls can take.
     pub worst: Duration,
 }
@@ -56,8 +51,7 @@ impl AddAssign for Size {
     fn add_assign(&mut self, other: Self) {
         self.movements += other.movements;
         self.calls += other.calls;
-        self.possible_calls += other.possible_calls;
-        self.risk += other.risk;
+
         self.worst += other.worst;
     }
 }
@@ -66,29 +60,14 @@ impl SubAssign for Size {
     fn sub_assign(&mut self, other: Self) {
         self.movements -= other.movements;
         self.calls -= other.calls;
-        self.possible_calls -= other.possible_calls;
-        self.risk -= other.risk;
+
         self.worst -= other.worst;
     }
 }
 
 impl Size {
     /// That of a request with nothing in it.
-    pub const EMPTY_REQUEST: Self =
-        Self { movements: 1, calls: 0, possible_calls: 0, risk: Duration::ZERO, worst: Duration::ZERO };
-
-    /// The greater of two calls, in each respect.
-    fn max(self, other: Self) -> Self {
-        let (calls, possible_calls) =
-            (self.calls.max(other.calls), self.possible_calls.max(other.possible_calls));
-        Self {
-            movements: 0,
-            calls,
-            possible_calls,
-            risk: self.risk.max(other.risk),
-            worst: self.worst.max(other.worst),
-        }
-    }
+    pub const EMPTY_REQUEST: Self = Self { movements: 1, calls: 0, worst: Duration::ZERO };
 }
 
 /// The price of a request without its calls.
@@ -97,6 +76,7 @@ pub(super) fn fixed(size: Size) -> Duration {
 }
 
 /// Which assets have a rule.
+#[derive(Default)]
 pub(crate) struct AssetRules {
     /// A resolver announces this digest of the assets' rules, so that a gateway asks for them only when they change.
     pub digest: u64,
@@ -106,8 +86,7 @@ pub(crate) struct AssetRules {
     pub is_known: bool,
     /// Changes whenever a request may have another size than before.
     pub(super) version: u32,
-    /// `None` if the venue vouches for every rule that it installs.
-    vetted: Option<BTreeSet<u32>>,
+
     /// How far it has read their list, and the transaction after which it last did.
     pub cursor: Option<RuleCursor>,
     pub read_after: Seq,
@@ -115,75 +94,32 @@ pub(crate) struct AssetRules {
     calls: Calls,
     /// A list that is being read anew, and takes the place of `calls` once it is whole.
     next_calls: Option<Calls>,
-    /// By the asset, and the `risk` and `worst` of a call. Any of an asset's may be the one that stays, so the greatest counts.
-    expected: BTreeMap<(AssetId, Duration, Duration), Expected>,
+    /// The rules whose calls were struck, and until when none is taken.
+    suspended_until: BTreeMap<RuleId, Time>,
 }
 
-/// The size of one call, for each asset that has a rule.
 #[derive(Default)]
 struct Calls {
-    /// Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
-    by_asset: FxHashMap<AssetId, Size>,
-    /// How many assets have each `risk`, and each `worst`.
-    counts: [BTreeMap<Duration, i32>; 2],
+    /// Each asset's rule and `cost_max`. Only the venue chooses the keys, so an unkeyed hash cannot be flooded.
+    by_asset: FxHashMap<AssetId, (RuleId, u32)>,
+    /// How many assets have each `cost_max`.
+    counts: BTreeMap<u32, i32>,
 }
 
 impl Calls {
-    fn set(&mut self, asset: AssetId, call: Option<Size>) {
+    fn set(&mut self, asset: AssetId, call: Option<(RuleId, u32)>) {
         let before = match call {
             Some(call) => self.by_asset.insert(asset, call),
             None => self.by_asset.remove(&asset),
         };
-        for (call, change) in call.map(|it| (it, 1)).into_iter().chain(before.map(|it| (it, -1))) {
-            for (counts, time) in self.counts.iter_mut().zip([call.risk, call.worst]) {
-                let count = counts.remove(&time).unwrap_or(0) + change;
-                counts.extend((count > 0).then_some((time, count)));
-            }
+        for ((_, cost_max), change) in call.map(|it| (it, 1)).into_iter().chain(before.map(|it| (it, -1))) {
+            let count = self.counts.remove(&cost_max).unwrap_or(0) + change;
+            self.counts.extend((count > 0).then_some((cost_max, count)));
         }
     }
-
-    /// The greatest of them, in each respect.
-    fn greatest(&self) -> Size {
-        let [risk, worst] =
-            self.counts.each_ref().map(|counts| counts.keys().next_back().copied().unwrap_or_default());
-        let calls = u32::from(!self.by_asset.is_empty());
-        Size { movements: 0, calls, possible_calls: calls, risk, worst }
-    }
-}
-
-/// A `set_rule` that is on its way. Meanwhile a movement counts as the worse of its two calls, in every
-/// bound but in no price.
-struct Expected {
-    /// By then it is in the log if it ever will be, and so at or before the entry that is then the last.
-    ends_at: Time,
-    through: Option<LogIndex>,
 }
 
 impl AssetRules {
-    pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
-        let (cursor, read_after, calls, next_calls, expected) = Default::default();
-        Self {
-            digest: 0,
-            is_asking: false,
-            is_known: false,
-            has_more: false,
-            version: 0,
-            vetted,
-            cursor,
-            read_after,
-            calls,
-            next_calls,
-            expected,
-        }
-    }
-
-    fn call(&self, rule: RuleId, cost_max: u32) -> Size {
-        let worst = worst_case_time(cost_max);
-        let is_vetted = self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
-        let risk = if is_vetted { Duration::ZERO } else { worst };
-        Size { movements: 0, calls: 1, possible_calls: 1, risk, worst }
-    }
-
     /// Whether there is more of the list to read. A resolver's progress may be older than the last page.
     pub fn is_behind(&self, progress: &Progress) -> bool {
         self.has_more || (self.digest != progress.rules_digest && progress.executed >= self.read_after)
@@ -195,7 +131,7 @@ impl AssetRules {
             self.next_calls = Some(Calls::default());
         }
         for &(asset, rule, cost_max) in &page.assets {
-            let call = (rule != RuleId::NONE).then(|| self.call(rule, cost_max));
+            let call = (rule != RuleId::NONE).then_some((rule, cost_max));
             self.next_calls.as_mut().unwrap_or(&mut self.calls).set(asset, call);
         }
         (self.cursor, self.read_after, self.has_more) = (Some(page.next), seq, page.digest.is_none());
@@ -208,91 +144,55 @@ impl AssetRules {
         self.version = self.version.wrapping_add(has_changed.into());
     }
 
-    /// Takes in that these assets are about to get these rules. The resolvers tell of one only once it is in force.
-    pub fn expect(&mut self, assets: &[(AssetId, RuleId, u32)], now: Time) {
-        self.version = self.version.wrapping_add(1);
-        for &(asset, rule, cost_max) in assets {
-            let (call, ends_at) = (self.call(rule, cost_max), now + GATEWAY_CALL_TIMEOUT);
-            self.expected.insert((asset, call.risk, call.worst), Expected { ends_at, through: None });
+    /// Takes in for how much longer some rules are suspended.
+    pub fn suspend(&mut self, rules: &[(RuleId, Duration)], now: Time) {
+        self.suspended_until.retain(|_, until| now < *until);
+        for &(rule, time) in rules {
+            let is_news = self.suspended_until.insert(rule, now.saturating_add(time)).is_none();
+            self.version = self.version.wrapping_add(is_news.into());
         }
     }
 
-    /// Forgets each `set_rule` whose effect is known by now, if it had any. In a stall that is long after its call has ended.
-    pub fn review(&mut self, committed: LogIndex, progress: &Progress, now: Time) {
-        let is_current = self.digest == progress.rules_digest;
-        self.expected.retain(|_, Expected { ends_at, through }| {
-            now < *ends_at || progress.index < *through.get_or_insert(committed) || !is_current
-        });
-    }
-
-    /// The `risk` and `worst` of the greatest of an asset's coming rules that have no more than this risk.
-    fn greatest_expected(&self, asset: AssetId, risk_max: Duration) -> Option<(Duration, Duration)> {
-        let (&(its_asset, risk, worst), _) =
-            self.expected.range(..=(asset, risk_max, Duration::MAX)).next_back()?;
-        (its_asset == asset).then_some((risk, worst))
+    /// For how much longer an asset's rule is suspended, if it is.
+    #[inline]
+    pub(super) fn suspension_of(&self, asset: AssetId, now: Time) -> Option<Duration> {
+        if self.suspended_until.is_empty() {
+            return None;
+        }
+        let (rule, _) = self.calls.by_asset.get(&asset)?;
+        self.suspended_until.get(rule)?.checked_sub(now)
     }
 
     /// Only the state says which asset an instruction or a reservation is in, so each counts as a call to the worst rule.
     /// What they turn out to take then sets the broker's price for a call.
     fn calls_of_unknown_assets(&self, count: u32) -> Size {
-        let coming = self.expected.keys().map(|&(_, risk, worst)| Size {
-            possible_calls: 1,
-            risk,
-            worst,
-            ..Size::default()
-        });
-        let call = coming.fold(self.calls.greatest(), Size::max);
+        let Some(&cost_max) = self.calls.counts.keys().next_back() else { return Size::default() };
         let time_max = worst_case_time(SETTLE_COST_MAX as u32) + worst_case_time(0) * count;
-        let [risk, worst] = [call.risk, call.worst].map(|time| (time * count).min(time_max));
-        Size {
-            movements: 0,
-            calls: call.calls * count,
-            possible_calls: call.possible_calls * count,
-            risk,
-            worst,
-        }
+        Size { movements: 0, calls: count, worst: time_max.min(worst_case_time(cost_max) * count) }
     }
 
     /// The size of some transactions with one more.
     pub(super) fn add(&self, mut size: Size, transaction: &Transaction) -> Size {
         size.movements += transaction.operation.steps();
-        let ordered = match transaction.operation {
-            Operation::Settle { .. } | Operation::Capture { .. } => {
-                size += self.calls_of_unknown_assets(transaction.operation.steps());
-                None
-            }
-            Operation::Order { asset, .. } => Some(asset),
-            _ => None,
-        };
-        for asset in transaction.movements().iter().map(|movement| movement.asset()).chain(ordered) {
-            size += self.call_of(asset);
+        if matches!(transaction.operation, Operation::Settle { .. } | Operation::Capture { .. }) {
+            size += self.calls_of_unknown_assets(transaction.operation.steps());
         }
+        called_assets(transaction).for_each(|asset| size += self.call_of(asset));
         size
     }
 
     /// The size of one call to an asset's rule.
     #[inline]
     pub(super) fn call_of(&self, asset: AssetId) -> Size {
-        let mut call = self.calls.by_asset.get(&asset).copied().unwrap_or_default();
-        if let Some((risk, worst)) = self.greatest_expected(asset, Duration::MAX) {
-            // An unvetted rule's `worst` is its `risk`, so only a vetted one can have a greater.
-            let worst = self.greatest_expected(asset, Duration::ZERO).map_or(worst, |it| worst.max(it.1));
-            let (risk, worst) = (call.risk.max(risk), call.worst.max(worst));
-            call = Size { possible_calls: 1, risk, worst, ..call };
-        }
-        call
+        let call = |&(_, cost_max): &_| Size { movements: 0, calls: 1, worst: worst_case_time(cost_max) };
+        self.calls.by_asset.get(&asset).map_or_else(Size::default, call)
     }
 }
 
-/// The assets that these transactions would give a rule, each with that rule and its `cost_max`.
-pub(crate) fn rules_set_by(transactions: &Packed<Transaction>) -> Vec<(AssetId, RuleId, u32)> {
-    let set_by = |transaction: Transaction| match transaction.operation {
-        Operation::SetRule { asset, rule, cost_max, .. } if rule != RuleId::NONE => {
-            Some((asset, rule, cost_max))
-        }
-        _ => None,
-    };
-    transactions.iter().filter_map(set_by).collect()
+/// The assets whose rules a transaction would call, as far as it names them.
+pub(super) fn called_assets(transaction: &Transaction) -> impl Iterator<Item = AssetId> {
+    let ordered = if let Operation::Order { asset, .. } = transaction.operation { Some(asset) } else { None };
+    transaction.movements().iter().map(|movement| movement.asset()).chain(ordered)
 }
 
 /// What one broker's latest calls took, as the resolvers measured it. Both sums fade as it makes more calls.
@@ -376,7 +276,7 @@ fn a_settle_counts_as_its_items_with_the_worst_rule_and_a_range_as_its_accounts(
         let items = Vec::from_iter((0..count).map(|id| format!(r#"{{"seller":1,"buyer":2,"ref":{id}}}"#)));
         format!(r#"{{"op":"settle","by":1,"items":[{}]}}"#, items.join(","))
     };
-    let mut rules = AssetRules::new(Some([1].into()));
+    let mut rules = AssetRules::default();
     assert_eq!(size(&rules, settle(9)), Size { movements: 9, ..Size::default() });
 
     rules.learn(
@@ -387,8 +287,8 @@ fn a_settle_counts_as_its_items_with_the_worst_rule_and_a_range_as_its_accounts(
             vec![(AssetId(1), RuleId(1), 10_000_000), (AssetId(2), RuleId(2), 1_000)],
         ),
     );
-    let (risk, worst) = (3 * worst_case_time(1_000), 3 * worst_case_time(10_000_000));
-    assert_eq!(size(&rules, settle(3)), Size { movements: 3, calls: 3, possible_calls: 3, risk, worst });
+    let worst = 3 * worst_case_time(10_000_000);
+    assert_eq!(size(&rules, settle(3)), Size { movements: 3, calls: 3, worst });
     assert!(size(&rules, settle(256)).worst < 17 * worst_case_time(10_000_000));
     let range = r#"{"op":"pay_holders","by":1,"asset":1,"first":0,"count":700}"#;
     assert_eq!(size(&rules, range.to_owned()), Size { movements: 700, ..Size::default() });
@@ -396,11 +296,11 @@ fn a_settle_counts_as_its_items_with_the_worst_rule_and_a_range_as_its_accounts(
 
 #[test]
 fn a_list_of_rules_that_begins_anew_counts_only_once_it_is_whole_and_a_change_at_once() {
-    let mut rules = AssetRules::new(None);
+    let mut rules = AssetRules::default();
     let mut learn = |is_first, digest, asset, rule, cost_max| {
         let assets = vec![(AssetId(asset), RuleId(rule), cost_max)];
         rules.learn(Seq(1), &RulePage { is_first, assets, next: RuleCursor::After(Seq(1)), digest });
-        (rules.calls.by_asset.len(), rules.calls.greatest().worst)
+        (rules.calls.by_asset.len(), rules.calls_of_unknown_assets(1).worst)
     };
     assert_eq!(learn(true, Some(1), 1, 1, 9_000), (1, worst_case_time(9_000)));
     assert_eq!(learn(true, None, 2, 1, 5_000), (1, worst_case_time(9_000)));

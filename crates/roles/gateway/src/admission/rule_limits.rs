@@ -1,7 +1,7 @@
 //! Bounds the harm of calls to rules that take far longer than their price said.
 //!
-//! A request may make only so many calls, and a broker may have only so many in flight. Calls to rules that the venue has not
-//! vetted count at their worst, and so do all calls of a broker that has stalled the log.
+//! The resolvers strike such calls, and name the broker or the rule. A rule that is named is suspended, and the calls of a broker
+//! that is named count at their worst. A request may also make only so many calls.
 
 use std::time::Duration;
 
@@ -14,37 +14,26 @@ use keelhaul_protocol::{
 };
 use tracing::warn;
 
-use super::{Admission, Reservation, THROTTLE_TIME, price::Size};
+use super::{
+    Admission, Reservation, THROTTLE_TIME,
+    price::{Size, called_assets},
+};
 use crate::call::Submission;
 
-/// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
+/// A price is only an average, so this bounds the calls of one request.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
-/// A broker that uses half of its bound earns room for one more call with each that is answered, up to so many. With a fixed
-/// bound its rate would fall just when results are slow, and it could never catch up.
-const EARNED_CALLS_MAX: u32 = 3 * REQUEST_CALLS_MAX;
-/// The longest that the calls to unvetted rules can take which one gateway has in flight. A broker that has stalled the
-/// log is held to this for all of its calls.
-pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
-/// A request that calls them and takes over a tenth of that has all of them suspended here, for this long.
-const SUSPENSION: Duration = Duration::from_secs(600);
+/// The longest that the calls in flight can take, of a broker that has stalled the log.
+const RISK_MAX: Duration = Duration::from_millis(250);
 const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
 
-/// What a gateway knows of all brokers' calls.
-#[derive(Default)]
-pub(super) struct RuleLimits {
-    pub risk_in_flight: Duration,
-    /// Until then no call to an unvetted rule is taken.
-    pub suspended_until: Time,
-}
-
-/// What it knows of one broker's.
+/// What a gateway knows of one broker's calls.
 #[derive(Default)]
 pub(super) struct Record {
     /// By when its calls in flight should be answered. It is kept only until they have been measured.
     pub calls_due: Time,
     measured_at: Time,
-    earned_calls: u32,
+
     /// Until then its requests are limited by their price, as one of them has held up the log.
     limited_until: Time,
     /// Until then its calls are counted at their worst, whatever they have lately taken, as it has stalled the log.
@@ -58,7 +47,7 @@ impl Record {
     fn allows(&self, worst: Duration, next: Size, is_alone: bool, now: Time) -> bool {
         now >= self.distrusted_until
             || worst <= RISK_MAX
-            || (is_alone && next.possible_calls <= GROUP_CALLS_MAX && now >= self.groups_barred_until)
+            || (is_alone && next.calls <= GROUP_CALLS_MAX && now >= self.groups_barred_until)
     }
 }
 
@@ -80,24 +69,27 @@ impl<Ticket> Admission<Ticket> {
             if !demands.fit() {
                 return Err(too_large(fits));
             }
+            if let Some(wait) =
+                called_assets(&transaction).find_map(|asset| self.rules.suspension_of(asset, now))
+            {
+                return Err(too_slow(
+                    "it calls a rule that is suspended, as its calls have held up the log",
+                    wait,
+                ));
+            }
             size = self.rules.add(size, &transaction);
             if is_venues {
                 is_bulk &= transaction.movements().is_empty();
-                size.risk = Duration::ZERO;
+
                 continue;
             }
             let is_too_slow = broker.call_times.price(size) > price_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
-            if size.possible_calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
+            if size.calls > REQUEST_CALLS_MAX || (is_too_slow && can_split) {
                 return Err(too_large(fits));
             }
-            if !size.risk.is_zero() && now < self.limits.suspended_until {
-                return Err(too_slow(
-                    "it calls an unvetted rule, and one of those was slow",
-                    self.limits.suspended_until - now,
-                ));
-            }
+
             if is_too_slow && is_throttled {
                 // Only a result can lower its price, so the renewals must come to an end.
                 let end = broker.record.measured_at + time_max * PENALTY_FACTOR;
@@ -128,7 +120,7 @@ impl<Ticket> Admission<Ticket> {
 
     /// Whether a broker's next request must wait for one of its own results.
     pub(super) fn has_too_many_calls(&self, id: BrokerId, next: Size, now: Time) -> bool {
-        if next.possible_calls == 0 {
+        if next.calls == 0 {
             return false;
         }
         let broker = &self.brokers[id];
@@ -138,20 +130,8 @@ impl<Ticket> Admission<Ticket> {
             true => times.surprise() * sent.calls > self.window.span() / 4,
             false => sent.calls > 0 && sent.calls + next.calls > GROUP_CALLS_MAX && now > record.calls_due,
         };
-        let calls = sent.possible_calls + next.possible_calls;
-        let is_earned = || {
-            calls <= REQUEST_CALLS_MAX + record.earned_calls
-                && times.price(Size { calls, ..next }) <= self.window.request_time_max()
-        };
-        let is_over_bound = (calls > REQUEST_CALLS_MAX && !is_earned())
-            || !record.allows(sent.worst + next.worst, next, sent.possible_calls == 0, now);
-        (is_mispriced && next.calls > 0) || (is_over_bound && id != BrokerId::VENUE)
-    }
-
-    /// Whether it must wait for anybody's calls to unvetted rules.
-    pub(super) fn is_too_risky(&self, next: Size, now: Time) -> bool {
-        !next.risk.is_zero()
-            && (now < self.limits.suspended_until || self.limits.risk_in_flight + next.risk > RISK_MAX)
+        is_mispriced
+            || (id != BrokerId::VENUE && !record.allows(sent.worst + next.worst, next, sent.calls == 0, now))
     }
 
     /// Takes in what a request's calls were said to take, and for how much of that the log can have been `held_up`.
@@ -172,13 +152,6 @@ impl<Ticket> Admission<Ticket> {
             broker.call_times.add(size.calls, rule_time, broker.queued.calls + broker.sent.calls);
             broker.record.measured_at = now;
             self.call_times.add(size.calls, rule_time, 0);
-            let earned = &mut broker.record.earned_calls;
-            if 2 * (broker.sent.calls + broker.queued.calls + size.calls) > REQUEST_CALLS_MAX + *earned {
-                *earned = (*earned + size.calls).min(EARNED_CALLS_MAX);
-            }
-        }
-        if !size.risk.is_zero() && rule_time > RISK_MAX / 10 {
-            self.limits.suspended_until = now + SUSPENSION;
         }
         if held_up > HOLDUP_MIN {
             self.on_holdup(Holdup { broker: id, time: held_up, ago: Duration::ZERO }, now);
@@ -214,10 +187,10 @@ impl<Ticket> Admission<Ticket> {
 
 fn too_large(fits: u32) -> Failure {
     let message = match fits {
-        0 => "its first transaction calls unvetted rules that could keep others waiting too long: make fewer calls in \
-              one group, or have the venue vet them or lower their assets' `cost_max`"
-            .to_owned(),
-        _ => format!("this request could keep others waiting too long: send its first {fits} transactions alone"),
+        0 => "its first transaction could keep others waiting too long".to_owned(),
+        _ => format!(
+            "this request could keep others waiting too long: send its first {fits} transactions alone"
+        ),
     };
     Code::TooLarge.because(message).with_fits(fits)
 }

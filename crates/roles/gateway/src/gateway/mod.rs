@@ -237,9 +237,7 @@ impl<Ticket> Gateway<Ticket> {
     fn review(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.admission.review(self.cluster.backlog(), now);
-        if self.cluster.has_log(now) {
-            self.admission.rules.review(self.cluster.committed(), &self.cluster.progress, now);
-        }
+
         self.announce_keys(now, io);
     }
 
@@ -325,8 +323,10 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
             Message::KeysVersion(version) => self.on_keys_version(from, version, now),
-            Message::ComingRules(assets) => self.admission.rules.expect(&assets, now),
             Message::Clerk(message) => self.on_clerk(from, message, io),
+            Message::Results(ResultMessage::SuspendedRules(rules)) => {
+                self.admission.rules.suspend(&rules, now)
+            }
             Message::Room(room) => self.cluster.disk_brake.on_warning(from, room, now),
             Message::Report(report) => self.cluster.on_report(from, report, now),
             _ => {}

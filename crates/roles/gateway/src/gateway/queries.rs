@@ -99,7 +99,8 @@ impl<Ticket> Gateway<Ticket> {
         let progress = &self.cluster.progress;
         let rules = &mut self.admission.rules;
         rules.is_known |= rules.digest == progress.rules_digest && self.cluster.is_connected(io.now());
-        // A gateway that has just started was not told of the rules that wait in the log, so it lets those be set first.
+
+        // A gateway that has just started lets the rules that wait in the log be set first.
         let may_ask = rules.is_known || self.is_ready;
         if rules.is_behind(progress) && !rules.is_asking && may_ask {
             rules.is_asking = true;

@@ -2,17 +2,17 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Outcome, Seq};
+use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
-    Io, Message, Role, Time,
-    api::{Code, Failure},
+    Io, Time,
+    api::{Code, Failure, Share},
     results::{BundleResult, Disposition, reasons_of},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 
 use super::{Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
-    admission::{Decision, QUEUE_TIMEOUT, is_urgent, rules_set_by},
+    admission::{Decision, QUEUE_TIMEOUT, is_urgent},
     call::{Provenance, Reply, numbered},
     disk_brake::Growth,
     duplicates::Found,
@@ -65,7 +65,6 @@ impl<Ticket> Gateway<Ticket> {
             return self.refuse_unless_duplicate(job, failure, io);
         }
         if is_submission {
-            self.announce_rules(&job, now, io);
             if let Some(decision) = self.admission.push(job, now) {
                 self.carry_out(decision, io);
             }
@@ -74,18 +73,6 @@ impl<Ticket> Gateway<Ticket> {
             self.send(job);
         } else {
             self.fail(job.ticket, Code::Overloaded.because("too many reads wait for the log"));
-        }
-    }
-
-    /// Has every gateway count an asset's movements as calls, from before its new rule is in the log.
-    fn announce_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
-        let Some(submission) = job.submission().filter(|it| it.broker == BrokerId::VENUE) else { return };
-        let assets = rules_set_by(&submission.transactions);
-        if !assets.is_empty() {
-            self.admission.rules.expect(&assets, now);
-            for other in self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id) {
-                io.send(other, Message::ComingRules(assets.clone()));
-            }
         }
     }
 
@@ -207,6 +194,10 @@ impl<Ticket> Gateway<Ticket> {
                         self.on_repeat(job, precedent, original, answer.seq, io);
                         continue;
                     }
+                    if disposition == Disposition::Struck {
+                        self.refuse_unless_duplicate(job, struck(), io);
+                        continue;
+                    }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
                     self.finish_job(job, disposition, answer, timing, &mut outcomes);
                 }
@@ -248,7 +239,7 @@ impl<Ticket> Gateway<Ticket> {
             Disposition::LastVenueKey => {
                 Code::Forbidden.because("this is the venue's last key: add another first")
             }
-            Disposition::Repeat(_) => unreachable!("a repeat has its own way"),
+            Disposition::Repeat(_) | Disposition::Struck => unreachable!("each has its own way"),
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }
@@ -269,6 +260,10 @@ impl<Ticket> Gateway<Ticket> {
         };
         self.fail(job.ticket, failure);
     }
+}
+
+fn struck() -> Failure {
+    Code::Overloaded.because("this request was struck from the log and not applied, as this broker's calls to rules, or a rule that it calls, held up the others").over_share(Share::Execution, None)
 }
 
 fn halted() -> Failure {

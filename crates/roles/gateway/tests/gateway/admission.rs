@@ -29,9 +29,6 @@ fn far_scene(capacity: u64, distance_ms: u64) -> Scene {
 }
 
 /// One broker has half of it, a twentieth comes in baskets, and it begins after a quiet spell.
-///
-/// With the quickest rule that broker makes 2,666 calls in 10 ms. That is more than one may have in flight at a gateway,
-/// so the log must then be nearer, or the calls be spread.
 #[test]
 fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take() {
     for (rule_us, distance_ms) in [(0, 10), (1, 2), (20, 10), (150, 10)] {
@@ -40,7 +37,6 @@ fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_
     step_from_idle(1, 10, |large| Load { brokers: 1..3, is_spread: true, ..large });
 }
 
-/// That broker's calls then take nearly all of its bound, so they must not travel in one bundle.
 #[test]
 fn so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_3_ms_from_the_log() {
     step_from_idle(1, 3, |large| large);
@@ -78,10 +74,9 @@ fn calls_that_waited_in_their_sockets_are_served_and_that_time_counts_towards_th
     }
 }
 
-/// It then has about five sixths of its 2,048 calls in flight.
 #[test]
-fn one_broker_at_a_distant_gateway_is_served_as_far_as_its_calls_in_flight_allow() {
-    for (distance_ms, rate) in [(10, 120_000), (20, 70_000), (40, 40_000)] {
+fn one_broker_at_a_distant_gateway_is_served_however_many_calls_it_has_in_flight() {
+    for (distance_ms, rate) in [(10, 120_000), (20, 70_000), (40, 40_000), (40, 266_000)] {
         step_from_idle(1, distance_ms, |large| Load { rate, ..large });
     }
 }

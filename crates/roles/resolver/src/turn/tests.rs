@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     Message, NodeId, Topology,
     archive::Block,
     keys::{KeyGrant, KeyProof},
-    log::{Bundle, Channel, Command, KeyChange, LogEntry},
+    log::{Bundle, Channel, Command, KeyChange, LogEntry, Request},
     results::{Read, ReadResult},
 };
 

@@ -7,6 +7,8 @@ mod cost_estimator;
 mod doubts;
 mod hot_accounts;
 
+use std::time::Duration;
+
 use keelhaul_clearing::{Seq, Transaction, View};
 use keelhaul_engine::{Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
 use keelhaul_protocol::{Io, Report};
@@ -82,7 +84,7 @@ impl Validator {
         self.usage = UsageMeter::default();
     }
 
-    /// Has the engine take a [step](Engine::step), and returns how many transactions it executed and what it packed.
+    /// Has the engine take a [step](Engine::step), and returns how many transactions it executed, what it packed, and how long that took.
     pub fn execute(
         &mut self,
         state: &mut State,
@@ -91,12 +93,13 @@ impl Validator {
         run_lengths: &[usize],
         jobs: Vec<Job<'_>>,
         io: &dyn Io,
-    ) -> (usize, Vec<Executed>) {
+    ) -> (usize, Vec<Executed>, Duration) {
         let is_behind = self.engine.workers.backlog >= self.engine.workers.size_min;
         let began = io.now();
         let Step { executed: count, packed, calls } =
             self.engine.step(state, first, transactions, run_lengths, jobs);
-        self.usage.on_calls(calls, io.now() - began);
+        let elapsed = io.now() - began;
+        self.usage.on_calls(calls, elapsed);
         let sample_period = 1 + calls.len() / ESTIMATOR_SAMPLE;
         for (place, call) in calls.iter().enumerate() {
             self.calls.count(call);
@@ -130,7 +133,7 @@ impl Validator {
         }
         self.costs.transactions += count as u64;
         self.hottest.sample(first, &transactions[..count]);
-        (count, packed)
+        (count, packed, elapsed)
     }
 
     /// Transactions executed, and the re-runs among their rules.

@@ -11,6 +11,7 @@ mod disaster;
 #[cfg(test)]
 mod gaps;
 mod mistakes;
+mod objections;
 #[cfg(test)]
 mod prefix;
 #[cfg(test)]
@@ -103,7 +104,7 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng).at_level_of(seed).with_mirrors_of(seed);
+        let scenario = Scenario::draw(&mut rng).at_level_of(seed).with_mirrors_of(seed).with_strikes_of(seed);
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);
@@ -131,6 +132,7 @@ impl Run {
             self.await_health()?;
             self.single_fault()?;
         }
+        keelhaul_engine::simulate_slow_calls(self.cluster.scenario.has_strikes);
         self.storm()?;
         if self.rng.random() {
             self.run_degraded()?;
@@ -145,6 +147,7 @@ impl Run {
             self.heal()?;
         }
         if self.has_disaster {
+            keelhaul_engine::simulate_slow_calls(self.cluster.scenario.has_strikes);
             self.suffer_disaster()?;
             self.heal()?;
         }
@@ -255,6 +258,9 @@ impl Run {
                 &mut self.cluster,
             );
             self.pass_some(1..gap_ms)?;
+            if self.cluster.scenario.has_strikes {
+                self.disturb_objections()?;
+            }
             // By now the fault has struck, so the archives' health shows it.
             self.store_mistakes.deal(&mut self.cluster, &mut self.coverage);
             self.is_trading = self.rng.random_ratio(7, 8);
@@ -309,6 +315,8 @@ impl Run {
             let has_read = record.reads.iter().any(|it| it.sent > began && it.answer.is_ok());
             (!has_written || !has_read).then(|| format!("requests fail: {}", run.clients.last_error))
         })?;
+        // A request that calls a slow rule would be struck for ever.
+        keelhaul_engine::simulate_slow_calls(false);
         self.is_trading = false;
         self.wait(|run| {
             run.clients.settle(&mut run.cluster);
@@ -366,6 +374,9 @@ impl Run {
         self.cluster.count_certificates(&mut self.coverage).map_err(|error| Check::Chain.fails(error))?;
         self.cluster.coverage(&mut self.coverage);
         self.store_mistakes.check(&self.coverage)?;
+        if self.cluster.scenario.has_strikes {
+            count(&mut self.coverage, "requests struck", self.fork_detector.borrow().struck_count());
+        }
         let totals = [
             ("transactions", summary.transactions),
             ("submits acknowledged", summary.acknowledged),

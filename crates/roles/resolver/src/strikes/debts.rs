@@ -1,0 +1,218 @@
+//! Finds the brokers and the rules whose calls are holding up the log. No result depends on it.
+//!
+//! A gateway lets in what it can afford at a broker's usual price. So slowness alone is no offence, and what a call
+//! takes beyond a generous allowance for the usual is *debt*. Debts lapse as soon as the log has moved on.
+//!
+//! Nobody must be blamed for a machine. So calls that ran here count by processor time, and those that ran on
+//! executors by their cost, or by the time that has passed if that is less.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{BrokerId, RuleId, Seq};
+use keelhaul_engine::{Engine, Source};
+use keelhaul_protocol::{
+    Io, Time,
+    log::{LogIndex, rulings::Suspect},
+};
+use keelhaul_rules::worst_case_time;
+
+use crate::pipeline::Pipeline;
+
+/// What a unit of an honest rule's cost takes, in seconds, and what is allowed for each that a broker's calls usually have.
+const UNIT_SECONDS: f32 = 0.25e-9;
+const UNIT_ALLOWANCE: f32 = 4.0 * UNIT_SECONDS;
+/// What any call that runs here is allowed besides.
+const CALL_ALLOWANCE: f32 = 5e-6;
+/// Until a broker has made calls, they are taken to cost this much. A gateway guesses as much.
+const FIRST_USUAL_COST: f32 = 400_000.0;
+/// Its usual cost is the mean of about so many calls.
+const CALLS_REMEMBERED: f32 = 256.0;
+/// A rule is itself to blame for a call that takes more than one part in so many of the limit. By default that is 20 ms,
+/// which is twelve times what the dearest honest call takes.
+const SLOW_CALL_DIVISOR: f32 = 12.0;
+/// A suspect of the other resolver's, or one that was just struck, has one part in so many of the limit.
+const DOUBTED_DIVISOR: f32 = 4.0;
+/// The processor's clock is a system call, and is not read for a shorter step.
+const TIMED_STEP_MIN: Duration = Duration::from_micros(500);
+/// Some kernels move that clock only so often.
+const PROCESSOR_TICK: Duration = Duration::from_millis(10);
+
+/// Calls that all waited in the log at once.
+#[derive(Clone, Copy, Default)]
+struct Debt {
+    /// The last entry that was waiting when the first of them was made.
+    through: LogIndex,
+    seconds: f32,
+}
+
+#[derive(Clone, Copy, smart_default::SmartDefault)]
+struct Broker {
+    debt: Debt,
+    /// What its calls on executors would add, if those had one core each, and when the debt began.
+    remote_seconds: f32,
+    since: Time,
+    /// How many calls it has made since then, and their cost.
+    calls: f32,
+    cost: f32,
+    #[default(FIRST_USUAL_COST)]
+    usual_cost: f32,
+}
+
+/// Tells how much of a step's time the thread really ran.
+#[derive(Default)]
+struct ProcessorClock {
+    read: Time,
+    /// Processor time that no step has been given.
+    spare: Duration,
+}
+
+impl ProcessorClock {
+    fn take(&mut self, most: Duration, io: &dyn Io) -> Duration {
+        let before = std::mem::replace(&mut self.read, io.processor_time());
+        let available = self.spare + self.read.saturating_sub(before);
+        self.spare = available.saturating_sub(most).min(PROCESSOR_TICK);
+        available.min(most)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Debts {
+    limit_seconds: f32,
+    brokers: Vec<Broker>,
+    rules: BTreeMap<RuleId, Debt>,
+    clock: ProcessorClock,
+    /// When the step ended that is being counted.
+    now: Time,
+    /// Those that have a lower limit, and until when.
+    pub doubted: BTreeMap<Suspect, Time>,
+    /// Those that have passed their limit.
+    pub suspects: Vec<Suspect>,
+}
+
+impl Debts {
+    pub fn new(limit: Duration) -> Self {
+        Self { limit_seconds: limit.as_secs_f32(), ..Self::default() }
+    }
+
+    /// Counts the calls of the engine's last step, which took `elapsed`.
+    pub fn count(
+        &mut self,
+        engine: &Engine,
+        elapsed: Duration,
+        executors: usize,
+        pipeline: &Pipeline,
+        io: &dyn Io,
+    ) {
+        let (calls, runs) = engine.last_calls();
+        if calls.is_empty() && runs.is_empty() {
+            return;
+        }
+        self.now = io.now();
+        let (taken, overlap) = (pipeline.taken(), 1.0 / executors.max(1) as f32);
+        for (id, index, calls) in by_request(calls, |call| call.seq, pipeline) {
+            let broker = self.broker(id, index, taken);
+            let (mut cost, mut validated_cost, mut validated) = (0, 0, 0);
+            for call in calls {
+                cost += call.cost;
+                if call.source == Source::Validated {
+                    (validated_cost, validated) = (validated_cost + call.cost, validated + 1);
+                }
+            }
+            (broker.calls, broker.cost) = (broker.calls + calls.len() as f32, broker.cost + cost as f32);
+            let allowance = validated as f32 * broker.usual_cost * UNIT_ALLOWANCE;
+            let excess = (validated_cost as f32 * UNIT_SECONDS - allowance) * overlap;
+            broker.remote_seconds = (broker.remote_seconds + excess).max(0.0);
+            if excess > 0.0 {
+                self.charge(id, 0.0);
+            }
+        }
+
+        let is_timed = !runs.is_empty() && elapsed >= TIMED_STEP_MIN;
+        let running = if is_timed { self.clock.take(elapsed, io).div_duration_f32(elapsed) } else { 1.0 };
+        for (id, index, runs) in by_request(runs, |run| run.seq, pipeline) {
+            let allowance = CALL_ALLOWANCE + self.broker(id, index, taken).usual_cost * UNIT_ALLOWANCE;
+            for run in runs {
+                // A virtual machine may count its own pause as processor time.
+                let possible = 2.0 * worst_case_time(run.cost as u32).as_secs_f32();
+                let seconds = (run.time.as_secs_f32() * running).min(possible);
+                self.charge(id, seconds - allowance);
+                if seconds * SLOW_CALL_DIVISOR > self.limit_seconds {
+                    self.rules.retain(|_, debt| debt.through >= index);
+                    let debt = self.rules.entry(run.rule).or_insert(Debt { through: taken, seconds: 0.0 });
+                    debt.seconds += seconds;
+                    let seconds = debt.seconds;
+                    self.judge(Suspect::Rule(run.rule), seconds);
+                }
+            }
+        }
+    }
+
+    /// A broker that has a call in this entry, while those through `taken` wait.
+    fn broker(&mut self, id: BrokerId, index: LogIndex, taken: LogIndex) -> &mut Broker {
+        let place = usize::from(id.0);
+        if self.brokers.len() <= place {
+            self.brokers.resize(place + 1, Broker::default());
+        }
+        let broker = &mut self.brokers[place];
+        if broker.debt.through < index {
+            let usual_cost =
+                (broker.usual_cost * CALLS_REMEMBERED + broker.cost) / (CALLS_REMEMBERED + broker.calls);
+            *broker = Broker {
+                debt: Debt { through: taken, seconds: 0.0 },
+                since: self.now,
+                usual_cost,
+                ..Broker::default()
+            };
+        }
+        broker
+    }
+
+    fn charge(&mut self, id: BrokerId, seconds: f32) {
+        let Broker { debt, remote_seconds, since, .. } = &mut self.brokers[usize::from(id.0)];
+        debt.seconds = (debt.seconds + seconds).max(0.0);
+        let debt = debt.seconds + remote_seconds.min((self.now - *since).as_secs_f32());
+        self.judge(Suspect::Broker(id), debt);
+    }
+
+    fn judge(&mut self, suspect: Suspect, debt: f32) {
+        let is_over = debt * DOUBTED_DIVISOR > self.limit_seconds
+            && (debt > self.limit_seconds || self.doubted.contains_key(&suspect));
+        if is_over && !self.suspects.contains(&suspect) {
+            self.suspects.push(suspect);
+        }
+    }
+
+    /// Clears the suspects and their debts.
+    pub fn acquit(&mut self) {
+        for suspect in self.suspects.drain(..) {
+            match suspect {
+                Suspect::Broker(id) => {
+                    let broker = &mut self.brokers[usize::from(id.0)];
+                    *broker = Broker { usual_cost: broker.usual_cost, ..Broker::default() };
+                }
+                Suspect::Rule(rule) => _ = self.rules.remove(&rule),
+            }
+        }
+    }
+
+    /// Should be called many times a second.
+    pub fn review(&mut self, io: &dyn Io) {
+        self.clock.take(Duration::ZERO, io);
+        self.doubted.retain(|_, until| io.now() < *until);
+    }
+}
+
+/// Splits calls, which are in order, by their requests. Each part comes with its broker and its entry.
+fn by_request<'a, T>(
+    mut calls: &'a [T],
+    seq: impl Fn(&T) -> Seq,
+    pipeline: &Pipeline,
+) -> impl Iterator<Item = (BrokerId, LogIndex, &'a [T])> {
+    let mut requests = pipeline.numbered_from(calls.first().map_or(Seq(u64::MAX), &seq));
+    std::iter::from_fn(move || {
+        let next = seq(calls.first()?);
+        let (place, request, _, last) = requests.find(|&(.., last)| last >= next)?;
+        let own = calls.split_off(..calls.iter().take_while(|call| seq(call) <= last).count())?;
+        Some((request.sender()?, place.index, own))
+    })
+}
