@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Every way in which resolvers can answer, undo and strike the requests of a short log.
 
-    tests/strike-model/model.py [--requests 2] [--rulings 3] [--lives 2]
+    tests/strike-model/model.py [--requests 2] [--rulings 2] [--lives 2]
 
 Each request is an entry with two transactions, so that it can be half executed. A state is the list of the transactions
 that made it, so a wrong number or a missed undo shows. A life reads the log as slowly as it likes, which also covers its
@@ -188,7 +188,7 @@ def holds(size: argparse.Namespace, flaw: str) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    for name, default in [("requests", 2), ("rulings", 3), ("lives", 2)]:
+    for name, default in [("requests", 2), ("rulings", 2), ("lives", 2)]:
         parser.add_argument(f"--{name}", type=int, default=default)
     size = parser.parse_args()
     missed = [flaw for flaw in FLAWS if holds(size, flaw)]

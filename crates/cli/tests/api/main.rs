@@ -24,6 +24,7 @@ mod queries;
 mod refusals;
 mod rules;
 mod stopping;
+mod strikes;
 mod submit;
 mod submit_each;
 

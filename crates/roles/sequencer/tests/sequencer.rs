@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     archive::Position,
     chain::{ChainHash, ChainKey},
     keys::{HaltKey, HaltOrder, KeyProof},
-    log::{Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal},
+    log::{Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal, rulings::Ruling},
     settlement::BatchNumber,
 };
 use keelhaul_replicated_log::{StoppedLog, operator};
@@ -391,6 +391,23 @@ fn a_poster_can_halt_the_venue_only_with_the_referees_order() {
     assert!(!halts_after(HaltKey([0; 32]).sign(BatchNumber(3))));
     assert!(!halts_after(HaltOrder { batch: BatchNumber(4), ..genuine }));
     assert!(halts_after(genuine));
+}
+
+#[test]
+fn a_ruling_is_appended_only_if_its_proposer_has_seen_the_last_even_under_another_leader() {
+    let (mut scene, resolver) = (Scene::new(), NodeId { role: Role::Resolver, index: 0 });
+    let propose = |scene: &mut Scene, seen| {
+        scene.tell(resolver, &LogMessage::ProposeRuling(LogIndex(seen), Ruling::Stand(LogIndex(0))));
+        let leader = scene.leader().unwrap();
+        let log = entries(scene.subscribe(leader, 0, 100, true));
+        (log.len() as u64, log.iter().filter(|entry| matches!(entry, Command::Ruling(_))).count())
+    };
+    let (before, _) = propose(&mut scene, 1_000);
+    assert_eq!([propose(&mut scene, before).1, propose(&mut scene, before).1], [1, 1]);
+    let leader = scene.leader().unwrap();
+    scene.depose(leader);
+    let (end, count) = propose(&mut scene, before);
+    assert_eq!([count, propose(&mut scene, end).1], [1, 2]);
 }
 
 const HOUR_MS: i64 = 3_600_000;

@@ -2,4 +2,5 @@
 
 mod differential;
 mod swarm;
+mod undo;
 mod validation;

@@ -5,6 +5,8 @@
 
 mod debts;
 mod roster;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -1,0 +1,289 @@
+//! One resolver, with a log and a peer that are played by hand.
+
+use std::{cell::Cell, num::NonZero};
+
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
+use keelhaul_protocol::{
+    Message, Node, Role, Topology,
+    archive::ArchiveMessage,
+    keys::{KeyGrant, KeyProof},
+    log::{Bundle, Channel, Command, LogEntry, Reference, SequencerStatus, StreamId},
+    results::{Disposition, Read, ReadResult, Standing},
+    speculation::{Heartbeat, SpeculationMessage},
+};
+
+use super::*;
+use crate::{Settings, Workers, turn::Readiness};
+
+const RESOLVER: NodeId = NodeId { role: Role::Resolver, index: 0 };
+const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
+const SEQUENCER: NodeId = NodeId { role: Role::Sequencer, index: 0 };
+const PEER: Life = Life { resolver: NodeId { index: 1, ..RESOLVER }, nonce: 7 };
+const PAYMENT: &str = r#"{"op":"transfer","by":1,"from":1,"to":2,"asset":1,"amount":1}"#;
+/// Its rule counts to 1,350,000, which is taken to last 113 ms.
+const SLOW_CALL: &str = r#"{"op":"transfer","by":1,"from":1,"to":2,"asset":2,"amount":1}"#;
+
+#[derive(Default)]
+struct Outside {
+    now: Cell<Time>,
+    /// If it is set, each look at the clock takes this long, in none of which the thread runs.
+    starvation: Option<Duration>,
+    sent: Vec<Message>,
+    draws: u64,
+}
+
+impl Io for Outside {
+    fn now(&self) -> Time {
+        self.now.replace(self.now.get() + self.starvation.unwrap_or_default())
+    }
+
+    fn processor_time(&self) -> Time {
+        Time::ZERO
+    }
+
+    fn send(&mut self, _: NodeId, message: Message) {
+        self.sent.push(message);
+    }
+
+    fn random(&mut self) -> u64 {
+        self.draws += 1;
+        self.draws
+    }
+}
+
+struct Venue {
+    resolver: Resolver,
+    outside: Outside,
+    bundle_count: u64,
+}
+
+fn stream(broker: u16) -> StreamId {
+    StreamId { broker: BrokerId(broker), name: "desk".into() }
+}
+
+impl Venue {
+    /// Both resolvers are on the roster, and seven transactions are done.
+    fn new() -> Self {
+        keelhaul_engine::simulate_slow_calls(true);
+        let keys = [(KeyProof::of("venue").key_id(), KeyGrant::full(BrokerId::VENUE))].into();
+        let topology =
+            Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER.resolver], ..Topology::default() };
+        let workers = Workers::simulated(NonZero::<usize>::MIN, 1);
+        let mut resolver = Resolver::new(RESOLVER, &topology, Settings::default(), keys, workers);
+        resolver.readiness = Readiness::Current;
+        let mut venue = Self { resolver, outside: Outside::default(), bundle_count: 0 };
+        venue.tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()));
+        venue.commit(Command::SwitchFormats);
+        venue.seat_both();
+        let dear = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoaARgBAX8DQCAHQQFqIgdB8LLSAEkNAAtCAAs=";
+        venue.submit(0, &[
+            r#"{"op":"open_accounts","by":0,"first":1,"count":2,"broker":1}"#,
+            r#"{"op":"list_asset","by":0,"asset":1,"symbol":"C","kind":"cash"}"#,
+            r#"{"op":"list_asset","by":0,"asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":2,"price":1}"#,
+            r#"{"op":"issue","by":0,"asset":1,"first":1,"amount":100}"#,
+            r#"{"op":"issue","by":0,"asset":2,"first":1,"amount":100}"#,
+            &format!(r#"{{"op":"install_rule","by":0,"rule":1,"wasm":"{dear}"}}"#),
+            r#"{"op":"set_rule","by":0,"asset":2,"rule":1}"#,
+        ]);
+        venue.outside.sent.clear();
+        venue
+    }
+
+    /// Broker 1's request is under way, and the resolver has objected to it.
+    fn objecting() -> (Self, Place) {
+        let mut venue = Self::new();
+        let place = venue.submit_slow();
+        assert_eq!((venue.resolver.strikes.roster.promise, venue.cash()), (Some(place), 99));
+        (venue, place)
+    }
+
+    fn seat_both(&mut self) {
+        self.commit(Command::Ruling(Ruling::Roster(vec![self.resolver.strikes.roster.own, PEER])));
+    }
+
+    /// Gives it a message, and as many turns as any test's requests need.
+    fn tell(&mut self, from: NodeId, message: impl Into<Message>) {
+        self.resolver.receive(from, message.into(), &mut self.outside).unwrap();
+        for _ in 0..10 {
+            *self.outside.now.get_mut() += RESOLVER_HEARTBEAT_PERIOD;
+            let level = Heartbeat { finished: self.resolver.pipeline.finished(), ..Heartbeat::default() };
+            let level = SpeculationMessage::Heartbeat(level).into();
+            self.resolver.receive(PEER.resolver, level, &mut self.outside).unwrap();
+            self.resolver.advance(&mut self.outside).unwrap();
+            self.resolver.check_invariants();
+        }
+    }
+
+    fn commit(&mut self, command: Command) -> Place {
+        let first = self.resolver.received().next();
+        self.tell(SEQUENCER, LogMessage::Entries { first, entries: vec![LogEntry { link: None, command }] });
+        Place::first_in(first)
+    }
+
+    fn submit(&mut self, broker: u16, lines: &[&str]) -> Place {
+        let parse = |line: &&str| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap();
+        let reference = Some(Reference::Stream(stream(broker), 1));
+        let request =
+            Request::Submit { reference, transactions: lines.iter().map(parse).collect(), recall: None };
+        let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
+        self.bundle_count += 1;
+        self.commit(Command::Bundle(Bundle::new(
+            channel,
+            self.bundle_count - 1,
+            [(request, KeyProof::of("venue"))],
+        )))
+    }
+
+    fn submit_slow(&mut self) -> Place {
+        self.submit(1, &[&[PAYMENT][..], &[SLOW_CALL; 5]].concat())
+    }
+
+    fn hear_objection(&mut self, life: Life, from: Place, seen: LogIndex) {
+        self.tell(life.resolver, LogMessage::Objection(Objection { life, from, seen, suspects: Vec::new() }));
+    }
+
+    fn read(&mut self, id: u64, read: Read) {
+        let (reader, min_seq, min_index) = (BrokerId::VENUE, Seq(0), LogIndex(0));
+        self.tell(GATEWAY, ResultMessage::Read { id, reader, min_seq, min_index, read });
+    }
+
+    fn cash(&self) -> u64 {
+        self.resolver.pipeline.state.balance(AccountId(1), AssetId(1)).0
+    }
+
+    fn proposed_strike(&self) -> Option<(LogIndex, Vec<Place>)> {
+        self.outside.sent.iter().rev().find_map(|message| match message {
+            Message::Log(LogMessage::ProposeRuling(seen, Ruling::Strike(places, _))) => {
+                Some((*seen, places.clone()))
+            }
+            _ => None,
+        })
+    }
+
+    fn dispositions(&self) -> Vec<Disposition> {
+        let results = self.outside.sent.iter().flat_map(|message| match message {
+            Message::Results(ResultMessage::Results(results)) => &results[..],
+            _ => &[],
+        });
+        results.flat_map(|result| result.dispositions.clone()).collect()
+    }
+
+    fn answers(&self) -> Vec<(Seq, &ReadResult)> {
+        Vec::from_iter(self.outside.sent.iter().filter_map(|message| match message {
+            Message::Results(ResultMessage::ReadResult { seq, found, .. }) => Some((*seq, found)),
+            _ => None,
+        }))
+    }
+}
+
+fn strike(place: Place) -> Command {
+    Command::Ruling(Ruling::Strike(vec![place], Vec::new()))
+}
+
+#[test]
+fn a_struck_request_is_undone_and_the_next_takes_its_numbers() {
+    let (mut venue, slow) = Venue::objecting();
+    let honest = venue.submit(0, &[PAYMENT]);
+    venue.commit(Command::Seal);
+    assert_eq!((venue.proposed_strike(), venue.dispositions()), (None, vec![]));
+    venue.hear_objection(PEER, slow, honest.index);
+    assert_eq!(venue.proposed_strike(), Some((honest.index, vec![slow])));
+    venue.commit(strike(slow));
+    assert_eq!((venue.cash(), venue.dispositions()[0]), (100, Disposition::Struck));
+    venue.submit(1, &[PAYMENT; 2]);
+    assert_eq!(
+        (venue.cash(), venue.dispositions()[2]),
+        (98, Disposition::Sequenced { first: Seq(8), count: 2 })
+    );
+}
+
+#[test]
+fn only_what_every_life_on_the_roster_has_promised_is_struck() {
+    let (mut venue, first) = Venue::objecting();
+    let second = venue.submit_slow();
+    venue.hear_objection(Life { nonce: 8, ..PEER }, first, second.index);
+    assert_eq!(venue.proposed_strike(), None);
+    venue.hear_objection(PEER, second, second.index);
+    assert_eq!(venue.proposed_strike(), Some((second.index, vec![second])));
+}
+
+#[test]
+fn a_request_that_stands_is_executed_whoever_objects() {
+    let (mut venue, _) = Venue::objecting();
+    venue.commit(Command::Ruling(Ruling::Roster(vec![venue.resolver.strikes.roster.own])));
+    assert_eq!(venue.proposed_strike(), None);
+    assert_eq!(venue.dispositions(), [Disposition::Sequenced { first: Seq(8), count: 6 }]);
+}
+
+#[test]
+fn an_objection_that_nobody_joins_is_withdrawn_only_through_the_log() {
+    let (mut venue, slow) = Venue::objecting();
+    *venue.outside.now.get_mut() += PATIENCE;
+    venue.commit(Command::Seal);
+    let stand = Ruling::Stand(LogIndex(slow.index.0 - 1));
+    let is_stand =
+        |it: &Message| matches!(it, Message::Log(LogMessage::ProposeRuling(_, ruling)) if *ruling == stand);
+    assert!(venue.outside.sent.iter().any(is_stand) && venue.dispositions().is_empty());
+    venue.commit(Command::Ruling(stand));
+    assert_eq!(venue.dispositions(), [Disposition::Sequenced { first: Seq(8), count: 6 }]);
+}
+
+#[test]
+fn a_new_life_answers_nothing_until_it_has_a_seat() {
+    let mut venue = Venue::new();
+    venue.resolver.strikes.begin_life(venue.resolver.pipeline.finished(), Duration::MAX);
+    venue.submit(1, &[PAYMENT]);
+    assert_eq!((venue.dispositions(), venue.cash()), (vec![], 100));
+    venue.seat_both();
+    assert_eq!((venue.dispositions().len(), venue.cash()), (1, 99));
+}
+
+#[test]
+fn no_read_shows_a_request_that_is_then_struck() {
+    let (mut venue, slow) = Venue::objecting();
+    venue.read(1, Read::Account(AccountId(1)));
+    venue.read(2, Read::Stream(stream(1), None));
+    venue.read(3, Read::Precedent(Reference::Stream(stream(1), 1)));
+    assert!(venue.answers().is_empty());
+    venue.commit(strike(slow));
+    venue.read(2, Read::Stream(stream(1), None));
+    let answers = venue.answers();
+    assert!(
+        matches!(answers[..], [(Seq(7), _), (Seq(7), ReadResult::Stream(Standing::Known { next: 1, .. }))]),
+        "{answers:?}"
+    );
+    let is_ahead =
+        |it: &Message| matches!(it, Message::Results(ResultMessage::Progress(it)) if it.sequenced > Seq(7));
+    assert!(!venue.outside.sent.iter().any(is_ahead));
+}
+
+#[test]
+fn a_block_can_bring_the_news_of_a_strike() {
+    let [(mut ahead, slow), (mut behind, _)] = [(); 2].map(|()| Venue::objecting());
+    ahead.commit(strike(slow));
+    ahead.tell(PEER.resolver, ArchiveMessage::GetBlocks { after: behind.resolver.pipeline.finished() });
+    let blocks = ahead.outside.sent.into_iter().find_map(|message| match message {
+        Message::Archive(ArchiveMessage::Blocks(blocks)) => Some(blocks),
+        _ => None,
+    });
+    behind.tell(PEER.resolver, ArchiveMessage::Blocks(blocks.unwrap()[..1].to_vec()));
+    assert_eq!((behind.cash(), behind.dispositions()), (100, vec![Disposition::Struck]));
+}
+
+#[test]
+fn a_group_is_objected_to_before_its_calls_are_all_made() {
+    let mut venue = Venue::new();
+    // Calls that are alike would share one trace.
+    let member = |amount| format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#);
+    let members = Vec::from_iter((1..=12).map(member)).join(",");
+    let group = venue.submit(1, &[&format!(r#"{{"op":"atomic","by":1,"txs":[{members}]}}"#)]);
+    assert_eq!(venue.resolver.strikes.roster.promise, Some(group));
+}
+
+#[test]
+fn time_in_which_the_thread_did_not_run_is_nobodys_debt() {
+    let mut venue = Venue::new();
+    venue.outside.starvation = Some(Duration::from_millis(1));
+    venue.submit_slow();
+    assert_eq!(venue.dispositions(), [Disposition::Sequenced { first: Seq(8), count: 6 }]);
+}
