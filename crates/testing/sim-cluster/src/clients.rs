@@ -9,6 +9,7 @@ use keelhaul_protocol::{
     NodeId, Role, Time,
     api::{Code, REQUEST_TRANSACTIONS_MAX},
     log::Reference,
+    timing::REQUEST_DEADLINE,
 };
 use rand::{Rng, seq::IndexedRandom};
 
@@ -53,6 +54,8 @@ enum Request {
 struct Pending {
     request: Request,
     gateway: NodeId,
+    /// When its first call was sent, and its latest.
+    began: Time,
     sent: Time,
     due: Due,
 }
@@ -190,7 +193,7 @@ impl Clients {
             _ => Due::Answer,
         };
         let sent = self.tick(cluster);
-        self.call(call, Pending { request, gateway, sent, due }, cluster);
+        self.call(call, Pending { request, gateway, began: sent, sent, due }, cluster);
     }
 
     fn call(&mut self, call: Call, mut pending: Pending, cluster: &mut Cluster) {
@@ -237,7 +240,7 @@ impl Clients {
     }
 
     fn conclude(&mut self, pending: Pending, reply: Result<Reply, Failed>, cluster: &mut Cluster) {
-        let (Pending { request, gateway, sent, due }, returned) = (pending, self.tick(cluster));
+        let (Pending { request, gateway, began, sent, due }, returned) = (pending, self.tick(cluster));
         match (request, reply) {
             (Request::Submit(request, place), reply) => {
                 let answer = reply.map(|reply| match reply {
@@ -253,6 +256,15 @@ impl Clients {
                 replies.push(reply);
                 match reading::next(&request, &replies) {
                     Next::Observe(seen) => {
+                        // A forgotten stream takes several calls. Each must be in time, but a broker makes only the first,
+                        // so the answer need not cover what was acknowledged after that.
+                        let is_timely_stream =
+                            matches!(request, Question::Stream(_)) && returned <= sent + REQUEST_DEADLINE;
+                        let (sent, due) = if is_timely_stream && began < sent {
+                            (began, Due::Nothing)
+                        } else {
+                            (sent, due)
+                        };
                         self.record.reads.push(Exchange { request, sent, returned, due, answer: Ok(seen) });
                     }
                     Next::Ask(call) => {
@@ -260,7 +272,7 @@ impl Clients {
                         let needs_store = matches!(request, Question::Stream(_));
                         let due = if needs_store && due == Due::Success { Due::Answer } else { due };
                         let request = Request::Read(request, replies);
-                        self.call(call, Pending { request, gateway, sent: returned, due }, cluster);
+                        self.call(call, Pending { request, gateway, began, sent: returned, due }, cluster);
                     }
                     Next::Nothing => {}
                 }
