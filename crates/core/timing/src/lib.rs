@@ -5,6 +5,7 @@
 
 mod backoff;
 mod catch_up;
+mod idle_backoff;
 mod log_limiter;
 mod moving_average;
 mod periodic;
@@ -12,6 +13,7 @@ mod timeouts;
 
 pub use backoff::Backoff;
 pub use catch_up::CatchUp;
+pub use idle_backoff::IdleBackoff;
 pub use log_limiter::LogLimiter;
 pub use moving_average::MovingAverage;
 pub use periodic::Periodic;

@@ -101,7 +101,7 @@ pub const LOG_SUBSCRIPTION_PERIOD: Duration = millis(100);
 /// A sequencer forgets a subscriber after five missed renewals.
 pub const LOG_SUBSCRIPTION_TIMEOUT: Duration = LOG_SUBSCRIPTION_PERIOD.saturating_mul(5);
 
-/// Each archive and sequencer renews the venue's lease in the store this often, and so learns whose the store is.
+/// No node renews the venue's lease in the store more often than this. A renewal also shows whose the store is.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(1);
 /// A sequencer goes by the store's word alone once the base ledger has been silent for this long.
 pub const LEASE_LEDGER_TIMEOUT: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(5);
@@ -115,6 +115,17 @@ pub const LEASE_SLOTS: u32 = 5;
 pub fn lease_term(slot: Duration) -> Duration {
     slot.saturating_mul(LEASE_SLOTS).clamp(LEASE_TERM_MIN, Duration::from_secs(60))
 }
+
+/// How often an archive renews the lease in a store that works. Each time costs money, and a version in a bucket that
+/// keeps those. But a recovery watches for only [`LEASE_TERM_MIN`], and must not miss a venue that runs.
+pub fn store_renewal_period(slot: Duration) -> Duration {
+    (lease_term(slot) / 12).clamp(LEASE_RENEWAL_PERIOD, LEASE_TERM_MIN / 2)
+}
+
+/// However long a venue has been idle, an archive looks this often at where the backup and the tables end.
+pub const IDLE_POLL_PERIOD_MAX: Duration = Duration::from_secs(60);
+/// And it rests no longer than this between two readings of all that the store holds.
+pub const IDLE_CHECK_PAUSE_MAX: Duration = Duration::from_secs(600);
 
 /// Every node sends the gateways its health and metrics this often.
 pub const REPORT_PERIOD: Duration = millis(500);

@@ -223,6 +223,11 @@ impl VenueStore {
         [bytes, &self.prove(name, bytes)].concat().into()
     }
 
+    /// The generation that has taken the store, if any call through this view or a clone has shown one. It asks nothing.
+    pub fn known_successor(&self) -> Option<u32> {
+        self.successor.get().copied()
+    }
+
     /// Asks the store whose it is. An error means that it is away.
     pub fn standing(&self) -> io::Result<Standing> {
         if let Some(&successor) = self.successor.get() {

@@ -21,7 +21,11 @@ use std::{
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
-use keelhaul_protocol::{Time, history::ExecutedBundle};
+use keelhaul_protocol::{
+    Time,
+    history::ExecutedBundle,
+    timing::{IDLE_CHECK_PAUSE_MAX, IdleBackoff},
+};
 use keelhaul_store::{Fault, Object, Store, if_intact, is_damage, is_spoilt};
 use tracing::{error, warn};
 
@@ -59,9 +63,15 @@ struct Round {
     keys: VecDeque<String>,
     /// The folders that it has listed last.
     folders: [String; 2],
+    /// When it last gave a key.
+    worked_at: Time,
 }
 
 impl Round {
+    fn has_ended(&self) -> bool {
+        self.keys.is_empty() && self.ahead.is_empty()
+    }
+
     /// The next object, or a folder with a `/` at its end. After the last, the round begins again, through what its
     /// `part` has become.
     fn next_key(&mut self, catalog: &Catalog, part: Range<Seq>, is_recovered: bool) -> Option<String> {
@@ -90,6 +100,8 @@ pub(crate) struct TableChecker {
     rounds: [Round; 2],
     is_recent_round: bool,
     resume_at: Time,
+    /// Goes by how far the store reaches, and by the damage found.
+    idle: IdleBackoff<(Seq, u64)>,
     /// A file of transactions that is to be made again, and those of them that the archive has given so far.
     remake: Option<(Span, Tail, Annexes)>,
     /// The keys of the files that are lost.
@@ -109,6 +121,7 @@ impl TableChecker {
             rounds: Default::default(),
             is_recent_round: false,
             resume_at: Time::ZERO,
+            idle: IdleBackoff::default(),
             remake: None,
             lost: BTreeSet::new(),
             unchecked: BTreeSet::new(),
@@ -223,7 +236,7 @@ impl TableChecker {
                     let outcome = files.store.replace(&key, file).map(|()| Finding::Mended);
                     (key, unless_away(&files, outcome))
                 });
-            } else if let Some(key) = self.next_key(catalog, held) {
+            } else if let Some(key) = self.next_key(catalog, held, now) {
                 let (catalog, held) = (catalog.clone(), held.clone());
                 self.task.start(async move {
                     let outcome = check(&files, &catalog, &held, &key);
@@ -234,16 +247,20 @@ impl TableChecker {
         self.task.due(now)
     }
 
-    fn next_key(&mut self, catalog: &Catalog, held: &Range<Seq>) -> Option<String> {
+    fn next_key(&mut self, catalog: &Catalog, held: &Range<Seq>, now: Time) -> Option<String> {
         let end = Seq(catalog.stored().0 + 1);
+        let pause = self.idle.period((end, self.damage_count), now).min(IDLE_CHECK_PAUSE_MAX);
+        let is_well = self.lost.is_empty() && self.unchecked.is_empty() && self.doubted.is_empty();
         let mut take_turn = || {
             self.is_recent_round ^= true;
             let part = if self.is_recent_round { held.start..end } else { Seq(1)..held.start.min(end) };
-            self.rounds[usize::from(self.is_recent_round)].next_key(
-                catalog,
-                part,
-                self.files.store.generation() > 0,
-            )
+            let round = &mut self.rounds[usize::from(self.is_recent_round)];
+            if is_well && round.has_ended() && now < round.worked_at + pause {
+                return None;
+            }
+            round
+                .next_key(catalog, part, self.files.store.generation() > 0)
+                .inspect(|_| round.worked_at = now)
         };
         // A round that has nothing to check leaves its turn to the other.
         self.files.take_suspect().or_else(&mut take_turn).or_else(take_turn)

@@ -9,7 +9,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
     Formats, Time,
-    timing::{Backoff, log_limited},
+    timing::{Backoff, IDLE_POLL_PERIOD_MAX, IdleBackoff, log_limited},
 };
 use keelhaul_store::{Store, if_intact};
 use tracing::{info, warn};
@@ -61,7 +61,9 @@ pub(crate) struct StoreWriter {
     pub is_active: bool,
     pub formats: Formats,
     rival_seen_at: Time,
-    refresh_due: Time,
+    /// When it last began to read the catalog, unless that is to be done again at once.
+    refreshed_at: Option<Time>,
+    idle: IdleBackoff<(Seq, Seq, u64)>,
     /// Since when the next range has been seen to be begun, by a rival or by a node that has stopped.
     begun_since: Option<Time>,
     /// Since when the next range could have been stored.
@@ -88,7 +90,8 @@ impl StoreWriter {
             is_active: rank == 0,
             formats: Formats::V0_5,
             rival_seen_at: Time::ZERO,
-            refresh_due: Time::ZERO,
+            refreshed_at: None,
+            idle: IdleBackoff::default(),
             begun_since: None,
             ready_since: None,
             backoff: Backoff::new(RETRY_DELAY_MIN, slot.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)),
@@ -155,7 +158,7 @@ impl StoreWriter {
 
     /// Has the catalog read again at once, as it has changed or seems to have.
     pub fn refresh_soon(&mut self) {
-        self.refresh_due = Time::ZERO;
+        self.refreshed_at = None;
     }
 
     /// Takes in the job's result, if it has one.
@@ -181,11 +184,14 @@ impl StoreWriter {
             // A rival that keeps up stores something in every slot, or sooner if files fill.
             Some(since) => since.max(self.rival_seen_at + self.slot) + self.standby_delay,
         };
-        let due = append_due.min(self.refresh_due).max(self.retry_at.unwrap_or_default());
+        let idle_period = self.idle.period((tail.end(), self.stored(), self.failure_count), now);
+        let refresh_period = idle_period.min(IDLE_POLL_PERIOD_MAX).max(self.slot / 4);
+        let refresh_due = self.refreshed_at.map_or(Time::ZERO, |at| at + refresh_period);
+        let due = append_due.min(refresh_due).max(self.retry_at.unwrap_or_default());
         if now < due {
             return due;
         }
-        self.refresh_due = now + self.slot / 4;
+        self.refreshed_at = Some(now);
         let work = ends.filter(|_| now >= append_due).map(|ends| (tail.clone(), annexes.clone(), ends));
         self.task.set_late(work.as_ref().is_some_and(|(.., ends)| ends.ranges.len() > 1));
         self.start_visit(work);

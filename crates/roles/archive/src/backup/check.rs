@@ -11,7 +11,11 @@ use std::{io, sync::Arc};
 
 use keelhaul_disk::{Task, pause};
 use keelhaul_protocol::{
-    Report, Time, archive::BackupEnd, log::LogIndex, settlement::BatchNumber, timing::log_limited,
+    Report, Time,
+    archive::BackupEnd,
+    log::LogIndex,
+    settlement::BatchNumber,
+    timing::{IDLE_CHECK_PAUSE_MAX, IdleBackoff, log_limited},
 };
 use keelhaul_store::{SharedStore, Store, VenueStore, if_intact};
 use parking_lot::Mutex;
@@ -53,6 +57,8 @@ pub(super) struct BackupChecker {
     task: Task<Result<(), JobError>>,
     notes: Arc<Mutex<Notes>>,
     resume_at: Time,
+    /// Goes by the backup's last transaction, its snapshot, and the damage found.
+    idle: IdleBackoff<(u64, LogIndex, u64)>,
     check_count: u64,
     /// As many as the last whole check found, or more if a later one has.
     hole_count: u64,
@@ -61,7 +67,15 @@ pub(super) struct BackupChecker {
 impl BackupChecker {
     pub fn new(store: VenueStore) -> Self {
         let task = Task::new("backup-checker", store.is_simulated());
-        Self { store, task, notes: Arc::default(), resume_at: Time::ZERO, check_count: 0, hole_count: 0 }
+        Self {
+            store,
+            task,
+            notes: Arc::default(),
+            resume_at: Time::ZERO,
+            idle: IdleBackoff::default(),
+            check_count: 0,
+            hole_count: 0,
+        }
     }
 
     /// Whether it has found the newest snapshot damaged, since this was last asked.
@@ -84,13 +98,17 @@ impl BackupChecker {
         self.notes.lock().pruned = if storage.is_short { LogIndex(0) } else { storage.floor().index };
         let (outcome, hole_count) = (self.task.poll(now), self.notes.lock().hole_count);
         self.hole_count = self.hole_count.max(hole_count);
+        let pause = self.idle.period((end.position.seq.0, snapshot, self.notes.lock().damage_count), now);
+        if self.hole_count > 0 || matches!(outcome, Some(Err(_))) {
+            self.idle = IdleBackoff::default();
+        }
         match outcome {
             Some(Ok(())) => (self.check_count, self.hole_count) = (self.check_count + 1, hole_count),
             // The next check begins afresh, and the uploader says what is wrong with the store.
             Some(Err(JobError::Store(error))) => tracing::debug!(%error, "cannot check the backup"),
             Some(Err(JobError::Fatal(error))) => return Err(error),
             None if self.task.is_busy() => self.resume_at = now + PAUSE,
-            None if now < self.resume_at => {}
+            None if now < self.resume_at + pause.min(IDLE_CHECK_PAUSE_MAX).saturating_sub(PAUSE) => {}
             None => {
                 (self.notes.lock().hole_count, self.resume_at) = (0, now + PAUSE);
                 let check = Check {

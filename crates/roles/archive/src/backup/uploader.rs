@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     NodeId, Report, Time,
     archive::{BackupEnd, Position},
     log::LogIndex,
-    timing::{Backoff, log_limited},
+    timing::{Backoff, IDLE_POLL_PERIOD_MAX, IdleBackoff, log_limited},
 };
 use keelhaul_store::SharedStore;
 
@@ -25,7 +25,7 @@ const PIECES_PER_SLOT: u32 = 12;
 /// Keeps the number of objects down when tests make the slot very short.
 const PERIOD_MIN: Duration = Duration::from_millis(20);
 /// Archive *n* steps in when the backup has stood still for *n* times this many periods. An idle archive looks at the
-/// store once in this many.
+/// store once in this many, and less often after a while.
 const STALL_PERIODS: u32 = 3;
 
 pub(crate) struct Uploader {
@@ -43,6 +43,7 @@ pub(crate) struct Uploader {
     started_at: Time,
     /// The latest version of the keys, and an entry of the log by which it was reached.
     keys_changed: (u64, LogIndex),
+    idle: IdleBackoff<(u64, u64)>,
     retry_at: Time,
     backoff: Backoff,
     /// Why the last job failed, if it did.
@@ -63,6 +64,7 @@ impl Uploader {
             advanced_at: Time::ZERO,
             started_at: Time::ZERO,
             keys_changed: Default::default(),
+            idle: IdleBackoff::default(),
             retry_at: Time::ZERO,
             backoff: Backoff::new(period / 4, period * 4),
             failure: None,
@@ -139,7 +141,9 @@ impl Uploader {
         let is_confirmed = announced == Some(confirmed);
         let addition = self.addition(&confirmed, storage, files, peers, now).filter(|_| is_confirmed);
         let has_news = self.end.is_none() || announced != self.announced_end();
-        if addition.is_none() && !has_news && now < self.started_at + self.period * STALL_PERIODS {
+        let idle_period = self.idle.period((storage.position().seq.0, self.failure_count), now);
+        let poll_period = idle_period.min(IDLE_POLL_PERIOD_MAX).max(self.period * STALL_PERIODS);
+        if addition.is_none() && !has_news && now < self.started_at + poll_period {
             // An archive's heartbeat wakes it more often than a piece is due, except in tests.
             return now + self.period;
         }

@@ -140,7 +140,7 @@ impl Leaseholder<Sequencer> {
 impl<N> Leaseholder<N> {
     /// Wraps the archive that has this name.
     pub fn archive(node: N, id: NodeId, topology: &Topology, store: VenueStore) -> Self {
-        let (topology, store) = (topology.clone(), StoreCheck::new(id, store));
+        let (topology, store) = (topology.clone(), StoreCheck::new(id, store, topology.slot));
         Self { node, id, topology, store, lease: None, hear_store_clock: |_, _, _| {}, stopped: None }
     }
 
@@ -178,6 +178,9 @@ impl<N> Leaseholder<N> {
                 };
                 let known = if from.role == Role::Sequencer { &mut lease.end } else { &mut lease.store_end };
                 *known = (asked_at + left.min(term)).max(*known);
+                if from.role == Role::Archive {
+                    self.store.hear_archive(asked_at, left);
+                }
                 if let Some(shown) = store_clock.filter(|_| now < asked_at + LEASE_RENEWAL_PERIOD) {
                     (self.hear_store_clock)(&mut self.node, shown, io);
                 }

@@ -11,14 +11,14 @@ use std::{
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp,
-    timing::{LEASE_RENEWAL_PERIOD, Periodic},
+    timing::{LEASE_RENEWAL_PERIOD, Periodic, lease_term, store_renewal_period},
 };
 use keelhaul_store::{Standing, Store, VenueStore, if_intact};
 
 const FOLDER: &str = "leases";
 const POLL_PERIOD: Duration = Duration::from_millis(20);
-/// A reading of the store's clock counts for this long after it was asked for, which bounds its error too.
-const CLOCK_READING_LIFE: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(3);
+/// A reading of the store's clock counts only if it came this soon, which bounds its error.
+const CLOCK_DELAY_MAX: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(3);
 
 enum Renewal {
     /// With the time since 1970 that the store gave the object.
@@ -32,18 +32,23 @@ pub struct StoreCheck {
     store: VenueStore,
     worker: Worker<(Time, Renewal)>,
     timer: Periodic,
+    slot: Duration,
+    /// Until then an archive is known to renew the lease, and to pass the word on.
+    relieved_until: Time,
     standing: Option<Standing>,
     /// When the last renewal that succeeded was begun, and its time by the store's clock.
     renewed: Option<(Time, Option<Duration>)>,
 }
 
 impl StoreCheck {
-    pub fn new(id: NodeId, store: VenueStore) -> Self {
+    pub fn new(id: NodeId, store: VenueStore, slot: Duration) -> Self {
         Self {
             key: format!("{FOLDER}/{}/{id}", store.generation()),
             worker: Worker::new("lease", store.is_simulated()),
             store,
             timer: Periodic::new(LEASE_RENEWAL_PERIOD),
+            slot,
+            relieved_until: Time::ZERO,
             standing: None,
             renewed: None,
         }
@@ -65,21 +70,39 @@ impl StoreCheck {
 
     /// What the store's clock shows, if it has just been read.
     pub fn clock(&self, now: Time) -> Option<Timestamp> {
-        let (asked_at, shown) = self.renewed.filter(|&(asked_at, _)| now < asked_at + CLOCK_READING_LIFE)?;
+        let life = store_renewal_period(self.slot) + 2 * LEASE_RENEWAL_PERIOD;
+        let (asked_at, shown) = self.renewed.filter(|&(asked_at, _)| now < asked_at + life)?;
         Some(Timestamp((shown? + (now - asked_at)).as_millis() as u64))
+    }
+
+    /// Learns how much of the store's word an archive had `left` when it was asked. While that shows it to renew in time,
+    /// this node writes only once in a term, to see that its own way to the store is sound.
+    pub fn hear_archive(&mut self, asked_at: Time, left: Duration) {
+        if left + store_renewal_period(self.slot) + LEASE_RENEWAL_PERIOD >= lease_term(self.slot) {
+            self.relieved_until = self.relieved_until.max(asked_at + LEASE_RENEWAL_PERIOD);
+        }
+    }
+
+    fn needs_renewal(&self, now: Time) -> bool {
+        let period =
+            if now < self.relieved_until { lease_term(self.slot) } else { store_renewal_period(self.slot) };
+        // The timer does not run on the uptime, so it may be a little early.
+        self.confirmed_at().is_none_or(|at| now + LEASE_RENEWAL_PERIOD / 2 >= at + period)
     }
 
     /// Says when to be called again, as [`Io::now`] counts.
     pub fn advance(&mut self, io: &mut dyn Io) -> Time {
         match self.worker.poll() {
             Some((asked_at, Renewal::Written(shown))) => {
-                self.renewed = Some((asked_at, shown));
+                self.renewed = Some((asked_at, shown.filter(|_| io.uptime() < asked_at + CLOCK_DELAY_MAX)));
                 self.learn(Standing::Ours);
             }
             Some((_, Renewal::Failed(Ok(standing)))) => self.learn(standing),
             Some((_, Renewal::Failed(Err(_)))) | None => {}
         }
-        if self.timer.due(io.now()) && !self.worker.is_busy() {
+        // In a venue that trades, the backup meets a recovery's mark before a renewal does.
+        self.store.known_successor().into_iter().for_each(|it| self.learn(Standing::Superseded(it)));
+        if self.timer.due(io.now()) && !self.worker.is_busy() && self.needs_renewal(io.uptime()) {
             let (store, key, nonce, asked_at) =
                 (self.store.clone(), self.key.clone(), io.random(), io.uptime());
             self.worker.start(move || (asked_at, renew(&store, &key, nonce)));

@@ -173,6 +173,47 @@ fn an_isolated_venues_last_acknowledgement_precedes_its_successors_start() {
 }
 
 #[test]
+fn an_idle_venue_calls_its_store_seldom_and_is_still_seen_to_run() {
+    let mut venue = Venue::new(12 * SECOND);
+    venue.run.cluster.meanwhile.clear();
+    venue.run.cluster.pause(300 * SECOND);
+    let (store, (record, calls)) = (venue.run.cluster.store.clone(), std::sync::mpsc::channel());
+    store.fail_when(move |call, _| record.send(call).ok().and(None));
+    let count_writes =
+        |calls: &[_]| calls.iter().filter(|&&call| call == keelhaul_store::Call::Change).count();
+    venue.run.cluster.pause(60 * SECOND);
+    let [archives, sequencers] = [Role::Archive, Role::Sequencer].map(|role| venue.run.cluster.of(role));
+    let minute = Vec::from_iter(calls.try_iter());
+    assert!(count_writes(&minute) <= 13 * archives.len() + sequencers.len(), "{minute:?}");
+    assert!(minute.len() < 200 * archives.len(), "{} calls from {archives:?}", minute.len());
+
+    // A recovery may begin to watch at any moment, and the archives may go at any.
+    for lead in 0..6 {
+        let mut silence = Duration::ZERO;
+        for second in 0..20 + lead {
+            archives.iter().filter(|_| second == 5 + lead).for_each(|&id| venue.run.cluster.kill(id));
+            venue.run.cluster.pause(SECOND);
+            let is_silent = count_writes(&Vec::from_iter(calls.try_iter())) == 0;
+            silence = if is_silent { silence + SECOND } else { Duration::ZERO };
+            assert!(silence < 7 * SECOND, "nobody has renewed the lease for {silence:?}");
+        }
+        archives.iter().for_each(|&id| venue.run.cluster.start(id));
+    }
+    assert!(venue.recover(&store, false).unwrap_err().contains("has renewed its lease"));
+}
+
+#[test]
+fn a_venue_that_trades_on_the_stores_word_stops_as_soon_as_its_backup_meets_a_successors_mark() {
+    for lead in 0..3 {
+        let mut venue = Venue::new(12 * SECOND);
+        venue.cut_from_ledger();
+        venue.assert_trades_for((65 + 2 * lead) * SECOND);
+        keelhaul_store::VenueStore::simulated(&venue.run.cluster.store).of_generation(1).take_over().unwrap();
+        venue.assert_was_silent_from(venue.run.cluster.world.now() + 3 * SECOND / 2);
+    }
+}
+
+#[test]
 fn a_plan_that_names_too_short_a_slot_still_waits_out_the_lease() {
     let mut venue = Venue::new(6 * SECOND);
     let store = venue.isolate();
