@@ -30,6 +30,9 @@ enum Action {
         /// Let it expire after this many days [default: never]
         #[arg(long, value_name = "DAYS", value_parser = clap::value_parser!(u32).range(1..=36_500))]
         valid_for_days: Option<u32>,
+        /// The request's id, from `keelhaul id`. Repeating the command with it gives the same key
+        #[arg(long)]
+        id: Option<keelhaul_client::RequestId>,
     },
     /// Revoke a key
     Revoke {
@@ -49,7 +52,7 @@ enum Action {
 
 pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
     match action {
-        Action::Add { broker, auditor, read_only, valid_for_days } => cluster.run(async |client, _| {
+        Action::Add { broker, auditor, read_only, valid_for_days, id } => cluster.run(async |client, _| {
             let request = AddKeyRequest {
                 broker: broker.unwrap_or(0).into(),
                 auditor: auditor.then_some(true),
@@ -57,7 +60,10 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
                 valid_for_seconds: valid_for_days.map(|days| days * 86_400),
                 ..Default::default()
             };
-            let key = client.add_key_with(request).await?;
+            let key = match id {
+                Some(id) => client.add_key_once(id, request).await?,
+                None => client.add_key_with(request).await?,
+            };
             // A gateway of 0.4 ignores the field, and makes a key that reads everything.
             if auditor && !key.auditor() {
                 client.revoke_key(&key.id).await?;

@@ -89,8 +89,13 @@ fn a_file_gives_the_same_result_however_it_was_saved() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_payment_with_an_id_and_a_file_that_was_saved_anew_are_each_applied_once() {
+async fn a_payment_or_a_key_with_an_id_and_a_file_that_was_saved_anew_are_each_applied_once() {
     let venue = Venue::funded().await;
+    let ids = [new_id(), new_id()];
+    let add_key = |id| run(&venue.dir, &format!("keys add 1 --id {id} --cluster cluster.json")).unwrap();
+    let [first, repeated, other] = [ids[0], ids[0], ids[1]].map(add_key);
+    assert!(first == repeated && first != other, "{first}{repeated}{other}");
+
     let run = |line: &str| run(&venue.dir, &format!("{line} --as 1 --cluster cluster.json"));
     let pay = format!("transfer --id {} --from 10 --to 11 --asset 1 --amount", new_id());
     for _ in 0..2 {

@@ -73,13 +73,13 @@ impl Front {
         Some(self)
     }
 
-    /// Runs HAProxy with Debian's defaults.
+    /// Runs HAProxy with Debian's defaults, so it speaks HTTP/1.1 to the gateway, even for gRPC.
     pub async fn haproxy(mut self, port: u16, gateway: &str) -> Option<Self> {
         let program = find_or_skip(&["haproxy", "/usr/sbin/haproxy"], "clients behind HAProxy")?;
         let config = format!(
             "global\n maxconn 100\n nbthread 1\n\
              defaults\n mode http\n timeout connect 5s\n timeout client 50s\n timeout server 50s\n\
-             listen venue\n bind {}:{port} ssl crt good.pem alpn h2,http/1.1\n server gateway {gateway} ssl verify none alpn h2\n",
+             listen venue\n bind {}:{port} ssl crt good.pem alpn h2,http/1.1\n server gateway {gateway} ssl verify none\n",
             self.host
         );
         self.start(&program, &["-db", "-f", "config"], config, port).await;

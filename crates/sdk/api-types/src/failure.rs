@@ -15,6 +15,23 @@ const SHARE_TRAILER: &str = "keelhaul-share";
 const RETRY_AFTER_TRAILER: &str = "keelhaul-retry-after-ms";
 const KEPT_THROUGH_TRAILER: &str = "keelhaul-kept-through";
 
+/// The value of a `Trailer` header that announces all that can end a call.
+pub fn trailer_names() -> String {
+    [
+        "grpc-status",
+        "grpc-message",
+        CODE_TRAILER,
+        NEXT_TRAILER,
+        FINAL_TRAILER,
+        FITS_TRAILER,
+        SHARE_TRAILER,
+        RETRY_AFTER_TRAILER,
+        KEPT_THROUGH_TRAILER,
+        GENERATION_HEADER,
+    ]
+    .join(", ")
+}
+
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         Self {

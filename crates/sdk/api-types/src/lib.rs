@@ -15,7 +15,7 @@ mod generated {
 }
 
 pub use codec::decode;
-pub use failure::{failure_of, status_of};
+pub use failure::{failure_of, status_of, trailer_names};
 pub use generated::*;
 
 /// The encoded description, for gRPC reflection.

@@ -262,6 +262,19 @@ impl Client {
         self.change(request, |mut rpc, request| async move { rpc.add_key(request).await }).await
     }
 
+    /// As [`Self::add_key_with`], but a repeat with the same id, request and caller's key gives the same key.
+    pub async fn add_key_once(
+        &self,
+        id: crate::RequestId,
+        request: rpc::AddKeyRequest,
+    ) -> Result<rpc::Key, Failure> {
+        let add = |mut rpc: Rpc, mut request: Request<_>| async move {
+            request.metadata_mut().insert("idempotency-key", id.to_string().parse().expect("an id is ASCII"));
+            rpc.add_key(request).await
+        };
+        self.change(request, add).await
+    }
+
     /// For the venue: revokes the key with this id.
     pub async fn revoke_key(&self, id: &str) -> Result<rpc::Key, Failure> {
         let request = rpc::RevokeKeyRequest { id: id.to_owned() };

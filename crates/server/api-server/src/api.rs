@@ -268,6 +268,9 @@ impl Routes for Api {
         request: Request<Incoming>,
         connection: &'a Connection,
     ) -> impl Future<Output = (Response, Unsent)> + Send {
+        // HAProxy passes gRPC on as HTTP/1.1 unless told otherwise, and there only trailers that were announced are sent.
+        let must_announce =
+            request.version() == hyper::Version::HTTP_11 && request.uri().path().starts_with(grpc::PREFIX);
         // This is large, and a submission is done with it in one step. So the next call finds that memory in the cache.
         let beginning = self.begin(request, connection).boxed();
         let answer = async {
@@ -284,7 +287,11 @@ impl Routes for Api {
             };
             hand_over(response, caller)
         };
-        answer.map(|(mut response, unsent)| {
+        answer.map(move |(mut response, unsent)| {
+            if must_announce {
+                let names = keelhaul_api_types::trailer_names().try_into().expect("the names are ASCII");
+                response.headers_mut().insert(hyper::header::TRAILER, names);
+            }
             response.headers_mut().insert(GENERATION, self.service.generation().header.clone());
             (response, unsent)
         })

@@ -170,3 +170,19 @@ fn sockets(role: Role) -> Sockets {
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
 }
+
+#[test]
+fn a_node_that_is_listed_by_name_takes_connections_of_both_families() {
+    let (dir, roles) =
+        (tempfile::TempDir::new().unwrap(), "gateway sequencer resolver executor archive poster ledger");
+    let (machines, store) = (dir.path().join("machines"), format!("file://{}/store", dir.path().display()));
+    std::fs::write(&machines, format!("venue.test {roles}")).unwrap();
+    let options = crate::Options { store: store.parse().ok(), ..Default::default() };
+    let plan = crate::init(&machines, &dir.path().join("venue"), &options).unwrap();
+    let config = crate::Config::read(&plan.config_path("gateway-0".parse().unwrap())).unwrap();
+    let listener = listen((config.endpoint().0, 0)).unwrap();
+    // Many containers have no IPv6.
+    for host in ["127.0.0.1", "::1"].into_iter().filter(|&host| TcpListener::bind((host, 0)).is_ok()) {
+        std::net::TcpStream::connect((host, listener.local_addr().unwrap().port())).unwrap();
+    }
+}
