@@ -13,8 +13,8 @@ each archive read the same few files back, 20 a second, for ever. Its pace had a
 | looking where the backup and the tables end | 300 | 15 | a longer period |
 | of all those, writes | 360 | 39 | |
 
-These are counts from one run each. The listings of `owner/` are shared out by what causes them. Before the change, reads fell by themselves to 1,500 a minute after ten minutes.
-Open files, threads and memory of all nodes together were level in both runs, but for one step of ten files.
+These are counts from one run each. The listings of `owner/` are shared out by what causes them.
+Threads and memory of all nodes together were level in both runs. Open files rose from 498 to 504, and from 496 to 514.
 
 ## The rests
 
