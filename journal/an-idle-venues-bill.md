@@ -14,7 +14,7 @@ each archive read the same few files back, 20 a second, for ever. Its pace had a
 | of all those, writes | 360 | 39 | |
 
 These are counts from one run each. The listings of `owner/` are shared out by what causes them.
-Threads and memory of all nodes together were level in both runs. Open files rose from 498 to 504, and from 496 to 514.
+Threads and memory of all nodes together were level in both runs. Open files rose from 498 to 504, and from 496 to 514. In a third run, of 12 minutes, the only new ones were a segment of the log at each sequencer. We have not watched for longer.
 
 ## The rests
 

@@ -131,7 +131,7 @@ async fn each_client_goes_by_its_machines_proxy_authorities_and_way_of_saving_fi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_client_names_what_is_wrong_with_tls_and_calls_the_payment_refused() {
+async fn each_client_names_what_is_wrong_with_tls_and_calls_that_copy_refused() {
     Language::all();
     let (venue, stranger) = (Venue::start(1, false), Front::new());
     let servers = [(PORT, "good.pem", ""), (PORT + 1, "expired.pem", ""), (PORT + 2, "misnamed.pem", "")];
@@ -149,7 +149,10 @@ async fn each_client_names_what_is_wrong_with_tls_and_calls_the_payment_refused(
         let reads =
             join_all(["balance 1", "feed 1"].map(|command| cause(Language::Rust, &manifest, command, words)));
         let said = tokio::join!(said, reads).0;
-        assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
+        // The payment as a whole is in doubt if its time ends while one more copy is still connecting.
+        let is_refusal =
+            |it: &String| it.contains("unavailable: cannot connect") || it.starts_with("unavailable");
+        assert!(said.iter().all(is_refusal), "{said:?}");
     }
     // Here a client may have sent its request before it can tell.
     let plain = through(&venue, format!("http://{}:{PORT}", nginx.host), None);
