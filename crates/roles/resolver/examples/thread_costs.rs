@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, ArchiveStatus},
     checkpoint::{CheckpointId, Page},
     keys::{KeyGrant, KeyProof},
-    log::{Bundle, Channel, Command, LogEntry, LogIndex, LogMessage, Reference, Request},
+    log::{Bundle, Channel, Command, LogEntry, LogIndex, LogMessage, Reference, Request, rulings::Ruling},
     speculation::SpeculationMessage,
 };
 use keelhaul_resolver::{Resolver, Settings, Workers};
@@ -59,8 +59,9 @@ fn node(role: Role) -> NodeId {
     NodeId { role, index: 0 }
 }
 
-/// Drops every message, but learns from the heartbeats which blocks an archive would have.
-struct Outside(LogIndex);
+/// Drops every message, but learns from the heartbeats which blocks an archive would have, and keeps
+/// the roster that is proposed.
+struct Outside(LogIndex, Option<Ruling>);
 
 impl Io for Outside {
     fn now(&self) -> Time {
@@ -68,8 +69,10 @@ impl Io for Outside {
     }
 
     fn send(&mut self, _: NodeId, message: Message) {
-        if let Message::Speculation(SpeculationMessage::Heartbeat(heartbeat)) = message {
-            self.0 = heartbeat.finished;
+        match message {
+            Message::Speculation(SpeculationMessage::Heartbeat(heartbeat)) => self.0 = heartbeat.finished,
+            Message::Log(LogMessage::ProposeRuling(_, roster @ Ruling::Roster(_))) => self.1 = Some(roster),
+            _ => {}
         }
     }
 
@@ -101,7 +104,7 @@ impl Rig {
             (submission, self.keys[usize::from(request[0].by.0)])
         });
         let channel = Channel { gateway: node(Role::Gateway), nonce: 1, opened: LogIndex(0) };
-        let bundle = Bundle { time: Timestamp(now), ..Bundle::new(channel, self.entry_count - 1, requests) };
+        let bundle = Bundle { time: Timestamp(now), ..Bundle::new(channel, self.entry_count - 2, requests) };
         self.entry_count += 1;
         LogEntry { link: None, command: Command::Bundle(bundle) }
     }
@@ -159,7 +162,8 @@ fn main() {
         keyring.collect(),
         Workers::threads(cores).expect("threads can be started"),
     );
-    let mut rig = Rig { resolver, outside: Outside(LogIndex(0)), keys, entry_count: 1, transaction_count: 0 };
+    let mut rig =
+        Rig { resolver, outside: Outside(LogIndex(0), None), keys, entry_count: 2, transaction_count: 0 };
     let empty = Page {
         checkpoint: CheckpointId { index: LogIndex(0), layout: 0 },
         in_place_of: None,
@@ -173,6 +177,11 @@ fn main() {
     rig.tell(Role::Archive, ArchiveMessage::Page(Shard::WHOLE, Box::new(empty)));
     let switch = LogEntry { link: None, command: Command::SwitchFormats };
     rig.tell(Role::Sequencer, LogMessage::Entries { first: LogIndex(1), entries: vec![switch] });
+    while rig.outside.1.is_none() {
+        rig.resolver.advance(&mut rig.outside).expect("there is one history");
+    }
+    let roster = rig.outside.1.take().map(|roster| LogEntry { link: None, command: Command::Ruling(roster) });
+    rig.tell(Role::Sequencer, LogMessage::Entries { first: LogIndex(2), entries: Vec::from_iter(roster) });
 
     let workload = Workload::new(Params { name, ..params });
     rig.measure("set-up", workload.setup(), 500, 50);
