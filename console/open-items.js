@@ -59,7 +59,7 @@ export async function instruction(name) {
 export async function reservations(account, after, limit = PAGE_ROWS) {
   const { reservations, next } = await page(`v1/accounts/${account}/reservations`, { after, limit });
   await learnSymbols(reservations.map(({ asset }) => asset));
-  const rows = reservations.map((it) => [it.ref, accountLink(it.to), it.until ?? "released", assetLink(it.asset), whole(it.amount)]);
+  const rows = reservations.map((it) => [it.ref, accountLink(it.to), it.until ?? "no end date", assetLink(it.asset), whole(it.amount)]);
   const headings = ["ref", "for account", "until", "asset", "amount"];
   return [...(rows.length ? [grid(headings, rows)] : []), ...pager(`reservations ${account}`, after, next)];
 }

@@ -16,11 +16,14 @@ export const html = (tag, attributes = {}, ...children) =>
 export const svg = (tag, attributes = {}, ...children) =>
   fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
 
+const isContainer = (element) => element.children.length === element.childNodes.length;
+
 // Changes only what differs, so that a refresh does not disturb a click or a selection.
 export function update(parent, children) {
   children.forEach((child, place) => {
     const old = parent.children[place];
     if (!old) parent.append(child);
+    else if (isContainer(old) && isContainer(child) && old.cloneNode().isEqualNode(child.cloneNode())) update(old, [...child.children]);
     else if (!old.isEqualNode(child)) old.replaceWith(child);
   });
   while (parent.children.length > children.length) parent.lastElementChild.remove();

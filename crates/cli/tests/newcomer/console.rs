@@ -123,7 +123,8 @@ fn shows_instructions_a_coupon_and_a_funds_cycle(browser: &mut Browser) {
     browser.see_text("#instructions", "T30");
     browser.enter("#query", "instructions securities");
     browser.see_text("#found .instructions table", "securities");
-    browser.click("#found .instructions td a");
+    let waiting = browser.see_text("#found .instructions td a", "/");
+    browser.enter("#query", &format!("instruction {waiting}"));
     browser.see("#found .instruction", |text| !text.contains("waiting for"));
     browser.enter("#query", "account 101");
     browser.see("#found .account", |text| text.contains("payout") && text.contains("Reservations"));
@@ -143,8 +144,8 @@ fn restarts_the_gateways_when_none_is_left(browser: &mut Browser) {
     }
     browser.keep_picture("no-gateways");
     for button in buttons {
+        browser.see_text(button, "restart");
         browser.click(button);
-        browser.see_text("#health", "");
     }
     browser.see_text("#health", "nodes healthy");
 }
