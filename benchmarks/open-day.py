@@ -34,15 +34,19 @@ def main() -> None:
     parser.add_argument("version", help="a program or a commit")
     parser.add_argument("--bonds", type=int, default=1_000_000)
     parser.add_argument("--rate", type=int, default=10_000, help="brokers' transactions a second")
+    parser.add_argument("--clerks", default="2", help="with 0, nothing that is declared is paid")
     args = parser.parse_args()
     program = build(args.version)
-    with Venue(program, program, ["--executors", "2"], ["--workload", "plain", "--accounts", 20_000]) as venue:
+    flags = ["--executors", "2", "--clerks", args.clerks]
+    with Venue(program, program, flags, ["--workload", "plain", "--accounts", 20_000]) as venue:
 
         def run(*words: object) -> bytes:
             began = time.monotonic()
-            printed = subprocess.check_output([program, *map(str, words), "--cluster", venue.manifest])
+            done = subprocess.run([program, *map(str, words), "--cluster", venue.manifest], stdout=subprocess.PIPE)
+            # The issuer of the traffic's own bonds need not have the cash for them.
+            assert done.returncode in (0, 2)
             print(f"{time.monotonic() - began:5.1f} s:", *words, flush=True)
-            return printed
+            return done.stdout
 
         venue.bench("--rate", 1, "--seconds", 1)
         with open(file := venue.dir / "bonds.jsonl", "w") as lines:
@@ -51,7 +55,9 @@ def main() -> None:
         run("open-day", TODAY + timedelta(1))
         for days_on, days_due in [(1, 1), (1, 0), (4, 3)]:
             load = venue.start_bench("--rate", args.rate, "--seconds", 15, "--skip-setup")
-            payments = json.loads(run("open-day", TODAY + timedelta(days_on), "--confirm", "--json"))["payments"]
+            plan = json.loads(run("open-day", TODAY + timedelta(days_on), "--confirm", "--json"))
+            payments = plan["payments"]
+            print("states:", {it["state"] for it in payments}, "short:", [it["issuer"] for it in plan["short"]])
             due = [("declared", str(COUPON))] * (args.bonds // DAYS * days_due)
             assert [(it["state"], it["amount"]) for it in payments if it["asset"] >= FIRST_BOND] == due
             report = json.loads(load.communicate()[0])
