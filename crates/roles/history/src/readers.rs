@@ -12,7 +12,7 @@ use std::{
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
-    NodeId, Time,
+    NodeId, Role, Time,
     archive::{Lookup, LookupResult},
     log::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, log_limited},
@@ -131,6 +131,10 @@ impl Readers {
 
     /// Lines a question up, unless it repeats one that is being answered.
     pub fn ask(&mut self, asker: Asker, lookup: Lookup, now: Time) {
+        // Another firm may run a mirror, so it has one place in the line.
+        if asker.0.role == Role::Mirror {
+            self.waiting.retain(|&((node, _), ..)| node != asker.0);
+        }
         let is_repeat = self.workers.iter().any(|(_, current)| current.contains(&asker))
             || self.waiting.iter().any(|&(waiting, ..)| waiting == asker);
         let is_first = || self.waiting.iter().all(|(_, other, _)| broker_of(other) != broker_of(&lookup));

@@ -102,7 +102,8 @@ impl RequestQueues {
             {
                 return;
             }
-            ArchiveMessage::Lookup { .. } => {}
+            // Another firm may run a mirror, which must not be able to fill the queue.
+            ArchiveMessage::Lookup { .. } if from.role != Role::Mirror => {}
             _ => self.queues[Priority::Cluster as usize]
                 .retain(|old| (old.from, kind(&old.request)) != (from, kind(&request))),
         }
@@ -177,6 +178,13 @@ mod tests {
             Time::ZERO,
         );
         assert_eq!(queues.next(Priority::Cluster, Time::ZERO).map(|pending| pending.from), Some(RESOLVER));
+    }
+
+    #[test]
+    fn a_mirror_has_one_lookup_waiting_at_most() {
+        let (mut queues, mirror) = (RequestQueues::default(), NodeId { role: Role::Mirror, index: 0 });
+        (0..100).for_each(|id| queues.take(mirror, lookup(id), Time::ZERO));
+        assert_eq!(queues.len(Priority::Cluster), 1);
     }
 
     fn search(id: u64, broker: u16) -> ArchiveMessage {
