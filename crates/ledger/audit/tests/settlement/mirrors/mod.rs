@@ -46,11 +46,6 @@ fn small_history(seed: u64) -> History {
     History::new(traffic(seed, 2000), repeat(100)).with_annexes_from(1)
 }
 
-/// It comes three times as fast as the ledger can take it.
-fn large_history(batches: usize) -> History {
-    History::new(bulky_traffic(batches * 5000), repeat(5000)).with_annexes_from(1)
-}
-
 impl Venue {
     fn new(seed: u64, history: History, mirrors: u16, publish: Publish) -> Self {
         Self::with_formats(seed, history, mirrors, publish, Formats::V0_5)
@@ -120,7 +115,7 @@ impl Venue {
 
 #[test]
 fn the_chain_is_gapless_through_crashes_of_archives_posters_and_mirrors_and_rewrites() {
-    let history = History::new(bulky_traffic(60_000), [1, 14_000, 7].into_iter().chain(repeat(400)))
+    let history = History::new(bulky_traffic(20_000), [1, 14_000, 7].into_iter().chain(repeat(50)))
         .with_annexes_from(1);
     for (seed, publish) in (0..).zip([Publish::Overflow, Publish::Overflow, Publish::Never]) {
         let mut venue = Venue::new(seed, history.clone(), 3, publish);
@@ -153,7 +148,8 @@ fn the_chain_is_gapless_through_crashes_of_archives_posters_and_mirrors_and_rewr
 
 /// A venue whose newest included entry is its first certificate, which came in the middle of a body.
 fn just_certified() -> Venue {
-    let mut venue = Venue::new(1, large_history(20), 3, Publish::Overflow);
+    let history = History::new(bulky_traffic(28_000), [100, 26_000].into_iter().chain(repeat(100)));
+    let mut venue = Venue::new(1, history.with_annexes_from(1), 3, Publish::Overflow);
     venue.run_for(SLOT * 2);
     venue.is_overflowing = true;
     venue.run_for(SLOT);

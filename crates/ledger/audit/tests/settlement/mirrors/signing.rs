@@ -43,13 +43,13 @@ fn mirrors_sign_for_nothing_after_a_body_that_lacks_its_headers_hash() {
 #[test]
 fn a_mirror_that_has_lost_a_body_signs_for_nothing_after_it() {
     let mut venue = Venue::new(1, small_history(6), 3, Publish::Never);
-    venue.run_for(SLOT / 2);
+    venue.run_for(SLOT * 4);
     // The archives can no longer give that body either.
     Rc::make_mut(&mut venue.stage.history).transactions[100..200].reverse();
     venue.stage.switch();
     let name = venue.disks[0].list().unwrap().into_iter().filter(|name| name.starts_with("body-")).nth(1);
     venue.disks[0].remove(&name.unwrap()).unwrap();
-    venue.run_for(SLOT * 6);
+    venue.run_for(SLOT * 2);
     assert_eq!((venue.held(0), venue.held(1), venue.included().published.batch.0), (1, 20, 20));
     let has_signed = Rc::new([(); 3].map(|()| Cell::new(None)));
     let seen = has_signed.clone();
