@@ -53,12 +53,16 @@ impl LedgerArgs {
     }
 
     fn server(&self, url: &str, key: Option<&str>) -> anyhow::Result<HttpSource> {
-        Ok(HttpSource::new(url, self.urls_and_authority(Manifest::gateway_authority)?.1.as_deref(), key)?)
+        Ok(HttpSource::new(
+            url,
+            self.urls_and_authority(|manifest| manifest.authority_at(url))?.1.as_deref(),
+            key,
+        )?)
     }
 
     fn urls_and_authority(
         &self,
-        authority_in: fn(&Manifest) -> Option<&str>,
+        authority_in: impl FnOnce(&Manifest) -> Option<&str>,
     ) -> anyhow::Result<(Vec<String>, Option<String>)> {
         let (urls, mut authority) = if self.ledger.is_empty() {
             let manifest = Manifest::read(&self.cluster).context("no --ledger was given")?;

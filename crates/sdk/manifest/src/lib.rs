@@ -29,6 +29,9 @@ pub struct Manifest {
     /// The same for the ledgers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ledger_ca: Option<String>,
+    /// The same for the mirrors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mirror_ca: Option<String>,
     /// The authorities of all nodes, for `/health` and `/metrics`. Show no key to a server that only these vouch for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monitoring_ca: Option<String>,
@@ -71,6 +74,12 @@ impl Manifest {
     /// The same for the ledgers'.
     pub fn ledger_authority(&self) -> Option<&str> {
         self.ledger_ca.as_deref().or(self.ca.as_deref())
+    }
+
+    /// The same for the gateway or the mirror at this URL.
+    pub fn authority_at(&self, url: &str) -> Option<&str> {
+        let is_mirror = |node: &NodeEntry| node.role == Role::Mirror && node.url == url.trim_end_matches('/');
+        if self.nodes.iter().any(is_mirror) { self.mirror_ca.as_deref() } else { self.gateway_authority() }
     }
 
     /// Reads a manifest. An error names the file and says what to do.

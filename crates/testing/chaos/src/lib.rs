@@ -51,6 +51,7 @@ pub struct Trial {
 }
 
 /// What a trial runs on.
+#[expect(clippy::large_enum_variant, reason = "a run has only one")]
 pub enum Target<'a> {
     /// A cluster of its own, into which it injects the faults. Everything must become final.
     Own(&'a mut LocalCluster),

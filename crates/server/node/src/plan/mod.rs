@@ -502,6 +502,7 @@ impl Plan {
             keys: if self.later_keys.is_empty() { &self.keys } else { &self.later_keys }.clone(),
             gateway_ca: self.authorities(|name| name.parse() == Ok(Role::Gateway)),
             ledger_ca: self.authorities(|name| name.parse() == Ok(Role::Ledger)),
+            mirror_ca: self.mirror_authorities(),
             monitoring_ca: self.authorities(|_| true),
             ca: self.authorities(|name| {
                 let mut signed = self.members.iter().filter(|&(&id, _)| authority_of(id) == name);
@@ -529,7 +530,11 @@ impl Plan {
     }
 
     pub(crate) fn write_manifest(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        for (name, pem) in [("ca.pem", &manifest.gateway_ca), ("ledger-ca.pem", &manifest.ledger_ca)] {
+        for (name, pem) in [
+            ("ca.pem", &manifest.gateway_ca),
+            ("ledger-ca.pem", &manifest.ledger_ca),
+            ("mirror-ca.pem", &manifest.mirror_ca),
+        ] {
             pem.iter().try_for_each(|pem| write_private(&self.dir.join(name), pem))?;
         }
         write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)

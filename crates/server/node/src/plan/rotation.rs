@@ -142,4 +142,11 @@ impl Plan {
         self.tls
             .then(|| all.filter(|(name, _)| is_wanted(name)).map(|(_, it)| it.certificate.as_str()).collect())
     }
+
+    /// Those of the mirrors, if there are any.
+    pub(super) fn mirror_authorities(&self) -> Option<String> {
+        let is_mirror =
+            |name: &str| self.nodes(keelhaul_protocol::Role::Mirror).any(|id| authority_of(id) == name);
+        self.authorities(is_mirror).filter(|pem| !pem.is_empty())
+    }
 }
