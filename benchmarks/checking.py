@@ -118,6 +118,8 @@ def main() -> None:
             before, readings = spending.thread_times(referee), len(timeline.backlog_mib)
             seen = offer(venue, rate, seconds, victims) | await_checks(venue, timeline, stages, began)
             spent = spending.micros(spending.thread_times(referee) - before, rate * seconds)
+            [metrics] = (node["metrics"] for node in venue.status()["nodes"] if node["name"] == "referee-0")
+            seen |= {name: count for name, count in metrics.items() if name.startswith("referee_")}
             show(**seen, thread_us=spent["thread_us"], backlog_mib=timeline.backlog_mib[readings::20], **room(venue))
 
 

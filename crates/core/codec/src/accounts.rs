@@ -104,6 +104,12 @@ impl Accounts {
         (account, found)
     }
 
+    /// Codes an account of which its place says nothing.
+    pub fn code_any(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, account: AccountId) -> AccountId {
+        let nowhere = AccountContext { situation: 0, after: None, by: BrokerId::VENUE, consents: false };
+        self.code_literal(coder, predictor, nowhere, account)
+    }
+
     fn code_literal(
         &mut self,
         coder: &mut impl Coder,

@@ -15,6 +15,7 @@ mod mixing;
 mod model;
 mod movements;
 mod predictor;
+mod recent;
 mod verbatim;
 
 use keelhaul_clearing::{BrokerId, Operation, Transaction};
@@ -24,7 +25,7 @@ use crate::{
     model::Model,
 };
 
-/// The first byte of every block. It changes whenever the model does.
+/// The first byte of every block. It changes whenever the model does, for operations that a release has written.
 pub const VERSION: u8 = 2;
 /// Those that later releases may use. A block that begins with any other byte is of no release.
 pub const LATER_VERSIONS: std::ops::Range<u8> = VERSION + 1..16;

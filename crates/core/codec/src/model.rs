@@ -1,6 +1,8 @@
 //! Codes a transaction field by field, each in the light of those before it:
 //! submitter, operation, accounts, asset, amount, price.
 
+mod level_2;
+
 use keelhaul_clearing::{Amount, AssetId, BrokerId, Movement, Operation, Price, Transaction};
 use rustc_hash::FxHashMap;
 
@@ -27,6 +29,7 @@ pub struct Model {
     accounts: Accounts,
     assets: Assets,
     verbatim: Verbatim,
+    open_items: level_2::OpenItems,
     last_by: BrokerId,
     /// How many times running `last_by` has repeated.
     run: u64,
@@ -50,7 +53,7 @@ impl Model {
             Shape::Verbatim => self.other_operation(coder, by, &given.operation)?,
             shape => {
                 let flat = given.movements().first().map(FlatMovement::from).unwrap_or_default();
-                Operation::Move(self.movement(coder, by, 0, FlatMovement { shape, ..flat })?)
+                Operation::Move(self.flat_movement(coder, by, 0, FlatMovement { shape, ..flat }).movement()?)
             }
         };
         Some(Transaction { by, operation })
@@ -84,18 +87,18 @@ impl Model {
                 let flat = given.get(index as usize).map(FlatMovement::from).unwrap_or_default();
                 let place = (index + 1).min(GROUP_PLACE_MAX);
                 let shape = self.shape(coder, by, place, flat.shape);
-                self.movement(coder, by, place, FlatMovement { shape, ..flat })
+                self.flat_movement(coder, by, place, FlatMovement { shape, ..flat }).movement()
             })
             .collect()
     }
 
-    fn movement(
+    fn flat_movement(
         &mut self,
         coder: &mut impl Coder,
         by: BrokerId,
         place: u64,
         given: FlatMovement,
-    ) -> Option<Movement> {
+    ) -> FlatMovement {
         let shape = given.shape;
         let situation = (place << Shape::BITS) | shape as u64;
         let account_context = AccountContext { situation, after: None, by, consents: true };
@@ -117,7 +120,7 @@ impl Model {
         if shape == Shape::Trade {
             price = self.assets.code_trade_price(coder, &mut self.predictor, asset, given.price);
         }
-        FlatMovement { shape, giver, taker, asset, amount, price }.movement()
+        FlatMovement { shape, giver, taker, asset, amount, price }
     }
 
     fn amount(&mut self, coder: &mut impl Coder, situation: u64, asset: AssetId, amount: Amount) -> Amount {
@@ -147,7 +150,10 @@ impl Model {
         by: BrokerId,
         given: &Operation,
     ) -> Option<Operation> {
-        let operation = self.verbatim.code(coder, &mut self.predictor, given)?;
+        let bytes = postcard::to_stdvec(given).expect("encoding into memory cannot fail");
+        let variant = self.verbatim.variant(coder, &mut self.predictor, &bytes);
+        let modelled = self.level_2(coder, by, variant, given);
+        let operation = modelled.or_else(|| self.verbatim.code(coder, &mut self.predictor, &bytes))?;
         match operation {
             _ if by != BrokerId::VENUE => {}
             Operation::ListAsset { asset, ref listing } | Operation::ListBond { asset, ref listing, .. } => {

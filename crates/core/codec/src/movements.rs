@@ -14,7 +14,7 @@ pub enum Shape {
     Redeem,
     Atomic,
     SetPrice,
-    /// Any other operation. These are rare, and go as their canonical bytes.
+    /// Any other operation. Its variant follows, and most then go as their canonical bytes.
     #[default]
     Verbatim,
 }

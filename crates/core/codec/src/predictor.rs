@@ -42,9 +42,15 @@ pub enum Field {
     PriceMove,
     Length,
     Byte,
+    IsRecent,
+    Distance,
+    Reference,
+    Rounding,
+    Date,
+    Term,
 }
 
-const FIELDS: usize = Field::Byte as usize + 1;
+const FIELDS: usize = Field::Term as usize + 1;
 
 /// Where a value appears, told twice: broadly and narrowly.
 #[derive(Clone, Copy, Debug)]
@@ -121,6 +127,13 @@ impl Predictor {
     /// Codes a size, whose low bits are noise if it is large.
     pub fn magnitude(&mut self, coder: &mut impl Coder, context: Context, value: u64) -> u64 {
         self.number(coder, context, value, |length| if length < SMALL_BITS { length } else { SYMBOL_BITS })
+    }
+
+    /// Codes a number by how far it is from another, in either direction.
+    pub fn step(&mut self, coder: &mut impl Coder, context: Context, from: u64, value: u64) -> u64 {
+        let step = value.wrapping_sub(from).cast_signed();
+        let folded = self.magnitude(coder, context, ((step << 1) ^ (step >> 63)).cast_unsigned());
+        from.wrapping_add((folded >> 1) ^ (folded & 1).wrapping_neg())
     }
 
     /// Codes a size that people chose, as its trailing decimal zeros and what comes before them.

@@ -22,16 +22,21 @@ pub struct Verbatim {
 }
 
 impl Verbatim {
-    /// Gives `None` if what was read is not an operation.
+    /// Codes the first of an operation's bytes.
+    pub fn variant(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, given: &[u8]) -> u8 {
+        let context = Context::new(Field::Byte, [], self.last_variant.into());
+        self.last_variant = predictor.bits(coder, context, u8::BITS, given[0].into()) as u8;
+        self.last_variant
+    }
+
+    /// Codes the rest. Gives `None` if what was read is not an operation.
     pub fn code(
         &mut self,
         coder: &mut impl Coder,
         predictor: &mut Predictor,
-        operation: &Operation,
+        given: &[u8],
     ) -> Option<Operation> {
-        let given = postcard::to_stdvec(operation).expect("encoding into memory cannot fail");
-        let context = Context::new(Field::Byte, [], self.last_variant.into());
-        let variant = predictor.bits(coder, context, u8::BITS, given[0].into()) as u8;
+        let variant = self.last_variant;
         let last = self.last.entry(variant).or_default();
         let context = Context::new(Field::Length, [variant.into()], last.len() as u64);
         let length = predictor.magnitude(coder, context, given.len() as u64);
@@ -53,7 +58,6 @@ impl Verbatim {
             });
         }
         *last = bytes[..bytes.len().min(PREDICTED_BYTES_MAX)].to_vec();
-        self.last_variant = variant;
         postcard::from_bytes(&bytes).ok()
     }
 }

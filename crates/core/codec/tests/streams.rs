@@ -42,6 +42,26 @@ fn close_traffic_fits_the_ledgers_budget_even_while_the_model_is_young() {
 }
 
 #[test]
+fn the_depository_costs_no_more_than_its_trades_would_at_once() {
+    let [national, depository] = ["national", "depository"].map(|name| {
+        round_trip(Workload::new(Params::named(name, 100_000, 99)).traffic().take(50_000)).len()
+    });
+    assert!(depository < national, "{depository} bytes against {national}");
+}
+
+#[test]
+fn operations_of_level_2_come_back_whatever_their_fields_hold() {
+    let sound = keelhaul_workload::conflict::level_2(1, 20_000);
+    let altered = sound.iter().enumerate().filter_map(|(number, transaction)| {
+        let mut bytes = postcard::to_stdvec(transaction).unwrap();
+        let place = number % bytes.len();
+        bytes.splice(place..place, std::iter::repeat_n(0xff, number % 10));
+        postcard::from_bytes(&bytes).ok()
+    });
+    round_trip(sound.iter().cloned().chain(altered));
+}
+
+#[test]
 fn ids_that_overflow_the_tables_still_come_back() {
     round_trip(scattered(u32::MAX).take(300_000));
 }
@@ -53,4 +73,10 @@ fn this_version_makes_these_bytes_on_every_machine() {
     let vector = files::read_transactions(&include_bytes!("../../../../tests/vectors/basic.jsonl")[..]);
     let bytes = round_trip(vector.map(Result::unwrap).chain(scattered(2_000).take(20_000)));
     assert_eq!((VERSION, &blake3::hash(&bytes).to_hex()[..16]), (2, "d4e1997ba19e1a8e"));
+}
+
+#[test]
+fn this_version_makes_these_bytes_of_level_2() {
+    let vector = files::read_transactions(&include_bytes!("../../../../tests/vectors/level-2.jsonl")[..]);
+    assert_eq!(&blake3::hash(&round_trip(vector.map(Result::unwrap))).to_hex()[..16], "62f8bdd612883011");
 }

@@ -14,9 +14,9 @@ use clap::Parser;
 use keelhaul_audit::{Audit, BodySource, BodySources, speculator};
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
-use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Watermarks, compose};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice, Signed, SigningKey, Watermarks, compose};
 use keelhaul_protocol::{
-    ledger::Append,
+    ledger::Author,
     settlement::{BatchNumber, Header},
 };
 use keelhaul_state::Serial;
@@ -82,10 +82,12 @@ fn seal(args: &Args) -> (Vec<Header>, BodySources, u64) {
 
 fn anchor(headers: &[Header]) -> Chain {
     let (mut chain, mut watermarks) = (Chain::default(), Watermarks::default());
+    let key = SigningKey::derive(&[0; 32]);
+    chain.post(Author::Archive, Notice::Key { key: key.public(), has_unsigned_past: false }.encode(), 0).unwrap();
     for headers in headers.chunks(1024) {
         let payload = compose(&watermarks, headers, &BodyEncoder::new(CodecSegment::default())).unwrap();
-        chain.append(Append::after(chain.head().tip(), payload.encode())).unwrap();
         watermarks = payload.watermarks;
+        chain.append(Signed::batches(Default::default(), payload).sign(&key, chain.head().tip())).unwrap();
         (0..4).for_each(|_| chain.tick());
     }
     chain
