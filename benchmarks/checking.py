@@ -6,6 +6,7 @@
 
 It reads the status twice a second. A wait runs from the first reading at which a transaction was executed, which is up
 to one batch before its seal, to the first at which it was anchored or checked. It prints a line of JSON for each load.
+Of a referee that was killed, the counters and the threads' times cover only its last life.
 """
 
 import argparse
@@ -117,7 +118,8 @@ def main() -> None:
             began, referee = time.time(), {"referee": venue.pids("referee")[0]}
             before, readings = spending.thread_times(referee), len(timeline.backlog_mib)
             seen = offer(venue, rate, seconds, victims) | await_checks(venue, timeline, stages, began)
-            spent = spending.micros(spending.thread_times(referee) - before, rate * seconds)
+            after = spending.thread_times({"referee": venue.pids("referee")[0]})
+            spent = spending.micros(after - before, rate * seconds)
             [metrics] = (node["metrics"] for node in venue.status()["nodes"] if node["name"] == "referee-0")
             seen |= {name: count for name, count in metrics.items() if name.startswith("referee_")}
             show(**seen, thread_us=spent["thread_us"], backlog_mib=timeline.backlog_mib[readings::20], **room(venue))

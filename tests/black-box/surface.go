@@ -269,9 +269,9 @@ func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) 
 	start(posters...)
 	for _, referee := range s.role("referee") {
 		alerts := eventually(time.Minute, func() bool {
-			return referee.metric("wrong_batch") == batch && s.exchange(referee.URL+"/health", "", nil, nil).HTTP == 503
+			return referee.metric("wrong_batch") == batch && referee.metric("challenges_upheld_total") > 0
 		})
-		s.observe("the referee alerts before anybody challenges", alerts, "%s", referee.Name)
+		s.observe("the referee alerts, and gives its verdict, before anybody challenges", alerts, "%s", referee.Name)
 	}
 	s.command(claim, 0, "Upheld", "challenge", "--cluster", s.path, "--batch", fmt.Sprint(batch))
 	s.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, batch), "audit", "--cluster", s.path, "--json")

@@ -400,14 +400,10 @@ fn a_false_challenge_changes_nothing_and_an_upheld_one_halts_the_venue() {
     let audit = venue.json("audit", 1);
     assert_eq!(audit["wrong_batch"], forged);
     assert_eq!(audit["reason"], "re-execution gives another state root");
-    let mut status = Command::new(PROGRAM);
-    status.arg("status").arg("--cluster").arg(venue.cluster.manifest_path());
-    until("the referee alerts unasked", || {
-        String::from_utf8_lossy(&status.output().unwrap().stdout)
-            .contains(&format!("batch {forged} is wrong"))
+    until("the referee halts the venue unasked", || {
+        venue.runtime.block_on(venue.client.status()).is_ok_and(|status| status.halted == Some(forged))
     });
     let referee = NodeId { role: Role::Referee, index: 0 };
-    assert!(!venue.cluster.is_ready(referee));
     assert!(std::fs::read_to_string(venue.cluster.log_path(referee)).unwrap().contains("is wrong"));
     assert_eq!(venue.json(&format!("challenge --batch {forged}"), 0)["upheld"], true);
     until("the venue halts", || {

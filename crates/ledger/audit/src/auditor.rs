@@ -136,6 +136,16 @@ impl Auditor {
         self.reader.state.watermarks.anchored.batch
     }
 
+    /// Whether its state is that after a batch.
+    pub fn is_between_batches(&self) -> bool {
+        self.open.is_none() && self.fault.is_none() && self.verified.batch.0 > 0
+    }
+
+    /// Whether a verdict on the next batch is due already, so that its work must yield to nothing.
+    pub fn is_late(&self) -> bool {
+        self.verified.batch < self.final_through()
+    }
+
     /// Whether [`Self::step`] has ended for want of an entry. Otherwise only a body helps.
     pub fn can_take(&self) -> bool {
         self.open.as_ref().is_none_or(|open| !open.is_certified)
@@ -249,8 +259,8 @@ impl Auditor {
         if rest.is_some_and(|body| !body.bytes().is_empty()) {
             return Err(Defect::Undecodable);
         }
-        let serial = &mut self.serial;
-        let root = match speculator {
+        let (background, serial) = (speculator.filter(|_| !self.is_late()), &mut self.serial);
+        let root = match background {
             Some(speculator) => speculator.workers.in_background(|| serial.root()),
             None => serial.root(),
         };

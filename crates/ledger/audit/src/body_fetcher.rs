@@ -53,6 +53,11 @@ impl BodyFetcher {
         self.sources.set_nodes(holders(topology));
     }
 
+    /// Whether no body is at hand.
+    pub fn is_empty(&self) -> bool {
+        self.ready.is_empty()
+    }
+
     /// Hands over a header's body, if it has come.
     pub fn take(&mut self, header: &Header) -> Option<Body> {
         self.ready.pop_front_if(|body| body.header() == header)

@@ -18,7 +18,7 @@ const BYTES_PER_TRANSACTION: u64 = 32;
 const INTERVAL_TRANSACTIONS_MAX: u64 = 16_000_000;
 
 fn due_after(auditor: &Auditor, state_bytes: u64) -> Seq {
-    Seq(auditor.verified.seq.0 + (state_bytes / BYTES_PER_TRANSACTION).min(INTERVAL_TRANSACTIONS_MAX))
+    Seq(auditor.verified.seq.0 + (state_bytes / BYTES_PER_TRANSACTION).clamp(1, INTERVAL_TRANSACTIONS_MAX))
 }
 
 pub(crate) struct Checkpointer {
@@ -59,7 +59,7 @@ impl Checkpointer {
         _ = self.disk.remove(FILE);
     }
 
-    /// Begins a checkpoint, if one is due. The auditor must have just ended a batch.
+    /// Begins a checkpoint, if one is due. The auditor must be between two batches.
     pub fn begin_if_due(&mut self, auditor: &Auditor) {
         if auditor.verified.seq >= self.due && self.drafted.is_none() {
             (self.encoder, self.drafted) =

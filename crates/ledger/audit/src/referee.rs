@@ -2,7 +2,8 @@
 //!
 //! The referee trusts nothing but the ledger and its own execution. It verifies every batch as soon as that is anchored,
 //! whether or not anybody asks. So a challenge costs it no work, and none can keep another waiting: it reads them from
-//! the notice board, and posts there what it has already found, once the batch's header is final.
+//! the notice board, and posts there what it has already found, once the batch's header is final. A wrong batch
+//! needs no challenge.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -30,6 +31,8 @@ use crate::{
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
 const TRANSACTIONS_PER_SLICE: usize = 128;
+/// After a restart both wait, and an entry takes as long to decode as a large batch to execute. A slot brings six batches.
+const BODIES_PER_ENTRY: u64 = 4;
 
 /// Decides every challenge on the notice board by re-execution.
 pub struct Referee {
@@ -226,8 +229,9 @@ impl Referee {
     fn execute(&mut self) -> Result<bool, TooOld> {
         if self.checkpointer.is_writing() {
             let (checkpointer, auditor) = (&mut self.checkpointer, &mut self.auditor);
+            let background = self.speculator.as_ref().filter(|_| !auditor.is_late());
             let mut step = move || checkpointer.step(auditor);
-            match &self.speculator {
+            match background {
                 Some(speculator) => speculator.workers.in_background(step),
                 None => step(),
             }
@@ -240,13 +244,18 @@ impl Referee {
             self.auditor.fault.filter(|fault| self.speculator.is_some() && self.doubted != Some(fault.batch));
         if let Some(batch) = self.auditor.replaced {
             tracing::warn!(batch = batch.0, "after a rewrite the venue anchored another header: going back");
+            self.doubted = None;
             self.go_back_before(batch);
         } else if let Some(fault) = doubted {
             tracing::warn!(%fault, "going back to execute that batch again, one transaction at a time");
             self.doubted = Some(fault.batch);
             self.go_back_before(fault.batch);
         }
-        Ok(has_more || doubted.is_some())
+        // A restart must read again whatever broke the chain.
+        if self.auditor.is_between_batches() && self.auditor.invalid().is_none() {
+            self.checkpointer.begin_if_due(&self.auditor);
+        }
+        Ok(has_more || doubted.is_some() || self.checkpointer.is_writing())
     }
 
     fn execute_slice(&mut self) -> Result<bool, TooOld> {
@@ -260,10 +269,6 @@ impl Referee {
                         );
                         self.doubted = None;
                     }
-                    // A restart must read again whatever broke the chain.
-                    if self.auditor.invalid().is_none() {
-                        self.checkpointer.begin_if_due(&self.auditor);
-                    }
                     break;
                 }
                 Some(_) => {}
@@ -275,7 +280,8 @@ impl Referee {
 
     /// Gives the auditor an entry and a body, so that neither kind waits for the other. False if it has none.
     fn feed(&mut self) -> bool {
-        let can_take = self.auditor.can_take();
+        let is_entrys_turn = self.bodies.is_empty() || self.auditor.verified.batch.0.is_multiple_of(BODIES_PER_ENTRY);
+        let can_take = self.auditor.can_take() && is_entrys_turn;
         let entry = self.page.pop_front_if(|_| can_take).map(|entry| self.take(entry));
         let body = self.auditor.wanted().next().and_then(|header| self.bodies.take(&header));
         body.map(|body| self.auditor.supply(body)).or(entry).is_some()
@@ -353,7 +359,8 @@ impl Referee {
         Some(Verdict { batch, wrong: None, reason, halt: None })
     }
 
-    /// A verdict against the venue that the board lacks.
+    /// A verdict against the venue that the board lacks. Once the chain is signed, and so can be corrected, it waits for
+    /// no challenge.
     ///
     /// A rejection is overturned if its batch has been restated since. And a verdict is given again once the halt key
     /// has been replaced, as no poster may have carried the old order while the sequencers took it.
@@ -362,7 +369,8 @@ impl Referee {
         let halt = self.halt_keys.sign(invalid.batch);
         let lacks_order = !self.halt_orders.contains(&halt);
         let again = self.decided.range(first..).filter(|&(_, &is_upheld)| !is_upheld || lacks_order);
-        let &batch = self.open.range(first..).chain(again.map(|(batch, _)| batch)).next()?;
+        let unasked = (lacks_order && self.auditor.reader.state.chain.is_signed).then_some(&invalid.batch);
+        let &batch = self.open.range(first..).chain(again.map(|(batch, _)| batch)).chain(unasked).next()?;
         let reason = if batch < invalid.batch {
             format!("the venue has posted its chain again from batch {} on, and {invalid}", first.0)
         } else {
@@ -400,7 +408,7 @@ impl Referee {
 
 fn alert(invalid: InvalidBatch) -> String {
     let batch = invalid.batch.0;
-    format!("{invalid}; if `keelhaul audit` agrees, halt the venue with `keelhaul challenge --batch {batch}`")
+    format!("{invalid}; if the venue does not halt and `keelhaul audit` agrees, halt it with `keelhaul challenge --batch {batch}`")
 }
 
 impl Node for Referee {

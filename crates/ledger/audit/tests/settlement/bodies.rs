@@ -211,7 +211,7 @@ fn an_audit_starts_from_a_snapshot_or_a_file_that_is_deep_in_the_backlog() {
 }
 
 #[test]
-fn a_false_root_deep_in_a_backlog_halts_the_venue_within_a_minute_of_its_seal() {
+fn a_false_root_deep_in_a_backlog_halts_the_venue_unasked_within_a_minute_of_its_seal() {
     const WRONG: usize = 45;
     let history = History::new(bulky_traffic(150_000), repeat(3000));
     let history = forged(history, WRONG, |header| header.root[0] ^= 1).with_annexes_from(1);
@@ -229,7 +229,6 @@ fn a_false_root_deep_in_a_backlog_halts_the_venue_within_a_minute_of_its_seal() 
     disk.lose_power(1);
     start_referee(&mut stage, &disk);
     stage.start_poster(0);
-    stage.chain().post(Author::Public, Notice::Challenge(BatchNumber(WRONG as u64)).encode(), 0).unwrap();
     assert!(stage.run_until(Duration::from_secs(60), |_| halted.get().is_some()));
     assert_eq!(halted.get(), Some(BatchNumber(WRONG as u64)));
     let published = stage.chain().standing().unwrap().tip.watermarks.published.batch;
