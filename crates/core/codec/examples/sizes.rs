@@ -24,5 +24,7 @@ fn main() {
     let [encoding, decoding] = [encoding, began.elapsed() - encoding].map(|it| each(it.as_secs_f64() * 1e6));
     let canonical = each(Packed::<Transaction>::from_iter(&stream).bytes().len() as f64);
     let coded = each(blocks.concat().len() as f64);
-    println!("{coded:.2} bytes each, of {canonical:.2}; {encoding:.1} µs to encode, and {decoding:.1} to decode");
+    println!(
+        "{coded:.2} bytes each, of {canonical:.2}; {encoding:.1} µs to encode, and {decoding:.1} to decode"
+    );
 }

@@ -105,7 +105,12 @@ impl Accounts {
     }
 
     /// Codes an account of which its place says nothing.
-    pub fn code_any(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, account: AccountId) -> AccountId {
+    pub fn code_any(
+        &mut self,
+        coder: &mut impl Coder,
+        predictor: &mut Predictor,
+        account: AccountId,
+    ) -> AccountId {
         let nowhere = AccountContext { situation: 0, after: None, by: BrokerId::VENUE, consents: false };
         self.code_literal(coder, predictor, nowhere, account)
     }

@@ -27,7 +27,13 @@ pub struct Recent<K, V> {
 
 impl<K: Copy + Eq + Hash, V: Copy> Recent<K, V> {
     /// Codes whether a name is among them, and if so which. Garbage may name none.
-    pub fn code(&mut self, coder: &mut impl Coder, predictor: &mut Predictor, kind: u64, given: K) -> Option<(K, V)> {
+    pub fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        predictor: &mut Predictor,
+        kind: u64,
+        given: K,
+    ) -> Option<(K, V)> {
         let number = self.numbers.get(&given).copied();
         if !predictor.flag(coder, Context::new(Field::IsRecent, [kind], 0), number.is_some()) {
             return None;

@@ -43,9 +43,8 @@ fn close_traffic_fits_the_ledgers_budget_even_while_the_model_is_young() {
 
 #[test]
 fn the_depository_costs_no_more_than_its_trades_would_at_once() {
-    let [national, depository] = ["national", "depository"].map(|name| {
-        round_trip(Workload::new(Params::named(name, 100_000, 99)).traffic().take(50_000)).len()
-    });
+    let [national, depository] = ["national", "depository"]
+        .map(|name| round_trip(Workload::new(Params::named(name, 100_000, 99)).traffic().take(50_000)).len());
     assert!(depository < national, "{depository} bytes against {national}");
 }
 

@@ -83,7 +83,9 @@ fn seal(args: &Args) -> (Vec<Header>, BodySources, u64) {
 fn anchor(headers: &[Header]) -> Chain {
     let (mut chain, mut watermarks) = (Chain::default(), Watermarks::default());
     let key = SigningKey::derive(&[0; 32]);
-    chain.post(Author::Archive, Notice::Key { key: key.public(), has_unsigned_past: false }.encode(), 0).unwrap();
+    chain
+        .post(Author::Archive, Notice::Key { key: key.public(), has_unsigned_past: false }.encode(), 0)
+        .unwrap();
     for headers in headers.chunks(1024) {
         let payload = compose(&watermarks, headers, &BodyEncoder::new(CodecSegment::default())).unwrap();
         watermarks = payload.watermarks;

@@ -280,7 +280,8 @@ impl Referee {
 
     /// Gives the auditor an entry and a body, so that neither kind waits for the other. False if it has none.
     fn feed(&mut self) -> bool {
-        let is_entrys_turn = self.bodies.is_empty() || self.auditor.verified.batch.0.is_multiple_of(BODIES_PER_ENTRY);
+        let is_entrys_turn =
+            self.bodies.is_empty() || self.auditor.verified.batch.0.is_multiple_of(BODIES_PER_ENTRY);
         let can_take = self.auditor.can_take() && is_entrys_turn;
         let entry = self.page.pop_front_if(|_| can_take).map(|entry| self.take(entry));
         let body = self.auditor.wanted().next().and_then(|header| self.bodies.take(&header));
@@ -408,7 +409,9 @@ impl Referee {
 
 fn alert(invalid: InvalidBatch) -> String {
     let batch = invalid.batch.0;
-    format!("{invalid}; if the venue does not halt and `keelhaul audit` agrees, halt it with `keelhaul challenge --batch {batch}`")
+    format!(
+        "{invalid}; if the venue does not halt and `keelhaul audit` agrees, halt it with `keelhaul challenge --batch {batch}`"
+    )
 }
 
 impl Node for Referee {

@@ -222,7 +222,8 @@ fn a_false_root_that_is_signed_is_wrong_and_the_referee_says_so_unasked() {
     stage.run_for(SLOT / 4);
     let report = stage.world.report(node(Role::Referee, 0)).unwrap();
     assert_eq!(report.metric("wrong_batch"), 1);
-    assert!(report.not_ready.is_some_and(|reason| reason.starts_with("batch 1 is wrong")));
+    let verdict = stage.chain().verdict(BatchNumber(1)).unwrap().unwrap();
+    assert!(verdict.reason.starts_with("batch 1 is wrong") && verdict.halt.is_some());
     assert_eq!(challenge(&mut stage, 1).wrong, Some(BatchNumber(1)));
     stage.run_for(SLOT / 4);
     assert!(
