@@ -3,13 +3,16 @@
 //! A gateway lets in what it can afford at a broker's usual price. So slowness alone is no offence, and what a call
 //! takes beyond a generous allowance for the usual is *debt*. Debts lapse as soon as the log has moved on.
 //!
+//! A debt need not be run up in full. If a broker's first calls cost far more than usual, or have begun to depend on each
+//! other, its calls that still wait are taken to do the same.
+//!
 //! Nobody must be blamed for a machine. So calls that ran here count by processor time, and those that ran on
 //! executors by their cost, or by the time that has passed if that is less.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{BrokerId, RuleId, Seq};
-use keelhaul_engine::{Engine, Source};
+use keelhaul_clearing::{BrokerId, RuleId, Seq, View};
+use keelhaul_engine::{Engine, RuleCall, Source};
 use keelhaul_protocol::{
     Io, Time,
     log::{LogIndex, rulings::Suspect},
@@ -32,6 +35,8 @@ const CALLS_REMEMBERED: f32 = 256.0;
 const SLOW_CALL_DIVISOR: f32 = 12.0;
 /// A suspect of the other resolver's, or one that was just struck, has one part in so many of the limit.
 const DOUBTED_DIVISOR: f32 = 4.0;
+/// A debt is foreseen from one part in so many of the limit, which by default is 10 ms.
+const EVIDENCE_DIVISOR: f32 = 25.0;
 /// The processor's clock is a system call, and is not read for a shorter step.
 const TIMED_STEP_MIN: Duration = Duration::from_micros(500);
 /// Some kernels move that clock only so often.
@@ -54,8 +59,26 @@ struct Broker {
     /// How many calls it has made since then, and their cost.
     calls: f32,
     cost: f32,
+    /// The cost of those that were run again for a conflict.
+    rerun_cost: f32,
+    /// Its surprise when the rest of its debt was last foreseen.
+    foreseen_from: f32,
+    /// The two costs as they usually are, for each call.
     #[default(FIRST_USUAL_COST)]
     usual_cost: f32,
+    #[default(FIRST_USUAL_COST)]
+    usual_rerun_cost: f32,
+}
+
+impl Broker {
+    /// The seconds of its debt that would be the same on any machine.
+    fn surprise(&self, overlap: f32) -> f32 {
+        let excess = |cost: f32, usual: f32| cost * UNIT_SECONDS - self.calls * usual * UNIT_ALLOWANCE;
+        // Slow machines make more conflicts, but do not make a chain of calls that were independent.
+        let is_chain = self.rerun_cost > 0.75 * self.cost;
+        let serial = if is_chain { excess(self.rerun_cost, self.usual_rerun_cost) } else { 0.0 };
+        serial.max(excess(self.cost, self.usual_cost) * overlap)
+    }
 }
 
 /// Tells how much of a step's time the thread really ran.
@@ -114,14 +137,22 @@ impl Debts {
             let (mut cost, mut validated_cost, mut validated) = (0, 0, 0);
             for call in calls {
                 cost += call.cost;
-                if call.source == Source::Validated {
-                    (validated_cost, validated) = (validated_cost + call.cost, validated + 1);
+                match call.source {
+                    Source::Validated => {
+                        (validated_cost, validated) = (validated_cost + call.cost, validated + 1)
+                    }
+                    Source::Rerun(_) => broker.rerun_cost += call.cost as f32,
+                    Source::Untraced => {}
                 }
             }
             (broker.calls, broker.cost) = (broker.calls + calls.len() as f32, broker.cost + cost as f32);
             let allowance = validated as f32 * broker.usual_cost * UNIT_ALLOWANCE;
             let excess = (validated_cost as f32 * UNIT_SECONDS - allowance) * overlap;
             broker.remote_seconds = (broker.remote_seconds + excess).max(0.0);
+            let surprise = broker.surprise(overlap);
+            if surprise > 2.0 * broker.foreseen_from && surprise * EVIDENCE_DIVISOR > self.limit_seconds {
+                self.foresee(id, surprise, &calls[calls.len() - 1], pipeline);
+            }
             if excess > 0.0 {
                 self.charge(id, 0.0);
             }
@@ -155,16 +186,37 @@ impl Debts {
         }
         let broker = &mut self.brokers[place];
         if broker.debt.through < index {
-            let usual_cost =
-                (broker.usual_cost * CALLS_REMEMBERED + broker.cost) / (CALLS_REMEMBERED + broker.calls);
+            let mean =
+                |usual: f32, cost: f32| (usual * CALLS_REMEMBERED + cost) / (CALLS_REMEMBERED + broker.calls);
             *broker = Broker {
                 debt: Debt { through: taken, seconds: 0.0 },
                 since: self.now,
-                usual_cost,
+                usual_cost: mean(broker.usual_cost, broker.cost),
+                usual_rerun_cost: mean(broker.usual_rerun_cost, broker.rerun_cost),
                 ..Broker::default()
             };
         }
         broker
+    }
+
+    /// Judges a broker as if its calls to the same rule that wait after the `last` one were made already.
+    fn foresee(&mut self, id: BrokerId, surprise: f32, last: &RuleCall, pipeline: &Pipeline) {
+        let (state, mut waiting) = (&pipeline.state, 0_u32);
+        let requests =
+            pipeline.numbered_from(last.seq).filter(|(_, request, ..)| request.sender() == Some(id));
+        for seq in requests.flat_map(|(.., first, end)| first.0.max(last.seq.0 + 1)..=end.0) {
+            pipeline.transaction(Seq(seq)).for_each_call(
+                |key| state.row(key),
+                |movement| {
+                    waiting += u32::from(state.asset(movement.asset()).is_some_and(|it| it.rule == last.rule))
+                },
+            );
+        }
+        let broker = &mut self.brokers[usize::from(id.0)];
+        broker.foreseen_from = surprise;
+        let debt =
+            surprise.min((self.now - broker.since).as_secs_f32()) * (1.0 + waiting as f32 / broker.calls);
+        self.judge(Suspect::Broker(id), debt);
     }
 
     fn charge(&mut self, id: BrokerId, seconds: f32) {
@@ -188,7 +240,8 @@ impl Debts {
             match suspect {
                 Suspect::Broker(id) => {
                     let broker = &mut self.brokers[usize::from(id.0)];
-                    *broker = Broker { usual_cost: broker.usual_cost, ..Broker::default() };
+                    let Broker { usual_cost, usual_rerun_cost, .. } = *broker;
+                    *broker = Broker { usual_cost, usual_rerun_cost, ..Broker::default() };
                 }
                 Suspect::Rule(rule) => _ = self.rules.remove(&rule),
             }
