@@ -3,7 +3,7 @@
 //! The caller drives the engine one [step](Engine::step) at a time, and handles its messages in between. It gets
 //! the results in *runs*, whose lengths it chooses: a resolver asks for one run for each entry of the log.
 
-use std::cell::Cell;
+use std::{cell::Cell, time::Duration};
 
 use keelhaul_clearing::{Packed, Seq, Transaction, Write};
 use keelhaul_protocol::speculation::{Key, Trace};
@@ -27,6 +27,9 @@ pub const STEP_MAX: usize = 8192;
 const CHAIN_BUDGET: u64 = 2 * BUDGET;
 /// How many transactions a round of looking ahead goes through at most, which takes about 0.1 ms.
 const LOOKAHEAD_MAX: usize = 512;
+
+/// Calls that take longer are about to be struck, and running several at once would only make a step longer.
+const LOOKAHEAD_CALL_TIME_MAX: Duration = Duration::from_millis(50);
 
 thread_local! {
     static ARE_CALLS_SLOW: Cell<bool> = const { Cell::new(false) };
@@ -87,6 +90,8 @@ pub struct Engine {
     calls: Vec<RuleCall>,
     runs: Vec<RuleRun>,
     unfinished: Vec<Trace>,
+    /// Whether all of the last calls that it ran were too slow for looking ahead.
+    are_calls_slow: bool,
     /// What a pass may spend.
     budget: u64,
     /// The last transaction that cannot be undone.
@@ -116,6 +121,7 @@ impl Engine {
             runs: Vec::new(),
             unfinished: Vec::new(),
             budget: BUDGET,
+            are_calls_slow: false,
             irreversible: Seq(0),
             excess: 0,
             last_round_runs: 0,
@@ -184,7 +190,7 @@ impl Engine {
             .chain(jobs)
             .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
         // While few rules run here, finding the next ones would take longer than running each in its turn.
-        let looks_ahead = self.excess > BUDGET / 2 && self.workers.count() > 1;
+        let looks_ahead = self.excess > BUDGET / 2 && self.workers.count() > 1 && !self.are_calls_slow;
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let pass = |worker: &mut WorkerState| {
             let verdicts = Verdicts::new(
@@ -242,6 +248,9 @@ impl Engine {
             self.runs
                 .iter_mut()
                 .for_each(|run| run.time = worst_case_time(run.cost as u32) * ARE_CALLS_SLOW.get().into());
+        }
+        if !self.runs.is_empty() {
+            self.are_calls_slow = self.runs.iter().all(|run| run.time > LOOKAHEAD_CALL_TIME_MAX);
         }
     }
 

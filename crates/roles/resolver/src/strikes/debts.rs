@@ -106,6 +106,8 @@ pub(crate) struct Debts {
     clock: ProcessorClock,
     /// When the step ended that is being counted.
     now: Time,
+    /// When any debt last came near the limit.
+    pub troubled_at: Option<Time>,
     /// Those that have a lower limit, and until when.
     pub doubted: BTreeMap<Suspect, Time>,
     /// Those that have passed their limit.
@@ -227,8 +229,11 @@ impl Debts {
     }
 
     fn judge(&mut self, suspect: Suspect, debt: f32) {
-        let is_over = debt * DOUBTED_DIVISOR > self.limit_seconds
-            && (debt > self.limit_seconds || self.doubted.contains_key(&suspect));
+        if debt * DOUBTED_DIVISOR <= self.limit_seconds {
+            return;
+        }
+        self.troubled_at = Some(self.now);
+        let is_over = debt > self.limit_seconds || self.doubted.contains_key(&suspect);
         if is_over && !self.suspects.contains(&suspect) {
             self.suspects.push(suspect);
         }

@@ -24,8 +24,11 @@ use keelhaul_protocol::{
 use self::{debts::Debts, roster::Roster};
 use crate::Resolver;
 
-/// How long a resolver waits for another to object too, or to be heard of at all. It is several of the slowest steps.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A resolver that has not kept up for this long loses its seat.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// How long a resolver stands still for the other to object too. That one hears nothing during a slow call, which can
+/// take a second on a busy machine.
+const PATIENCE: Duration = Duration::from_secs(3);
 /// One that is excused and comes straight back is only cut off from this one, and is not excused again for this long.
 const EXCUSE_GAP: Duration = Duration::from_secs(10);
 /// How often the log is told what has been answered. A reader without a seat, such as `recover`, reads ahead to that.
@@ -81,7 +84,7 @@ impl Strikes {
     /// One that is loading or far behind could not object in time, and so is as good as silent.
     pub fn on_heartbeat(&mut self, from: NodeId, finished: LogIndex, now: Time) {
         if finished >= self.roster.stood {
-            self.present_until.insert(from, now + PATIENCE);
+            self.present_until.insert(from, now + SILENCE_MAX);
         }
     }
 
@@ -111,26 +114,29 @@ impl Strikes {
     }
 
     fn has_stopped(&self, life: Life, now: Time, io: &dyn Io) -> bool {
-        io.has_stopped(life.resolver) && !self.is_present(life, now + PATIENCE - RESOLVER_PEER_TIMEOUT)
+        io.has_stopped(life.resolver) && !self.is_present(life, now + SILENCE_MAX - RESOLVER_PEER_TIMEOUT)
     }
 
-    /// To object is to stand still, so it is done only while all the others object too, or may be about to.
+    /// To object is to stand still, so unless the others object too, it is done only half of the time.
     fn is_worth_objecting(&mut self, now: Time, io: &dyn Io) -> bool {
         if self.debts.suspects.is_empty() || !self.roster.is_seated() {
             self.suspected_at = None;
             return false;
         }
-        let is_early = now < *self.suspected_at.get_or_insert(now) + PATIENCE;
+        let waited = now - *self.suspected_at.get_or_insert(now);
+        let is_turn = (waited.as_secs() / PATIENCE.as_secs()).is_multiple_of(2);
         self.roster.others().all(|life| {
             self.roster.objection_of(life).is_some_and(|&(_, heard_at)| now < heard_at + PATIENCE)
-                || (is_early && self.is_present(life, now) && !self.has_stopped(life, now, io))
+                || (is_turn && !self.has_stopped(life, now, io))
         })
     }
 
-    /// The roster as it should be, if it is otherwise. A new one lets all that waits stand, so while anybody is suspected,
+    /// The roster as it should be, if it is otherwise. A new one lets all that waits stand, so while any calls are slow,
     /// a silent resolver keeps its seat in the hope that it will object.
     fn new_roster(&self, finished: LogIndex, now: Time, io: &dyn Io) -> Option<Ruling> {
-        let is_calm = self.debts.suspects.is_empty() && self.debts.doubted.is_empty();
+        let is_calm = self.debts.suspects.is_empty()
+            && self.debts.doubted.is_empty()
+            && self.debts.troubled_at.is_none_or(|at| now > at + PATIENCE);
         let stays =
             |&life: &Life| !self.has_stopped(life, now, io) && (self.is_present(life, now) || !is_calm);
         let is_due = match self.roster.is_seated() {
@@ -175,7 +181,7 @@ impl Resolver {
                     strikes.present_until.insert(life.resolver, now + EXCUSE_GAP);
                 }
                 lives.iter().for_each(|life| {
-                    _ = strikes.present_until.entry(life.resolver).or_insert(now + PATIENCE)
+                    _ = strikes.present_until.entry(life.resolver).or_insert(now + SILENCE_MAX)
                 });
                 log_limited!(info, index = index.0, ?lives, "the resolvers' roster has changed");
             }

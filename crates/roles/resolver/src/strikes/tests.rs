@@ -229,6 +229,18 @@ fn an_objection_that_nobody_joins_is_withdrawn_only_through_the_log() {
 }
 
 #[test]
+fn a_resolver_that_has_withdrawn_objects_again_while_the_calls_stay_slow() {
+    let (mut venue, _) = Venue::objecting();
+    (2..7).for_each(|broker| _ = venue.submit(broker, &[SLOW_CALL; 5]));
+    *venue.outside.now.get_mut() += PATIENCE;
+    venue.commit(Command::Ruling(Ruling::Stand(LogIndex(0))));
+    assert_eq!(venue.resolver.strikes.roster.promise, None);
+    *venue.outside.now.get_mut() += PATIENCE;
+    venue.commit(Command::Seal);
+    assert!(venue.resolver.strikes.roster.promise.is_some());
+}
+
+#[test]
 fn a_new_life_answers_nothing_until_it_has_a_seat() {
     let mut venue = Venue::new();
     venue.resolver.strikes.begin_life(venue.resolver.pipeline.finished(), Duration::MAX);
