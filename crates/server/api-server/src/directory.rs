@@ -108,15 +108,7 @@ impl Directory {
     /// What the cache has of these entries' accounts, and the accounts that it lacks, in ranges of up to `range_max`.
     pub fn cached_carriers(&self, entries: &[Entry], range_max: u32) -> (Carriers, Vec<Accounts>) {
         let (known, mut ranges) = (self.known(), Vec::new());
-        for entry in entries {
-            let start = ranges.len();
-            for_each_range(entry, &known, |range| {
-                // A trade's legs name each of its accounts again.
-                if !ranges[start..].iter().rev().take(4).any(|&other| other == range) {
-                    ranges.push(range);
-                }
-            });
-        }
+        entries.iter().for_each(|entry| for_each_range(entry, &known, |range| ranges.push(range)));
         ranges.sort_unstable_by_key(|&(first, _)| first);
         let (mut carriers, mut lacking, mut next) = (Carriers::default(), Vec::<Accounts>::new(), 0);
         for (first, count) in ranges {
@@ -153,6 +145,14 @@ pub fn for_each_range(entry: &Entry, known: &Known, mut visit: impl FnMut(Accoun
     if entry.audience() != Audience::Parties {
         return;
     }
+    // A trade's legs name each of its accounts again.
+    let (mut latest, mut count) = ([None; 4], 0);
+    let mut visit = |range| {
+        if !latest.contains(&Some(range)) {
+            (latest[count % 4], count) = (Some(range), count + 1);
+            visit(range);
+        }
+    };
     entry.transaction.named_accounts().for_each(&mut visit);
     let mut visit_one = |account| visit((account, 1));
     entry.other_parties().iter().copied().for_each(&mut visit_one);

@@ -9,9 +9,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
+    history::ExecutedBundle,
     timing::FAILOVER_MAX,
 };
 use tokio::{
@@ -36,6 +38,9 @@ const FETCHED_ENTRIES: u64 = 160_000;
 const NEAR_ENTRIES: u64 = 1_000_000;
 /// Each stretch costs a write to every feed, so they come no more often than this.
 const STRETCH_PERIOD: Duration = Duration::from_millis(4);
+/// A stretch takes several questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
+const BEHIND_ENTRIES: u64 = 1_024;
+const STRETCHES_AT_ONCE: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A failure is passed on to followers only once it has lasted this long, so that a failover ends no feed.
 const FAILURE_TIME_MAX: Duration = FAILOVER_MAX.saturating_mul(2);
@@ -48,30 +53,26 @@ pub async fn run(service: Service) {
         // What happened while nobody followed is skipped.
         let executed =
             service.overview().await.map(|overview| overview.progress.executed).unwrap_or_default();
-        let mut next = log.shared().next.max(Seq(executed.0 + 1));
+        let next = log.shared().next.max(Seq(executed.0 + 1));
         log.shared().next = next;
         _ = log.news.send_replace(Ok(()));
         while log.news.receiver_count() > 0 {
             let began = Instant::now();
-            let outcome = with_retries(|| next_stretch(&service, next)).await.map(|stretch| {
-                next = stretch.end();
-                let mut shared = log.shared();
-                (shared.next, shared.read_at) = (next, Some(Instant::now()));
-                if stretch.len() > 0 {
-                    shared.newest.push(Arc::new(stretch), NEWEST_ENTRIES);
-                }
-            });
+            let outcome = with_retries(|| read_on(&service)).await;
             let pause = if outcome.is_ok() { STRETCH_PERIOD } else { RETRY_PAUSE };
-            _ = log.news.send_replace(outcome);
+            if outcome.is_err() {
+                _ = log.news.send_replace(outcome);
+            }
             sleep_until(began + pause).await;
         }
+        let next = log.shared().next;
         *log.shared() = Shared { next, ..Shared::default() };
     }
 }
 
-async fn with_retries<Attempt>(attempt: impl Fn() -> Attempt) -> Result<Stretch, Failure>
+async fn with_retries<T, Attempt>(attempt: impl Fn() -> Attempt) -> Result<T, Failure>
 where
-    Attempt: Future<Output = Result<Stretch, Failure>>,
+    Attempt: Future<Output = Result<T, Failure>>,
 {
     let deadline = Instant::now() + FAILURE_TIME_MAX;
     loop {
@@ -84,8 +85,31 @@ where
     }
 }
 
-async fn next_stretch(service: &Service, from: Seq) -> Result<Stretch, Failure> {
-    let bundles = fetch::bundles(service, from, STRETCH_ENTRIES_MAX, Seq(0)).await?;
+/// Adds the next stretch to the log, or several if it is behind.
+async fn read_on(service: &Service) -> Result<(), Failure> {
+    let log = service.live_log();
+    let next = log.shared().next;
+    let fetches = stream::try_unfold(Some(next), |from| async move {
+        let Some(from) = from else { return Ok(None) };
+        let bundles = fetch::bundles(service, from, STRETCH_ENTRIES_MAX, Seq(0)).await?;
+        let end = bundles.last().map_or(from, |last| Seq(last.first.0 + last.outcomes.len() as u64));
+        let is_behind = end.0 >= from.0 + BEHIND_ENTRIES;
+        Ok(Some((sort_out(service, bundles, from), is_behind.then_some(end))))
+    });
+    let mut stretches = fetches.take(STRETCHES_AT_ONCE).try_buffered(STRETCHES_AT_ONCE).boxed();
+    while let Some(stretch) = stretches.try_next().await? {
+        let mut shared = log.shared();
+        (shared.next, shared.read_at) = (stretch.end(), Some(Instant::now()));
+        if stretch.len() > 0 {
+            shared.newest.push(Arc::new(stretch), NEWEST_ENTRIES);
+        }
+        drop(shared);
+        _ = log.news.send_replace(Ok(()));
+    }
+    Ok(())
+}
+
+async fn sort_out(service: &Service, bundles: Vec<ExecutedBundle>, from: Seq) -> Result<Stretch, Failure> {
     // On the small side of a partition the log seems to stand still, and followers must go elsewhere.
     if bundles.is_empty()
         && let overview = service.overview().await?
