@@ -351,6 +351,11 @@ impl<Ticket> Proposer<Ticket> {
         self.sent.front().map(|sent| sent.oldest)
     }
 
+    /// How long ago the oldest unanswered bundle was sent.
+    pub fn flight_time(&self, now: Time) -> Duration {
+        self.sent.front().map_or(Duration::ZERO, |sent| now - sent.sent_at)
+    }
+
     /// Leaves the channel, and gives back all its jobs. Their bundles may still be committed.
     pub fn abandon(&mut self) -> Vec<Job<Ticket>> {
         self.channel = None;

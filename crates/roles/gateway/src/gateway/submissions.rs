@@ -86,9 +86,25 @@ impl<Ticket> Gateway<Ticket> {
 
     fn carry_out(&mut self, decision: Decision<Ticket>, io: &mut dyn Io) {
         match decision {
+            Ok(mut job) if self.would_run_out(&job, io.now()) => {
+                self.admission.finish(&mut job, None, io.now());
+                let failure =
+                    Code::Overloaded.because("it waited too long at the gateway to get its results in time");
+                let failure = job.unless_in_doubt(failure);
+                self.refuse_unadmitted(job, failure, io);
+            }
             Ok(job) => self.send(job),
             Err((job, failure)) => self.refuse_unadmitted(job, failure, io),
         }
+    }
+
+    /// Whether a job was so long in its socket that it may not outlast a slow cluster. One whose time ends in flight ends the
+    /// channel, which leaves all the others in doubt too.
+    fn would_run_out(&self, job: &Job<Ticket>, now: Time) -> bool {
+        const SLOWDOWN_MAX: u32 = 8;
+        job.waited > ROUND_TRIP_MAX
+            && now + SLOWDOWN_MAX * self.proposer.flight_time(now) > job.timed_from() + GATEWAY_CALL_TIMEOUT
+            && !job.is_urgent()
     }
 
     pub(super) fn send(&mut self, job: Job<Ticket>) {

@@ -59,6 +59,22 @@ fn a_step_to_half_a_million_a_second_refuses_none_of_3_000_brokers() {
 }
 
 #[test]
+fn a_call_that_would_run_out_of_time_in_a_slow_cluster_is_refused_and_leaves_no_other_in_doubt() {
+    let mut scene = Scene::new(1, 1_000_000, Settings::default());
+    scene.world.run_for(ms(5_000));
+    scene.model.borrow_mut().pause(ms(2_500));
+    let mut replies = Vec::new();
+    for (ticket, broker, waited_ms, next_ms) in [(1, 1, 0, 400), (2, 2, 2_900, 3_000)] {
+        scene.world.call(crate::gateway(0), |node: &mut keelhaul_gateway::Gateway, io| {
+            node.call_late(ticket, submit(broker, transfers(CASH, 1, 1)), ms(waited_ms), io)
+        });
+        replies.extend((0..next_ms).flat_map(|_| scene.step()));
+    }
+    let codes = replies.into_iter().map(|(ticket, reply)| (ticket, reply.err().map(|it| it.code)));
+    assert_eq!(Vec::from_iter(codes), [(2, Some(keelhaul_protocol::api::Code::Overloaded)), (1, None)]);
+}
+
+#[test]
 fn calls_that_waited_in_their_sockets_are_served_and_that_time_counts_towards_their_five_seconds() {
     for (waited_ms, stall_ms) in [(1_000, 0), (2_500, 0), (700, 9_000), (2_500, 9_000), (4_500, 9_000)] {
         let mut scene = Scene::new(1, 1_000_000, Settings::default());
