@@ -2,14 +2,14 @@
 
 use super::{
     Done, Netting, Stop,
-    books::{available, count_open, ensure_movable, security},
+    books::{count_open, ensure_movable, security},
     entitlements,
     instructions::acting,
     netting::Nets,
     rule_call::{self, Op},
 };
 use crate::{
-    AccountId, Amount, BrokerId, Instruction, Item, Leg, LegKind, Lifecycle, Record, RuleId, Rules,
+    AccountId, Amount, BrokerId, Instruction, Item, Leg, LegKind, Lifecycle, Record, Reserved, RuleId, Rules,
     SettledLeg, Sides, Status, View, Write, pricing, transaction::ensure,
 };
 
@@ -23,6 +23,8 @@ pub(super) struct Settlement<'a> {
     /// What would be left of each one's instruction.
     left: Vec<Instruction>,
     cost_max: u64,
+    /// Whether any of their assets has an event.
+    has_event: bool,
 }
 
 pub(super) fn settle(
@@ -31,13 +33,15 @@ pub(super) fn settle(
     items: &[Item],
     rules: &mut impl for<'a> Rules<Netting<'a>>,
 ) -> Result<Done, Stop> {
-    let Settlement { netting, legs, left, .. } = plan(view, by, items, rules)?;
+    let Settlement { netting, legs, left, has_event, .. } = plan(view, by, items, rules)?;
     let nets = netting.into_nets();
-    ensure_covered(view, &nets)?;
+    let balances = Vec::from_iter(nets.keys().map(|&(asset, account)| view.balance(account, asset)));
+    ensure_covered(view, &nets, &balances)?;
 
-    for (&(asset, account), &net) in nets.iter().filter(|&(_, &net)| net != 0) {
-        let before = view.balance(account, asset);
-        entitlements::keep(view, asset, Lifecycle::of(view, asset).event, account, before);
+    for ((&(asset, account), &net), before) in nets.iter().zip(balances).filter(|&((_, &net), _)| net != 0) {
+        if has_event {
+            entitlements::keep(view, asset, Lifecycle::of(view, asset).event, account, before);
+        }
         view.write(Write::Balance { account, asset, amount: Amount((i128::from(before.0) + net) as u64) });
     }
     for (item, instruction) in items.iter().zip(&left) {
@@ -70,7 +74,7 @@ pub(super) fn plan<'a>(
 ) -> Result<Settlement<'a>, Stop> {
     let (legs, left) = (Vec::with_capacity(3 * items.len()), Vec::with_capacity(items.len()));
     let mut settlement =
-        Settlement { netting: Netting::new(view, 4 * items.len() + 1), legs, left, cost_max: 0 };
+        Settlement { netting: Netting::new(view, 4 * items.len() + 1), legs, left, cost_max: 0, has_event: false };
     for (place, item) in items.iter().enumerate() {
         settlement.add(view, by, item, rules).map_err(|stop| stop.at_member(place))?;
     }
@@ -91,7 +95,7 @@ impl<'a> Settlement<'a> {
         ensure(deal.settle_date <= view.date(), Status::NotDue)?;
         ensure(instruction.held == Sides::NEITHER, Status::OnHold)?;
 
-        ensure_movable(view, deal.asset, &accounts)?;
+        self.has_event |= ensure_movable(view, deal.asset, &accounts)?.event.is_some();
         let (record, terms) = security(view, deal.asset)?;
         terms.ensure_unmatured(view.date())?;
         let quantity = quantity.unwrap_or(deal.quantity);
@@ -132,10 +136,10 @@ impl<'a> Settlement<'a> {
 }
 
 /// Checks that what each account gives on balance is available. A lack of securities is named before one of cash.
-fn ensure_covered(view: &impl View, nets: &Nets) -> Result<(), Status> {
+fn ensure_covered(view: &impl View, nets: &Nets, balances: &[Amount]) -> Result<(), Status> {
     let mut has_cash = true;
-    for (&(asset, account), &net) in nets {
-        if net < 0 && -net > available(view, account, asset).0.into() {
+    for ((&(asset, account), &net), balance) in nets.iter().zip(balances) {
+        if net < 0 && -net > balance.0.saturating_sub(Reserved::of(view, account, asset).0).into() {
             ensure(security(view, asset).is_err(), Status::ShortOfSecurities)?;
             has_cash = false;
         }
