@@ -40,6 +40,8 @@ pub(crate) struct Desk {
     pub feed: Feed,
     /// The next page to load.
     pub loading: Option<(u16, RowKey)>,
+    /// The pages agree with each other once the feed has come so far.
+    loaded_at: Seq,
     pub facts: Facts,
     pub instructions: Instructions,
     pub ranges: Ranges,
@@ -56,13 +58,13 @@ impl Desk {
         let (facts, instructions, ranges, draft, applied) = Default::default();
         let (shift, outbox) = (Shift::new(id), Outbox::new(ReplicaClient::new(id, Role::Gateway, topology)));
         let loading = has_rows.then_some((0, RowKey::first(TABLES[0], 0)));
-        Self { feed, loading, facts, instructions, ranges, shift, draft, outbox, applied }
+        Self { feed, loading, loaded_at: Seq(0), facts, instructions, ranges, shift, draft, outbox, applied }
     }
 
-    fn apply(&mut self, write: &Write) {
+    fn apply(&mut self, write: &Write, now: Time) {
         self.facts.apply(write, |change| self.instructions.note(change));
         match write {
-            Write::Row(row) if row.key.table == Table::Instruction => self.instructions.set(row),
+            Write::Row(row) if row.key.table == Table::Instruction => self.instructions.set(row, now),
             Write::Row(row) if row.key.table == Table::Lifecycle => self.ranges.on_lifecycle(row),
             Write::Row(row) if row.key.table == Table::Reserved => self.ranges.on_reserved(row),
             _ => {}
@@ -76,10 +78,10 @@ impl Desk {
                 self.facts.evict(2 * facts.len(), |fact| self.instructions.awaits(fact));
             }
             Inquiry::Rows(_, from) => {
-                extract.writes.iter().for_each(|write| self.apply(&write));
+                extract.writes.iter().for_each(|write| self.apply(&write, now));
                 let next_table = TABLES.into_iter().skip_while(|&table| table != from.table).nth(1);
                 self.loading = extract.resume.or(next_table.map(|table| (0, RowKey::first(table, 0))));
-                self.shift.min_seq = self.shift.min_seq.max(seq);
+                self.loaded_at = self.loaded_at.max(seq);
                 if self.loading.is_none() {
                     tracing::info!(instructions = self.instructions.counts().0, "loaded the open work");
                 }
@@ -112,12 +114,11 @@ impl Desk {
                 self.withdraw(draft, now);
                 self.ranges.start_over();
             }
-            Receipt::TooCostly if !draft.last_callers.1 => {
-                log_limited!(warn, assets = ?draft.calls, "set instructions aside, as no gateway takes their calls to unvetted rules");
-                let ages = draft.last_callers.0.clone();
+            Receipt::TooCostly if draft.calls.iter().all(|&asset| asset == draft.calls[0]) || draft.sets_with_calls == 1 => {
+                log_limited!(warn, assets = ?draft.calls, "set instructions aside, as no gateway takes their calls to rules");
+                self.instructions.shelve(&draft.calls, now);
                 self.outbox.trouble = None;
                 self.withdraw(draft, now);
-                self.instructions.shelve(&ages, now);
             }
             Receipt::TooCostly | Receipt::Busy | Receipt::Failed(_) => {
                 totals.refused += 1;
@@ -150,7 +151,7 @@ impl Desk {
             && let Some(writes) = self.feed.take(through)
         {
             count += writes.len();
-            writes.iter().for_each(|write| self.apply(&write));
+            writes.iter().for_each(|write| self.apply(&write, now));
         }
         while let Some((_, draft, statuses)) = self.applied.pop_front_if(|it| it.0 <= self.feed.applied) {
             draft
@@ -181,10 +182,10 @@ impl Desk {
     }
 
     /// Says whether more could be planned at once. Ranges and instructions get half of a request each, if both can use it.
-    fn plan(&mut self, now: Time) -> bool {
+    fn plan(&mut self, io: &dyn Io) -> bool {
         let allowance = self.outbox.allowance;
         self.ranges.fill(&mut self.draft, Allowance { time: allowance.time / 2, ..allowance });
-        let has_more = self.instructions.fill(&mut self.draft, allowance, &mut self.facts, now);
+        let has_more = self.instructions.fill(&mut self.draft, allowance, &mut self.facts, io);
         if !has_more {
             self.ranges.fill(&mut self.draft, allowance);
         }
@@ -205,6 +206,7 @@ impl Desk {
             || !self.draft.tasks.is_empty();
         let may_work = self.shift.may_work(has_work, self.feed.applied, now)
             && self.loading.is_none()
+            && self.feed.applied >= self.loaded_at
             && now <= self.feed.current_at + LAG_MAX;
         if !has_work && self.outbox.sent.is_none() {
             self.outbox.trouble = None;
@@ -227,7 +229,7 @@ impl Desk {
         let feed_due = self.feed.poll(io);
         io.flush();
 
-        if is_behind || (may_work && self.plan(now)) || may_send(self) {
+        if is_behind || (may_work && self.plan(io)) || may_send(self) {
             return now;
         }
         feed_due.min(now + if has_work { TICK } else { IDLE_TICK })

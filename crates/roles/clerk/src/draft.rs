@@ -42,8 +42,8 @@ pub(crate) struct Allowance {
 pub(crate) struct Draft {
     pub tasks: Vec<Task>,
     pub calls: Vec<AssetId>,
-    /// The last instructions that were added together and call a rule, and whether any before them did.
-    pub last_callers: (Vec<Age>, bool),
+    /// How many of the sets of items that were added make any of those.
+    pub sets_with_calls: usize,
     pub time: Duration,
     steps: u32,
 }
@@ -65,11 +65,8 @@ impl Draft {
         let count = settlement.items.len();
         self.time += ITEM_TIME * count as u32 + rule_time;
         self.steps += count as u32;
-        if !calls.is_empty() {
-            self.last_callers =
-                (settlement.items.iter().map(|&(age, _)| age).collect(), !self.calls.is_empty());
-            self.calls.extend(calls);
-        }
+        self.sets_with_calls += usize::from(!calls.is_empty());
+        self.calls.extend(calls);
         match self.tasks.last_mut() {
             Some(Task::Settle(last))
                 if last.may_share

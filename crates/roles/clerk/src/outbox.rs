@@ -101,7 +101,7 @@ impl Outbox {
             Receipt::Overtaken => ("the clerks' stream refuses its numbers", Duration::ZERO),
             Receipt::TooCostly => {
                 *calls = (sent.draft.calls.len() / 2).min(*calls / 2).max(1);
-                ("the gateways take none of its calls to unvetted rules", Duration::ZERO)
+                ("the gateways take none of its calls to rules", Duration::ZERO)
             }
             Receipt::Busy => {
                 *time = TIME_MIN.max(*time * 3 / 4);

@@ -21,7 +21,7 @@ pub(crate) struct Shift {
     /// Whether this clerk made the stream's last request.
     pub is_ours: bool,
     /// It plans nothing until the feed has come so far.
-    pub min_seq: Seq,
+    min_seq: Seq,
     /// Since when it has had work while the stream stood still, and until when it knows that it did.
     waiting_since: Option<Time>,
     still_at: Time,
@@ -35,10 +35,13 @@ impl Shift {
     /// Takes in where the stream stood, at some time after `asked_at`. Says whether another clerk has moved it.
     pub fn hear(&mut self, next_number: u64, sequenced: Seq, asked_at: Time) -> bool {
         self.still_at = asked_at;
-        let has_moved = next_number > self.next_number;
+        // Both numbers go back when a request is struck. But not past one that has its receipt.
+        let has_moved = next_number > self.next_number || (next_number < self.next_number && !self.is_ours);
         if has_moved {
             self.lose();
-            (self.next_number, self.min_seq) = (next_number, self.min_seq.max(sequenced));
+            (self.next_number, self.min_seq) = (next_number, sequenced);
+        } else if next_number == self.next_number {
+            self.min_seq = self.min_seq.min(sequenced);
         }
         has_moved
     }
@@ -61,5 +64,15 @@ impl Shift {
         self.waiting_since = has_work.then(|| self.waiting_since.unwrap_or(now));
         let has_waited = self.waiting_since.is_some_and(|since| self.still_at >= since + self.patience);
         self.next_number > 0 && applied >= self.min_seq && (self.is_ours || has_waited)
+    }
+}
+
+#[test]
+fn a_clerk_does_not_wait_for_transactions_that_were_struck() {
+    for number_afterwards in [3, 5] {
+        let mut shift = Shift::default();
+        assert!(shift.hear(5, Seq(90), Time::ZERO) && !shift.may_work(true, Seq(80), Time::ZERO));
+        shift.hear(number_afterwards, Seq(80), Time::ZERO);
+        assert!(shift.may_work(true, Seq(80), Time::ZERO) && shift.next_number == number_afterwards);
     }
 }

@@ -86,6 +86,8 @@ pub const FIRST_MIRROR_SEED: u64 = 1_500_000_000;
 /// From this seed on, a few calls to any rule are slow enough to be struck, and faults come during objections. The odd
 /// ones run at feature level 2.
 pub const FIRST_STRIKE_SEED: u64 = 3_000_000_000;
+/// From this one on they have clerks as well.
+pub const FIRST_STRUCK_CLERK_SEED: u64 = 3_500_000_000;
 
 /// Runs one seed. Its thread is named after it, so that even a panic that aborts says which it was.
 pub fn simulate(seed: u64) -> Outcome {

@@ -1,8 +1,9 @@
 //! Finding parked instructions that can settle together, though none can alone.
 //!
 //! The search begins with one instruction. While some balance is overdrawn, it adds an instruction that supplies that
-//! balance. If there is none, it cuts the one that drew on it last: by the shortfall if that may settle in part, and
-//! otherwise altogether. Nothing is added twice, so it ends, and with no balance overdrawn.
+//! balance. If there is none, it cuts one that draws on it: by the shortfall if that may settle in part, and otherwise
+//! altogether. It chooses the cut that does least harm for the relief that it brings. Nothing is added twice,
+//! so it ends, and with no balance overdrawn.
 
 use std::ops::Bound::{Excluded, Included};
 
@@ -14,6 +15,8 @@ use crate::facts::{Cell, Facts};
 
 /// A ring that leaks would be cut a little in each round for ever.
 const CUTS_MAX: u8 = 8;
+/// So many of a balance's latest debtors are considered for a cut.
+const CANDIDATES: usize = 16;
 
 /// What earlier searches got wrong, as they know nothing of rules, and take a part's legs to be in proportion.
 #[derive(Default)]
@@ -84,7 +87,7 @@ impl<'a> Search<'a> {
             } else if may_grow && let Some(supplier) = search.next_supplier(cell) {
                 search.add(supplier);
             } else {
-                search.cut_last_debtor(cell);
+                search.cut_a_debtor(cell);
             }
         }
         let chosen = search.members.iter().rev().filter(|member| member.quantity > 0);
@@ -117,23 +120,45 @@ impl<'a> Search<'a> {
         self.set_quantity(place, parked.quantity);
     }
 
-    fn cut_last_debtor(&mut self, cell: Cell) {
-        let position = self.positions.get_mut(&cell).expect("it is overdrawn");
-        while position.debtors.pop_if(|&mut (place, _)| self.members[place].quantity == 0).is_some() {}
-        let Some(&(place, net)) = position.debtors.last() else {
+    /// The first member is cut only if no other draws on the balance.
+    fn cut_a_debtor(&mut self, cell: Cell) {
+        let debtors = &mut self.positions.get_mut(&cell).expect("it is overdrawn").debtors;
+        debtors.retain(|&(place, _)| self.members[place].quantity > 0);
+        let Position { slack, debtors, .. } = &self.positions[&cell];
+        let candidates = debtors.iter().rev().filter(|&&(place, _)| place > 0 || debtors.len() == 1);
+        let cuts = candidates.take(CANDIDATES).map(|&(place, net)| {
+            let after = self.after_cut(&self.members[place], net, *slack);
+            let relief = (after.share(net) - self.members[place].share(net)).min(-slack) as f64 / -(net as f64);
+            (self.harm(&self.members[place], &after) / relief.max(f64::MIN_POSITIVE), place, after.quantity)
+        });
+        let Some((_, place, quantity)) = cuts.min_by(|one, other| one.0.total_cmp(&other.0)) else {
             // Only its margin is missing.
             self.overdrawn.pop();
             return;
         };
-        let member = &mut self.members[place];
-        member.cuts += 1;
-        let is_divisible = member.parked.is_divisible
-            && member.cuts <= CUTS_MAX
-            && !self.lessons.indivisible.contains(&member.age);
-        let affordable = if is_divisible { (position.slack - member.share(net)).max(0) } else { 0 };
-        let quantity = (affordable * i128::from(member.parked.quantity) / -i128::from(net)) as u64;
+        self.members[place].cuts += 1;
         self.size -= usize::from(quantity == 0);
         self.set_quantity(place, quantity);
+    }
+
+    /// What would be left of a member that draws `net` on a balance with this slack.
+    fn after_cut(&self, member: &Member<'a>, net: i64, slack: i128) -> Member<'a> {
+        let is_divisible = member.parked.least < member.quantity
+            && member.cuts < CUTS_MAX
+            && !self.lessons.indivisible.contains(&member.age);
+        let affordable = || ((slack - member.share(net)).max(0) * i128::from(member.parked.quantity) / -i128::from(net)) as u64;
+        let quantity = is_divisible.then(affordable).filter(|&part| part >= member.parked.least).unwrap_or(0);
+        Member { quantity, ..*member }
+    }
+
+    /// By how much a cut would overdraw the balances that a member supplies. Like relief, that is counted in parts of the
+    /// member's own nets, so that no prices are needed.
+    fn harm(&self, before: &Member, after: &Member) -> f64 {
+        let supplied = before.parked.nets.iter().filter(|&&(_, net)| net > 0).map(|&(cell, net)| {
+            let lost = before.share(net) - after.share(net);
+            (lost - self.positions[&cell].slack.max(0)).max(0) as f64 / net as f64
+        });
+        supplied.sum()
     }
 
     fn set_quantity(&mut self, place: usize, quantity: u64) {

@@ -2,17 +2,19 @@
 
 mod gridlock;
 mod queue;
+mod rule_shares;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use keelhaul_clearing::{Amount, Instruction, Item, Record, Row, RuleId, Status};
-use keelhaul_protocol::{Time, clerical::Fact};
+use keelhaul_clearing::{Amount, AssetId, Instruction, Item, Record, Row, RuleId, Status};
+use keelhaul_protocol::{Io, Time, clerical::Fact};
 use keelhaul_rule_engine::Runner;
 
 pub(crate) use self::queue::Age;
 use self::{
     gridlock::{Lessons, Search},
     queue::{Entry, Parked, Queue, Stage},
+    rule_shares::RuleShares,
 };
 use crate::{
     draft::{Allowance, Draft, Settlement},
@@ -22,22 +24,22 @@ use crate::{
 
 /// The facts of so many instructions are read together, unless as many as four times that are ready.
 const READ_TOGETHER: usize = 1_024;
-/// Work is counted in *steps* of about a microsecond. A turn takes this many, and the doubtful ones get a fifth of the time.
+/// Work is counted in *steps* of about a microsecond. A turn takes this many.
 const TURN_STEPS: usize = 4_000;
-const DOUBTFUL_PERIOD: Duration = Duration::from_millis(20);
 const TRIAL_STEPS: usize = 3;
 const RULE_COST_PER_STEP: u64 = 4_000;
 /// How many instructions a search looks at when one has just failed, and when there is time.
 const QUICK_SEARCH: usize = 32;
 const FULL_SEARCH: usize = 2_048;
 const SEARCHES_MAX: usize = 6;
+/// One that has just failed gets a full search too, which includes the younger ones that are ready, while those have not taken
+/// this much more than a fifth of the time. Settling these singly first would spend liquidity that rings could use.
+const FORESIGHT_BURST: Duration = Duration::from_secs(1);
 /// A gain is offered at once, but past no more than so many debtors. The others get it within this time.
 const PASSED_AT_ONCE: usize = 32;
 const CROWD_PERIOD: Duration = Duration::from_millis(50);
 /// How often the debtors of the balances that have grown become doubtful, if the last lot is done.
 const STIR_PERIOD: Duration = Duration::from_millis(200);
-/// A balance that trickles in must not make a transaction of each drop.
-const REST_AFTER_PART: Duration = Duration::from_millis(500);
 /// After its second failure in a row an instruction is shelved for this long, and for twice as long after each further one.
 const SHELF_TIME_MIN: Duration = Duration::from_millis(250);
 const SHELF_TIME_MAX: Duration = Duration::from_secs(32);
@@ -55,8 +57,14 @@ pub(crate) struct Instructions {
     crowd_at: Time,
     stir_at: Time,
     doubt_at: Time,
+    foresight_at: Time,
+    /// The ready ones up to this one have been shown to searches.
+    foreseen: Age,
     /// The doubtful ones take turns in a circle.
     next_doubtful: Age,
+    shares: RuleShares,
+    /// The calls that were made since they were last charged.
+    calls: Vec<AssetId>,
     steps: usize,
 }
 
@@ -73,8 +81,8 @@ fn basic_facts(entry: &Entry, facts: &Facts) -> impl Iterator<Item = Fact> + use
 }
 
 impl Instructions {
-    pub fn set(&mut self, row: &Row) {
-        self.queue.set(row);
+    pub fn set(&mut self, row: &Row, now: Time) {
+        self.queue.set(row, now);
     }
 
     pub fn note(&mut self, change: Change) {
@@ -95,7 +103,7 @@ impl Instructions {
         let Queue { ready, gains, changes, doubtful, .. } = &self.queue;
         let lengths =
             [ready.len(), gains.len(), changes.len(), doubtful.len(), self.reading.len(), self.stirred.len()];
-        lengths != [0; _] || !self.crowded.is_empty() || self.queue.has_unread(facts.date)
+        lengths != [0; _] || !self.crowded.is_empty() || !self.queue.deferred.is_empty() || self.queue.has_unread(facts.date)
     }
 
     /// The facts to read next, in order. The instructions that need none become ready.
@@ -120,7 +128,8 @@ impl Instructions {
     }
 
     /// Adds a turn's worth to the draft. Says whether it stopped only because the turn was over.
-    pub fn fill(&mut self, draft: &mut Draft, allowance: Allowance, facts: &mut Facts, now: Time) -> bool {
+    pub fn fill(&mut self, draft: &mut Draft, allowance: Allowance, facts: &mut Facts, io: &dyn Io) -> bool {
+        let now = io.now();
         self.steps = 0;
         if !self.crowded.is_empty() && now >= self.crowd_at {
             let passed = std::mem::take(&mut self.crowded)
@@ -138,10 +147,10 @@ impl Instructions {
                 && draft.has_room(allowance)
                 && let Some(age) = self.pop_doubtful(facts)
             {
-                self.attempt(age, FULL_SEARCH, draft, facts);
+                self.attempt_in_share(age, FULL_SEARCH, draft, facts, io);
             }
             self.doubt_at =
-                now + DOUBTFUL_PERIOD * std::mem::take(&mut self.steps) as u32 / TURN_STEPS as u32;
+                now + spare_time_for(std::mem::take(&mut self.steps));
         }
         while draft.has_room(allowance) && self.reading.len() < 4 * READ_TOGETHER {
             self.offer_gains(facts);
@@ -149,8 +158,8 @@ impl Instructions {
                 return true;
             } else if let Some(fact) = self.queue.changes.pop_first() {
                 self.steps += self.queue.wake_watchers(fact);
-            } else if let Some(age) = self.queue.ready.pop_first() {
-                self.attempt(age, QUICK_SEARCH, draft, facts);
+            } else if let Some(age) = self.pop_ready(facts, now) {
+                self.attempt_in_share(age, QUICK_SEARCH, draft, facts, io);
             } else {
                 break;
             }
@@ -179,16 +188,73 @@ impl Instructions {
         Some(age)
     }
 
-    fn attempt(&mut self, age: Age, search_steps: usize, draft: &mut Draft, facts: &mut Facts) {
+    /// The oldest that is ready. But those whose asset is in debt wait until no other is.
+    fn pop_ready(&mut self, facts: &Facts, now: Time) -> Option<Age> {
+        let is_reading = !self.reading.is_empty() || self.queue.has_unread(facts.date);
+        let Queue { ready, deferred, entries, .. } = &mut self.queue;
+        let is_in_debt = |age: &Age| self.shares.is_in_debt(entries[age].instruction().deal.asset, now);
+        if deferred.first().is_some_and(|age| !is_in_debt(age)) {
+            return deferred.pop_first();
+        }
+        while let Some(age) = ready.pop_first() {
+            if !is_in_debt(&age) {
+                return Some(age);
+            }
+            deferred.insert(age);
+        }
+        self.foreseen = Age::MIN;
+        if is_reading && self.steps > 0 { None } else { deferred.pop_first() }
+    }
+
+    fn attempt_in_share(&mut self, age: Age, search_steps: usize, draft: &mut Draft, facts: &mut Facts, io: &dyn Io) {
+        let (asset, began) = (self.queue.entries[&age].instruction().deal.asset, io.now());
+        if self.queue.entries[&age].stage != Stage::Open {
+            return;
+        } else if let Some(&until) = self.shares.refused_until.get(&asset).filter(|&&until| began < until) {
+            return self.queue.set_stage(age, Stage::Shelved, Some(until));
+        }
+        if self.attempt(age, search_steps == QUICK_SEARCH, draft, facts) {
+            if search_steps == QUICK_SEARCH && self.foresight_at < began + FORESIGHT_BURST {
+                let before = self.steps;
+                self.foresee(facts);
+                self.net(age, FULL_SEARCH, draft, facts);
+                self.foresight_at = self.foresight_at.max(began) + spare_time_for(self.steps - before);
+            } else {
+                self.net(age, search_steps, draft, facts);
+            }
+        }
+        if !self.calls.is_empty() {
+            self.shares.charge(&std::mem::take(&mut self.calls), io.now() - began, began);
+        }
+    }
+
+    /// Lets searches see the next ready ones, by parking them too.
+    fn foresee(&mut self, facts: &Facts) {
+        let end = self.steps + TURN_STEPS;
+        while self.steps < end
+            && let Some(&age) = self.queue.ready.range(Age(self.foreseen.0 + 1)..).next()
+        {
+            self.foreseen = age;
+            let entry = &self.queue.entries[&age];
+            let (quantity, least) = (entry.instruction().deal.quantity.0, entry.least());
+            if entry.stage == Stage::Open
+                && !self.queue.parked.contains_key(&age)
+                && let (_, Trial { result: Ok(nets), .. }) = self.trial(&[(age, quantity)], facts)
+            {
+                self.queue.park(age, Parked { nets, causes: Vec::new(), is_patient: false, quantity, least }, facts);
+            }
+        }
+    }
+
+    /// Settles it alone and in full, or parks it. Says whether it lacks only funds.
+    fn attempt(&mut self, age: Age, was_woken: bool, draft: &mut Draft, facts: &mut Facts) -> bool {
         self.queue.unpark(age);
         let entry = &self.queue.entries[&age];
-        let (deal, stage) = (entry.instruction().deal, entry.stage);
-        if matches!(stage, Stage::Sent | Stage::Shelved) {
-            return;
-        }
-        let Some((items, trial)) = self.try_out(age, &[(age, deal.quantity.0)], facts) else { return };
+        let (quantity, least) = (entry.instruction().deal.quantity.0, entry.least());
+        let Some((items, trial)) = self.try_out(age, &[(age, quantity)], facts) else { return false };
         if trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none()) {
-            return self.commit(&[(age, deal.quantity.0)], items, trial, draft, facts);
+            self.commit(&[(age, quantity)], items, trial, draft, facts);
+            return false;
         }
 
         let Trial { result, read: mut causes, calls, .. } = trial;
@@ -199,21 +265,18 @@ impl Instructions {
         causes.sort_unstable();
         causes.dedup();
         let (is_uncovered, nets) = (result.is_ok(), result.unwrap_or_default());
-        let (quantity, is_divisible) = (deal.quantity.0, deal.partial && stage == Stage::Open);
         // It may have been offered what a younger one can use.
-        for fact in basic_facts(&self.queue.entries[&age], facts).filter(|_| search_steps == QUICK_SEARCH) {
+        for fact in basic_facts(&self.queue.entries[&age], facts).filter(|_| was_woken) {
             if matches!(fact, Fact::Balance(account, asset) if facts.available((account, asset)) > 0) {
                 self.queue.note_gain(fact);
             }
         }
         self.queue.park(
             age,
-            Parked { nets, causes, is_patient: !calls.is_empty(), quantity, is_divisible },
+            Parked { nets, causes, is_patient: !calls.is_empty(), quantity, least },
             facts,
         );
-        if is_uncovered {
-            self.net(age, search_steps, draft, facts);
-        }
+        is_uncovered
     }
 
     /// Looks for a way to settle a parked instruction with others, or in part.
@@ -243,8 +306,7 @@ impl Instructions {
         }
     }
 
-    /// Tries a `settle` of these quantities. If that needs an unknown fact, `seed` is tried again once that has been read.
-    fn try_out(&mut self, seed: Age, chosen: &[(Age, u64)], facts: &Facts) -> Option<(Vec<Item>, Trial)> {
+    fn trial(&mut self, chosen: &[(Age, u64)], facts: &Facts) -> (Vec<Item>, Trial) {
         let pairs = chosen.iter().map(|&(age, quantity)| {
             let entry = &self.queue.entries[&age];
             let quantity = Some(Amount(quantity)).filter(|&part| part < entry.instruction().deal.quantity);
@@ -256,7 +318,13 @@ impl Instructions {
         let (items, rows): (Vec<_>, Vec<_>) = pairs.unzip();
         let trial = Trial::of(&items, &rows, facts, &mut self.runner);
         self.steps += TRIAL_STEPS * items.len() + (trial.cost / RULE_COST_PER_STEP) as usize;
+        self.calls.extend(&trial.calls);
+        (items, trial)
+    }
 
+    /// Tries a `settle` of these quantities. If that needs an unknown fact, `seed` is tried again once that has been read.
+    fn try_out(&mut self, seed: Age, chosen: &[(Age, u64)], facts: &Facts) -> Option<(Vec<Item>, Trial)> {
+        let (items, trial) = self.trial(chosen, facts);
         let debits = trial.result.iter().flatten().filter(|&&(_, net)| net < 0);
         let needed = trial.read.iter().copied().chain(debits.map(|&(cell, _)| Fact::Balance(cell.0, cell.1)));
         let before = self.wanted.len();
@@ -298,7 +366,6 @@ impl Instructions {
                 Some(_) => (entry.failures + 1).min(16),
             };
             let (stage, time) = match (status, entry.failures) {
-                (Some(Status::Ok), _) => (Stage::Resting, Some(REST_AFTER_PART)),
                 (Some(_), count @ 2..) => {
                     (Stage::Shelved, Some(SHELF_TIME_MAX.min(SHELF_TIME_MIN * (1 << (count - 2)))))
                 }
@@ -308,14 +375,19 @@ impl Instructions {
         }
     }
 
-    /// Sets aside instructions whose rules no gateway takes.
-    pub fn shelve(&mut self, ages: &[Age], now: Time) {
-        ages.iter().for_each(|&age| self.queue.set_stage(age, Stage::Shelved, Some(now + SHELF_TIME_MAX)));
+    /// Sets aside the instructions in assets whose rules no gateway takes calls to.
+    pub fn shelve(&mut self, assets: &[AssetId], now: Time) {
+        self.shares.refused_until.extend(assets.iter().map(|&asset| (asset, now + SHELF_TIME_MAX)));
     }
 
     pub fn check_invariants(&self) {
         self.queue.check_invariants();
     }
+}
+
+/// The time of which so many steps are a fifth, which is what the doubtful ones get too.
+fn spare_time_for(steps: usize) -> Duration {
+    Duration::from_micros(5 * steps as u64)
 }
 
 /// The balances that do not cover these nets, each with what it lacks.

@@ -3,13 +3,20 @@
 //! One is *unread* until it is due and its facts are known, and then *ready* to be tried. If it cannot settle it is *parked*,
 //! and costs nothing until a fact changes that stood in its way.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
 
 use foldhash::HashMap;
 use keelhaul_clearing::{AccountId, Date, Instruction, InstructionId, Record, Ref, Row, RowValue, Sides};
 use keelhaul_protocol::{Time, clerical::Fact};
 
 use crate::facts::{Cell, Change, Facts, Nets};
+
+/// After a part has settled, an instruction *rests* for this long. A little liquidity that goes round a ring would otherwise make
+/// transactions for ever, so each *small* part in a row doubles the time, up to about half an hour.
+const REST_TIME: Duration = Duration::from_millis(500);
+const DOUBLINGS_MAX: u8 = 12;
+/// A part is small if it is less than one in so many of what was left. While an instruction rests, it settles in no small parts.
+const SMALL_PART_DIVISOR: u64 = 8;
 
 /// Orders instructions by their settlement date, and then by when this clerk saw them matched.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,8 +36,6 @@ impl Age {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
     Open,
-    /// It has just settled in part, and until its timer ends it settles only in full.
-    Resting,
     /// It is in a transaction that the feed has yet to show.
     Sent,
     /// It is left alone until its timer ends.
@@ -43,11 +48,34 @@ pub(super) struct Entry {
     pub stage: Stage,
     /// How many of its `settle`s in a row have failed.
     pub failures: u8,
+    is_resting: bool,
+    small_parts: u8,
 }
 
 impl Entry {
     pub fn instruction(&self) -> Instruction {
         Instruction::decode(&self.row)
+    }
+
+    /// The least quantity of it that may settle now.
+    pub fn least(&self) -> u64 {
+        let deal = self.instruction().deal;
+        match (deal.partial, self.is_resting) {
+            (false, _) => deal.quantity.0,
+            (true, true) => deal.quantity.0.div_ceil(SMALL_PART_DIVISOR),
+            (true, false) => 1,
+        }
+    }
+
+    /// Takes in its new row, and says for how long it rests if that shows a part to have settled.
+    fn update(&mut self, row: &RowValue) -> Option<Duration> {
+        let before = self.instruction().deal.quantity.0;
+        self.row = row.clone();
+        let part = before.checked_sub(self.instruction().deal.quantity.0).filter(|&part| part > 0)?;
+        let is_small = part < before / SMALL_PART_DIVISOR;
+        let doublings = if is_small { self.small_parts.min(DOUBLINGS_MAX) } else { 0 };
+        (self.is_resting, self.small_parts) = (true, doublings + u8::from(is_small));
+        Some(REST_TIME * (1 << doublings))
     }
 }
 
@@ -65,8 +93,9 @@ pub(super) struct Parked {
     /// The facts whose every change has it tried again, and whether that can wait.
     pub causes: Vec<Fact>,
     pub is_patient: bool,
+    /// What is left of it, and the least of that which may settle.
     pub quantity: u64,
-    pub is_divisible: bool,
+    pub least: u64,
 }
 
 #[derive(Default)]
@@ -76,6 +105,8 @@ pub(super) struct Queue {
     count: u64,
     unread: BTreeSet<Age>,
     pub ready: BTreeSet<Age>,
+    /// Ready too, but in an asset whose rule has had its share of the time.
+    pub deferred: BTreeSet<Age>,
     pub parked: HashMap<Age, Parked>,
     /// The parked ones, by the balances that they take from, by those that they add to, and by their causes.
     debtors: BTreeMap<(Cell, Age), Need>,
@@ -91,14 +122,15 @@ pub(super) struct Queue {
 
 impl Queue {
     /// Takes in an instruction's row, or its removal.
-    pub fn set(&mut self, Row { key, value }: &Row) {
+    pub fn set(&mut self, Row { key, value }: &Row, now: Time) {
         let id = InstructionId { seller: key.home(), buyer: AccountId(key.minor), reference: Ref(key.major) };
         let instruction =
             (!value.is_empty()).then(|| Instruction::decode(value)).filter(Instruction::is_matched);
         if let Some(&age) = self.ages.get(&id) {
             self.unpark(age);
             if instruction.is_some_and(|it| it.deal.settle_date == age.date()) {
-                self.entries.get_mut(&age).expect("each age has its entry").row = value.clone();
+                let rest = self.entries.get_mut(&age).expect("each age has its entry").update(value);
+                self.timers.extend(rest.map(|rest| (now + rest, age)));
                 self.unread.insert(age);
                 return;
             }
@@ -106,6 +138,7 @@ impl Queue {
             self.entries.remove(&age);
             self.unread.remove(&age);
             self.ready.remove(&age);
+            self.deferred.remove(&age);
             if self.ages.capacity() > 16 * self.ages.len().max(4_096) {
                 self.ages.shrink_to(2 * self.ages.len());
             }
@@ -114,7 +147,7 @@ impl Queue {
         self.count = (self.count + 1) % (1 << Age::NUMBER_BITS);
         let age = Age(u64::from(instruction.deal.settle_date.0) << Age::NUMBER_BITS | self.count);
         self.ages.insert(id, age);
-        self.entries.insert(age, Entry { id, row: value.clone(), stage: Stage::Open, failures: 0 });
+        self.entries.insert(age, Entry { id, row: value.clone(), stage: Stage::Open, failures: 0, is_resting: false, small_parts: 0 });
         self.unread.extend((instruction.held == Sides::NEITHER).then_some(age));
     }
 
@@ -137,13 +170,15 @@ impl Queue {
         entry.stage = stage;
         self.unpark(age);
         self.timers.extend(until.map(|until| (until, age)));
-        self.ready.extend(matches!(stage, Stage::Open | Stage::Resting).then_some(age));
+        self.ready.extend((stage == Stage::Open).then_some(age));
     }
 
     pub fn end_timers(&mut self, now: Time) {
         while let Some(&(_, age)) = self.timers.first().filter(|&&(until, _)| until <= now) {
             self.timers.pop_first();
-            if self.entries.get(&age).is_some_and(|entry| entry.stage != Stage::Sent) {
+            let Some(entry) = self.entries.get_mut(&age) else { continue };
+            entry.is_resting = false;
+            if entry.stage != Stage::Sent {
                 self.set_stage(age, Stage::Open, None);
             }
         }
@@ -156,9 +191,8 @@ impl Queue {
                 continue;
             }
             let whole = net.unsigned_abs();
-            let for_one_unit = parked.is_divisible.then(|| whole.div_ceil(parked.quantity));
-            let least =
-                for_one_unit.into_iter().chain([whole]).find(|&it| i128::from(it) > facts.available(cell));
+            let for_least = (u128::from(whole) * u128::from(parked.least)).div_ceil(parked.quantity.into()) as u64;
+            let least = [for_least, whole].into_iter().find(|&it| i128::from(it) > facts.available(cell));
             self.debtors.insert((cell, age), Need { whole, least: least.unwrap_or(u64::MAX) });
         }
         self.watchers.extend(parked.causes.iter().map(|&fact| (fact, age)));
@@ -245,9 +279,9 @@ impl Queue {
 
     pub fn check_invariants(&self) {
         assert_eq!(self.ages.len(), self.entries.len());
-        assert!(self.unread.iter().chain(&self.ready).all(|age| self.entries.contains_key(age)));
+        assert!(self.unread.iter().chain(&self.ready).chain(&self.deferred).all(|age| self.entries.contains_key(age)));
         assert!(
-            self.parked.keys().all(|age| matches!(self.entries[age].stage, Stage::Open | Stage::Resting))
+            self.parked.keys().all(|age| self.entries[age].stage == Stage::Open)
         );
         assert!(
             self.watchers

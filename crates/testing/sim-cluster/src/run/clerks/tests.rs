@@ -201,6 +201,18 @@ fn chains_and_rings_settle_net_among_instructions_that_cannot() {
 }
 
 #[test]
+fn a_trickle_makes_few_transactions_and_a_large_part_still_settles_at_once() {
+    let mut venue = Venue::new(0);
+    venue.send([instruct(1, 2, 10_000, 0, "partial=true")]);
+    for _ in 0..100 {
+        venue.send([issue(FUND, 1, 1)]);
+        venue.0.pass(SECOND / 5).unwrap();
+    }
+    assert_eq!(venue.holdings_after([issue(FUND, 1, 2_000)]), [0, 2_100]);
+    assert!(venue.finish().len() <= 7);
+}
+
+#[test]
 fn a_ring_settles_when_only_its_fees_arrive() {
     let mut venue = Venue::new(100);
     assert_eq!(
