@@ -121,6 +121,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Transactions wait for the object store, and none has been stored for five minutes." }
 
+      - alert: KeelhaulClerksStuck
+        expr: min(keelhaul_clerk_stuck_seconds) > 30
+        labels: { severity: page }
+        annotations: { summary: "No clerk has been able to settle, pay or fill for 30 seconds." }
+
       - alert: KeelhaulDiskFilling
         expr: >
           min by (node) (keelhaul_disk_free_bytes < 2 * keelhaul_disk_reserve_bytes

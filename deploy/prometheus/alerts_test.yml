@@ -265,3 +265,15 @@ tests:
         exp_alerts:
           - exp_labels: { node: gateway-0, severity: ticket }
             exp_annotations: { summary: "A certificate of gateway-0 expires within 30 days." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_clerk_stuck_seconds{node="clerk-0"}', values: 0+15x20 }
+      - { series: 'keelhaul_clerk_stuck_seconds{node="clerk-1"}', values: 0x10 15+15x9 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: KeelhaulClerksStuck, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: KeelhaulClerksStuck
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No clerk has been able to settle, pay or fill for 30 seconds." }

@@ -114,7 +114,9 @@ impl Desk {
                 self.withdraw(draft, now);
                 self.ranges.start_over();
             }
-            Receipt::TooCostly if draft.calls.iter().all(|&asset| asset == draft.calls[0]) || draft.sets_with_calls == 1 => {
+            Receipt::TooCostly
+                if draft.calls.iter().all(|&asset| asset == draft.calls[0]) || draft.sets_with_calls == 1 =>
+            {
                 log_limited!(warn, assets = ?draft.calls, "set instructions aside, as no gateway takes their calls to rules");
                 self.instructions.shelve(&draft.calls, now);
                 self.outbox.trouble = None;

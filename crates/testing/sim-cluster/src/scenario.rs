@@ -103,7 +103,9 @@ impl Scenario {
 
     /// The same, but at feature level 2 for the seeds that are kept for it.
     pub fn at_level_of(mut self, seed: u64) -> Self {
-        if (crate::FIRST_CLERK_SEED..crate::FIRST_STRIKE_SEED).contains(&seed) || seed >= crate::FIRST_STRUCK_CLERK_SEED {
+        if (crate::FIRST_CLERK_SEED..crate::FIRST_STRIKE_SEED).contains(&seed)
+            || seed >= crate::FIRST_STRUCK_CLERK_SEED
+        {
             self.add_clerks();
         }
         if seed < crate::FIRST_LEVEL_2_SEED || (seed >= crate::FIRST_STRIKE_SEED && seed.is_multiple_of(2)) {

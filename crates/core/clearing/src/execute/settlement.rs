@@ -73,8 +73,13 @@ pub(super) fn plan<'a>(
     rules: &mut impl Rules<Netting<'a>>,
 ) -> Result<Settlement<'a>, Stop> {
     let (legs, left) = (Vec::with_capacity(3 * items.len()), Vec::with_capacity(items.len()));
-    let mut settlement =
-        Settlement { netting: Netting::new(view, 4 * items.len() + 1), legs, left, cost_max: 0, has_event: false };
+    let mut settlement = Settlement {
+        netting: Netting::new(view, 4 * items.len() + 1),
+        legs,
+        left,
+        cost_max: 0,
+        has_event: false,
+    };
     for (place, item) in items.iter().enumerate() {
         settlement.add(view, by, item, rules).map_err(|stop| stop.at_member(place))?;
     }

@@ -128,7 +128,8 @@ impl<'a> Search<'a> {
         let candidates = debtors.iter().rev().filter(|&&(place, _)| place > 0 || debtors.len() == 1);
         let cuts = candidates.take(CANDIDATES).map(|&(place, net)| {
             let after = self.after_cut(&self.members[place], net, *slack);
-            let relief = (after.share(net) - self.members[place].share(net)).min(-slack) as f64 / -(net as f64);
+            let relief =
+                (after.share(net) - self.members[place].share(net)).min(-slack) as f64 / -(net as f64);
             (self.harm(&self.members[place], &after) / relief.max(f64::MIN_POSITIVE), place, after.quantity)
         });
         let Some((_, place, quantity)) = cuts.min_by(|one, other| one.0.total_cmp(&other.0)) else {
@@ -146,7 +147,10 @@ impl<'a> Search<'a> {
         let is_divisible = member.parked.least < member.quantity
             && member.cuts < CUTS_MAX
             && !self.lessons.indivisible.contains(&member.age);
-        let affordable = || ((slack - member.share(net)).max(0) * i128::from(member.parked.quantity) / -i128::from(net)) as u64;
+        let affordable = || {
+            ((slack - member.share(net)).max(0) * i128::from(member.parked.quantity) / -i128::from(net))
+                as u64
+        };
         let quantity = is_divisible.then(affordable).filter(|&part| part >= member.parked.least).unwrap_or(0);
         Member { quantity, ..*member }
     }

@@ -103,7 +103,10 @@ impl Instructions {
         let Queue { ready, gains, changes, doubtful, .. } = &self.queue;
         let lengths =
             [ready.len(), gains.len(), changes.len(), doubtful.len(), self.reading.len(), self.stirred.len()];
-        lengths != [0; _] || !self.crowded.is_empty() || !self.queue.deferred.is_empty() || self.queue.has_unread(facts.date)
+        lengths != [0; _]
+            || !self.crowded.is_empty()
+            || !self.queue.deferred.is_empty()
+            || self.queue.has_unread(facts.date)
     }
 
     /// The facts to read next, in order. The instructions that need none become ready.
@@ -149,8 +152,7 @@ impl Instructions {
             {
                 self.attempt_in_share(age, FULL_SEARCH, draft, facts, io);
             }
-            self.doubt_at =
-                now + spare_time_for(std::mem::take(&mut self.steps));
+            self.doubt_at = now + spare_time_for(std::mem::take(&mut self.steps));
         }
         while draft.has_room(allowance) && self.reading.len() < 4 * READ_TOGETHER {
             self.offer_gains(facts);
@@ -206,7 +208,14 @@ impl Instructions {
         if is_reading && self.steps > 0 { None } else { deferred.pop_first() }
     }
 
-    fn attempt_in_share(&mut self, age: Age, search_steps: usize, draft: &mut Draft, facts: &mut Facts, io: &dyn Io) {
+    fn attempt_in_share(
+        &mut self,
+        age: Age,
+        search_steps: usize,
+        draft: &mut Draft,
+        facts: &mut Facts,
+        io: &dyn Io,
+    ) {
         let (asset, began) = (self.queue.entries[&age].instruction().deal.asset, io.now());
         if self.queue.entries[&age].stage != Stage::Open {
             return;
@@ -241,7 +250,11 @@ impl Instructions {
                 && !self.queue.parked.contains_key(&age)
                 && let (_, Trial { result: Ok(nets), .. }) = self.trial(&[(age, quantity)], facts)
             {
-                self.queue.park(age, Parked { nets, causes: Vec::new(), is_patient: false, quantity, least }, facts);
+                self.queue.park(
+                    age,
+                    Parked { nets, causes: Vec::new(), is_patient: false, quantity, least },
+                    facts,
+                );
             }
         }
     }
@@ -271,11 +284,7 @@ impl Instructions {
                 self.queue.note_gain(fact);
             }
         }
-        self.queue.park(
-            age,
-            Parked { nets, causes, is_patient: !calls.is_empty(), quantity, least },
-            facts,
-        );
+        self.queue.park(age, Parked { nets, causes, is_patient: !calls.is_empty(), quantity, least }, facts);
         is_uncovered
     }
 

@@ -3,7 +3,10 @@
 //! One is *unread* until it is due and its facts are known, and then *ready* to be tried. If it cannot settle it is *parked*,
 //! and costs nothing until a fact changes that stood in its way.
 
-use std::{collections::{BTreeMap, BTreeSet}, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use keelhaul_clearing::{AccountId, Date, Instruction, InstructionId, Record, Ref, Row, RowValue, Sides};
@@ -147,7 +150,17 @@ impl Queue {
         self.count = (self.count + 1) % (1 << Age::NUMBER_BITS);
         let age = Age(u64::from(instruction.deal.settle_date.0) << Age::NUMBER_BITS | self.count);
         self.ages.insert(id, age);
-        self.entries.insert(age, Entry { id, row: value.clone(), stage: Stage::Open, failures: 0, is_resting: false, small_parts: 0 });
+        self.entries.insert(
+            age,
+            Entry {
+                id,
+                row: value.clone(),
+                stage: Stage::Open,
+                failures: 0,
+                is_resting: false,
+                small_parts: 0,
+            },
+        );
         self.unread.extend((instruction.held == Sides::NEITHER).then_some(age));
     }
 
@@ -191,7 +204,8 @@ impl Queue {
                 continue;
             }
             let whole = net.unsigned_abs();
-            let for_least = (u128::from(whole) * u128::from(parked.least)).div_ceil(parked.quantity.into()) as u64;
+            let for_least =
+                (u128::from(whole) * u128::from(parked.least)).div_ceil(parked.quantity.into()) as u64;
             let least = [for_least, whole].into_iter().find(|&it| i128::from(it) > facts.available(cell));
             self.debtors.insert((cell, age), Need { whole, least: least.unwrap_or(u64::MAX) });
         }
@@ -279,10 +293,14 @@ impl Queue {
 
     pub fn check_invariants(&self) {
         assert_eq!(self.ages.len(), self.entries.len());
-        assert!(self.unread.iter().chain(&self.ready).chain(&self.deferred).all(|age| self.entries.contains_key(age)));
         assert!(
-            self.parked.keys().all(|age| self.entries[age].stage == Stage::Open)
+            self.unread
+                .iter()
+                .chain(&self.ready)
+                .chain(&self.deferred)
+                .all(|age| self.entries.contains_key(age))
         );
+        assert!(self.parked.keys().all(|age| self.entries[age].stage == Stage::Open));
         assert!(
             self.watchers
                 .iter()

@@ -33,7 +33,8 @@ impl RuleShares {
 
 #[test]
 fn an_asset_is_in_debt_only_while_its_rule_takes_over_half_of_the_time() {
-    let (mut shares, [light, heavy], call) = (RuleShares::default(), [1, 2].map(AssetId), Duration::from_millis(10));
+    let (mut shares, [light, heavy], call) =
+        (RuleShares::default(), [1, 2].map(AssetId), Duration::from_millis(10));
     for now in (0..100).map(|round| 3 * call * round) {
         shares.charge(&[light, heavy, heavy], 3 * call, now);
         assert!(!shares.is_in_debt(light, now));
