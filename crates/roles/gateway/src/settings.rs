@@ -16,7 +16,8 @@ pub struct Settings {
     /// again may be overload. A very high value, such as an hour, switches admission off.
     #[default(80)]
     pub window_ms: u64,
-    /// It has no effect, since slow rules are struck. A configuration of 0.4 may still have it.
+    /// The rules that a venue from 0.4 has vetted. Until it has switched its formats and so can strike slow calls, those to
+    /// any other are admitted by the longest that they can take.
     pub vetted_rules: Option<BTreeSet<u32>>,
     /// A broker may add this many balances and authorities to the state through each gateway, besides one for every two
     /// of its transactions. Half of them are forgotten each hour.

@@ -21,6 +21,7 @@ mod queue;
 mod rule_limits;
 mod shares;
 mod turns;
+mod vetting;
 mod window;
 
 use std::{
@@ -45,6 +46,7 @@ use self::{
     price::{AssetRules, CallTimes, Size},
     queue::{Class, FairQueue},
     shares::Shares,
+    vetting::Unvetted,
     window::{Sample, Window},
 };
 pub(crate) use self::{broker::Reservation, shares::Backlog};
@@ -101,6 +103,7 @@ pub(crate) struct Admission<Ticket> {
     deadline_timer: Periodic,
 
     shares: Shares,
+    unvetted: Unvetted,
     brake: Brake,
     reviewed_at: Time,
     metrics: Metrics,
@@ -113,7 +116,8 @@ fn submission_of<Ticket>(job: &Job<Ticket>) -> &Submission {
 impl<Ticket> Admission<Ticket> {
     pub fn new(settings: &Settings, topology: &Topology) -> Self {
         Self {
-            rules: AssetRules::default(),
+            rules: AssetRules::new(settings.vetted_rules.clone()),
+            unvetted: Unvetted::default(),
             window: Window::new(
                 Duration::from_millis(settings.window_ms),
                 topology.of(Role::Gateway).count(),
@@ -255,6 +259,7 @@ impl<Ticket> Admission<Ticket> {
         }
         self.window.in_flight[place as usize] -= price;
         self.brokers[id].sent -= size;
+        self.unvetted.finish(size.risk, usage.unwrap_or_default().rule_time, now);
 
         self.has_more_room = true;
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
@@ -286,6 +291,7 @@ impl<Ticket> Admission<Ticket> {
             by_place[reservation.place as usize] += reservation.price;
         }
         assert_eq!(self.window.in_flight, by_place);
+        assert_eq!(self.unvetted.risk_in_flight, sent.values().map(|size| size.risk).sum());
         assert!(sent.iter().all(|(&id, &size)| self.brokers[id].sent == size));
 
         let (mut count, mut backlog, mut usual) = (0, Duration::ZERO, Duration::ZERO);

@@ -4,7 +4,7 @@
 //! through.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{AddAssign, SubAssign},
     time::Duration,
 };
@@ -45,6 +45,8 @@ pub(super) struct Size {
 
     /// The longest that all of the calls can take.
     pub worst: Duration,
+    /// The part of that which is of unvetted rules.
+    pub risk: Duration,
 }
 
 impl AddAssign for Size {
@@ -53,6 +55,7 @@ impl AddAssign for Size {
         self.calls += other.calls;
 
         self.worst += other.worst;
+        self.risk += other.risk;
     }
 }
 
@@ -62,12 +65,14 @@ impl SubAssign for Size {
         self.calls -= other.calls;
 
         self.worst -= other.worst;
+        self.risk -= other.risk;
     }
 }
 
 impl Size {
     /// That of a request with nothing in it.
-    pub const EMPTY_REQUEST: Self = Self { movements: 1, calls: 0, worst: Duration::ZERO };
+    pub const EMPTY_REQUEST: Self =
+        Self { movements: 1, calls: 0, worst: Duration::ZERO, risk: Duration::ZERO };
 }
 
 /// The price of a request without its calls.
@@ -87,6 +92,8 @@ pub(crate) struct AssetRules {
     /// Changes whenever a request may have another size than before.
     pub(super) version: u32,
 
+    /// `None` if the venue vouches for every rule, or can strike their calls.
+    pub vetted: Option<BTreeSet<u32>>,
     /// How far it has read their list, and the transaction after which it last did.
     pub cursor: Option<RuleCursor>,
     pub read_after: Seq,
@@ -120,6 +127,10 @@ impl Calls {
 }
 
 impl AssetRules {
+    pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
+        Self { vetted, ..Self::default() }
+    }
+
     /// Whether there is more of the list to read. A resolver's progress may be older than the last page.
     pub fn is_behind(&self, progress: &Progress) -> bool {
         self.has_more || (self.digest != progress.rules_digest && progress.executed >= self.read_after)
@@ -168,7 +179,7 @@ impl AssetRules {
     fn calls_of_unknown_assets(&self, count: u32) -> Size {
         let Some(&cost_max) = self.calls.counts.keys().next_back() else { return Size::default() };
         let time_max = worst_case_time(SETTLE_COST_MAX as u32) + worst_case_time(0) * count;
-        Size { movements: 0, calls: count, worst: time_max.min(worst_case_time(cost_max) * count) }
+        Size { calls: count, worst: time_max.min(worst_case_time(cost_max) * count), ..Size::default() }
     }
 
     /// The size of some transactions with one more.
@@ -184,8 +195,10 @@ impl AssetRules {
     /// The size of one call to an asset's rule.
     #[inline]
     pub(super) fn call_of(&self, asset: AssetId) -> Size {
-        let call = |&(_, cost_max): &_| Size { movements: 0, calls: 1, worst: worst_case_time(cost_max) };
-        self.calls.by_asset.get(&asset).map_or_else(Size::default, call)
+        let Some(&(rule, cost_max)) = self.calls.by_asset.get(&asset) else { return Size::default() };
+        let worst = worst_case_time(cost_max);
+        let is_vetted = self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
+        Size { movements: 0, calls: 1, worst, risk: if is_vetted { Duration::ZERO } else { worst } }
     }
 }
 
@@ -288,7 +301,7 @@ fn a_settle_counts_as_its_items_with_the_worst_rule_and_a_range_as_its_accounts(
         ),
     );
     let worst = 3 * worst_case_time(10_000_000);
-    assert_eq!(size(&rules, settle(3)), Size { movements: 3, calls: 3, worst });
+    assert_eq!(size(&rules, settle(3)), Size { movements: 3, calls: 3, worst, ..Size::default() });
     assert!(size(&rules, settle(256)).worst < 17 * worst_case_time(10_000_000));
     let range = r#"{"op":"pay_holders","by":1,"asset":1,"first":0,"count":700}"#;
     assert_eq!(size(&rules, range.to_owned()), Size { movements: 700, ..Size::default() });

@@ -23,8 +23,8 @@ use crate::call::Submission;
 /// A price is only an average, so this bounds the calls of one request.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
-/// The longest that the calls in flight can take, of a broker that has stalled the log.
-const RISK_MAX: Duration = Duration::from_millis(250);
+/// The longest that the calls in flight can take, of a broker that has stalled the log, or to unvetted rules.
+pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
 const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
 
 /// What a gateway knows of one broker's calls.
@@ -80,16 +80,23 @@ impl<Ticket> Admission<Ticket> {
             size = self.rules.add(size, &transaction);
             if is_venues {
                 is_bulk &= transaction.movements().is_empty();
+                size.risk = Duration::ZERO;
 
                 continue;
             }
             let is_too_slow = broker.call_times.price(size) > price_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
-            if size.calls > REQUEST_CALLS_MAX || (is_too_slow && can_split) {
+            if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
                 return Err(too_large(fits));
             }
 
+            if !size.risk.is_zero() && now < self.unvetted.suspended_until {
+                return Err(too_slow(
+                    "it calls an unvetted rule, and one of those was slow",
+                    self.unvetted.suspended_until - now,
+                ));
+            }
             if is_too_slow && is_throttled {
                 // Only a result can lower its price, so the renewals must come to an end.
                 let end = broker.record.measured_at + time_max * PENALTY_FACTOR;
@@ -187,7 +194,9 @@ impl<Ticket> Admission<Ticket> {
 
 fn too_large(fits: u32) -> Failure {
     let message = match fits {
-        0 => "its first transaction could keep others waiting too long".to_owned(),
+        0 => {
+            "its first transaction makes too many calls to unvetted rules: have the venue vet them".to_owned()
+        }
         _ => format!(
             "this request could keep others waiting too long: send its first {fits} transactions alone"
         ),

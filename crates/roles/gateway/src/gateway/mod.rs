@@ -237,6 +237,9 @@ impl<Ticket> Gateway<Ticket> {
     fn review(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.admission.review(self.cluster.backlog(), now);
+        if self.cluster.is_switched() {
+            self.admission.rules.vetted = None;
+        }
 
         self.announce_keys(now, io);
     }

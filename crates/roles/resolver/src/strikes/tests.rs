@@ -293,6 +293,17 @@ fn a_group_is_objected_to_before_its_calls_are_all_made() {
 }
 
 #[test]
+fn dear_calls_are_objected_to_after_the_first_few_only_if_many_more_wait() {
+    for (count, is_objected_to) in [(400, true), (8, false)] {
+        let mut venue = Venue::new();
+        // Time passes, but none is charged to any call.
+        venue.outside.starvation = Some(Duration::from_millis(1));
+        let place = venue.submit(1, &vec![SLOW_CALL; count]);
+        assert_eq!(venue.resolver.strikes.roster.promise, is_objected_to.then_some(place));
+    }
+}
+
+#[test]
 fn time_in_which_the_thread_did_not_run_is_nobodys_debt() {
     let mut venue = Venue::new();
     venue.outside.starvation = Some(Duration::from_millis(1));
