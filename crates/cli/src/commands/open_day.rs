@@ -1,7 +1,7 @@
 //! `keelhaul open-day`: moves the business date, and declares what the bonds' terms make due.
 //!
-//! It keeps nothing of its own. A bond's record date marks its first undeclared payment: it is announced before the date
-//! moves, and the `declare` replaces it. So a later run finds all that an earlier one left.
+//! It keeps nothing of its own. Before the date moves, each due bond gets the day before its payment as its record date, and the
+//! `declare` replaces that. Nobody can announce a past date again, so a later run knows exactly what an earlier one left.
 
 mod plan;
 mod report;
@@ -50,7 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if status.feature_level < FeatureLevel::SECOND.0.into() {
             remark!("warning: coupons and redemptions are declared only after `keelhaul activate 2`");
         }
-        let mut plan = Plan::make(&client, &stream, today, args.date).await?;
+        let mut plan = Plan::make(&client, today, args.date).await?;
         if !args.json {
             report::before(&plan);
         }
@@ -80,17 +80,14 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
     Ok(())
 }
 
-async fn carry_out(plan: &mut Plan, stream: &DayStream<'_>) -> anyhow::Result<()> {
-    let announcements = stream.send(plan.payments.iter().filter_map(|it| it.announcement())).await?;
-    ensure!(announcements.iter().all(|it| it.status == Status::Ok), "somebody else has moved the date");
+async fn carry_out(plan: &mut Plan, stream: &DayStream) -> anyhow::Result<()> {
+    let mut opening = Vec::from_iter(plan.payments.iter().filter_map(|it| it.announcement()));
+    opening.extend((plan.date > plan.today).then_some(Operation::SetDate { date: plan.date }));
     let mut ready = Vec::from_iter(plan.payments.iter_mut().filter(|it| it.state == State::Ready));
-    // The first request has the date too, so its bonds are never suspended.
-    let set_date = (plan.date > plan.today).then_some(Operation::SetDate { date: plan.date });
-    let outcomes = stream.send(set_date.into_iter().chain(ready.iter().map(|it| it.declaration()))).await?;
-    let (moved, declared) = outcomes.split_at(outcomes.len() - ready.len());
-    if let Some(outcome) = moved.first() {
-        ensure!(outcome.status == Status::Ok, "the date was not set: {}", outcome.status.name());
-    }
+    // If all this fits in one request, no trade finds a funded bond suspended.
+    let outcomes = stream.send(opening.into_iter().chain(ready.iter().map(|it| it.declaration()))).await?;
+    let (opened, declared) = outcomes.split_at(outcomes.len() - ready.len());
+    ensure!(opened.iter().all(|it| it.status == Status::Ok), "somebody else has moved the date or its limit");
     for (payment, outcome) in ready.iter_mut().zip(declared) {
         (payment.state, payment.amount) = match outcome.status {
             Status::Ok => (State::Declared, outcome.amount),

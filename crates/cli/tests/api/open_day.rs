@@ -133,8 +133,23 @@ async fn another_events_record_date_neither_hides_a_coupon_nor_repeats_one() {
     venue.pay(3).await;
     venue.apply(&[announce(3, "2028-01-15")]).await;
     for words in ["2028-01-15 --confirm", "2028-01-16 --confirm", "2028-01-17 --confirm"] {
-        assert_eq!(venue.open_day(words), (2, json!([[3, COUPON, "announced_again"]]), json!([])));
+        assert_eq!(venue.open_day(words), (2, json!([[3, COUPON, "in_doubt"]]), json!([])));
     }
+    assert_eq!(venue.pots(), [(2, vec![COUPON]), (3, vec![COUPON])].into());
+}
+
+#[tokio::test]
+async fn a_late_coupon_that_was_declared_by_hand_is_not_repeated_on_any_stream() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[bond(2, 11, json!({})), bond(3, 11, json!({}))].concat()).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm").0, 2);
+    let by_hand = json!({"op": "declare", "by": 1, "asset": 2, "rate": COUPON * 1_000_000, "next": "2028-07-15"});
+    venue.apply(&[issue(1, 11, 9 * COUPON), by_hand]).await;
+    venue.pay(2).await;
+    venue.apply(&[json!({"op": "announce", "asset": 2, "record_date": "2028-01-15"})]).await;
+    let (_, payments, _) = venue.open_day("2028-01-15 --confirm --stream another");
+    assert_eq!(payments, json!([[2, COUPON, "in_doubt"], [3, COUPON, "declared"]]));
+    assert_eq!(venue.open_day("2028-01-17 --confirm").1, json!([[2, COUPON, "in_doubt"]]));
     assert_eq!(venue.pots(), [(2, vec![COUPON]), (3, vec![COUPON])].into());
 }
 

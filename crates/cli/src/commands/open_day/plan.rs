@@ -1,7 +1,7 @@
 //! Which payments a new date makes due, and which of them their issuers can fund.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::BTreeMap,
     fmt::Display,
 };
 
@@ -10,8 +10,6 @@ use keelhaul_clearing::{
 };
 use keelhaul_client::{Client, Part, rpc::AssetRecord};
 use serde::{Serialize, Serializer};
-
-use super::stream::DayStream;
 
 /// One query reads each of these bonds and its cash for each of their issuers.
 const QUERY_BONDS: usize = 200;
@@ -44,8 +42,9 @@ pub struct Due {
     /// The record date of some other event, which has to make way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub displaced: Option<String>,
+    /// The record date that is still to be announced.
     #[serde(skip)]
-    is_announced: bool,
+    marker: Option<Date>,
     #[serde(skip)]
     supply: u64,
 }
@@ -58,10 +57,9 @@ pub enum State {
     /// Its `declare` has this status, or would have.
     #[display("{}", _0.name())]
     Held(Status),
-    /// The coupon of its record date was declared, and somebody has announced that date again.
-    AnnouncedAgain,
-    /// The history that would rule that out cannot be read.
-    Unchecked,
+    /// Its record date is a coupon's own, and has come. Either the date was moved past an undeclared coupon by other means, or
+    /// the venue has announced that date again, as for a call.
+    InDoubt,
 }
 
 #[derive(Serialize)]
@@ -93,7 +91,6 @@ type Funds = BTreeMap<(AccountId, AssetId), u64>;
 impl Plan {
     pub async fn make(
         client: &Client,
-        stream: &DayStream<'_>,
         today: Date,
         date: Date,
     ) -> anyhow::Result<Self> {
@@ -108,30 +105,8 @@ impl Plan {
         let funds = read_books(client, &mut payments, seq).await?;
         payments.sort_by_key(|it| (it.payment.due, it.asset));
         let mut plan = Self { today, date, payments, short: Vec::new() };
-        plan.hold_repeats(stream, &funds).await;
         plan.allot(&funds);
         Ok(plan)
-    }
-
-    /// The venue may announce today again, as for a call on a coupon date, and that looks just like an undeclared coupon.
-    async fn hold_repeats(&mut self, stream: &DayStream<'_>, funds: &Funds) {
-        let mut declared = BTreeMap::new();
-        for due in self.payments.iter_mut().filter(|it| it.payment.due <= self.today) {
-            if due.state != State::Ready || due.amount.0 > funds[&(due.issuer, due.cash)] {
-                continue;
-            }
-            if let Entry::Vacant(entry) = declared.entry(due.payment.due) {
-                let found = stream.declared_on(due.payment.due).await;
-                entry.insert(
-                    found.inspect_err(|error| remark!("warning: cannot read earlier runs: {error:#}")),
-                );
-            }
-            due.state = match &declared[&due.payment.due] {
-                Ok(assets) if assets.contains(&due.asset) => State::AnnouncedAgain,
-                Ok(_) => State::Ready,
-                Err(_) => State::Unchecked,
-            };
-        }
     }
 
     fn allot(&mut self, funds: &Funds) {
@@ -198,10 +173,13 @@ impl Due {
             first_coupon: date(&record.first_coupon),
         };
         let (schedule, record_date) = (Schedule(coupon, accrual), date(&record.record_date));
-        let eve = record_date.map(|date| Date(date.0.saturating_sub(1)));
-        let overdue_after = eve.filter(|&eve| eve < after && schedule.next_after(eve) == record_date);
-        let mut payment = schedule.due(overdue_after.unwrap_or(after), through)?;
-        let other = record_date.filter(|&date| date != payment.due);
+        let eve = |date: Date| Date(date.0 - 1);
+        // A `declare` on any later date would have replaced it for good.
+        let reached = record_date.filter(|&date| Date::default() < date && date <= after);
+        let doubtful = reached.filter(|&date| schedule.next_after(eve(date)) == Some(date));
+        let mut payment = schedule.due(doubtful.map(eve).or(reached).unwrap_or(after), through)?;
+        let marker = eve(payment.due);
+        let other = record_date.filter(|date| ![marker, payment.due].contains(date));
         payment.next = payment.next.map(|next| other.filter(|&date| date > through).unwrap_or(next));
         let is_paying = record.paying() || record.cycle() == "struck";
         Some(Self {
@@ -210,17 +188,20 @@ impl Due {
             cash: AssetId(record.cash?),
             payment,
             amount: Amount(0),
-            state: if is_paying { State::Held(Status::StillPaying) } else { State::Ready },
+            state: match doubtful {
+                Some(_) => State::InDoubt,
+                None if is_paying => State::Held(Status::StillPaying),
+                None => State::Ready,
+            },
             displaced: other.map(|date| date.to_string()),
-            is_announced: record_date == Some(payment.due),
+            marker: (payment.due > after && record_date != Some(marker)).then_some(marker),
             supply: record.supply,
             symbol: record.symbol,
         })
     }
 
     pub fn announcement(&self) -> Option<Operation> {
-        (!self.is_announced)
-            .then_some(Operation::Announce { asset: self.asset, record_date: Some(self.payment.due) })
+        self.marker.map(|date| Operation::Announce { asset: self.asset, record_date: Some(date) })
     }
 
     pub fn declaration(&self) -> Operation {

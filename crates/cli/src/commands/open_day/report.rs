@@ -39,7 +39,7 @@ pub fn after(plan: &Plan) {
     say!("{} is open. Payments declared now: {}.", plan.date, plan.payments.len() - left.len());
     if !left.is_empty() {
         say!(
-            "Not declared: {}. A bond is suspended until its payment is. Mend the causes, and run this again.",
+            "Not declared: {}. docs/operators/opening-a-day.md says what to do about each state.",
             left.len()
         );
         print_payments(&left);
