@@ -143,7 +143,8 @@ async fn a_late_coupon_that_was_declared_by_hand_is_not_repeated_on_any_stream()
     let venue = Venue::on_a_friday().await;
     venue.apply(&[bond(2, 11, json!({})), bond(3, 11, json!({}))].concat()).await;
     assert_eq!(venue.open_day("2028-01-15 --confirm").0, 2);
-    let by_hand = json!({"op": "declare", "by": 1, "asset": 2, "rate": COUPON * 1_000_000, "next": "2028-07-15"});
+    let by_hand =
+        json!({"op": "declare", "by": 1, "asset": 2, "rate": COUPON * 1_000_000, "next": "2028-07-15"});
     venue.apply(&[issue(1, 11, 9 * COUPON), by_hand]).await;
     venue.pay(2).await;
     venue.apply(&[json!({"op": "announce", "asset": 2, "record_date": "2028-01-15"})]).await;

@@ -1,9 +1,6 @@
 //! Which payments a new date makes due, and which of them their issuers can fund.
 
-use std::{
-    collections::BTreeMap,
-    fmt::Display,
-};
+use std::{collections::BTreeMap, fmt::Display};
 
 use keelhaul_clearing::{
     AccountId, Accrual, Amount, AssetId, Coupon, Date, Operation, Payment, Schedule, Seq, Status, WHOLE_PPM,
@@ -89,11 +86,7 @@ pub fn kind(payment: &Payment) -> &'static str {
 type Funds = BTreeMap<(AccountId, AssetId), u64>;
 
 impl Plan {
-    pub async fn make(
-        client: &Client,
-        today: Date,
-        date: Date,
-    ) -> anyhow::Result<Self> {
+    pub async fn make(client: &Client, today: Date, date: Date) -> anyhow::Result<Self> {
         // A venue that gets its first date owes nothing for the years since 1970.
         let after = if today == Date::default() { date } else { today };
         let (mut payments, mut next, mut seq) = (Vec::new(), Some(0), Seq(0));
