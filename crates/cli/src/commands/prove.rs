@@ -54,24 +54,20 @@ pub struct Args {
     /// Take the bodies that the ledger has only a certificate for from this store, gateway or mirror
     #[arg(long, value_name = "URL", requires = "executed")]
     bodies: Vec<String>,
+    /// An auditor's key, for bodies and snapshots that are not published. Every server that is named sees it
+    #[arg(long, value_name = "KEY", env = "KEELHAUL_AUDITOR_KEY", hide_env_values = true)]
+    auditor_key: Option<String>,
     /// Keep the proof in this file, for anyone to check with `keelhaul verify`
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Wait until the batch is published, and deeper than any rewrite
     #[arg(long = "final")]
     until_final: bool,
-    /// The API key of the broker that carries the account [default: the venue's], or with --bodies an auditor's
+    /// The API key of the broker that carries the account [default: the venue's]
     #[arg(long, env = "KEELHAUL_KEY", hide_env_values = true)]
     key: Option<String>,
     #[command(flatten)]
     ledger: LedgerArgs,
-}
-
-impl Args {
-    /// A key that is merely in the environment is not shown to whoever serves snapshots.
-    fn auditors_key(&self) -> Option<&str> {
-        self.key.as_deref().filter(|_| !self.bodies.is_empty())
-    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -114,24 +110,28 @@ fn prove(args: &Args, serial: &mut Serial) -> anyhow::Result<(Fact, String)> {
 
 fn past_proof(args: &Args, batch: BatchNumber, ledger: &mut dyn LedgerSource) -> anyhow::Result<Claim> {
     let mut audit = match &args.snapshot {
-        Some(url) => {
-            Audit::start_near(ledger, &*args.ledger.snapshots(url, args.auditors_key())?, Some(batch))?
-        }
+        Some(url) => Audit::start_near(
+            ledger,
+            &*args.ledger.snapshots(url, args.auditor_key.as_deref())?,
+            Some(batch),
+        )?,
         None => Audit::start(ledger)?,
     }
-    .with_bodies(args.ledger.bodies(&args.bodies, args.auditors_key())?);
+    .with_bodies(args.ledger.bodies(&args.bodies, args.auditor_key.as_deref())?);
     let (fact, proof) = audit.prove_at(batch, |serial| prove(args, serial))??;
     Ok(Claim { fact, batch, proof })
 }
 
 fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyhow::Result<Claim> {
     let mut audit = match &args.snapshot {
-        Some(url) => {
-            Audit::start_before_close(ledger, &*args.ledger.snapshots(url, args.auditors_key())?, date)?
-        }
+        Some(url) => Audit::start_before_close(
+            ledger,
+            &*args.ledger.snapshots(url, args.auditor_key.as_deref())?,
+            date,
+        )?,
         None => Audit::start(ledger)?,
     }
-    .with_bodies(args.ledger.bodies(&args.bodies, args.auditors_key())?);
+    .with_bodies(args.ledger.bodies(&args.bodies, args.auditor_key.as_deref())?);
     let (batch, proven) = audit.prove_at_close(date, |serial| prove(args, serial))?;
     proven.map(|(fact, proof)| Claim { fact, batch, proof })
 }

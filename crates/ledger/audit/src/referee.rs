@@ -2,7 +2,7 @@
 //!
 //! The referee trusts nothing but the ledger and its own execution. It verifies every batch as soon as that is anchored,
 //! whether or not anybody asks. So a challenge costs it no work, and none can keep another waiting: it reads them from
-//! the notice board, and posts there what it has already found, once the batch's header is final. A wrong batch
+//! the notice board, and posts there what it has already found, once the batch's header is final. A wrong root
 //! needs no challenge.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -238,7 +238,10 @@ impl Referee {
             return Ok(true);
         }
         self.checkpointer.commit(self.auditor.final_through());
-        self.auditor.learn_key(self.key.as_ref());
+        // A correction on a later page of the board would otherwise seem newer than the checkpoint.
+        if !self.has_unread_notes() || !self.page.is_empty() {
+            self.auditor.learn_key(self.key.as_ref());
+        }
         let has_more = self.execute_slice()?;
         let doubted =
             self.auditor.fault.filter(|fault| self.speculator.is_some() && self.doubted != Some(fault.batch));
@@ -360,8 +363,8 @@ impl Referee {
         Some(Verdict { batch, wrong: None, reason, halt: None })
     }
 
-    /// A verdict against the venue that the board lacks. Once the chain is signed, and so can be corrected, it waits for
-    /// no challenge.
+    /// A verdict against the venue that the board lacks. Once the chain is signed, and so can be corrected, a fault of
+    /// execution waits for no challenge. The reader's does, since that has had no second pass.
     ///
     /// A rejection is overturned if its batch has been restated since. And a verdict is given again once the halt key
     /// has been replaced, as no poster may have carried the old order while the sequencers took it.
@@ -370,7 +373,8 @@ impl Referee {
         let halt = self.halt_keys.sign(invalid.batch);
         let lacks_order = !self.halt_orders.contains(&halt);
         let again = self.decided.range(first..).filter(|&(_, &is_upheld)| !is_upheld || lacks_order);
-        let unasked = (lacks_order && self.auditor.reader.state.chain.is_signed).then_some(&invalid.batch);
+        let is_confirmed = self.auditor.fault == Some(invalid) && self.auditor.reader.state.chain.is_signed;
+        let unasked = (lacks_order && is_confirmed).then_some(&invalid.batch);
         let &batch = self.open.range(first..).chain(again.map(|(batch, _)| batch)).chain(unasked).next()?;
         let reason = if batch < invalid.batch {
             format!("the venue has posted its chain again from batch {} on, and {invalid}", first.0)

@@ -9,6 +9,7 @@ use keelhaul_clearing::{Packed, Packer, Shard, Write};
 use keelhaul_image::{Builder, Piece, Section, core_count, images_of, writes_in};
 use keelhaul_ledger_format::{BatchEnd, Certified, PublicKey};
 use keelhaul_protocol::{
+    Hash,
     ledger::EntryRef,
     settlement::{GenerationName, Header},
 };
@@ -23,7 +24,7 @@ use crate::{
 /// What follows the file's checksum.
 type Contents = (ReaderState, EntryRef, BatchEnd, Packed<Write>);
 
-/// What follows that, except in a file of 0.4. All but the last are fields that a reader's state leaves out.
+/// What follows that, except in a file of 0.4. All but the last two are fields that a reader's state leaves out.
 #[derive(Default, Serialize, Deserialize)]
 struct Supplement {
     generation: GenerationName,
@@ -33,10 +34,12 @@ struct Supplement {
     mirror_keys: BTreeSet<PublicKey>,
     /// The headers that the state rests on, and that were not yet final.
     previewed: VecDeque<Header>,
+    /// The state's root. Memory can go bad before it is saved, and the checksum would vouch for that.
+    root: Option<Hash>,
 }
 
 /// The checksum is keyed by this, so a file of another version reads as damaged.
-const FORMAT: &str = "keelhaul audit state 4";
+const FORMAT: &str = "keelhaul audit state 5";
 /// A file of 0.4 has its state as writes. A later one has none there, and ends with the pieces of an image.
 const FORMAT_OF_WRITES: &str = "keelhaul audit state 2";
 const SECTIONS_AT_ONCE: usize = 8;
@@ -74,6 +77,7 @@ impl Encoder {
             certified: read.watermarks.certified,
             mirror_keys: read.mirror_keys.clone(),
             previewed: preview.headers.iter().copied().filter(|it| it.number <= verified.batch).collect(),
+            root: Some(auditor.root),
         };
         let start = postcard::to_stdvec(&(contents, supplement)).expect("encoding into memory cannot fail");
         let hasher = blake3::Hasher::new_derive_key(if is_old { FORMAT_OF_WRITES } else { FORMAT });
@@ -122,5 +126,19 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
     }
     let mut auditor = Auditor::resume(Reader::new(read), Serial::resume(builder.finish().ok()?), verified);
     auditor.preview.headers = more.previewed;
-    Some((auditor, last_read))
+    more.root.is_none_or(|root| root == auditor.root).then_some((auditor, last_read))
+}
+
+#[test]
+fn a_state_that_had_lost_its_root_before_it_was_saved_reads_as_damaged() {
+    for is_spoilt in [false, true] {
+        let (mut auditor, mut state) = (Auditor::genesis(), keelhaul_state::State::genesis(Shard::WHOLE));
+        state.apply_all(is_spoilt.then_some(Write::DateLimit(9)));
+        auditor.serial = Serial::resume(state);
+        let mut encoder = Encoder::new(&auditor);
+        let mut parts = Vec::from_iter(std::iter::from_fn(|| encoder.next_part(&auditor)));
+        parts.sort();
+        let file = Vec::from_iter(parts.into_iter().flat_map(|(_, bytes)| bytes));
+        assert_eq!(decode(&file).is_none(), is_spoilt);
+    }
 }
