@@ -39,6 +39,27 @@ The first two were measured together, but bear on different rows. The third brok
 `[faults]` delays messages above TCP, so no window ever fills. `benchmarks/wide_area.py` gives each site a network namespace and a TUN device, and holds each packet in a small program.
 One connection carried 251 MiB/s through it at 2 ms and 83 at 30, on two shared cores.
 
+## Under load
+
+    benchmarks/sites.py PROGRAM here --accounts 1000000 --seed 4907 --seconds 5 --rates 100000 300000 --lose west east --bench='--list-assets false'
+
+This ran all three sites and the load on one machine of 32 cores, with `4a82b031` and with the same commit under the old election timers, three times in turn. East leads. Each run lasts 5 s, and the site is cut off after 2.
+A cell is the p99 and the longest wait in ms, or else how many were refused. No outcome was unknown.
+
+| a second | lost | old timers | new timers |
+|--:|---|---|---|
+| 100,000 | west | 223, 283; 214, 246; 57, 259 | 66, 236 |
+| 100,000 | east | 303, 377; 11,723 refused; 206, 279 | 214, 266 |
+| 300,000 | west | 289, 354; 276, 303; 164,510 refused | 130, 195 |
+| 300,000 | east | 395, 514; 301, 500; 71,098 refused | 34,745 refused |
+
+Only one run of the new timers has figures. The other two passed the 82 s that we had allowed, and our filter kept only the interruption's traceback. They used as much processor time as a whole run, but we cannot rule out that they were stuck.
+The host was short of processors in the last pair. So this shows no gain with any confidence.
+
+**It does show that the target is missed:** that asks for a p99 of 100 ms and no refusal at 300,000. The medians of 37 to 39 ms at 100,000 are near the floor of one far round trip.
+The loss of west costs about 240 ms, where the simulation has 36. Our guess, which we have not tested, is the clients: they also use the gateways of a site that is only 2 ms away, and give a silent one up after 100 ms.
+The simulation's clients stay with their gateways. One machine does not always carry 300,000 even with no loss, so that rate needs real machines.
+
 ## The far site alone
 
 It needed no new code: `init`, a copy of the ledger's disk, and `recover`. To have every commit wait for the far site would lose nothing in that disaster, but would add 30 ms to every result, where the target is 25.

@@ -31,7 +31,7 @@ func (c *checker) checkChain() {
 		p, err := parsePosting(entry.Payload)
 		if c.hold("3 the venue's entries have the documented form", err == nil, "height %d", entry.Height) {
 			if mustBeSigned = mustBeSigned || p.signed; mustBeSigned {
-				c.hold("3 the archives' key has signed each entry", p.signed && entry.isSignedBy(c.Key.Key), "height %d", entry.Height)
+				c.hold("3 the archives' key has signed each entry", p.signed && c.Key.hasSigned(&entry), "height %d", entry.Height)
 				follows := p.previous == generation && (p.generation == generation || p.cut.seq >= reached.anchored.seq)
 				c.hold("3 each entry is of the chain's generation, or of its successor", follows, "height %d", entry.Height)
 				generation = p.generation

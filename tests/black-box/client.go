@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -40,7 +41,7 @@ type clusterFile struct {
 	Gateways, Ledgers []string
 	Keys              map[uint32]string
 	LedgerToken       string `json:"-"` // from the plan.json beside it, if there is one
-	StoreKey          string `json:"-"` // likewise
+	SigningSeed       string `json:"-"` // likewise
 	Nodes             []*node
 }
 
@@ -75,11 +76,12 @@ func newRun(path string) (*run, error) {
 		StoreKey string `json:"store_key"`
 		Secrets  struct {
 			LedgerToken string `json:"ledger_token"`
+			SigningSeed string `json:"signing_seed"`
 		}
 	}
 	if secrets, err := os.ReadFile(filepath.Join(filepath.Dir(path), "plan.json")); err == nil {
 		must(json.Unmarshal(secrets, &plan))
-		r.LedgerToken, r.StoreKey = plan.Secrets.LedgerToken, plan.StoreKey
+		r.LedgerToken, r.SigningSeed = plan.Secrets.LedgerToken, cmp.Or(plan.Secrets.SigningSeed, firstSigningSeed(plan.StoreKey))
 	}
 	if err := json.Unmarshal(text, &r.clusterFile); err != nil {
 		return nil, err

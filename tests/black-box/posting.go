@@ -105,11 +105,29 @@ func (e *LedgerEntry) isSignedBy(key string) bool {
 	return len(public) == ed25519.PublicKeySize && ed25519.Verify(public, e.signedMessage(), e.Payload[len(signedMagic):contentsOffset])
 }
 
-// signedAnew gives the payload with the signature that the archives of the venue with this store key would give it.
-func (e *LedgerEntry) signedAnew(storeKey string) []byte {
+// hasSigned tries each key that is in force in the entry's slot.
+func (k *PublishedKey) hasSigned(entry *LedgerEntry) bool {
+	const overlapSlots = 8
+	key := k.Key
+	for _, next := range k.Later {
+		if entry.Slot <= next.Slot || entry.Slot <= next.Slot+overlapSlots && entry.isSignedBy(key) {
+			break
+		}
+		key = next.Key
+	}
+	return entry.isSignedBy(key)
+}
+
+// firstSigningSeed is that of the archives' key until a rotation.
+func firstSigningSeed(storeKey string) string {
 	secret, _ := hex.DecodeString(storeKey)
-	seed := sha256.Sum256(append([]byte("keelhaul ledger signing key"), secret...))
-	return slices.Concat(signedMagic, ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), e.signedMessage()), e.Payload[contentsOffset:])
+	return hexOf(sha256.Sum256(append([]byte("keelhaul ledger signing key"), secret...)))
+}
+
+// signedAnew gives the payload with the signature that archives with this seed would give it.
+func (e *LedgerEntry) signedAnew(signingSeed string) []byte {
+	seed, _ := hex.DecodeString(signingSeed)
+	return slices.Concat(signedMagic, ed25519.Sign(ed25519.NewKeyFromSeed(seed), e.signedMessage()), e.Payload[contentsOffset:])
 }
 
 func parsePosting(payload []byte) (p posting, err error) {

@@ -236,6 +236,14 @@ type Audit struct {
 type PublishedKey struct {
 	Key             string
 	HasUnsignedPast bool `json:"has_unsigned_past"`
+	Later           []NewKey
+}
+
+// A NewKey replaces the archives' key in a slot.
+type NewKey struct {
+	Number int
+	Key    string
+	Slot   uint64
 }
 
 // A BatchAudit is one `keelhaul audit --batch N --snapshot URL`.

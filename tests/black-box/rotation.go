@@ -67,7 +67,7 @@ func haltAmidRotation() (bool, error) {
 		}
 		rotated, err := newRun(o.path)
 		must(err)
-		o.LedgerToken = rotated.LedgerToken
+		o.LedgerToken, o.SigningSeed = rotated.LedgerToken, rotated.SigningSeed
 	}
 	o.awaitHealth()
 	rotate(*rounds)

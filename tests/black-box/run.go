@@ -207,23 +207,43 @@ func (r *run) collectBalances() {
 	}
 }
 
-// collectKey takes the first note by an archive. No scenario posts a whole page of notes before it.
+// collectKey reads the archives' first key from the notice board, and each that replaced it.
 func (r *run) collectKey() {
-	var board struct {
-		Reply struct {
-			Notes []struct {
-				Author string
-				Body   []byte
+	key := &r.record.Key
+	*key = PublishedKey{}
+	for from := 1; ; {
+		var board struct {
+			Reply struct {
+				Notes []struct {
+					Author string
+					Slot   uint64
+					Body   []byte
+				}
 			}
 		}
-	}
-	eventually(recoveryLimit, func() bool {
-		return slices.ContainsFunc(r.Ledgers, func(url string) bool { return r.exchange(url+"/v1/notes", "", nil, &board).Code == "ok" })
-	})
-	for _, note := range board.Reply.Notes {
-		if note.Author == "archive" {
-			must(json.Unmarshal(note.Body, &struct{ Key *PublishedKey }{&r.record.Key}))
+		eventually(recoveryLimit, func() bool {
+			return slices.ContainsFunc(r.Ledgers, func(url string) bool {
+				return r.exchange(fmt.Sprintf("%s/v1/notes?from=%d", url, from), "", nil, &board).Code == "ok"
+			})
+		})
+		if len(board.Reply.Notes) == 0 {
 			return
+		}
+		from += len(board.Reply.Notes)
+		for _, note := range board.Reply.Notes {
+			var body struct {
+				Key    *PublishedKey
+				NewKey *NewKey `json:"new_key"`
+			}
+			if note.Author == "archive" {
+				must(json.Unmarshal(note.Body, &body))
+			}
+			if body.Key != nil && key.Key == "" {
+				*key = *body.Key
+			} else if body.NewKey != nil && body.NewKey.Number == len(key.Later)+1 {
+				body.NewKey.Slot = note.Slot
+				key.Later = append(key.Later, *body.NewKey)
+			}
 		}
 	}
 }

@@ -262,7 +262,7 @@ func (s *saboteur) postFalsehood(claim string, haltsUnasked bool, forge func(Led
 	kill(posters...)
 	payload, batch := forge(entry, p)
 	entry.Payload = payload
-	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": entry.signedAnew(s.StoreKey)})
+	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": entry.signedAnew(s.SigningSeed)})
 	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/rewrite", s.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
 	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
 	s.expect("the ledger rejects a repeated append", "stale", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
