@@ -28,10 +28,10 @@ public class MakeTransfer {
         check(statement.getClosing().equals(held.getAccounts().get(0).getBalances()), statement);
         check(!api.status().getNodes().isEmpty(), "no nodes");
 
-        LogReply heard = api.feed(1L, null);
+        LogReply heard = api.feed(1L, null, null);
         while (heard.getEntries().stream().noneMatch(entry::equals)) {
             check(Long.parseLong(heard.getNext()) <= Long.parseLong(entry.getSeq()), heard);
-            heard = api.feed(Long.valueOf(heard.getNext()), null);
+            heard = api.feed(Long.valueOf(heard.getNext()), null, null);
         }
 
         List<LogEntry> later = LogReply.fromJson(Files.readString(Path.of("later-release.json"))).getEntries();
