@@ -63,6 +63,26 @@ async fn an_idempotency_key_gives_the_same_key_at_any_gateway_but_only_to_the_sa
     assert_eq!(listed["keys"].as_array().unwrap().iter().filter(|key| key["broker"] == 300).count(), 3);
 }
 
+#[tokio::test]
+async fn a_repeat_gives_no_key_that_has_been_revoked_since() {
+    let venue = Venue::empty();
+    let add = async |gateway| {
+        let caller = venue.broker(0, gateway);
+        let request = caller.http().post(format!("{}/v1/keys", caller.url)).bearer_auth(&caller.key);
+        let request = request.header("Idempotency-Key", "desk").json(&json!({"broker": 300}));
+        let is_lasting = |answer: &reqwest::Response| ![429, 503, 504].contains(&answer.status().as_u16());
+        let answer = until(async || request.try_clone()?.send().await.ok().filter(is_lasting)).await;
+        answer.json::<serde_json::Value>().await.unwrap()
+    };
+    let path = format!("/v1/keys/{}", add(0).await["id"].as_str().unwrap());
+    // A revocation that had to be repeated finds no key.
+    let revoked = venue.broker(0, 0).call(reqwest::Method::DELETE, &path, String::new()).await;
+    assert!(matches!(revoked, Ok(_) | Err(crate::Refused(404, ..))), "{revoked:?}");
+    for gateway in [0, 1] {
+        assert_eq!(add(gateway).await["error"]["code"], "id_conflict");
+    }
+}
+
 async fn try_every_forbidden_access(mut venue: Venue) {
     let (one, two) = (venue.broker(1, 0), venue.broker(2, 1));
     two.submit("desk", 1, json!([transfer(20, 21, 5), transfer(20, 10, 5)])).await.unwrap();

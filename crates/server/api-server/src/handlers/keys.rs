@@ -72,9 +72,23 @@ pub async fn add_key(
     };
     let grant = KeyGrant { broker: BrokerId(broker), access, expires };
     grant_key(&caller.service, id, grant, caller.write_access()?.key).await?;
-    // An earlier copy of the request may have set its expiry.
-    let grant = caller.service.keyring().get(&id).copied().unwrap_or(grant);
+    // An earlier copy of the request may have set its expiry, and that key may have been revoked since.
+    let grant = match caller.service.keyring().get(&id) {
+        Some(&known) => known,
+        None if seed.is_empty() => grant,
+        None => standing_grant(&caller.service, &id).await?,
+    };
     Ok(rpc::Key { key: Some(key), ..describe(&id, grant) })
+}
+
+/// The grant of a key that was added, and that this gateway does not know. It may only have yet to hear of it.
+async fn standing_grant(service: &Service, id: &Hash) -> Result<KeyGrant, Failure> {
+    let keyring = keyring(service).await.map_err(|_| {
+        Code::OutcomeUnknown.because("the key was added, but this gateway cannot tell whether it is in force: ask again")
+    })?;
+    keyring.get(id).copied().ok_or_else(|| {
+        Code::IdConflict.because("the key that this id made has been revoked or has expired: use a new id")
+    })
 }
 
 async fn ensure_switched(service: &Service) -> Result<(), Failure> {
