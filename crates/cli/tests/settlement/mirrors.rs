@@ -30,23 +30,23 @@ impl Venue {
     fn add_key(&self, request: &Value) -> Value {
         let manifest = self.cluster.manifest();
         let post = reqwest::blocking::Client::new().post(format!("{}/v1/keys", manifest.gateways[0]));
-        post.bearer_auth(&manifest.keys[&0])
-            .json(request)
-            .send()
-            .unwrap()
-            .error_for_status()
-            .unwrap()
-            .json()
-            .unwrap()
+        let post = post.header("Idempotency-Key", keelhaul_client::new_id().to_string());
+        lasting_answer(post.bearer_auth(&manifest.keys[&0]).json(request)).error_for_status().unwrap().json().unwrap()
     }
 }
 
+/// Repeats a call for as long as a client would.
+fn lasting_answer(request: reqwest::blocking::RequestBuilder) -> reqwest::blocking::Response {
+    let mut answer = None;
+    until("there is a lasting answer", || {
+        answer = request.try_clone().unwrap().send().ok().filter(|it| ![429, 503, 504].contains(&it.status().as_u16()));
+        answer.is_some()
+    });
+    answer.unwrap()
+}
+
 fn status_of(url: &str, key: &str) -> u16 {
-    reqwest::blocking::Client::new()
-        .get(url)
-        .bearer_auth(key)
-        .send()
-        .map_or(0, |answer| answer.status().as_u16())
+    lasting_answer(reqwest::blocking::Client::new().get(url).bearer_auth(key)).status().as_u16()
 }
 
 #[test]
@@ -88,7 +88,7 @@ fn an_overflow_is_certified_through_kills_and_rewrites_and_audited_from_a_refill
     let url = venue.entry_of(mirror(1)).url;
     let audit = venue.assert_audit_holds_with(&url);
     let holding: Value =
-        reqwest::blocking::get(venue.entry_of(mirror(2)).url + "/v1/mirror").unwrap().json().unwrap();
+        lasting_answer(reqwest::blocking::Client::new().get(venue.entry_of(mirror(2)).url + "/v1/mirror")).json().unwrap();
     assert!(audit["mirror_keys"].as_array().unwrap().contains(&holding["key"]), "{audit}");
     let published = included(&mut venue).certified.unwrap().after.seq.0;
     assert_eq!(
@@ -121,7 +121,9 @@ fn a_private_venue_serves_bodies_only_to_auditors_and_is_rebuilt_from_a_mirror_t
         assert!(refusals.iter().all(|status| [401, 403].contains(status)), "{server}: {refusals:?}");
     }
     let revocation = format!("{}/v1/keys/{}", manifest.gateways[0], revoked["id"].as_str().unwrap());
-    reqwest::blocking::Client::new().delete(revocation).bearer_auth(&manifest.keys[&0]).send().unwrap();
+    let answer = lasting_answer(reqwest::blocking::Client::new().delete(revocation).bearer_auth(&manifest.keys[&0]));
+    // A revocation that had to be repeated finds no key.
+    assert!([200, 404].contains(&answer.status().as_u16()), "{answer:?}");
     until("the mirror refuses a revoked key", || status_of(&body, revoked["key"].as_str().unwrap()) == 401);
 
     // All is lost but the ledger, and one mirror whose folder is not the venue's.
