@@ -5,6 +5,7 @@ package keelhaul
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 	copyTimeout, feedSilence = 6 * time.Second, 2500 * time.Millisecond
 	// Every answer names the venue's generation in this header. In a call it names that of From or MinSeq.
 	generationHeader = "keelhaul-generation"
+	cannotConnect    = "cannot connect to "
 )
 
 // gateways is all the gateways. A call begins at the one that answered last.
@@ -62,13 +64,13 @@ type outcome struct {
 	failure *Error
 }
 
-// do sends copies of a request until one is answered, it fails for good, or ctx ends. It returns the last failure,
+// do sends copies of a request until one is answered, it fails for good, or time ends. It returns the last failure,
 // and leaves it to the caller to ask whether the call is in doubt.
-func (g *gateways) do(ctx context.Context, c *call) *Error {
+func (g *gateways) do(callers context.Context, c *call) *Error {
 	// The copies that lose are cancelled, and have let go of the caller's request before this returns.
 	var copies sync.WaitGroup
 	defer copies.Wait()
-	ctx, cancel := context.WithTimeout(ctx, g.options.Timeout)
+	ctx, cancel := context.WithTimeout(callers, g.options.Timeout)
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	outcomes, sentAt := make(chan outcome, len(g.conns)), map[int]time.Time{}
@@ -79,19 +81,31 @@ func (g *gateways) do(ctx context.Context, c *call) *Error {
 	}
 	alarm := time.NewTimer(lateMax)
 	defer alarm.Stop()
-	for isHopeless := false; ctx.Err() == nil; {
+	// A copy that is most likely still connecting is heard out beyond the timeout, if nothing else leaves a doubt.
+	unreached := make([]bool, len(g.conns))
+	limit := func() context.Context {
+		isConnecting := c.inDoubt() && c.unrefused == len(sentAt)
+		for gateway := range sentAt {
+			isConnecting = isConnecting && unreached[gateway]
+		}
+		if isConnecting {
+			return callers
+		}
+		return ctx
+	}
+	for isHopeless := false; limit().Err() == nil; {
 		var due <-chan time.Time
-		if !isHopeless && len(sentAt) < len(g.conns) && wait.until.Before(deadline) {
+		if !isHopeless && len(sentAt) < len(g.conns) && wait.until.Before(deadline) && ctx.Err() == nil {
 			alarm.Reset(max(time.Until(wait.until), time.Until(g.lateAt(c, sentAt))))
 			due = alarm.C
 		} else if len(sentAt) == 0 {
 			break
 		}
 		select {
-		case <-ctx.Done():
+		case <-limit().Done():
 		case <-due:
-			if time.Until(g.lateAt(c, sentAt)) > 0 {
-				continue // Another call has met an overload meanwhile.
+			if ctx.Err() != nil || time.Until(g.lateAt(c, sentAt)) > 0 {
+				continue // Time has ended, or another call has met an overload meanwhile.
 			}
 			for !sentAt[place].IsZero() {
 				place = (place + 1) % len(g.conns)
@@ -112,6 +126,7 @@ func (g *gateways) do(ctx context.Context, c *call) *Error {
 				proto.Merge(c.reply, got.reply)
 				return nil
 			}
+			unreached[got.gateway] = strings.HasPrefix(failure.Message, cannotConnect)
 			if failure.kind == ErrRefused {
 				c.unrefused--
 			}
@@ -150,7 +165,7 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 		}
 		return nil
 	case reached.Addr == nil:
-		return unavailable("cannot connect to " + g.options.Gateways[gateway] + ": " + explain(err))
+		return unavailable(cannotConnect + g.options.Gateways[gateway] + ": " + explain(err))
 	default:
 		return failureOf(err, trailer)
 	}

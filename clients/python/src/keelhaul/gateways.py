@@ -30,7 +30,8 @@ SIBLING_PATIENCE = 0.025
 # The pause after a refusal, unless the venue asks for a longer one. It doubles.
 PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
 # A gateway answers within 5 s, and its feed says something every second.
-COPY_TIMEOUT = aiohttp.ClientTimeout(total=6, connect=5)
+COPY_SECONDS = 6
+COPY_TIMEOUT = aiohttp.ClientTimeout(total=COPY_SECONDS, connect=5)
 FEED_TIMEOUT = aiohttp.ClientTimeout(total=None, connect=2.5, sock_read=2.5)
 # A gateway reads no longer body. Every request that it would take fits, so no client can have had a longer one applied.
 BODY_BYTES_MAX = 32 << 20
@@ -41,6 +42,7 @@ BLAME_THE_CALL = ("malformed", "too_large", "not_found")
 # Every answer names the venue's generation in this header. In a request it names that of `from` or `min_seq`.
 GENERATION = "Keelhaul-Generation"
 
+CANNOT_CONNECT = "cannot connect to "
 NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.ClientHttpProxyError)
 # The last three come from an answer that is not the API's, such as a proxy's page.
 BROKEN = (aiohttp.ClientError, asyncio.TimeoutError, ValueError, KeyError, TypeError)
@@ -215,9 +217,17 @@ class Gateways:
         sent_at: dict[int, float] = {}
         place, backoff = self._preferred, Backoff(len(self._urls))
         last: Error | None = None
+        unreached: set[int] = set()
         try:
-            while (now := time.monotonic()) < deadline:
+            while True:
+                # A copy that is most likely still connecting is heard out, if nothing else leaves a doubt.
+                is_connecting = unreached and request.unrefused == len(sent_at) and sent_at.keys() <= unreached
+                end = deadline + COPY_SECONDS if is_connecting and request.in_doubt else deadline
+                if (now := time.monotonic()) >= end:
+                    break
                 send_at = max(backoff.until, self._late_at(request, sent_at, now)) if sent_at else backoff.until
+                if max(send_at, now) >= deadline:
+                    send_at = math.inf
                 if send_at <= now:
                     while place in sent_at:
                         place = (place + 1) % len(self._urls)
@@ -226,7 +236,7 @@ class Gateways:
                     continue
                 if send_at >= deadline and not sent_at:
                     break
-                outcome = await inbox.next(connections.alarms, min(send_at, deadline))
+                outcome = await inbox.next(connections.alarms, min(send_at, end))
                 if outcome is None:
                     continue
                 gateway, answer = outcome
@@ -238,6 +248,9 @@ class Gateways:
                     if request.is_on_stream:
                         return await _original(request, answer, inbox, connections.alarms, len(sent_at))
                     return answer
+                unreached.discard(gateway)
+                if answer.message.startswith(CANNOT_CONNECT):
+                    unreached.add(gateway)
                 last = answer if backoff.until < math.inf else last
                 if isinstance(answer, OutcomeUnknown) or answer.code == "unavailable":
                     backoff.after_fault(answer.retry_after)
@@ -359,7 +372,7 @@ class Gateways:
                 self._note_generation(response)
                 answer = await _answer(response, url)
         except NOT_SENT as cause:
-            answer = Refused("unavailable", f"cannot connect to {url}: {describe_error(cause)}")
+            answer = Refused("unavailable", f"{CANNOT_CONNECT}{url}: {describe_error(cause)}")
         except BROKEN as cause:
             answer = errors.unknown(f"{url} did not answer: {describe_error(cause)}")
         return answer

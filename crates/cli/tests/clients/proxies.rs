@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 use futures_util::future::join_all;
 use keelhaul_manifest::Manifest;
 use tempfile::NamedTempFile;
-use tokio::{net::TcpListener, process::Command};
+use tokio::{io::AsyncWriteExt, net::TcpListener, process::Command};
 
 use crate::{
     driver::{Driver, Language},
@@ -131,7 +131,7 @@ async fn each_client_goes_by_its_machines_proxy_authorities_and_way_of_saving_fi
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn each_client_names_what_is_wrong_with_tls_and_calls_that_copy_refused() {
+async fn each_client_names_what_is_wrong_with_tls_and_calls_the_payment_refused() {
     Language::all();
     let (venue, stranger) = (Venue::start(1, false), Front::new());
     let servers = [(PORT, "good.pem", ""), (PORT + 1, "expired.pem", ""), (PORT + 2, "misnamed.pem", "")];
@@ -149,10 +149,7 @@ async fn each_client_names_what_is_wrong_with_tls_and_calls_that_copy_refused() 
         let reads =
             join_all(["balance 1", "feed 1"].map(|command| cause(Language::Rust, &manifest, command, words)));
         let said = tokio::join!(said, reads).0;
-        // The payment as a whole is in doubt if its time ends while one more copy is still connecting.
-        let is_refusal =
-            |it: &String| it.contains("unavailable: cannot connect") || it.starts_with("unavailable");
-        assert!(said.iter().all(is_refusal), "{said:?}");
+        assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
     }
     // Here a client may have sent its request before it can tell.
     let plain = through(&venue, format!("http://{}:{PORT}", nginx.host), None);
@@ -179,4 +176,24 @@ async fn a_proxys_own_answer_is_named_and_is_never_taken_for_a_refusal_of_what_w
         }
     }))
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_whose_time_ends_in_a_handshake_that_fails_like_the_last_is_refused() {
+    Language::all();
+    let (venue, listener) = (Venue::start(1, false), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let manifest = through(&venue, format!("https://{}", listener.local_addr().unwrap()), Some(&Front::new().authority));
+    // The first handshake fails within a client's 2 s, and the second beyond them.
+    tokio::spawn(async move {
+        while let Ok((mut connection, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(1_400)).await;
+                _ = connection.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").await;
+                _ = tokio::io::copy(&mut connection, &mut tokio::io::sink()).await;
+            });
+        }
+    });
+    let words = "speak tls|tls handshake|not an ssl";
+    let said = join_all(Language::all().iter().map(|&it| cause(it, &manifest, "submit - 1 2 1", words))).await;
+    assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
 }

@@ -2,6 +2,7 @@ package keelhaul;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +30,8 @@ final class Call<Q, A> {
     private final boolean isSubmission, isPayment;
     private final BlockingQueue<Event<A>> events = new LinkedBlockingQueue<>();
     private final Map<Integer, Copy> underWay = new HashMap<>();
+    /** The gateways to which its last copy could not connect. */
+    private final BitSet unreached = new BitSet();
     /**
      * A copy that went unanswered may land at any time, and the refusal of another does not say otherwise. So this
      * counts the copies that have left and have not themselves been refused.
@@ -75,8 +78,9 @@ final class Call<Q, A> {
 
     private A race(long deadline) throws InterruptedException {
         int place = gateways.preferred();
-        for (long now; (now = gateways.now()) < deadline; ) {
+        for (long now; (now = gateways.now()) < end(deadline); ) {
             long sendAt = Math.max(heldUntil, lateAt());
+            sendAt = Math.max(sendAt, now) < deadline ? sendAt : NEVER;
             if (sendAt <= now && events.isEmpty()) {
                 while (underWay.containsKey(place)) {
                     place = (place + 1) % gateways.count();
@@ -89,15 +93,23 @@ final class Call<Q, A> {
             if (sendAt >= deadline && underWay.isEmpty()) {
                 break;
             }
-            Event<A> event = events.poll(Math.min(sendAt, deadline) - now, TimeUnit.NANOSECONDS);
+            Event<A> event = events.poll(Math.min(sendAt, end(deadline)) - now, TimeUnit.NANOSECONDS);
             if (event != null) {
                 gateways.learn(event, isSubmission, gateways.now() - underWay.remove(event.gateway()).sentAt());
                 if (event.failure() == null || !goesOnAfter(event.failure())) {
                     return event.reply();
                 }
+                unreached.set(event.gateway(), event.failure().message().startsWith(Gateways.CANNOT_CONNECT));
             }
         }
         return null;
+    }
+
+    /** A copy that is most likely still connecting is heard out beyond the deadline, if nothing else leaves a doubt. */
+    private long end(long deadline) {
+        boolean isConnecting = !unreached.isEmpty() && isInDoubt() && unrefused == underWay.size()
+                && underWay.keySet().stream().allMatch(unreached::get);
+        return isConnecting ? deadline + TimeUnit.SECONDS.toNanos(Gateways.COPY_TIMEOUT_SECONDS) : deadline;
     }
 
     /** Returns what cancels the copy. */

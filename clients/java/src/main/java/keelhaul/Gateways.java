@@ -29,7 +29,8 @@ final class Gateways {
     /** A request is late after twice the usual wait, but within these bounds. */
     private static final long LATE_MIN = Duration.ofMillis(10).toNanos(), LATE_MAX = Duration.ofSeconds(1).toNanos();
     /** A gateway answers within 5 s. */
-    private static final long COPY_TIMEOUT_SECONDS = 6;
+    static final long COPY_TIMEOUT_SECONDS = 6;
+    static final String CANNOT_CONNECT = "cannot connect to ";
     /** A page of the log or of a statement is larger than gRPC takes by default. */
     private static final int REPLY_BYTES_MAX = 64 << 20;
     /** Every answer names the venue's generation in this header. In a call it names that of a position in the sequence. */
@@ -128,7 +129,7 @@ final class Gateways {
                 if (!departure.hasLeft && status.getCode() == Status.Code.UNAVAILABLE) {
                     // By default, a gateway that has been away for a while would be tried only every two minutes.
                     channel.resetConnectBackoff();
-                    String why = "cannot connect to " + options.gateways().get(gateway) + ": " + Failure.describe(status);
+                    String why = CANNOT_CONNECT + options.gateways().get(gateway) + ": " + Failure.describe(status);
                     listener.accept(new Event<>(gateway, null, Failure.unavailable(why)));
                 } else if (!isAnswered) {
                     listener.accept(new Event<>(gateway, null, Failure.of(status, trailers)));
