@@ -182,7 +182,8 @@ async fn a_proxys_own_answer_is_named_and_is_never_taken_for_a_refusal_of_what_w
 async fn a_payment_whose_time_ends_in_a_handshake_that_fails_like_the_last_is_refused() {
     Language::all();
     let (venue, listener) = (Venue::start(1, false), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let manifest = through(&venue, format!("https://{}", listener.local_addr().unwrap()), Some(&Front::new().authority));
+    let manifest =
+        through(&venue, format!("https://{}", listener.local_addr().unwrap()), Some(&Front::new().authority));
     // The first handshake fails within a client's 2 s, and the second beyond them.
     tokio::spawn(async move {
         while let Ok((mut connection, _)) = listener.accept().await {
@@ -194,6 +195,7 @@ async fn a_payment_whose_time_ends_in_a_handshake_that_fails_like_the_last_is_re
         }
     });
     let words = "speak tls|tls handshake|not an ssl";
-    let said = join_all(Language::all().iter().map(|&it| cause(it, &manifest, "submit - 1 2 1", words))).await;
+    let said =
+        join_all(Language::all().iter().map(|&it| cause(it, &manifest, "submit - 1 2 1", words))).await;
     assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
 }

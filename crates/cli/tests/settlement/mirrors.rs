@@ -31,7 +31,11 @@ impl Venue {
         let manifest = self.cluster.manifest();
         let post = reqwest::blocking::Client::new().post(format!("{}/v1/keys", manifest.gateways[0]));
         let post = post.header("Idempotency-Key", keelhaul_client::new_id().to_string());
-        lasting_answer(post.bearer_auth(&manifest.keys[&0]).json(request)).error_for_status().unwrap().json().unwrap()
+        lasting_answer(post.bearer_auth(&manifest.keys[&0]).json(request))
+            .error_for_status()
+            .unwrap()
+            .json()
+            .unwrap()
     }
 }
 
@@ -39,7 +43,12 @@ impl Venue {
 fn lasting_answer(request: reqwest::blocking::RequestBuilder) -> reqwest::blocking::Response {
     let mut answer = None;
     until("there is a lasting answer", || {
-        answer = request.try_clone().unwrap().send().ok().filter(|it| ![429, 503, 504].contains(&it.status().as_u16()));
+        answer = request
+            .try_clone()
+            .unwrap()
+            .send()
+            .ok()
+            .filter(|it| ![429, 503, 504].contains(&it.status().as_u16()));
         answer.is_some()
     });
     answer.unwrap()
@@ -88,7 +97,9 @@ fn an_overflow_is_certified_through_kills_and_rewrites_and_audited_from_a_refill
     let url = venue.entry_of(mirror(1)).url;
     let audit = venue.assert_audit_holds_with(&url);
     let holding: Value =
-        lasting_answer(reqwest::blocking::Client::new().get(venue.entry_of(mirror(2)).url + "/v1/mirror")).json().unwrap();
+        lasting_answer(reqwest::blocking::Client::new().get(venue.entry_of(mirror(2)).url + "/v1/mirror"))
+            .json()
+            .unwrap();
     assert!(audit["mirror_keys"].as_array().unwrap().contains(&holding["key"]), "{audit}");
     let published = included(&mut venue).certified.unwrap().after.seq.0;
     assert_eq!(
@@ -121,7 +132,8 @@ fn a_private_venue_serves_bodies_only_to_auditors_and_is_rebuilt_from_a_mirror_t
         assert!(refusals.iter().all(|status| [401, 403].contains(status)), "{server}: {refusals:?}");
     }
     let revocation = format!("{}/v1/keys/{}", manifest.gateways[0], revoked["id"].as_str().unwrap());
-    let answer = lasting_answer(reqwest::blocking::Client::new().delete(revocation).bearer_auth(&manifest.keys[&0]));
+    let answer =
+        lasting_answer(reqwest::blocking::Client::new().delete(revocation).bearer_auth(&manifest.keys[&0]));
     // A revocation that had to be repeated finds no key.
     assert!([200, 404].contains(&answer.status().as_u16()), "{answer:?}");
     until("the mirror refuses a revoked key", || status_of(&body, revoked["key"].as_str().unwrap()) == 401);

@@ -84,7 +84,8 @@ pub async fn add_key(
 /// The grant of a key that was added, and that this gateway does not know. It may only have yet to hear of it.
 async fn standing_grant(service: &Service, id: &Hash) -> Result<KeyGrant, Failure> {
     let keyring = keyring(service).await.map_err(|_| {
-        Code::OutcomeUnknown.because("the key was added, but this gateway cannot tell whether it is in force: ask again")
+        Code::OutcomeUnknown
+            .because("the key was added, but this gateway cannot tell whether it is in force: ask again")
     })?;
     keyring.get(id).copied().ok_or_else(|| {
         Code::IdConflict.because("the key that this id made has been revoked or has expired: use a new id")
