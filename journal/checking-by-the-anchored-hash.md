@@ -53,4 +53,5 @@ This is one run, with true slots, and with the venue, the load and both checkers
 
 - In that run the killed referee came back from a checkpoint of almost nothing. The whole set-up had passed while the first draft awaited finality, and the next was begun only at the end of a batch, of which an idle venue has none. It is now begun whenever the referee stands between two batches.
 - At first all hashing ran at a low priority. With a whole venue on two overloaded cores, the referee had checked 52,501 of 495,858 transactions when the last was anchored. We took the priority for the cause, and did not prove it. Hashing and checkpoints now yield only until the batch's header is final.
+- Going back was meant to catch the referee's own faults, but a bit that flipped before a checkpoint would have been saved under a valid checksum, and then confirmed itself. A review found that. The file now carries its root, and loading hashes the whole state against it. A fault that the reader finds has no second pass, so it still waits for a challenge.
 - A restarted referee must decode its segment again before it knows that nothing earlier is wrong. It checks bodies meanwhile, four for each entry, but its verdicts wait: at 10 µs for each of 11,000,000 transactions, up to two minutes. Saving the codec's model with the checkpoint would end that, and was not built.

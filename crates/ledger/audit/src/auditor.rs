@@ -181,6 +181,13 @@ impl Auditor {
         self.open = Some(Open::new(header, next, Vec::new(), Some(body)));
     }
 
+    /// Has the reader check one frame of a batch that was executed already, if that is what [`Self::step`] would begin with.
+    pub fn read_past_frame(&mut self) -> bool {
+        self.open.is_none()
+            && self.reader.state.watermarks.published.batch < self.verified.batch
+            && self.reader.next_frame().is_some()
+    }
+
     /// Executes a transaction. `None` if that takes another entry or a body, or a fault was found.
     ///
     /// A speculator only makes it quicker.

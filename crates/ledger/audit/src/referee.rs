@@ -31,6 +31,7 @@ use crate::{
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
 const TRANSACTIONS_PER_SLICE: usize = 128;
+const FRAMES_PER_SLICE: usize = 4;
 /// After a restart both wait, and an entry takes as long to decode as a large batch to execute. A slot brings six batches.
 const BODIES_PER_ENTRY: u64 = 4;
 
@@ -263,6 +264,10 @@ impl Referee {
 
     fn execute_slice(&mut self) -> Result<bool, TooOld> {
         let is_doubted = self.doubted == Some(self.auditor.verified.next_batch());
+        // A whole entry takes half a second of a core, and the node is silent meanwhile.
+        if (0..FRAMES_PER_SLICE).all(|_| self.auditor.read_past_frame()) {
+            return Ok(true);
+        }
         for _ in 0..TRANSACTIONS_PER_SLICE {
             match self.auditor.step(self.speculator.as_mut().filter(|_| !is_doubted))? {
                 Some(executed) if executed.ends_batch => {
