@@ -5,7 +5,7 @@ use std::{num::NonZeroUsize, thread};
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::Role;
 use keelhaul_sim_cluster::{
-    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_STRIKE_SEED, Mistake, count,
+    Coverage, FIRST_CLERK_SEED, FIRST_STRUCK_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_STRIKE_SEED, Mistake, count,
     simulate, simulate_all,
 };
 
@@ -100,6 +100,13 @@ fn every_promise_holds_while_requests_are_struck() {
     });
     assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
     assert!(coverage["requests struck"] > 100 && coverage["faults during objections"] > 25, "{coverage:?}");
+}
+
+#[test]
+fn clerks_leave_nothing_undone_after_requests_are_struck() {
+    for seed in [1, 3].map(|odd| FIRST_STRUCK_CLERK_SEED + odd) {
+        assert_eq!(simulate(seed).failure.map(|failure| failure.to_string()), None, "seed {seed}");
+    }
 }
 
 #[test]

@@ -60,6 +60,8 @@ pub(super) struct Search<'a> {
     members: Vec<Member<'a>>,
     /// How many of them have any quantity.
     size: usize,
+    /// How many instructions it has looked at.
+    steps: usize,
     seen: HashSet<Age>,
     positions: HashMap<Cell, Position>,
     overdrawn: Vec<Cell>,
@@ -76,22 +78,25 @@ impl<'a> Search<'a> {
     ) -> (Vec<(Age, u64)>, usize) {
         let (members, positions, overdrawn) = Default::default();
         let seen = lessons.barred.iter().copied().collect();
-        let mut search = Self { queue, facts, lessons, members, size: 0, seen, positions, overdrawn };
+        let mut search = Self { queue, facts, lessons, members, size: 0, steps: 1, seen, positions, overdrawn };
         search.add(seed);
         while let Some(&cell) = search.overdrawn.last() {
-            let may_grow = search.members.len() < steps_max
+            let may_grow = search.steps < steps_max
                 && search.size < SETTLE_ITEMS_MAX
                 && search.members[0].quantity > 0;
             if search.positions[&cell].slack >= 0 {
                 search.overdrawn.pop();
             } else if may_grow && let Some(supplier) = search.next_supplier(cell) {
-                search.add(supplier);
+                search.steps += 1;
+                if !search.is_hopeless(supplier) {
+                    search.add(supplier);
+                }
             } else {
                 search.cut_a_debtor(cell);
             }
         }
         let chosen = search.members.iter().rev().filter(|member| member.quantity > 0);
-        (chosen.map(|member| (member.age, member.quantity)).collect(), search.members.len())
+        (chosen.map(|member| (member.age, member.quantity)).collect(), search.steps)
     }
 
     fn position(&mut self, cell: Cell) -> &mut Position {
@@ -107,6 +112,16 @@ impl<'a> Search<'a> {
         let &(_, age) = later.find(|(_, age)| !self.seen.contains(age))?;
         self.position(cell).cursor = age;
         Some(age)
+    }
+
+    /// Whether it lacks something that no instruction supplies. That is so of most, and quicker to see than to add and cut it.
+    fn is_hopeless(&self, age: Age) -> bool {
+        let Parked { nets, quantity, least, .. } = &self.queue.parked[&age];
+        nets.iter().any(|&(cell, net)| {
+            net < 0
+                && self.facts.available(cell) * i128::from(*quantity) < -i128::from(net) * i128::from(*least)
+                && self.queue.suppliers.range((cell, Age::MIN)..=(cell, Age::MAX)).next().is_none()
+        })
     }
 
     fn add(&mut self, age: Age) {

@@ -34,6 +34,7 @@ const FULL_SEARCH: usize = 2_048;
 const SEARCHES_MAX: usize = 6;
 /// One that has just failed gets a full search too, which includes the younger ones that are ready, while those have not taken
 /// this much more than a fifth of the time. Settling these singly first would spend liquidity that rings could use.
+/// At twice as much it is only tried in part, and becomes doubtful.
 const FORESIGHT_BURST: Duration = Duration::from_secs(1);
 /// A gain is offered at once, but past no more than so many debtors. The others get it within this time.
 const PASSED_AT_ONCE: usize = 32;
@@ -152,7 +153,7 @@ impl Instructions {
             {
                 self.attempt_in_share(age, FULL_SEARCH, draft, facts, io);
             }
-            self.doubt_at = now + spare_time_for(std::mem::take(&mut self.steps));
+            self.doubt_at = now + spare_time_for(std::mem::take(&mut self.steps), io.now() - now);
         }
         while draft.has_room(allowance) && self.reading.len() < 4 * READ_TOGETHER {
             self.offer_gains(facts);
@@ -223,13 +224,17 @@ impl Instructions {
             return self.queue.set_stage(age, Stage::Shelved, Some(until));
         }
         if self.attempt(age, search_steps == QUICK_SEARCH, draft, facts) {
-            if search_steps == QUICK_SEARCH && self.foresight_at < began + FORESIGHT_BURST {
-                let before = self.steps;
-                self.foresee(facts);
+            let (owed, before, searched_from) = (self.foresight_at.saturating_sub(began), self.steps, io.now());
+            if search_steps == FULL_SEARCH {
                 self.net(age, FULL_SEARCH, draft, facts);
-                self.foresight_at = self.foresight_at.max(began) + spare_time_for(self.steps - before);
+            } else if owed > 2 * FORESIGHT_BURST {
+                self.net(age, 1, draft, facts);
             } else {
-                self.net(age, search_steps, draft, facts);
+                if owed < FORESIGHT_BURST {
+                    self.foresee(facts);
+                }
+                self.net(age, if owed < FORESIGHT_BURST { FULL_SEARCH } else { QUICK_SEARCH }, draft, facts);
+                self.foresight_at = began + owed + spare_time_for(self.steps - before, io.now() - searched_from);
             }
         }
         if !self.calls.is_empty() {
@@ -394,9 +399,9 @@ impl Instructions {
     }
 }
 
-/// The time of which so many steps are a fifth, which is what the doubtful ones get too.
-fn spare_time_for(steps: usize) -> Duration {
-    Duration::from_micros(5 * steps as u64)
+/// The time of which some work is a fifth. In a simulation only its steps take any.
+fn spare_time_for(steps: usize, took: Duration) -> Duration {
+    5 * took.max(Duration::from_micros(steps as u64))
 }
 
 /// The balances that do not cover these nets, each with what it lacks.
