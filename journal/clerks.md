@@ -34,3 +34,30 @@ Whatever the leader appends is the same for everybody. So sequencers check the k
 ## `init` adds no node unasked
 
 At first it put two clerks beside the posters. The test that follows the operator's guide to the letter then failed, as its operator copies one file to each machine. So would a real one's script. The list now stays the truth, and `init` says when it has no clerk.
+
+## Measurements
+
+All are single runs on cores that other work shared, so they show faults better than speeds.
+
+`benchmarks/clerks.py --accounts 2000000 --holders 1000000 --brokers 500 --rate 30000`, with one archive and two executors on 9 cores:
+
+| | took | a second | full size needs | the brokers' p99 |
+|---|--:|--:|--:|--:|
+| the load alone | | | | 46 ms |
+| a coupon to 1,000,000 holders | 5.9 s | 170,000 | 333,000 | 148 ms |
+| an allotment of 500,000 orders | 6.5 s | 77,000 | 167,000 | 92 ms |
+| 500,000 instructions due at once | 14.3 s | 35,000 | 56,000 | 96 ms |
+
+So each case missed its rate there, and the p99 of 50 ms. None of the 81,579 transactions failed. The clerk's own thread took 0.5, 0.7 and 8 µs for each, which would be enough. We believe that the limit was one request in flight, on a venue whose median wait was 26 ms. If quiet machines miss too, allow a second.
+
+`depository` at 10,000 a second on 300,000 accounts matched serial execution. The clerks settled 23,261 items in it, and 83 of their 4,001 transactions failed.
+
+**Searches starved everything else.** With every trade instructed on that small book, the busiest clients ran dry, and thousands of instructions were blocked. The clerk then settled a third of the 10,000 that came each second. Searches were meant to get two fifths of its time, but they were charged by steps, and a profile showed them taking nearly all of it. They are now charged by the clock too, and pass over suppliers that can never settle. In three runs of 8 s, each with about 85,000 instructions, the clerks settled 20,098, 27,437 and 11,953 items before, and 70,728, 69,672 and 29,664 after. In the last the whole venue was slow, with a p99 of 287 ms, and the clerk fell behind again.
+
+## What an instructed trade costs
+
+In bare execution it is still about eight plain ones: 856 ns for each `instruct` and 1,504 for an item, against 397. The profile is flat, with finding and loading rows first. We removed a second lookup of each balance in a `settle`, and three runs in turn could not tell that from the noise.
+
+Through a whole venue, in those same runs of a development build at 20,000 transactions a second, all nodes took 173, 196 and 182 µs for a plain trade. For a settled item with its instructions they took 466, 507 and 946. That is 2.7 and 2.6 plain trades where the clerk kept up, and 5.2 where it did not. At so low a rate most of the cost is that of a request, so expect a higher ratio near capacity.
+
+Admission's window and its bounds on calls count each item and each account of a range, and a clerk names the assets whose rules it calls. The brake on background work still counts a range as one transaction.

@@ -5,8 +5,8 @@ use std::{num::NonZeroUsize, thread};
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::Role;
 use keelhaul_sim_cluster::{
-    Coverage, FIRST_CLERK_SEED, FIRST_STRUCK_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_STRIKE_SEED, Mistake, count,
-    simulate, simulate_all,
+    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_STRIKE_SEED,
+    FIRST_STRUCK_CLERK_SEED, Mistake, count, simulate, simulate_all,
 };
 
 const SEEDS: u64 = 200;

@@ -78,12 +78,12 @@ impl<'a> Search<'a> {
     ) -> (Vec<(Age, u64)>, usize) {
         let (members, positions, overdrawn) = Default::default();
         let seen = lessons.barred.iter().copied().collect();
-        let mut search = Self { queue, facts, lessons, members, size: 0, steps: 1, seen, positions, overdrawn };
+        let mut search =
+            Self { queue, facts, lessons, members, size: 0, steps: 1, seen, positions, overdrawn };
         search.add(seed);
         while let Some(&cell) = search.overdrawn.last() {
-            let may_grow = search.steps < steps_max
-                && search.size < SETTLE_ITEMS_MAX
-                && search.members[0].quantity > 0;
+            let may_grow =
+                search.steps < steps_max && search.size < SETTLE_ITEMS_MAX && search.members[0].quantity > 0;
             if search.positions[&cell].slack >= 0 {
                 search.overdrawn.pop();
             } else if may_grow && let Some(supplier) = search.next_supplier(cell) {

@@ -224,7 +224,8 @@ impl Instructions {
             return self.queue.set_stage(age, Stage::Shelved, Some(until));
         }
         if self.attempt(age, search_steps == QUICK_SEARCH, draft, facts) {
-            let (owed, before, searched_from) = (self.foresight_at.saturating_sub(began), self.steps, io.now());
+            let (owed, before, searched_from) =
+                (self.foresight_at.saturating_sub(began), self.steps, io.now());
             if search_steps == FULL_SEARCH {
                 self.net(age, FULL_SEARCH, draft, facts);
             } else if owed > 2 * FORESIGHT_BURST {
@@ -234,7 +235,8 @@ impl Instructions {
                     self.foresee(facts);
                 }
                 self.net(age, if owed < FORESIGHT_BURST { FULL_SEARCH } else { QUICK_SEARCH }, draft, facts);
-                self.foresight_at = began + owed + spare_time_for(self.steps - before, io.now() - searched_from);
+                self.foresight_at =
+                    began + owed + spare_time_for(self.steps - before, io.now() - searched_from);
             }
         }
         if !self.calls.is_empty() {
