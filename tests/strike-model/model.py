@@ -4,7 +4,7 @@
     tests/strike-model/model.py [--requests 2] [--rulings 2] [--lives 2]
 
 Each request is an entry with two transactions, so that it can be half executed. A state is the list of the transactions
-that made it, so a wrong number or a missed undo shows. A life reads the log as slowly as it likes, which also covers its
+that made it, so a wrong number or a missed undo shows. A life reads the log as slowly as it likes, which covers its
 pause or death, and it may copy any block that another has made. Any roster may be proposed at any time. A proposal
 may reach the leader at any later time, or never.
 
