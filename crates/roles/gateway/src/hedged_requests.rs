@@ -2,9 +2,6 @@
 //!
 //! A query goes to the node of its role that answered last, and soon after to the next, without waiting
 //! to learn whether the first is dead. The first answer counts.
-//!
-//! But reads go to the *spare* resolver while that answers. The other sends the chunks and gives most results first,
-//! so it then has its whole thread for payments.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,17 +14,12 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
     results::{Read, ResultMessage},
-    timing::MovingAverage,
 };
 
 use crate::state_export::{StateCursor, state_request};
 
 /// Several times what a small answer takes.
 const HEDGE: Duration = Duration::from_millis(20);
-/// While reads are slow, one is hedged after twice the usual time, up to this. Or both resolvers would serve them all.
-const READ_HEDGE_MAX: Duration = Duration::from_millis(100);
-/// The spare resolver is not asked first for this long, once it has been silent.
-const SPARE_ABSENCE: Duration = Duration::from_secs(5);
 /// A page comes from a disk, and is expensive to send twice.
 const HEDGE_PAGE: Duration = Duration::from_millis(150);
 /// The timers are looked through no more often than this.
@@ -104,8 +96,6 @@ struct Pending<Continuation> {
     query: Query,
     continuation: Continuation,
     deadline: Time,
-    asked_at: Time,
-    hedge: Duration,
     again_at: Time,
     /// The index of the node that was asked first.
     start: u16,
@@ -122,20 +112,8 @@ pub(crate) struct HedgedRequests<Continuation> {
     /// Random at first, so that an answer to an earlier life of this gateway matches nothing.
     last_id: Option<u64>,
     answered_last: BTreeMap<Role, u16>,
-    spare_answered_at: Time,
-    spare_absent_until: Time,
-    /// In seconds.
-    #[default(MovingAverage::new(1.0 / 32.0))]
-    read_time: MovingAverage,
     #[default(Time::MAX)]
     due: Time,
-}
-
-/// There is none if the resolvers are in different sites, as the nearer is then the better.
-fn spare_resolver(topology: &Topology) -> Option<NodeId> {
-    let mut resolvers = topology.of(Role::Resolver);
-    let first = resolvers.next()?;
-    resolvers.last().filter(|&last| topology.is_same_site(first, last))
 }
 
 impl<Continuation> Pending<Continuation> {
@@ -148,7 +126,7 @@ impl<Continuation> Pending<Continuation> {
             io.send(node, self.query.message(id));
         }
         self.tries += at_once;
-        self.again_at = io.now() + self.hedge * (1 << (self.tries / count).min(4));
+        self.again_at = io.now() + self.query.hedge() * (1 << (self.tries / count).min(4));
     }
 }
 
@@ -184,32 +162,14 @@ impl<Continuation> HedgedRequests<Continuation> {
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let (asked_at, mut hedge) = (io.now(), query.hedge());
-        let pinned_at = match query {
-            Query::State(Some(cursor)) => cursor.archive(),
-            Query::Read { .. } => {
-                let usual = Duration::from_secs_f64(self.read_time.get().unwrap_or_default());
-                hedge = (2 * usual).clamp(hedge, READ_HEDGE_MAX);
-                spare_resolver(topology).filter(|_| asked_at >= self.spare_absent_until).map(|it| it.index)
-            }
-            _ => None,
-        };
+        let pinned_at = if let Query::State(Some(cursor)) = query { cursor.archive() } else { None };
         let start = pinned_at.unwrap_or(*self.answered_last.entry(query.role()).or_insert(id as u16));
         if let Some((reader, size)) = query.charge() {
             *self.charges.entry(reader).or_default() += size;
         }
         let lacking = BTreeSet::new();
-        let mut pending = Pending {
-            query,
-            continuation,
-            deadline,
-            asked_at,
-            hedge,
-            again_at: Time::ZERO,
-            start,
-            tries: 0,
-            lacking,
-        };
+        let mut pending =
+            Pending { query, continuation, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
         pending.send(id, topology, io);
         self.due = self.due.min(pending.again_at).min(deadline);
         self.open.insert(id, pending);
@@ -220,26 +180,6 @@ impl<Continuation> HedgedRequests<Continuation> {
         let pending = self.open.remove(&id)?;
         self.answered_last.insert(from.role, from.index);
         Some(self.end(pending))
-    }
-
-    /// As [`Self::close`], for a resolver's answer.
-    pub fn close_read(
-        &mut self,
-        id: u64,
-        from: NodeId,
-        topology: &Topology,
-        now: Time,
-    ) -> Option<Continuation> {
-        let &Pending { asked_at, start, .. } = self.open.get(&id)?;
-        self.read_time.add((now - asked_at).min(READ_HEDGE_MAX).as_secs_f64());
-        match spare_resolver(topology) {
-            Some(spare) if spare == from => self.spare_answered_at = now,
-            Some(spare) if spare.index == start && self.spare_answered_at <= asked_at => {
-                self.spare_absent_until = now + SPARE_ABSENCE;
-            }
-            _ => {}
-        }
-        self.close(id, from)
     }
 
     /// Notes that an archive lacks the answer, and says whether to believe that all do. One that was rebuilt
@@ -282,41 +222,4 @@ impl<Continuation> HedgedRequests<Continuation> {
         }
         (expired, self.due)
     }
-}
-
-#[test]
-fn reads_go_to_the_spare_resolver_alone_even_when_slow_and_leave_it_while_it_is_silent() {
-    struct Asked(Time, Vec<(NodeId, u64)>);
-    impl Io for Asked {
-        fn now(&self) -> Time {
-            self.0
-        }
-        fn send(&mut self, to: NodeId, message: Message) {
-            let Message::Results(ResultMessage::Read { id, .. }) = message else { panic!("it only reads") };
-            self.1.push((to, id));
-        }
-        fn random(&mut self) -> u64 {
-            1
-        }
-    }
-    let nodes = [0, 1].map(|index| NodeId { role: Role::Resolver, index });
-    let (topology, ms) = (Topology { nodes: nodes.into(), ..Topology::default() }, Duration::from_millis);
-    let (mut requests, mut io) = (HedgedRequests::default(), Asked(Time::ZERO, Vec::new()));
-    // Whoever was asked last answers, after so long.
-    let mut read = |wait_ms| {
-        let (reader, min_index) = (BrokerId(1), LogIndex(0));
-        let query = Query::Read { reader, read: Read::Keys, min_seq: Seq(0), min_index };
-        requests.request(query, (), Time::MAX, &topology, &mut io);
-        for _ in 0..wait_ms {
-            io.0 += ms(1);
-            requests.advance(&topology, &mut io);
-        }
-        let &(last, id) = io.1.last().unwrap();
-        requests.close_read(id, last, &topology, io.0).unwrap();
-        Vec::from_iter(io.1.drain(..).map(|(node, _)| node.index))
-    };
-    assert!([15, 25].into_iter().chain([30; 100]).chain([50; 100]).chain([1; 200]).all(|it| read(it) == [1]));
-    assert_eq!(read(25), [1, 0]);
-    assert!((0..5_000).all(|_| read(1) == [0]));
-    assert_eq!(read(1), [1]);
 }

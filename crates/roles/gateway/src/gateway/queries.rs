@@ -162,9 +162,7 @@ impl<Ticket> Gateway<Ticket> {
         found: ReadResult,
         io: &mut dyn Io,
     ) {
-        let Some(continuation) = self.requests.close_read(id, from, &self.cluster.topology, io.now()) else {
-            return;
-        };
+        let Some(continuation) = self.requests.close(id, from) else { return };
         self.read_answered_at = io.now();
         match &found {
             ReadResult::Keys(version, changes) => self.keys.learn_all(*version, changes),
@@ -192,9 +190,7 @@ impl<Ticket> Gateway<Ticket> {
                 {
                     return;
                 }
-                let Some(continuation) = self.requests.close(id, from) else {
-                    return;
-                };
+                let Some(continuation) = self.requests.close(id, from) else { return };
                 match (continuation, result) {
                     (Continuation::Duplicate(job, search), result) => {
                         self.continue_search(job, search, result, io)
