@@ -76,6 +76,7 @@ class Brokers:
         self.venue, self.requests, self.reads = venue, [], []
         self.amounts, self.stopping, self.threads = itertools.count(1), threading.Event(), []
         self.failures = []
+        self.marked_assets = {1}  # Those in which no amount is moved twice.
         self.clock_ahead = 0  # By how many seconds the brokers' own clocks are wrong.
 
     def set_up(self):

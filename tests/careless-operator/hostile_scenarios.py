@@ -191,9 +191,10 @@ def append_to_the_ledger(venue, entry_after):
     return wait_for("an append", append)
 
 
-def post_as_the_venue(venue, payloads):
+def post_as_the_venue(venue, payloads, corrections=0):
+    plan = venue.dir / "plan.json"
     for payload in payloads:
-        last = append_to_the_ledger(venue, partial(signed_anew, payload, plan=venue.dir / "plan.json"))
+        last = append_to_the_ledger(venue, partial(signed_anew, payload, plan=plan, corrections=corrections))
     wait_for("the entries to be final", lambda: final_height(venue) >= last["height"])
 
 

@@ -13,6 +13,7 @@ from verdict import judge
 
 # These are apart from what the other brokers move. Account 100 + b is broker b's.
 FUND, CASH, HOLDERS, ENDOWMENT = 2, 3, (101, 102, 103), 1000
+VENUE = 100
 
 
 def draw():
@@ -100,7 +101,7 @@ class Book:
         for seller, buyer, ref in names:
             if (seller, buyer, ref) not in self.instructions:
                 return "unknown_ref", 0
-            if own not in (seller, buyer):
+            if own not in (seller, buyer, VENUE):
                 return "not_permitted", 0
             (units, due), agreed, _ = self.instructions[seller, buyer, ref]
             if len(agreed) < 2:
@@ -133,13 +134,11 @@ def check_the_book(venue, log, told):
         for name, amounts in [("balances", book.balances), ("reserved", book.reserved)]:
             true = {str(asset): str(n) for (account, asset), n in amounts.items() if n and account == shown["account"]}
             require(shown.get(name, {}) == true, f"a query showed {shown}, where {name} is {true}")
+    return book
 
 
-def level_2_through_faults(venue, brokers, chance):
-    """It is activated under load. Then come faults, the loss of every disk, and a gap that only the ledger has."""
-    venue.up_flags = ["--clerks", 0]
-    begin(venue, brokers, PRUNING)
-    brokers.start()
+def deal_at_level_2(venue):
+    """Sets it up. Returns a function that makes one deal, and the list of what those were told."""
     venue.client("activate", 2)
     must_succeed(venue, 0, [
         *({"op": "open_accounts", "first": account, "broker": account - 100} for account in HOLDERS),
@@ -158,6 +157,15 @@ def level_2_through_faults(venue, brokers, chance):
             if status == 200:
                 told.append((tx, answer["results"][0]))
 
+    return deal, told
+
+
+def level_2_through_faults(venue, brokers, chance):
+    """It is activated under load. Then come faults, the loss of every disk, and a gap that only the ledger has."""
+    venue.up_flags = ["--clerks", 0]
+    begin(venue, brokers, PRUNING)
+    brokers.start()
+    deal, told = deal_at_level_2(venue)
     brokers.also(*[deal] * 6)
     for _ in range(8):
         deal_a_fault(venue, brokers, chance)

@@ -13,13 +13,14 @@ KEY_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
 EMPTY_ENTRY = MAGIC + bytes(SIGNATURE_BYTES + 16 + 1 + 43)
 
 
-def signed_anew(entry: bytes, parent: bytes, plan: Path) -> bytes:
+def signed_anew(entry: bytes, parent: bytes, plan: Path, corrections: int = 0) -> bytes:
     """The same entry as the child of `parent`, under the key of the venue that has this plan.json."""
     store_key = bytes.fromhex(json.loads(plan.read_text())["store_key"])
     contents = entry[len(MAGIC) + SIGNATURE_BYTES :]
     with tempfile.TemporaryDirectory() as folder:
         key, message = Path(folder, "key"), Path(folder, "message")
         key.write_bytes(KEY_PREFIX + hashlib.sha256(b"keelhaul ledger signing key" + store_key).digest())
-        message.write_bytes(MAGIC + parent + contents)
+        prefix = b"CORRECTED" + corrections.to_bytes(8, "little") if corrections else b""
+        message.write_bytes(prefix + MAGIC + parent + contents)
         command = ["openssl", "pkeyutl", "-sign", "-rawin", "-keyform", "DER", "-inkey", key, "-in", message]
         return MAGIC + subprocess.run(command, capture_output=True, check=True).stdout + contents

@@ -83,7 +83,7 @@ class Venue:
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
         self.deeds, self.sequencers, self.slot_ms = Counter(), 3, 600
-        self.up_flags = []
+        self.up_flags, self.audit_flags = [], []
         self.environments = {}  # What is added to each node's, to that of the "operator", and under None to `up`'s.
         self.born_ahead = 0  # A new venue believes its clocks, which may be so many seconds fast.
         self.pauses, self.late_answers = [], []

@@ -121,7 +121,7 @@ def check_record(brokers, log, anonymous=()):
     """`anonymous` holds the numbers that a recovery took from the base ledger, which has no ids."""
     model, places = Model(log), {}
     for seq, entry in enumerate(log, 1):
-        if (mark := mark_of(entry["tx"])) is not None and entry["tx"]["asset"] == 1:
+        if (mark := mark_of(entry["tx"])) is not None and entry["tx"]["asset"] in brokers.marked_assets:
             require(places.setdefault(mark, seq) == seq, f"paid twice, at {places[mark]} and at {entry}")
     require(all(a["time"] <= b["time"] for a, b in itertools.pairwise(log)), "time went back along the log")
 
@@ -173,7 +173,7 @@ def check_exports(venue, log):
         require(file.read_bytes() == files[name].read_bytes(), f"the exported {name} differ from a replay's")
     results = [f"{entry['seq']} {entry['status']} {entry['amount']}" for entry in log]
     require(files["results"].read_text().splitlines() == results, "the exported results differ from the log")
-    audit = venue.run("audit", "--ledger", venue.ledgers[0], "--json")
+    audit = venue.run("audit", "--ledger", venue.ledgers[0], "--json", *venue.audit_flags)
     require(audit.returncode == 0, f"the audit failed: {audit.stdout}{audit.stderr}")
     report = json.loads(audit.stdout)
     require(int(report["transactions"]) == len(log), f"the ledger has {report}, and the log {len(log)}")
