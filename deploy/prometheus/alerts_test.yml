@@ -48,6 +48,7 @@ tests:
   - interval: 15s
     input_series:
       - { series: 'keelhaul_halted_batch{node="poster-0"}', values: 0x40 12x40 }
+      - { series: 'keelhaul_unserved_batch{node="referee-0"}', values: 0x40 12x40 }
       - { series: 'keelhaul_wrong_batch{node="referee-0"}', values: 0x40 12x40 }
       - { series: 'keelhaul_entries_skipped_total{node="archive-0"}', values: 0x40 1x40 }
       - { series: 'keelhaul_stream_diverged{node="archive-0"}', values: 0x40 1x40 }
@@ -66,6 +67,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "The referee has found batch 12 to be wrong." }
+      - eval_time: 11m
+        alertname: KeelhaulBodyUnserved
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Nobody serves the body of batch 12, so its root is anchored and unchecked." }
       - eval_time: 11m
         alertname: KeelhaulForeignEntries
         exp_alerts:
