@@ -54,7 +54,7 @@ We had expected care in choosing suppliers to pay. It lost with every kind of cu
 So a failure now shows the search the instructions that are ready behind it, within a fifth of the clerk's time. Seed 1 then gave 84%. That run also gave each gridlock its own date, where the first had all 48 fall due together, so only the model shows this change alone. When far more falls due at once, expect the lower figure.
 
 **That half a second's rest after a part is enough.** The first run never ended. A little liquidity went round rings of divisible instructions, and after nine minutes 16,000 instructions had made 31,000 items and were still making more. A seed of the simulation then failed too, as its log never stopped growing.
-Now each small part in a row doubles the rest, and an eighth of what is left may always settle at once. Both clerks work the rest out from the feed, or the one that stands by would take the work that the other has put off.
+Doubling the rest after each small part was not enough: three more seeds failed, as a transaction came after seconds of silence. Now a third small part in a row rests for an hour, and an eighth of what is left may always settle at once. Both clerks work the rest out from the feed, or the one that stands by would take the work that the other has put off.
 
 ## Not done
 

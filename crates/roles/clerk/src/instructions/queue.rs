@@ -15,9 +15,10 @@ use keelhaul_protocol::{Time, clerical::Fact};
 use crate::facts::{Cell, Change, Facts, Nets};
 
 /// After a part has settled, an instruction *rests* for this long. A little liquidity that goes round a ring would otherwise make
-/// transactions for ever, so each *small* part in a row doubles the time, up to about half an hour.
+/// transactions for ever, so a second *small* part in a row doubles the time, and a third makes it long.
 const REST_TIME: Duration = Duration::from_millis(500);
-const DOUBLINGS_MAX: u8 = 12;
+const DOUBLINGS_MAX: u8 = 2;
+const LONG_REST_TIME: Duration = Duration::from_secs(3_600);
 /// A part is small if it is less than one in so many of what was left. While an instruction rests, it settles in no small parts.
 const SMALL_PART_DIVISOR: u64 = 8;
 
@@ -78,7 +79,7 @@ impl Entry {
         let is_small = part < before / SMALL_PART_DIVISOR;
         let doublings = if is_small { self.small_parts.min(DOUBLINGS_MAX) } else { 0 };
         (self.is_resting, self.small_parts) = (true, doublings + u8::from(is_small));
-        Some(REST_TIME * (1 << doublings))
+        Some(if doublings < DOUBLINGS_MAX { REST_TIME * (1 << doublings) } else { LONG_REST_TIME })
     }
 }
 

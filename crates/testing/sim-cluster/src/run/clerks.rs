@@ -48,13 +48,6 @@ impl Run {
     /// A full backlog stops clerks too, so their silence counts only once all is final.
     pub(super) fn await_clerks(&mut self) -> Result<(), Violation> {
         while self.cluster.scenario.has_clerks() && self.await_finality()? != self.await_quiet()? {}
-        // A further small part of an instruction may be due minutes later, and the log must not grow while it is checked.
-        for clerk in self.cluster.of(Role::Clerk) {
-            self.cluster
-                .of(Role::Gateway)
-                .into_iter()
-                .for_each(|gateway| self.cluster.world.cut(clerk, gateway));
-        }
         Ok(())
     }
 }
