@@ -77,8 +77,12 @@ pub(super) fn mark_paid(
     accounts: Accounts,
 ) -> Vec<Accounts> {
     let ((mut first, mut last), mut absorbed) = (accounts.into_inner(), Vec::new());
-    let (below, above) = (AccountId(first.0.saturating_sub(1)), AccountId(last.0.saturating_add(1)));
-    while let Some(paid) = next_paid(view, asset, event, below).filter(|paid| *paid.start() <= above) {
+    let (mut from, above) = (Some(first.0.saturating_sub(1)), AccountId(last.0.saturating_add(1)));
+    while let Some(paid) = from.and_then(|from| next_paid(view, asset, event, AccountId(from)))
+        && *paid.start() <= above
+    {
+        // A forecast ignores the removal, and would find the same range for ever.
+        from = paid.end().0.checked_add(1);
         PaidRange::remove(view, (asset, event, *paid.end()));
         (first, last) = (first.min(*paid.start()), last.max(*paid.end()));
         absorbed.push(paid);

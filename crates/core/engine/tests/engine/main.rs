@@ -1,6 +1,7 @@
 //! The engine's tests, in one program so that they are linked once.
 
 mod differential;
+mod forecast;
 mod swarm;
 mod undo;
 mod validation;
