@@ -50,7 +50,7 @@ pub enum Notice {
     Key {
         /// The key.
         key: PublicKey,
-        /// See [`PublishedKey::has_unsigned_past`].
+        /// See [`PublishedKey::has_unsigned_past`](crate::PublishedKey::has_unsigned_past).
         has_unsigned_past: bool,
     },
     /// Revocations, and other closures that no batch has followed, encrypted as an annex is. Only a recovery needs them.
