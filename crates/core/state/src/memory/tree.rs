@@ -368,33 +368,16 @@ impl<K: Copy + Ord, V> Tree<K, V> {
     /// The entries in order, from a key on.
     #[inline]
     pub fn iter_from(&self, first: K) -> Entries<'_, K, V> {
-        self.leaf_from(first, 0)
-    }
-
-    /// The next leaf of a scan that has read so many.
-    #[inline]
-    fn leaf_from(&self, first: K, leaves_read: usize) -> Entries<'_, K, V> {
-        /// A leaf is read in a tenth of the time that it takes to load. So a scan this long loads all its neighbours at once.
-        const LONG_SCAN_LEAVES: usize = 8;
         let (mut node, mut next) = (self, None);
         while node.height() > 0 {
             let index = node.search(first);
             next = node.keys().get(index + 1).copied().or(next);
-            let begins_run =
-                leaves_read == LONG_SCAN_LEAVES || (leaves_read > LONG_SCAN_LEAVES && index == 0);
-            let ahead = if begins_run && node.height() == 1 { FANOUT } else { 1 };
-            node.subtrees()[index + 1..].iter().take(ahead).for_each(Self::prefetch_node);
+            node.subtrees().get(index + 1).inspect(|neighbour| neighbour.prefetch_node());
             node = &node.subtrees()[index];
         }
         let skips = node.keys().first().is_some_and(|&lowest| lowest < first);
         let (Ok(start) | Err(start)) = if skips { node.locate(first) } else { Ok(0) };
-        Entries {
-            tree: self,
-            keys: &node.keys()[start..],
-            values: &node.values()[start..],
-            next,
-            leaves_read,
-        }
+        Entries { tree: self, keys: &node.keys()[start..], values: &node.values()[start..], next }
     }
 
     /// The highest key that is not above `last`.
@@ -513,7 +496,6 @@ pub(crate) struct Entries<'a, K, V> {
     values: &'a [V],
     /// Where the next leaf begins.
     next: Option<K>,
-    leaves_read: usize,
 }
 
 impl<K: Copy, V> Clone for Entries<'_, K, V> {
@@ -528,7 +510,7 @@ impl<'a, K: Copy + Ord, V> Iterator for Entries<'a, K, V> {
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
         while self.keys.is_empty() {
-            *self = self.tree.leaf_from(self.next?, self.leaves_read + 1);
+            *self = self.tree.iter_from(self.next?);
         }
         Some((*self.keys.split_off_first()?, self.values.split_off_first()?))
     }
