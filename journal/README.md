@@ -19,6 +19,7 @@ If you read only a few, read these, in this order:
 
 **The decisions of version 0.5**
 
+- [Two near sites and a far one](a-far-site.md)
 - [A fork that no roster avoids](a-fork-that-no-roster-avoids.md)
 - [A layout for any ids](a-layout-for-any-ids.md)
 - [When the benchmark measured itself, or its neighbours](a-load-that-measured-itself.md)
@@ -27,12 +28,18 @@ If you read only a few, read these, in this order:
 - [A root costs what changed](a-root-costs-what-changed.md)
 - [A recovery keeps a true prefix](a-true-prefix.md)
 - [A failed transaction was shown to the broker of an account that was opened later](accounts-opened-later.md)
+- [An idle venue's bill](an-idle-venues-bill.md)
+- [The book as of one moment](as-of-one-moment.md)
 - [Asking for a file's name](asking-for-a-files-name.md)
 - [A batch ends before each `set_date`](batches-end-at-dates.md)
 - [Cheaper calls, with the same costs](cheaper-calls.md)
+- [Checking a batch by its anchored hash](checking-by-the-anchored-hash.md)
+- [Clerks](clerks.md)
 - [Clients that batch by themselves](clients-that-batch.md)
+- [Taking a wrong batch back](corrections.md)
 - [An event remembers paid ranges, not paid holders](entitlements.md)
 - [Following a shard in slices](following-a-shard-in-slices.md)
+- [How much of a gridlock the clerks settle](gridlocks.md)
 - [Hashing in lanes](hashing-in-lanes.md)
 - [The history of a large book](history-of-a-large-book.md)
 - [Images and layers](images-and-layers.md)
@@ -41,18 +48,25 @@ If you read only a few, read these, in this order:
 - [The independent check of 0.5's redesign](independent-check-of-the-redesign.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
+- [Late calls in an overload](late-calls-in-an-overload.md)
 - [Four things that level 2 broke outside `clearing`](level-2-in-the-cluster.md)
+- [Level 2 in the codec](level-2-in-the-codec.md)
 - [Measuring 0.5 as a whole](measuring-0.5.md)
+- [Mirrors: a certificate in the place of bodies](mirrors.md)
 - [One order at the door](one-order-at-the-door.md)
 - [One successor](one-successor.md)
 - [One switch for all new formats](one-switch-for-formats.md)
+- [Opening a day exactly once](opening-a-day.md)
 - [Readers pin checkpoints](readers-pin-checkpoints.md)
 - [Reads in slices](reads-in-slices.md)
+- [Running rules ahead of the audit](rules-ahead-of-the-audit.md)
 - [Sending only the keys that changed](sending-only-the-changed-keys.md)
 - [Showing a broker part of an entry](showing-part-of-an-entry.md)
 - [Signing whole entries](signing-whole-entries.md)
 - [Sixty million ids](sixty-million-ids.md)
+- [Striking slow requests](striking-slow-requests.md)
 - [The annex: a recovery that does not guess](the-annex.md)
+- [The console with a million assets, and at level 2](the-console-at-full-size.md)
 - [A workload shaped like a country's register](the-national-workload.md)
 - [The resolver's thread on a real book](the-resolvers-thread-on-a-real-book.md)
 - [The roster in the log](the-roster-in-the-log.md)
@@ -62,6 +76,8 @@ If you read only a few, read these, in this order:
 - [Turns at being read](turns-at-being-read.md)
 - [What 0.4 does on a real book](what-0.4-does-on-a-real-book.md)
 - [What encoding costs](what-encoding-costs.md)
+- [What holds up the burst](what-holds-up-the-burst.md)
+- [What lies between a broker and a gateway](what-lies-in-between.md)
 - [A recovery claims only what its sources prove](what-only-the-operator-knows.md)
 - [What the console does not know](what-the-console-does-not-know.md)
 - [What the new port missed](what-the-new-port-missed.md)
