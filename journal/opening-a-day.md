@@ -30,6 +30,10 @@ The log or the issuer's statement would show every `declare`, but a day can have
 The marker is now the day *before* the payment. Once the payment is due, that date is past and nobody can announce it. So if it still stands, nothing was declared since, and the search is deleted.
 A record date on the coupon date itself stays ambiguous, and is left to the operator. The price is an announcement for every coupon, and some seconds of suspension when over 999 bonds are due.
 
+**A `declare` on the eve.** That marker can be today. While the declares shared a request with `set_date`, they succeeded even if it failed, and the next run paid again.
+They now wait for its result, which suspends due bonds for one request. `atomic` cannot hold these operations. A `declare` by hand on the eve is noticed only if it names a later coupon's date.
+An announced call looks the same, so that is `in_doubt`, and not skipped.
+
 ## At a million bonds
 
 `benchmarks/open-day.py`, beside 5,000 transactions a second, on a development build and nine cores of a busy machine. These are single runs from before the marker moved, with the same number of transactions as now.

@@ -83,11 +83,11 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
 async fn carry_out(plan: &mut Plan, stream: &DayStream) -> anyhow::Result<()> {
     let mut opening = Vec::from_iter(plan.payments.iter().filter_map(|it| it.announcement()));
     opening.extend((plan.date > plan.today).then_some(Operation::SetDate { date: plan.date }));
-    let mut ready = Vec::from_iter(plan.payments.iter_mut().filter(|it| it.state == State::Ready));
-    // If all this fits in one request, no trade finds a funded bond suspended.
-    let outcomes = stream.send(opening.into_iter().chain(ready.iter().map(|it| it.declaration()))).await?;
-    let (opened, declared) = outcomes.split_at(outcomes.len() - ready.len());
+    // A `declare` on the eve would succeed though the date had not moved, and a later run would then repeat it.
+    let opened = stream.send(opening.into_iter()).await?;
     ensure!(opened.iter().all(|it| it.status == Status::Ok), "somebody else has moved the date or its limit");
+    let mut ready = Vec::from_iter(plan.payments.iter_mut().filter(|it| it.state == State::Ready));
+    let declared = stream.send(ready.iter().map(|it| it.declaration())).await?;
     for (payment, outcome) in ready.iter_mut().zip(declared) {
         (payment.state, payment.amount) = match outcome.status {
             Status::Ok => (State::Declared, outcome.amount),

@@ -1,6 +1,10 @@
 //! `keelhaul open-day`: each payment is declared once, whatever happens to the command.
 
-use std::{collections::BTreeMap, process::Stdio};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+    process::Stdio,
+};
 
 use serde_json::{Value, json};
 
@@ -152,6 +156,34 @@ async fn a_late_coupon_that_was_declared_by_hand_is_not_repeated_on_any_stream()
     assert_eq!(payments, json!([[2, COUPON, "in_doubt"], [3, COUPON, "declared"]]));
     assert_eq!(venue.open_day("2028-01-17 --confirm").1, json!([[2, COUPON, "in_doubt"]]));
     assert_eq!(venue.pots(), [(2, vec![COUPON]), (3, vec![COUPON])].into());
+}
+
+#[tokio::test]
+async fn no_coupon_is_repeated_after_the_date_failed_to_move_nor_after_a_declare_by_hand_on_the_eve() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[bond(2, 10, json!({})), bond(3, 10, json!({}))].concat()).await;
+    // This socket holds only a few lines, so the run stands still in the midst of printing its plan.
+    let (mut plan, output) = std::os::unix::net::UnixStream::pair().unwrap();
+    socket2::SockRef::from(&output).set_send_buffer_size(1).unwrap();
+    let others = 100..123;
+    venue.apply(&Vec::from_iter(others.clone().flat_map(|asset| bond(asset, 10, json!({}))))).await;
+    let mut run = venue
+        .command("open-day 2028-01-17 --confirm --cluster cluster.json")
+        .stdout(std::os::fd::OwnedFd::from(output))
+        .spawn()
+        .unwrap();
+    plan.read_exact(&mut [0]).unwrap();
+    venue.apply(&[json!({"op": "set_date_limit", "days": 1})]).await;
+    io::copy(&mut plan, &mut io::sink()).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(1));
+    assert_eq!(venue.broker(0, 0).get("/v1/assets/3").await.unwrap()["record_date"], "2028-01-14");
+
+    let by_hand = json!({"op": "declare", "asset": 2, "rate": COUPON * 1_000_000, "next": "2028-07-15"});
+    venue.apply(&[by_hand, json!({"op": "set_date_limit", "days": 7})]).await;
+    venue.pay(2).await;
+    assert_eq!(venue.open_day("2028-01-17 --confirm").0, 2);
+    assert_eq!(venue.open_day("2028-01-18 --confirm").1, json!([[2, COUPON, "in_doubt"]]));
+    assert_eq!(venue.pots(), others.chain([2, 3]).map(|asset| (asset.into(), vec![COUPON])).collect());
 }
 
 #[tokio::test]

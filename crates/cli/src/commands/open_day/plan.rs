@@ -55,7 +55,7 @@ pub enum State {
     #[display("{}", _0.name())]
     Held(Status),
     /// Its record date is a coupon's own, and has come. Either the date was moved past an undeclared coupon by other means, or
-    /// the venue has announced that date again, as for a call.
+    /// the venue has announced that date again, as for a call. Or it is the coupon's eve, and its record date is a later coupon's.
     InDoubt,
 }
 
@@ -169,9 +169,14 @@ impl Due {
         let eve = |date: Date| Date(date.0 - 1);
         // A `declare` on any later date would have replaced it for good.
         let reached = record_date.filter(|&date| Date::default() < date && date <= after);
-        let doubtful = reached.filter(|&date| schedule.next_after(eve(date)) == Some(date));
+        let is_coupon_date = |date| schedule.next_after(eve(date)) == Some(date);
+        let doubtful = reached.filter(|&date| is_coupon_date(date));
         let mut payment = schedule.due(doubtful.map(eve).or(reached).unwrap_or(after), through)?;
-        let marker = eve(payment.due);
+        // A `declare` by hand on the eve leaves this, and so does the announcement of a call.
+        let may_be_paid = eve(payment.due) == after
+            && record_date.is_some_and(|date| date > payment.due && is_coupon_date(date));
+        // The coupon's own date keeps it in doubt for later runs.
+        let marker = if may_be_paid { payment.due } else { eve(payment.due) };
         let other = record_date.filter(|date| ![marker, payment.due].contains(date));
         payment.next = payment.next.map(|next| other.filter(|&date| date > through).unwrap_or(next));
         let is_paying = record.paying() || record.cycle() == "struck";
@@ -183,6 +188,7 @@ impl Due {
             amount: Amount(0),
             state: match doubtful {
                 Some(_) => State::InDoubt,
+                None if may_be_paid => State::InDoubt,
                 None if is_paying => State::Held(Status::StillPaying),
                 None => State::Ready,
             },
