@@ -30,7 +30,7 @@ The first two were measured together, but bear on different rows. The third brok
 - **The far sequencer's patience.** It ignores pre-votes for 40 ms after it last heard the leader. Without that a failover would be about 35 ms quicker, by calculation, but every stall of 8 ms would cost one of 100.
 - **The lead of an append.** Settlement missed the new test's deadline after a loss, and we blamed the 60 ms by which an append precedes the slot's end. Making it follow the distance only moved the failures to other cases.
   The time went to the archives' 2 s wait for a second vote on a root, and then to a seeded rewrite of the ledger. A real slot gives a lead of 2 s, so we took the change out, and ran the new test without rewrites.
-  At 150 ms its slots of 300 ms stretch to 450, so there it asks only that bodies are published in time, and not that they are final.
+  At 150 ms its slots of 300 ms stretch to 450, so there it asks only that bodies are published in time, and not that they are final. Both changes weakened the test, so its strict form stands beside it as a [known issue](../docs/known-issues.md).
 - **Heartbeats' timeouts.** Heartbeats come in a stream, so the gaps between them do not depend on distance. The gateway's hedge of a commit, and the resolver's of a chunk, were measured already.
 - **Hedges of reads and fetches,** at 20 and 12 ms. Across 30 ms each costs one needless message, and no wait.
 

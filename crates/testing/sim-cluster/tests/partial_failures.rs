@@ -133,8 +133,13 @@ fn assert_survives(layout: FarSite) {
     assert!(flaws.is_empty(), "{layout:?}:\n{}", flaws.join("\n"));
 }
 
-const FAR_SITE: FarSite =
-    FarSite { far: Site(2), round_trip: Duration::from_millis(30), can_trade: false, near_sequencers: 1 };
+const FAR_SITE: FarSite = FarSite {
+    far: Site(2),
+    round_trip: Duration::from_millis(30),
+    can_trade: false,
+    near_sequencers: 1,
+    has_rewrites: false,
+};
 
 #[test]
 fn three_sequencers_lose_any_site_in_one_term_though_one_site_is_far() {
@@ -159,6 +164,26 @@ fn a_far_site_that_is_listed_first_does_not_keep_the_lead() {
 #[test]
 fn a_far_site_that_is_listed_second_does_not_inherit_the_lead() {
     assert_survives(FarSite { far: Site(1), ..FAR_SITE });
+}
+
+/// What `assert_survives` leaves out: finality during the loss, at any distance, and though the ledger rewrites.
+fn assert_settles(layout: FarSite) {
+    for lost in (0..3).map(Site) {
+        let effects = FarSite { has_rewrites: true, ..layout }.lose(lost);
+        assert!(effects.has_settled, "nothing became final without {lost:?}: {effects:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "nothing became final")]
+fn known_issue_settlement_is_in_time_after_the_loss_of_a_site_though_the_ledger_rewrites() {
+    assert_settles(FAR_SITE);
+}
+
+#[test]
+#[should_panic(expected = "nothing became final")]
+fn known_issue_settlement_is_in_time_after_the_loss_of_a_site_though_one_is_on_another_continent() {
+    assert_settles(FarSite { round_trip: Duration::from_millis(150), ..FAR_SITE });
 }
 
 fn assert_harmless(cuts: &[Cut]) {

@@ -20,6 +20,8 @@ pub struct FarSite {
     pub can_trade: bool,
     /// How many sequencers each of the others has. It has one.
     pub near_sequencers: u16,
+    /// Whether the ledger now and then rewrites its newest entries, which puts finality off by four slots.
+    pub has_rewrites: bool,
 }
 
 impl FarSite {
@@ -50,8 +52,9 @@ impl FarSite {
         let round_trip =
             |sites: [Site; 2]| if sites.contains(&self.far) { self.round_trip } else { NEAR_ROUND_TRIP };
         let mut scenario = Scenario::with_default_settings(self.topology());
-        // A rewrite puts finality off by four slots, and would be taken for an effect of the loss.
-        scenario.ledger.rewrite_one_in = 0;
+        if !self.has_rewrites {
+            scenario.ledger.rewrite_one_in = 0;
+        }
         let mut trial = Trial::start(scenario, round_trip);
         // The first leader is elected before any distance is known.
         if self.far == Site(0) {
