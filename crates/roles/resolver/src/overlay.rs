@@ -1,6 +1,9 @@
 //! The exact state, with changes on top that have not happened, for a dry run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
@@ -20,6 +23,10 @@ pub(crate) struct Changes {
     rules: FxHashMap<RuleId, Module>,
     /// An empty value hides the exact state's row.
     rows: BTreeMap<RowKey, RowValue>,
+    /// Those of them that are not empty.
+    live_rows: BTreeSet<RowKey>,
+    /// How far each search got in the exact state's rows. A search for one row after another to remove would be quadratic.
+    searched: RefCell<BTreeMap<RowKey, RowKey>>,
     date: Option<Date>,
     date_limit: Option<u16>,
     feature_level: Option<FeatureLevel>,
@@ -85,9 +92,15 @@ impl View for Overlay<'_> {
     }
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
-        let changed = self.changes.rows.range(from..=from.last()).find(|(_, value)| !value.is_empty());
-        let unchanged = self.exact.rows_from(from).find(|(key, _)| !self.changes.rows.contains_key(key));
-        changed.map(|(&key, value)| (key, &**value)).into_iter().chain(unchanged).min()
+        let Changes { rows, live_rows, searched, .. } = &self.changes;
+        let changed = live_rows.range(from..=from.last()).next().map(|key| (*key, &*rows[key]));
+        let mut searched = searched.borrow_mut();
+        let reached = searched.entry(from).or_insert(from);
+        let unchanged = self.exact.rows_from(*reached).find(|&(key, _)| {
+            *reached = key;
+            !rows.contains_key(&key)
+        });
+        changed.into_iter().chain(unchanged).min()
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
@@ -120,10 +133,34 @@ impl View for Overlay<'_> {
             }
             Write::Asset { asset, record } => drop(changes.assets.insert(asset, *record)),
             Write::Rule { rule, module } => drop(changes.rules.insert(rule, *module)),
-            Write::Row(row) => drop(changes.rows.insert(row.key, row.value)),
+            Write::Row(row) => {
+                if row.value.is_empty() {
+                    changes.live_rows.remove(&row.key);
+                } else {
+                    changes.live_rows.insert(row.key);
+                }
+                changes.rows.insert(row.key, row.value);
+            }
             Write::Date(date) => changes.date = Some(date),
             Write::DateLimit(days) => changes.date_limit = Some(days),
             Write::FeatureLevel(level) => changes.feature_level = Some(level),
         }
     }
+}
+
+#[test]
+fn many_rows_can_be_removed_one_after_another_and_one_put_back_is_found_again() {
+    use keelhaul_clearing::{Row, Shard, Table};
+    let key = |minor| RowKey { minor, ..RowKey::first(Table::PaidRange, 7) };
+    let write = |minor, value: &[u8]| Write::Row(Row { key: key(minor), value: value.into() }.into());
+    let mut exact = State::genesis(Shard::WHOLE);
+    exact.apply_all((0..200_000).map(|minor| write(minor, &[1])));
+    let mut view = Overlay { exact: &exact, changes: Changes::default() };
+    for minor in 0..200_000 {
+        assert_eq!(view.next_row(key(0)), Some((key(minor), &[1][..])));
+        view.write(write(minor, &[]));
+    }
+    assert_eq!(view.next_row(key(0)), None);
+    view.write(write(5, &[2]));
+    assert_eq!(view.next_row(key(0)), Some((key(5), &[2][..])));
 }
