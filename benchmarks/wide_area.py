@@ -64,6 +64,7 @@ def wide_area(round_trips_ms: Sequence[Sequence[float]]) -> Iterator[Network]:
         for site, host in enumerate(network.hosts):
             hold = ["unshare", "--net", "sh", "-c", "echo; exec cat"]
             holder = stack.enter_context(subprocess.Popen(hold, stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+            assert holder.stdout
             holder.stdout.readline()
             network.holders.append(holder)
             name = f"site{holder.pid}"

@@ -8,6 +8,7 @@ It prints the value that each settles, as a share of the solver's, in the gridlo
 
 import random
 from collections import Counter, defaultdict
+from functools import partial
 from itertools import product
 
 from gridlocks import Cell, Gridlock
@@ -72,7 +73,7 @@ class Model:
                 set_share(best, self.left[best])
             else:
                 live = [it for it in reversed(debtors[cell]) if chosen[it] and it != seed][:CANDIDATES]
-                worst = min(live or [seed], key=lambda it, cell=cell: cost_of_cut(it, cell))
+                worst = min(live or [seed], key=partial(cost_of_cut, cell=cell))
                 set_share(worst, after_cut(worst, cell))
                 cuts[worst] += 1
         return {number: share for number, share in chosen.items() if share}
