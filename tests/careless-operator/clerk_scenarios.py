@@ -10,7 +10,7 @@ import time
 
 from brokers import Brokers
 from fault_scenarios import deal_a_fault
-from hostile_scenarios import must_succeed
+from hostile_scenarios import SLEEPER, SLOW, list_a_fund, must_succeed
 from level_2_scenarios import VENUE, check_the_book, deal_at_level_2
 from operator_steps import begin, leader, lose_every_disk
 from venue import PRUNING, Venue, require, wait_for
@@ -86,6 +86,28 @@ def clerks_through_faults(venue: Venue, brokers: Brokers, chance: random.Random)
     venue.deeds["clerks' transactions"] = len(work)
 
 
+def buyers_during_a_coupon(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
+    """Neighbours who held none get a bond whose coupon is unpaid. With no executor, the resolvers run its rule ahead."""
+    venue.up_flags, buyers = ["--clerks", 0], {"first": 5000, "count": 1000}
+    begin(venue, brokers, count=100)
+    venue.client("activate", 2)
+    list_a_fund(venue, SLEEPER)
+    list_the_bonds(venue, 2)
+    must_succeed(venue, 0, [
+        {"op": "open_accounts", **buyers, "broker": 6},
+        {"op": "issue", "asset": BONDS_CASH, "first": INVESTORS[0], "amount": FACE},
+        {"op": "issue", "asset": BONDS[0], "first": INVESTORS[0], "amount": SLOW * buyers["count"]},
+        {"op": "set_rule", "asset": BONDS[0], "rule": 1, "param": 1, "charge_max": 10},
+    ])
+    venue.client("open-day", "2027-02-15", "--confirm")
+    venue.kill(*venue.named("executor"))
+    gift = {"op": "transfer", "from": INVESTORS[0], "asset": BONDS[0], "amount": SLOW}
+    for first in range(5000, 6000, 100):
+        must_succeed(venue, 6, [{**gift, "to": first + i} for i in range(100)])
+    venue.start()
+    judge(venue, brokers)
+
+
 def depository_through_kills(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
     """Here `bench` is the brokers and `replay` the model, so this is less independent than the rest."""
     venue.up()
@@ -121,4 +143,4 @@ def depository_through_kills(venue: Venue, brokers: Brokers, chance: random.Rand
     venue.deeds["instructions rightly left"] = len(left)
 
 
-SCENARIOS = [clerks_through_faults, depository_through_kills]
+SCENARIOS = [clerks_through_faults, buyers_during_a_coupon, depository_through_kills]
