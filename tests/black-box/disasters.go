@@ -4,6 +4,7 @@ package main
 // The last moments may be lost, so the record is cut back to what was kept. All before and after must then be one history.
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -213,7 +214,7 @@ func (o *operator) recover(struck time.Duration, interrupted bool, flags ...stri
 	if slices.Contains(flags, "current") {
 		o.expectNothingLost(answer.Seq)
 	} else {
-		o.renewKeys(answer.Seq)
+		o.renewKeys(answer.Seq, struck)
 	}
 	for gateway := range o.Gateways {
 		o.noteAbsence(gateway, Span{struck, o.now()})
@@ -225,18 +226,37 @@ func (o *operator) recover(struck time.Duration, interrupted bool, flags ...stri
 }
 
 // renewKeys does for every broker as docs/brokers/after-a-recovery.md says. No client runs meanwhile.
-func (o *operator) renewKeys(kept uint64) {
+func (o *operator) renewKeys(kept uint64, struck time.Duration) {
 	const claim = "recovery: an older key is told what was kept, and can be renewed"
 	var status struct{ Generation string }
 	eventually(recoveryLimit, func() bool { return o.ask(0, 0, "/v1/status", nil, &status).Code == "ok" })
 	body, renewed := fmt.Appendf(nil, `{"generation":%q}`, status.Generation), make([]struct{ Key string }, len(o.Keys))
+	var report struct {
+		Generation string
+		Kept       uint64 `json:"kept_through"`
+		Certain    uint64 `json:"certain_through"`
+		Lost       string `json:"may_have_lost"`
+	}
+	paths, _ := filepath.Glob(filepath.Join(*folder, "venue", "recovery-*", "report.json"))
+	found := slices.ContainsFunc(paths, func(path string) bool {
+		return json.Unmarshal([]byte(readFile(path)), &report) == nil && report.Generation == status.Generation
+	})
+	doubtsTooMuch := slices.ContainsFunc(o.record.Attempts, func(a Attempt) bool { return a.lastSeq() > report.Certain && struck-a.End > lossMax })
+	o.observe("recovery: only the last moments are uncertain", found && report.Kept == kept && report.Certain <= kept && !doubtsTooMuch, "%+v", report)
+	if report.Lost == "revocations" {
+		const held = "recovery: keys await approval only if the disaster left a revocation in doubt, and none is renewed before it"
+		o.say("the keys await approval")
+		o.observe(held, time.Duration(o.doubtedAt.Load()) >= struck, "none was in doubt")
+		o.expect(held, "forbidden", o.ask(0, 1, "/v1/keys/renew", body, nil))
+		o.expect(held, "ok", o.ask(0, 0, "/v1/keys/approve", body, nil))
+	}
 	var renewals sync.WaitGroup
 	for broker := uint32(1); broker < uint32(len(o.Keys)); broker++ {
 		renewals.Go(func() {
 			refusal := o.ask(o.anyGateway(), broker, "/v1/status", nil, nil)
-			o.observe(claim, refusal.Code == "recovered" && strings.Contains(refusal.Message, fmt.Sprintf("up to %d,", kept)), "%+v", refusal)
+			o.observe(claim, refusal.Code == "recovered" && strings.Contains(refusal.Message, fmt.Sprintf("up to %d,", report.Certain)), "%s", refusal.describe())
 			renewal := o.ask(o.anyGateway(), broker, "/v1/keys/renew", body, &renewed[broker])
-			o.observe(claim, renewal.Code == "ok", "%+v", renewal)
+			o.observe(claim, renewal.Code == "ok", "%s", renewal.describe())
 		})
 	}
 	renewals.Wait()

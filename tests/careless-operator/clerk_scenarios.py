@@ -8,7 +8,7 @@ import signal
 import subprocess
 import time
 
-from brokers import Brokers
+from brokers import Brokers, code_of, new_id
 from fault_scenarios import deal_a_fault
 from hostile_scenarios import SLEEPER, SLOW, list_a_fund, must_succeed
 from level_2_scenarios import VENUE, check_the_book, deal_at_level_2
@@ -87,7 +87,7 @@ def clerks_through_faults(venue: Venue, brokers: Brokers, chance: random.Random)
 
 
 def buyers_during_a_coupon(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
-    """Neighbours who held none get a bond whose coupon is unpaid. With no executor, the resolvers run its rule ahead."""
+    """Neighbours who held none get a bond whose coupon is unpaid. With no executor, resolvers run its rule ahead."""
     venue.up_flags, buyers = ["--clerks", 0], {"first": 5000, "count": 1000}
     begin(venue, brokers, count=100)
     venue.client("activate", 2)
@@ -102,8 +102,14 @@ def buyers_during_a_coupon(venue: Venue, brokers: Brokers, chance: random.Random
     venue.client("open-day", "2027-02-15", "--confirm")
     venue.kill(*venue.named("executor"))
     gift = {"op": "transfer", "from": INVESTORS[0], "asset": BONDS[0], "amount": SLOW}
-    for first in range(5000, 6000, 100):
-        must_succeed(venue, 6, [{**gift, "to": first + i} for i in range(100)])
+    gifts, size = [{**gift, "to": 5000 + i} for i in range(1000)], 100
+    while gifts:
+        status, answer = venue.get("/v1/transactions", 6, {"id": new_id(), "txs": gifts[:size]})
+        if code_of(answer) == "too_large":
+            size = answer["error"]["fits"]
+            continue
+        require(status == 200 and {it["status"] for it in answer["results"]} == {"ok"}, f"transfers got {answer}")
+        del gifts[:size]
     venue.start()
     judge(venue, brokers)
 
