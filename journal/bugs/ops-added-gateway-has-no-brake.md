@@ -13,3 +13,7 @@ And such a sequencer still answered `resume`, which then told its peers to go on
 `archives_that_fill_without_any_brake_are_pruned_when_settlement_is_back` and `a_cold_start_can_be_resumed_without_a_sequencer_whose_disk_is_exhausted`.
 
 **Cost.** A sequencer or archive drops out with up to 256 MiB still free, where it used to go on to the last byte. A cold start then needs `resume`. An archive that is under its reserve does not refill for mere lag.
+
+**A fault in the test.** The test of the sequencers' disks later failed with "the disks never filled". Strikes and the slower lease were suspected, but the sequencers had done as they should. The test waited for 2 MiB free (2,097,152 bytes), as if the disk had 32 MiB.
+It has 32 MiB more than it already holds, 33,604,527 bytes in that run, so a sequencer stops at 2,100,282. It looks ten times a second, and so usually overshoots by up to four entries of 64 KB, which hid the difference. This time it looked at 2,099,859, between the two.
+The test now takes the mark from the disk's size, and checks that every sequencer keeps room, where it checked only the first.

@@ -99,13 +99,17 @@ fn disks_that_fill_without_any_brake_are_pruned_when_the_store_is_back() -> Resu
     cramp(&mut run, &sequencers, 32 << 20);
     run.cluster.store.set_condition(Condition::Away);
     let disk = run.cluster.drive(sequencers[0]).disk.clone();
-    while install_ballast(&mut run, 0) || disk.space().unwrap().free_bytes > 2 << 20 {
+    // A sequencer takes entries in down to a quarter of its reserve, which is a quarter of so small a disk.
+    let exhausted_bytes = disk.space().unwrap().total_bytes / 16;
+    while install_ballast(&mut run, 0) || disk.space().unwrap().free_bytes > exhausted_bytes {
         assert!(run.cluster.world.now() < Duration::from_secs(600), "the disks never filled");
         run.pass(Duration::from_millis(20))?;
     }
     run.pass(Duration::from_secs(2))?;
     // A real node would wait in a write that finds no room, and never come to prune.
-    assert!(disk.space().unwrap().free_bytes > 256 << 10);
+    for id in sequencers {
+        assert!(run.cluster.drive(id).disk.space().unwrap().free_bytes > 256 << 10, "{id}'s disk is full");
+    }
     run.cluster.store.set_condition(Condition::Healthy);
     await_room(&mut run, 0)?;
     run.await_health()
