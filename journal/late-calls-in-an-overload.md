@@ -26,3 +26,8 @@ Two ways are untried. A mean of recent flights would forecast better. And a call
 Two simulated tests of admission began to fail on their usual seed: a flood beside honest brokers, and an overload far from the log. Both move only cash, and we found no change that bears on that.
 We take the cause to be other sizes of messages, which shift the simulation's timing, but did not bisect. Each fails with three of the seeds 1 to 8.
 A seed that passes would only hide that. So both keep theirs and are expected failures, with the assertion that fails placed last, so that the others still count.
+
+## A crash that the fix brought
+
+The first version read the clock again when it refused such a call, while its caller went on with the older reading. Admission then subtracted a later time from an earlier, and the gateway panicked.
+A simulated clock stands still within a turn, so only `keelhaul chaos` on real processes showed it.

@@ -66,7 +66,7 @@ impl<Ticket> Gateway<Ticket> {
         }
         if is_submission {
             if let Some(decision) = self.admission.push(job, now) {
-                self.carry_out(decision, io);
+                self.carry_out(decision, now, io);
             }
         } else if self.proposer.unsent.len() < UNSENT_JOBS_MAX || matches!(job.task, Task::SetKey(..)) {
             // A flood of reads must not keep the venue from revoking the key that sends it.
@@ -80,14 +80,15 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn advance_admission(&mut self, io: &mut dyn Io) {
         let now = io.now();
         while let Some(decision) = self.admission.next(self.proposer.oldest_arrival(), now) {
-            self.carry_out(decision, io);
+            self.carry_out(decision, now, io);
         }
     }
 
-    fn carry_out(&mut self, decision: Decision<Ticket>, io: &mut dyn Io) {
+    /// Admission is asked again with the same `now`, and so must not be told of a later one.
+    fn carry_out(&mut self, decision: Decision<Ticket>, now: Time, io: &mut dyn Io) {
         match decision {
-            Ok(mut job) if self.would_run_out(&job, io.now()) => {
-                self.admission.finish(&mut job, None, io.now());
+            Ok(mut job) if self.would_run_out(&job, now) => {
+                self.admission.finish(&mut job, None, now);
                 let failure =
                     Code::Overloaded.because("it waited too long at the gateway to get its results in time");
                 let failure = job.unless_in_doubt(failure);
