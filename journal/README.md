@@ -45,6 +45,7 @@ If you read only a few, read these, in this order:
 - [Images and layers](images-and-layers.md)
 - [The independent check of version 0.4](independent-check-of-0.4.md)
 - [The independent check of 0.5's recovery](independent-check-of-0.5.md)
+- [The independent check of strikes, clerks, mirrors and corrections](independent-check-of-the-new-roles.md)
 - [The independent check of 0.5's redesign](independent-check-of-the-redesign.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
