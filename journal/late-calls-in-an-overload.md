@@ -21,13 +21,14 @@ The second refuses before anything is sent. **Two runs in nine still failed, and
 
 Two ways are untried. A mean of recent flights would forecast better. And a call whose time ends could be given up alone, while its channel goes on, which would leave one call in doubt and not hundreds.
 
-## Two tests that had passed by their seed
-
-Two simulated tests of admission began to fail on their usual seed: a flood beside honest brokers, and an overload far from the log. Both move only cash, and we found no change that bears on that.
-We take the cause to be other sizes of messages, which shift the simulation's timing, but did not bisect. Each fails with three of the seeds 1 to 8.
-A seed that passes would only hide that. So both keep theirs and are expected failures, with the assertion that fails placed last, so that the others still count.
-
 ## A crash that the fix brought
 
 The first version read the clock again when it refused such a call, while its caller went on with the older reading. Admission then subtracted a later time from an earlier, and the gateway panicked.
-A simulated clock stands still within a turn, so only `keelhaul chaos` on real processes showed it.
+Only faults on real processes showed that. All of a turn's decisions now share one reading.
+
+## Two tests that pass by their seed
+
+Each reading advances a simulated clock, so that version also shifted every simulation's timing. Two tests of admission then failed: a flood beside honest brokers, and an overload far from the log. We first blamed the sizes of messages.
+They pass again, unchanged. But each failed with three of the seeds 1 to 8, so both weaknesses are real, and are known issues.
+
+The shift had also hidden a failure. With the limit on calls in flight we had deleted the limit of 512 calls in a bundle, and honest brokers then waited longer as a flood began. That limit is back, and the test passes.

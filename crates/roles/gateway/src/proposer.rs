@@ -28,7 +28,8 @@ use crate::{cluster_view::ClusterView, job::Job};
 const BUNDLE_BYTES: usize = 512 << 10;
 /// Or at this price. Its results come all at once, and a long wait for them would be taken for a stall.
 const BUNDLE_PRICE: Duration = Duration::from_millis(8);
-
+/// Or at so many calls to rules, whose price is only a guess until some have been answered.
+const BUNDLE_CALLS: u32 = 512;
 /// A busy gateway proposes so many bundles in the time of one commit, but within these bounds. More would hardly shorten
 /// the wait, and each costs the leader a packet and a wake-up.
 const BUNDLES_PER_COMMIT: u32 = 3;
@@ -194,14 +195,15 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
-        let (mut jobs, mut price, mut bytes) =
-            (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0);
+        let (mut jobs, mut price, mut calls, mut bytes) =
+            (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
         while price < BUNDLE_PRICE
+            && calls < BUNDLE_CALLS
             && bytes < BUNDLE_BYTES
             && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
         {
             price += job.reservation.map_or(Duration::ZERO, |reservation| reservation.price);
-
+            calls += job.reservation.map_or(0, |reservation| reservation.calls());
             bytes += job.task.bytes();
             jobs.push(job);
         }

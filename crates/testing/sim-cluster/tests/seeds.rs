@@ -109,8 +109,7 @@ fn known_issue_clerks_leave_nothing_undone_though_a_rule_is_suspended() {
 }
 
 #[test]
-#[should_panic(expected = "the clerks left Settle")]
-fn known_issue_clerks_leave_nothing_undone_after_requests_are_struck() {
+fn clerks_leave_nothing_undone_after_requests_are_struck() {
     assert_passes(FIRST_STRUCK_CLERK_SEED + 3);
 }
 

@@ -33,6 +33,11 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    /// How many calls to rules it stands for.
+    pub fn calls(&self) -> u32 {
+        self.size.calls
+    }
+
     pub(super) const URGENT: Self = Self {
         size: Size { movements: 0, ..Size::EMPTY_REQUEST },
         rules_version: 0,

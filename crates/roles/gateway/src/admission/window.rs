@@ -192,12 +192,12 @@ impl Window {
     }
 
     pub fn is_stalled(&self, now: Time) -> bool {
-        now - self.progress_at >= STALL_MIN
+        now.saturating_sub(self.progress_at) >= STALL_MIN
     }
 
     /// For how long the cluster has lately stood still.
     pub fn stall(&self, now: Time) -> Duration {
-        let silence = now - self.progress_at;
+        let silence = now.saturating_sub(self.progress_at);
         if self.is_stalled(now) {
             self.stall.max(silence).min(FAILOVER_MAX)
         } else {
@@ -210,7 +210,7 @@ impl Window {
         if !self.in_flight.iter().all(Duration::is_zero) {
             return;
         }
-        let elapsed = now - self.progress_at;
+        let elapsed = now.saturating_sub(self.progress_at);
         self.on_progress(now);
         self.rate.fade(elapsed, SHORT_MEMORY);
         self.trust = (self.trust * elapsed.div_duration_f64(TRUST_HALF_LIFE).exp2()).min(1.0);
@@ -225,7 +225,7 @@ impl Window {
     /// Takes in a result, and says whether the venue is calm.
     pub fn on_result(&mut self, sample: Sample, now: Time) -> bool {
         let Sample { price, work, answered, wait, is_queueing } = sample;
-        let mut elapsed = now - self.progress_at;
+        let mut elapsed = now.saturating_sub(self.progress_at);
         if self.is_stalled(now) {
             elapsed = elapsed.min(price.div_f64(self.nominal_rate));
         }

@@ -318,15 +318,13 @@ fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "honest brokers were refused")]
-fn known_issue_a_flooding_broker_does_not_starve_the_rest() {
+fn a_flooding_broker_does_not_starve_the_rest() {
     let flood = Load { brokers: 0..1, size: 1_000, ..market(400_000) };
     let others = Load { brokers: 1..BROKERS, ..market(20_000) };
     let [flood, others] = offer(&mut Scene::new(1, 80_000, Settings::default()), [flood, others], |_, _| {});
     println!("the flooder: {flood:?}\nthe others: {others:?}");
-    assert!(others.within_200_ms >= 20_000 * SECONDS * 85 / 100, "{others:?}");
+    assert!(others.within_200_ms >= 20_000 * SECONDS * 85 / 100 && others.refused == 0, "{others:?}");
     assert!(flood.refused > 0 && flood.within_200_ms > 0, "{flood:?}");
-    assert!(others.refused == 0, "honest brokers were refused: {others:?}");
 }
 
 #[test]
@@ -342,8 +340,7 @@ fn when_the_whole_market_overloads_the_venue_a_broker_that_asks_for_little_is_st
 
 /// Were the target not to grow with the distance, less would be let in than fills the path, and less each time.
 #[test]
-#[should_panic(expected = "too little was in time")]
-fn known_issue_an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
+fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     overload_from_afar(1);
 }
 
@@ -362,12 +359,12 @@ fn overload_from_afar(seed: u64) {
     let [_, summary] = offer(&mut scene, [market(5_000), load], |_, _| {});
     println!("120 ms from the log: {summary:?}");
     assert!(summary.confirmed() >= 75_000 * (SECONDS - 1) * 9 / 10, "{summary:?}");
-    assert!(summary.unknown == 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
     // In the overload's first second, what waited until the deadline is late.
     assert!(
         summary.by_second[2..10].iter().all(|&served| served >= 75_000 * 9 / 10),
         "too little was in time: {summary:?}"
     );
+    assert!(summary.unknown == 0 && summary.refusal_wait_max_ms <= 200, "{summary:?}");
 }
 
 /// Roots are made for 100,000 transactions a second, and at most 100,000 may wait for theirs.
