@@ -45,5 +45,5 @@ After a take-over, two scenarios took 174 and 407 s, most of it after the new ve
 ## Not run
 
 The customer; about two thirds of the operator's scenarios, among them losses of power, full disks, wrong clocks and the libraries; the reproductions of gateways' and operations' bugs; anything at full size or on separate machines.
-Of the black box, our own time limit cut off one run of `usual` before its verdict. We did not run `wide`, `batches`, `operations`, `endurance`, `cuts`, `impatient`, `surges`, `bucket`, `archives`, `catchup`, `stranded`, `overload`, `sessions`, `markers`, `thefts`, `pruning` or `absence`.
+Of the black box, our own time limit cut off one run of `usual` before its verdict. Its log had one `FAILURE` line, and was deleted before anybody read that. We did not run `wide`, `batches`, `operations`, `endurance`, `cuts`, `impatient`, `surges`, `bucket`, `archives`, `catchup`, `stranded`, `overload`, `sessions`, `markers`, `thefts`, `pruning` or `absence`.
 Its reader of the ledger does not know certificates, so with mirrors only `keelhaul audit` reads the chain.
