@@ -24,7 +24,7 @@ def main():
     flags = parser.parse_args()
     workload = ["--workload", flags.workload, "--accounts", flags.accounts]
     with Venue(flags.program, flags.program, [], workload, flags.dir) as venue:
-        venue.set_up([])
+        venue.set_up()
         load = venue.start_bench("--rate", flags.rate, "--seconds", flags.before + flags.after)
         time.sleep(flags.before)
         executed, archives = int(venue.status()["executed"]), venue.of("archive")

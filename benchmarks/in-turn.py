@@ -42,7 +42,7 @@ def main() -> None:
     for variant in flags.variants:
         program, *up_flags = shlex.split(variant)
         with Venue(build(program), build(flags.driver), up_flags, ["--workload", *workload]) as venue:
-            venue.set_up(workload)
+            venue.set_up()
             name = " ".join([Path(program).name, *up_flags])
             show(variant=name, seed=flags.seed, **measure(venue, flags.rate, flags.seconds))
             if flags.check_last and variant == flags.variants[-1]:

@@ -42,7 +42,7 @@ def main():
     flags, bench_flags = parser.parse_known_args()
     workload = ["--workload", flags.workload, "--seed", flags.seed]
     with Venue(flags.program, flags.program, shlex.split(flags.up), workload) as venue:
-        venue.set_up(workload)
+        venue.set_up()
         wait_until(lambda: (status := venue.status())["anchored"] == status["executed"], period=0.5)
         paused = venue.pids("executor") if flags.pause_executors else []
         for pid in paused:

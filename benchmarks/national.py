@@ -18,6 +18,7 @@ import time
 import urllib.request
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain, repeat
 from pathlib import Path
 from typing import Any
 
@@ -43,9 +44,9 @@ def add_keys(venue: Venue, brokers: int) -> None:
     Path(venue.manifest).write_text(json.dumps(venue.cluster))
 
 
-def await_anchor(venue: Venue) -> None:
+def await_stage(venue: Venue, stage: str) -> None:
     executed = int(venue.status()["executed"])
-    wait_until(lambda: int(venue.status().get("anchored") or 0) >= executed, 3600, 1)
+    wait_until(lambda: int(venue.status().get(stage) or 0) >= executed, 3600, 1)
 
 
 def show(**figures: object) -> None:
@@ -63,7 +64,7 @@ def room(venue: Venue) -> dict[str, object]:
 
 def behind(venue: Venue, rate: int) -> dict[str, float]:
     status = json.loads(subprocess.run(venue.command("status"), capture_output=True, check=False).stdout or "{}")
-    reached = {name: status.get(name) for name in ("backed_up", "stored")}
+    reached = {name: status.get(name) for name in ("backed_up", "stored", "checked")}
     reached["root"] = (status.get("batch") or {}).get("last")
     return {name: round((int(status["executed"]) - int(seq)) / rate, 1) for name, seq in reached.items() if seq}
 
@@ -116,12 +117,14 @@ def main() -> None:
     parser.add_argument("--accounts", type=int, default=30_000_000)
     parser.add_argument("--brokers", type=int, default=3000)
     parser.add_argument("--rates", type=int, nargs="+", default=[100_000])
-    parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--seconds", type=int, nargs="+", default=[30], help="for each rate, and the last for the rest")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--up", default="", metavar="FLAGS", help="for `keelhaul up`, as in --up='--executors 8'")
     parser.add_argument("--bench", default="", metavar="FLAGS", help="for `keelhaul bench`")
     parser.add_argument("--only-with-reads", action="store_true")
     parser.add_argument("--kill", nargs="+", default=[], metavar="NODE", help="each in one more run at the first rate")
+    parser.add_argument("--positions", action="store_true", help="then time the writing of all positions")
+    parser.add_argument("--referee", action="store_true", help="then wait until the referee has checked everything")
     parser.add_argument("--restart", action="store_true", help="then stop everything, and time its return")
     parser.add_argument("--check", action="store_true", help="end with a run that is held to serial execution")
     flags = parser.parse_args()
@@ -133,14 +136,23 @@ def main() -> None:
         began = time.monotonic()
         venue.bench("--rate", 1, "--seconds", 1, "--shared-connections", *QUIET)
         loaded = time.monotonic()
-        await_anchor(venue)
+        await_stage(venue, "anchored")
         show(loaded_s=round(loaded - began), anchored_s=round(time.monotonic() - began), **room(venue))
-        for rate in flags.rates:
+        for rate, seconds in zip(flags.rates, chain(flags.seconds, repeat(flags.seconds[-1])), strict=False):
             for reads in [QUIET, ()][flags.only_with_reads :]:
-                show(has_reads=not reads, **run(venue, rate, flags.seconds, *reads))
+                show(has_reads=not reads, **run(venue, rate, seconds, *reads))
         show(**room(venue))
         for victim in flags.kill:
-            show(**run(venue, flags.rates[0], flags.seconds, victim=victim))
+            show(**run(venue, flags.rates[0], flags.seconds[-1], victim=victim))
+        if flags.positions:
+            began, path = time.monotonic(), venue.dir / "positions.parquet"
+            subprocess.run([driver, "positions", "--cluster", venue.manifest, path], check=True)
+            show(positions_s=round(time.monotonic() - began), positions_mib=path.stat().st_size >> 20)
+            path.unlink()
+        if flags.referee:
+            began = time.monotonic()
+            await_stage(venue, "checked")
+            show(checked=venue.status()["checked"], after_s=round(time.monotonic() - began))
         if flags.restart:
             venue.stop()
             began = time.monotonic()

@@ -52,7 +52,7 @@ class Bench:
         workload = [name, "--seed", seed, "--accounts", accounts]
         bench_flags = ["--workload", *workload, *([] if name == "random" else flags)]
         with Venue(program, self.new, [*shlex.split(self.flags.up), *up_flags], bench_flags) as venue:
-            venue.set_up(workload)
+            venue.set_up()
             yield venue
 
     def capacity(self, load):

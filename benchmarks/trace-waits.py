@@ -3,7 +3,7 @@
 
     benchmarks/trace-waits.py target/release/keelhaul --rate 80000 [--seconds 20]
 
-docs/operators/operations.md says what each stage is.
+docs/operators/latency.md says what each stage is.
 """
 
 import argparse

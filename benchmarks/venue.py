@@ -4,7 +4,6 @@ import contextlib
 import io
 import json
 import os
-import re
 import shlex
 import signal
 import subprocess
@@ -20,6 +19,12 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 FAULTS_MARK = "\n# Injected by a benchmark:\n"
 
 
+def check_out(commit: str, folder: str | Path, *paths: str) -> None:
+    """Writes a commit's files into a folder: all of them, or those under some paths."""
+    sources = subprocess.check_output(["git", "archive", commit, *paths], cwd=REPOSITORY)
+    tarfile.open(fileobj=io.BytesIO(sources)).extractall(folder)
+
+
 def build(version):
     """The path of a program. A commit is built the first time, and kept under target/."""
     if Path(version).is_file():
@@ -29,8 +34,7 @@ def build(version):
     if not program.exists():
         program.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=program.parent) as folder:
-            sources = subprocess.check_output(["git", "archive", commit], cwd=REPOSITORY)
-            tarfile.open(fileobj=io.BytesIO(sources)).extractall(folder)
+            check_out(commit, folder)
             cargo = ["cargo", "build", "--release", "--package", "keelhaul", "--target-dir", "target"]
             subprocess.run(cargo, cwd=folder, check=True)
             Path(folder, "target/release/keelhaul").rename(program)
@@ -107,17 +111,7 @@ class Venue:
         config.with_suffix(".new").write_text(own + FAULTS_MARK + table)
         config.with_suffix(".new").replace(config)
 
-    def set_up(self, workload_flags):
-        """Version 0.1 lacks some fields of the set-up, so it gets a file without them, and no rule changes later."""
-        if subprocess.check_output([self.program, "--version"], text=True).split()[1].startswith("0.1."):
-            path = self.dir / "setup.jsonl"
-            command = [self.driver, "workload", *map(str, workload_flags), "--txs", "0"]
-            lines = subprocess.check_output(command, text=True)
-            lines = re.sub(r',"(cost_max|charge_max|end_of_month|day_count)":[^,}]*', "", lines)
-            path.write_text(re.sub(r'("allowed":true),"band_bps":10000', r"\1", lines))
-            subprocess.run([self.program, "submit", "--cluster", self.manifest, path], check=True, capture_output=True)
-            self.bench_flags = [*self.bench_flags, "--skip-setup", "--rule-change-percent", 0]
-            self.bench_flags += [] if "--protocol" in self.bench_flags else ["--protocol", "streams"]
+    def set_up(self):
         self.bench("--rate", 1, "--seconds", 1, "--reads", 0)
 
     def command(self, name, *flags):
@@ -213,7 +207,7 @@ def loaded_venue(flags):
     """A venue as those arguments describe it, with the workload's accounts set up."""
     workload = ["--workload", flags.workload, "--accounts", 200_000]
     with Venue(flags.program, flags.program, shlex.split(flags.up), workload) as venue:
-        venue.set_up(workload[1:])
+        venue.set_up()
         yield venue
 
 

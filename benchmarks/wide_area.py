@@ -58,7 +58,7 @@ def forward(network: Network, site: int, devices: list[int], round_trips_ms: Seq
 def wide_area(round_trips_ms: Sequence[Sequence[float]]) -> Iterator[Network]:
     """A site for each row of a table of round trips."""
     count, processes = len(round_trips_ms), multiprocessing.get_context("fork")
-    network = Network([f"10.77.0.{site + 1}" for site in range(count)], [], processes.RawArray("b", count))
+    network = Network([f"10.213.0.{site + 1}" for site in range(count)], [], processes.RawArray("b", count))
     with contextlib.ExitStack() as stack:
         devices = []
         for site, host in enumerate(network.hosts):

@@ -20,6 +20,7 @@ If you read only a few, read these, in this order:
 **The decisions of version 0.5**
 
 - [Two near sites and a far one](a-far-site.md)
+- [A fault counts when the referee has found it twice](a-fault-counts-when-found-twice.md)
 - [A fork that no roster avoids](a-fork-that-no-roster-avoids.md)
 - [A layout for any ids](a-layout-for-any-ids.md)
 - [When the benchmark measured itself, or its neighbours](a-load-that-measured-itself.md)
@@ -28,6 +29,7 @@ If you read only a few, read these, in this order:
 - [A root costs what changed](a-root-costs-what-changed.md)
 - [A recovery keeps a true prefix](a-true-prefix.md)
 - [A failed transaction was shown to the broker of an account that was opened later](accounts-opened-later.md)
+- [Admission on any seed](admission-on-any-seed.md)
 - [An idle venue's bill](an-idle-venues-bill.md)
 - [The book as of one moment](as-of-one-moment.md)
 - [Asking for a file's name](asking-for-a-files-name.md)
@@ -38,6 +40,7 @@ If you read only a few, read these, in this order:
 - [Clients that batch by themselves](clients-that-batch.md)
 - [Taking a wrong batch back](corrections.md)
 - [An event remembers paid ranges, not paid holders](entitlements.md)
+- [Fewer harnesses](fewer-harnesses.md)
 - [Following a shard in slices](following-a-shard-in-slices.md)
 - [How much of a gridlock the clerks settle](gridlocks.md)
 - [Hashing in lanes](hashing-in-lanes.md)
@@ -47,16 +50,19 @@ If you read only a few, read these, in this order:
 - [The independent check of 0.5's recovery](independent-check-of-0.5.md)
 - [The independent check of strikes, clerks, mirrors and corrections](independent-check-of-the-new-roles.md)
 - [The independent check of 0.5's redesign](independent-check-of-the-redesign.md)
+- [The independent check of the release](independent-check-of-the-release.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
 - [Late calls in an overload](late-calls-in-an-overload.md)
 - [Four things that level 2 broke outside `clearing`](level-2-in-the-cluster.md)
 - [Level 2 in the codec](level-2-in-the-codec.md)
-- [Measuring 0.5 as a whole](measuring-0.5.md)
+- [Measuring 0.5 as a whole](measuring-0.5.md), and [the figures of the release](the-releases-figures.md)
+- [Merging the index on S3](merging-on-s3.md)
 - [Mirrors: a certificate in the place of bodies](mirrors.md)
 - [One order at the door](one-order-at-the-door.md)
 - [One successor](one-successor.md)
 - [One switch for all new formats](one-switch-for-formats.md)
+- [Open faults, as they were measured](open-faults-as-measured.md)
 - [Opening a day exactly once](opening-a-day.md)
 - [Readers pin checkpoints](readers-pin-checkpoints.md)
 - [Reads in slices](reads-in-slices.md)
@@ -65,16 +71,21 @@ If you read only a few, read these, in this order:
 - [Showing a broker part of an entry](showing-part-of-an-entry.md)
 - [Signing whole entries](signing-whole-entries.md)
 - [Sixty million ids](sixty-million-ids.md)
+- [Stalls that no strike ends](stalls-that-no-strike-ends.md)
 - [Striking slow requests](striking-slow-requests.md)
 - [The annex: a recovery that does not guess](the-annex.md)
 - [The console with a million assets, and at level 2](the-console-at-full-size.md)
+- [The full book on separate machines](the-full-book-on-separate-machines.md)
 - [A workload shaped like a country's register](the-national-workload.md)
+- [The port's last faults](the-ports-last-faults.md)
+- [The release loses power](the-release-loses-power.md)
 - [The resolver's thread on a real book](the-resolvers-thread-on-a-real-book.md)
 - [The roster in the log](the-roster-in-the-log.md)
 - [Telling a stop from a jump by the store's clock](the-stores-clock.md)
 - [Thousands of rules, and an executor's cores](thousands-of-rules.md)
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)
 - [Turns at being read](turns-at-being-read.md)
+- [Upgrading from 0.4](upgrading-from-0.4.md)
 - [What 0.4 does on a real book](what-0.4-does-on-a-real-book.md)
 - [What encoding costs](what-encoding-costs.md)
 - [What holds up the burst](what-holds-up-the-burst.md)
@@ -227,16 +238,18 @@ If you read only a few, read these, in this order:
 - [Overload by Little's law](retired/overload-by-littles-law.md)
 - [Telling overload from a stall](retired/telling-overload-from-a-stall.md)
 - [The performance of version 0.2](retired/performance-of-0.2.md)
+- [The performance of version 0.3](retired/performance-of-0.3.md)
 - [Turns at the front](retired/turns-at-the-front.md)
 - [Which resolver works](retired/which-resolver-works.md)
 
 ## Reading an entry
 
+- Language models did this work. A *review*, a *second reader* or an *outsider* is a model that had not written what it checked.
 - A figure such as "80,000 a second" counts transactions. `close`, `heavy`, `plain`, `flat`, `chain` and `storm` are [the workloads](../docs/internals/workloads.md).
 - *The reference cluster*, and the targets T1 to T13, are described in [version 0.2's figures](retired/performance-of-0.2.md).
 - *The first version* is 0.1, commit `84378d3`. *The contract* is [the specification of transactions](../docs/reference/transactions.md).
 - "A load of 50", said of a machine, is its load average. Many runs shared a machine with other work, and say so.
-- [The architecture's terms](../docs/internals/architecture.md#terms) apply, but older entries use some older words:
+- [The architecture's terms](../docs/reference/glossary.md) apply, but older entries use some older words:
 
 | then | now | then | now |
 |---|---|---|---|

@@ -30,9 +30,32 @@ The first two were measured together, but bear on different rows. The third brok
 - **The far sequencer's patience.** It ignores pre-votes for 40 ms after it last heard the leader. Without that a failover would be about 35 ms quicker, by calculation, but every stall of 8 ms would cost one of 100.
 - **The lead of an append.** Settlement missed the new test's deadline after a loss, and we blamed the 60 ms by which an append precedes the slot's end. Making it follow the distance only moved the failures to other cases.
   The time went to the archives' 2 s wait for a second vote on a root, and then to a seeded rewrite of the ledger. A real slot gives a lead of 2 s, so we took the change out, and ran the new test without rewrites.
-  At 150 ms its slots of 300 ms stretch to 450, so there it asks only that bodies are published in time, and not that they are final. Both changes weakened the test, so its strict form stands beside it as a [known issue](../docs/known-issues.md).
+  At 150 ms its slots of 300 ms stretch to 450, so there it asks only that bodies are published in time, and not that they are final. Both changes weakened the test, so its strict form stood beside it as an expected failure, until [the wait was cut](#no-vote-is-awaited-from-a-lost-site).
 - **Heartbeats' timeouts.** Heartbeats come in a stream, so the gaps between them do not depend on distance. The gateway's hedge of a commit, and the resolver's of a chunk, were measured already.
 - **Hedges of reads and fetches,** at 20 and 12 ms. Across 30 ms each costs one needless message, and no wait.
+
+## No vote is awaited from a lost site
+
+A lost site takes one copy of every shard with it, so the next root waited the whole 2 s for a second vote. That wait lets an honest executor outvote a faulty one that is quicker, so it cannot simply be shortened.
+
+| option | verdict |
+|---|---|
+| Scale the wait with the slot | It passes the test, and changes nothing in a real venue. |
+| Heartbeats from executors to archives | It would also cover one dead executor. But a pause of half a second would then let a lone false root through. |
+| **Do not wait for a site whose sequencers, resolvers and archives are all silent** | Taken. They send heartbeats already, and a venue with one site is as it was. |
+
+A contested batch still needs a majority. In the simulation, with a new venue's formats, something new is final this many seconds after the loss of each site, without the change and with it. The bound is 4.5.
+
+| the sites | first | second | third |
+|---|--:|--:|--:|
+| all 2 ms apart | 3.2, 2.0 | 3.2, 2.0 | 1.6, 1.6 |
+| all 20 ms apart | 3.6, 2.6 | 3.2, 2.0 | 1.6, 1.6 |
+| the third at 30 ms | 3.4, 2.2 | **4.9**, 2.6 | not run, 1.6 |
+| the third at 150 ms | 4.4, 3.6 | 4.0, 3.6 | 1.4, 1.4 |
+
+That is one seed. Running the cuts of links with those formats also found a poster that called itself healthy though it could send to no archive, as it took their offers for answers.
+
+With real slots the gain is at most those 2 s, or one slot if they made a header miss its entry.
 
 ## Real delays without netem
 

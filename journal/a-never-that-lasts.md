@@ -57,6 +57,9 @@ A span is the broker's whole closed stretch around the id, and its end is rounde
 The budgets come from two cases. After an outage of over a minute all 3,000 brokers may have an expired id, which is 300 notes. And a lasting flood should take under 1% of the ledger: 4 notes of 512 bytes beside an entry of 256 KiB.
 Brokers that have used the least go first, so a flood delays an honest answer by 3 s at most.
 
+We assumed that any id which an archive is asked about and cannot find is one that the log has closed. An id of a gap is not, and can be fresh. Its note made the next recovery close all of that broker's ids before it,
+and an outside check saw 27 ids of 58 s called `expired`. Such an id is never called expired, so it now gets no note.
+
 ## What is left by choice
 
 A revocation's answer does not wait for its note, which follows within milliseconds.

@@ -68,6 +68,8 @@ Each part by itself, on `national` with 10,000,000 accounts, by taking it out of
 
 A batch is three times its floor, and a tree from nothing nine times. The profile is flat: 22% is compression, 20% encodes leaves, 14% walks the tree, and most of the rest finds accounts and balances.
 
+Each account with a random id adds about 70 bytes of hashes, and one among dense ids 13.
+
 ## Wrong guesses
 
 - *Finding each account once, and not three times, will take a fifth off a tree from nothing.* At a seventh it took 5.3 to 6.3 s, against 5.5 to 7.5, and a batch 299 to 452 ms against 359 to 465. That is within the noise. We kept it, and the tables are from before it.

@@ -45,3 +45,22 @@ Such a *seed* has seen no election, so it is known for what it is, and counts as
 if it did lag, so that end is kept. But the end is called known only if most logs reach what the best knows to be committed. So losing one disk of three while another lags now voids the keys, though nothing is lost.
 Two things stay: beside old copies the kept end may have been overruled, and copies that are all of one moment pass for the present unless another source shows more.
 [A later entry](what-only-the-operator-knows.md) deals with both.
+
+## A strike that is lost with the log's end
+
+Since [strikes](striking-slow-requests.md), an outside check has found `certain_through` 584 and 971 transactions short of `kept_through`, after most sequencers were lost under load. We asked whether that lag is needed.
+
+**It is.** Take a committed request that does not yet stand in the one log that survives. In one venue it was executed and acknowledged. In another, the next entry struck it, and later requests got its numbers.
+Time decides a strike, so executing the request again cannot tell which. [A simulated venue](../crates/testing/sim-cluster/src/run/prefix.rs) that strikes often was rehearsed 200 times from one log: 192 ends were uncertain, and 11 of those were false.
+
+| option | verdict |
+|---|---|
+| Call it certain | False in the second venue. |
+| Leave out all that does not stand | The two numbers would be equal. But every such disaster would drop up to 250 ms of acknowledged trades that a log shows to be committed, which `recover` promises not to do. |
+| Answer only what stands | A second commit for every result. |
+| **Keep it, and vouch only for what came before** | Taken, as before. |
+
+That left a way to pay twice, which nobody had listed. The struck request's broker was refused, and might pay under a new id. After the disaster it would send that one again, beside the revived original.
+So the refusal now waits until the backup has the marker, in the queue where `expired` [already waited](a-never-that-lasts.md). That costs the offender about a second, and others nothing. It stays open if the store's end is lost too.
+
+The report also gave the wrong reason for the lag, and said that `--folders old` would leave those transactions out, which it does not.

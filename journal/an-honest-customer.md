@@ -4,8 +4,8 @@ This is the record of every run, the failed ones too. [The promises](../tests/bl
 
 ## The problem
 
-[The last check](independent-check.md) played an attacker, and so never noticed that honest brokers were refused. Somebody who had written neither the product nor that check
-therefore wrote [an honest customer](../tests/honest-customer/README.md), from the documents alone. One `keelhaul replay` manages about half of the venue's rate, so the customer replays the log in segments, side by side, while the load runs.
+[The last check](independent-check.md) played an attacker, and so never noticed that honest brokers were refused. A model that had written neither the product nor that check
+therefore wrote [an honest customer](../tests/black-box/README.md#the-customer), from the documents alone. One `keelhaul replay` manages about half of the venue's rate, so the customer replays the log in segments, side by side, while the load runs.
 
 ## On separate machines
 
@@ -27,7 +27,7 @@ The audit covered the 5,211,602 transactions that had been published.
 **The run failed all the same, and was cut short.** It was meant to reach 100,000,000 transactions and 100 faults.
 
 1. At 891 s all three archives lost their disks. The brake refused everything for about 15 s, while they refilled from the store.
-2. The newest snapshot was 12,000,000 transactions old, where [about 5,000,000](../docs/auditors/settlement.md#starting-from-a-snapshot) are usual. Both resolvers, 14 s apart, went back to it in order to make the archives' blocks again.
+2. The newest snapshot was 12,000,000 transactions old, where [about 5,000,000](../docs/auditors/auditing.md#starting-from-a-snapshot) are usual. Both resolvers, 14 s apart, went back to it in order to make the archives' blocks again.
    So every request was `unavailable` from 927 s on. The next fault took the power from every node at 987 s, and the resolvers had caught up at 1,030 s.
 3. After that restart both posters said for 31 s that the base ledger holds transactions which the venue lacks, and advised `keelhaul recover`. That was untrue, and they went on by themselves.
 4. The customer sends a request in doubt again every second or two. Those piled up until the load's machine was saturated, and their ids grew older than 65 s. The venue settles such ids

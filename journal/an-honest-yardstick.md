@@ -3,7 +3,7 @@
 Version 0.2 met its targets on `close`, and refused a large part of honest markets that version 0.1 had served whole. The benchmark could not show it.
 Its 200 brokers were equal, its transactions evenly spaced, its one rule was pure arithmetic with a tight `cost_max`, and all brokers shared one connection to each gateway.
 Each of these hid a defence that was tuned against it. So the benchmark was mended before anything else: [the workloads](../docs/internals/workloads.md#as-brokers-really-send-it)
-`market`, `market-heavy` and `random`, connections for each broker, plain calls, and [one command](../docs/internals/benchmarking.md#the-targets-on-one-machine) that compares versions.
+`market`, `market-heavy` and `random`, connections for each broker, plain calls, and one command that compares versions.
 
 ## Version 0.2 fails it
 
@@ -36,3 +36,18 @@ The overload trials send each request three times at most.
 
 `bench --check` assumed that a request lies in one stretch of the log. Version 0.2 splits a basket of costly calls, and the check then reported a wrong answer where there was none.
 No earlier workload had a request that was split. Each stretch now has its own receipt.
+
+## What `random` draws
+
+| drawn | from |
+|---|---|
+| brokers | 3 to 200, of which the largest has up to half of all the traffic |
+| a bond and a rule that only the largest broker uses | half of the markets |
+| the mean call | 20,000 to 2,000,000 instructions, with any mix of the four rules |
+| bonds at the default `cost_max` | none to all |
+| bonds whose rule reads the market maker's exact holding | up to 20% |
+| trades in a group | 2 to 16 |
+| transactions in baskets | up to 25%, in baskets of up to 1,000 |
+| a burst in every second | up to 50 ms, at up to three times the rate |
+| transactions that open and fund 20 new accounts | up to 0.1% |
+| transactions that change a bond's rule, one in four of them to a new module | up to 0.02% |

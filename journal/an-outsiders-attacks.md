@@ -1,6 +1,6 @@
 # An outsider's attacks
 
-The [shares](retired/brokers-shares.md) had only met attacks by their own authors. So somebody who wrote none of Keelhaul read the defences, and added eight
+The [shares](retired/brokers-shares.md) had only met attacks by their own authors. So a model that wrote none of Keelhaul read the defences, and added eight
 attacks to `keelhaul attack`. Five of them let one broker's key stall everybody, and two of those stopped the venue.
 
 ## Where to look

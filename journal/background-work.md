@@ -80,7 +80,7 @@ Our first version limited a visit by its transactions alone. The set-up of a ven
 ## The brake
 
 A low priority can starve, and a restart must make up for all that lags. So archives say how far the sequence may go, and [each gateway](../crates/roles/gateway/src/admission/brake.rs) takes a tenth of the room that is left in each tenth of a second.
-The venue then settles at the pace of the slowest work, without a second threshold at which to let go. [The architecture](../docs/internals/architecture.md#background-work) has the three limits.
+The venue then settles at the pace of the slowest work, without a second threshold at which to let go. [The architecture](../docs/internals/threads.md#background-work) has the three limits.
 
 | the brake could | why not |
 |---|---|

@@ -1,6 +1,6 @@
 # The baseline
 
-*This is the starting point against which version 0.1 was tuned. Version 0.2 is compared with version 0.1, commit `84378d3`, in [Performance](../docs/performance.md).*
+*This is the starting point against which version 0.1 was tuned. Version 0.2 is compared with version 0.1, commit `84378d3`, in [Performance](retired/performance-of-0.2.md).*
 
 The first commit at which the cluster and settlement both worked from start to finish is
 `690c31417b73eee51fbf0fdcb06101ef823e123d`. Older pages call it "the baseline". Nothing had been tuned.

@@ -35,6 +35,13 @@ Whatever the leader appends is the same for everybody. So sequencers check the k
 
 At first it put two clerks beside the posters. The test that follows the operator's guide to the letter then failed, as its operator copies one file to each machine. So would a real one's script. The list now stays the truth, and `init` says when it has no clerk.
 
+## Beside a suspended rule
+
+A gateway refused a call to a suspended rule only as "too costly". So the clerk halved its request until one chain or ring was left, and set all of that one's assets aside for 32 s. That held up sound assets, outlasted the suspension, and left the clerk healthy. Seeds 3500000001 and 3500000003 ended with work undone.
+
+The refusal now names each rule and its time, which deleted the halving and the guess. It names rules and not assets, because a gateway hears of a `set_rule` some 50 ms late, and would have had the asset set aside for ten more minutes.
+We did not let clerks call a suspended rule, though they try each call first: a trial on a view that is 50 ms old does not bound the real call.
+
 ## Measurements
 
 All are single runs on cores that other work shared, so they show faults better than speeds.
@@ -48,7 +55,10 @@ All are single runs on cores that other work shared, so they show faults better 
 | an allotment of 500,000 orders | 6.5 s | 77,000 | 167,000 | 92 ms |
 | 500,000 instructions due at once | 14.3 s | 35,000 | 56,000 | 96 ms |
 
-So each case missed its rate there, and the p99 of 50 ms. None of the 81,579 transactions failed. The clerk's own thread took 0.5, 0.7 and 8 µs for each, which would be enough. We believe that the limit was one request in flight, on a venue whose median wait was 26 ms. If quiet machines miss too, allow a second.
+So each case missed its rate there, and the p99 of 50 ms. None of the 81,579 transactions failed. The clerk's own thread took 0.5, 0.7 and 8 µs for each, which would be enough. We believe that the limit was one request in flight, on a venue whose median wait was 26 ms.
+
+A second request in flight is no small change. It could follow the other clerk's first, if that had as many transactions, and the stream would no longer keep work from being sequenced twice.
+We would first try larger ones. Each may take 8 ms of a resolver's time, and by the figures above they took about 1.3, since they shrink whenever the brokers' own work is slow. A floor of a fifth of the round trip would cover all three rates by the clerk's own estimates. It has not been measured, nor has its cost to the brokers, so it is not in.
 
 `depository` at 10,000 a second on 300,000 accounts matched serial execution. The clerks settled 23,261 items in it, and 83 of their 4,001 transactions failed.
 

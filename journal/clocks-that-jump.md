@@ -41,7 +41,7 @@ so the registry keeps, for each broker, the latest time at which such an id was 
 
 The price is that an expired key works again while most sequencers' clocks are set far back. The gateways check it by their own clocks too.
 
-A reviewer then saw that this opened a way to pay twice. A recovery that bridges a gap from the base ledger knows no ids for it, and went by the log's time to say which ids might be in it.
+A review then saw that this opened a way to pay twice. A recovery that bridges a gap from the base ledger knows no ids for it, and went by the log's time to say which ids might be in it.
 If that time stood in the future, an id that was applied in the gap looked older than the gap, and would have been called `expired`. Each sign of such a standstill that we thought of had a case that it missed.
 So such a recovery now doubts every earlier id that the store lacks. The price is that a broker gets `unavailable` for an old id that truly was never applied.
 
@@ -49,7 +49,7 @@ So such a recovery now doubts every earlier id that the store lacks. The price i
 
 Seed 10742 at `822b0ff5`, one of 16,000, called an id `expired` that was 57 s old and never applied. Two of three clocks had jumped, and both of those sequencers had restarted. The third had a right clock, and so had seen no jump. It gave way to the majority.
 
-**A wrong turn.** The simulation says that it restarts only one sequencer during a jump, so we first took this for its fault, and mended that. A reviewer rejected the change: the third sequencer had heard both peers give the right time seconds before, so it could have known.
+**A wrong turn.** The simulation says that it restarts only one sequencer during a jump, so we first took this for its fault, and mended that. A review rejected the change: the third sequencer had heard both peers give the right time seconds before, so it could have known.
 
 The simulation is as it was. We then tried twice to let a sequencer count as a witness when a peer's time leaps ahead.
 

@@ -3,7 +3,7 @@
 This is the record of every run of [the black-box check](../tests/black-box/README.md) against version 0.1, the failed ones too.
 [The promises](../tests/black-box/promises.md) says what holds now.
 
-That version passed, and outside reviewers then found that a scripted operator could destroy a venue and that one key could stop it.
+That version passed, and reviews by other models then found that a scripted operator could destroy a venue and that one key could stop it.
 The check had played only a patient operator and polite brokers.
 
 ## The runs
@@ -73,7 +73,7 @@ show that executors agree on the rules' limits. The resolvers also changed duty 
 
 The lack of traces was the check's fault. It called each rule twice, in the request that installed it, so the resolver nearly always ran the
 rule itself. Now each of 170 rules is also made dear, and called alone once the executors have it, and a trace of that very rule must be upheld.
-Someone who did not write that replacement reviewed it before the later runs.
+A model that did not write that replacement reviewed it before the later runs.
 
 While it was being written, `endurance` failed twice, for reasons put down to the check itself. Once a call was made before a gateway
 had started, which is since fixed. Once a stopped resolver ended when the shell that had launched the check did; the signal was not captured.

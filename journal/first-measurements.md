@@ -37,7 +37,7 @@ The log of an earlier run was being exported during the runs of `storm`, and of 
 ([checks.txt](../benchmarks/results/first-version/cluster/checks.txt)). **T8, the plot of waits, and the comparisons with the baseline and with other designs were not checked.**
 
 **Commits.** The runs are from `e485398` to `c3ad3c7`, between which the sequencers, resolvers, executors and archives did not change: T2, T3 and the first of T4 at `e485398` to `5f81fea`; T5, T6, T8 and T10 at `5f81fea`;
-T1 and T7 at `6563095`; and the last of T1, T4 and T7 at `c3ad3c7`. The raw results are in [benchmarks/results/first-version/cluster](../benchmarks/results/first-version/cluster), and [plot.py](../benchmarks/plot_first_version.py) draws the plots.
+T1 and T7 at `6563095`; and the last of T1, T4 and T7 at `c3ad3c7`. The raw results are in [benchmarks/results/first-version/cluster](../benchmarks/results/first-version/cluster), and `benchmarks/plot_first_version.py` of commit `2b2a973a` drew the plots.
 [An earlier series](../benchmarks/results/first-version/cluster/earlier), on other machines and before [the resolver's thread](the-resolvers-thread.md) was relieved, missed T4 and could not settle T5.
 [Where the time went](where-the-time-went.md) has the bottlenecks.
 

@@ -3,7 +3,7 @@
 **The problem.** After fifteen minutes history could be pruned, and what was kept could be read only in the order of the sequence. A venue keeps
 records for ten years, a day is 335,000,000 transactions, and a back office asks for one account's day.
 
-[docs/history.md](../docs/brokers/history.md) describes what was built.
+[The object store](../docs/reference/store.md) describes what was built.
 
 ## Choices
 
@@ -92,3 +92,8 @@ objects and six listings for each file.
 Each call first looked whether the folder was there. But `object_store` makes every missing folder on the way to an object, so a write that had passed that look made the store's own folder again,
 and the archives went on to fill it. Looking again afterwards would come too late for a write, and holding the folder open needs `/proc`. So [writes into a folder](../crates/platform/store/src/folder.rs)
 are now our own, and make folders only below the store's. A read does look again afterwards, so that it does not report as missing what is only away.
+
+## Planning figures
+
+Storing caught up after a burst at about 800,000 transactions a second on four cores, and rebuilding a run of the index took about 5 s for each million transactions in it.
+Asking for `legs` with a submission, which come from an archive, added 14 ms at the median, in one run on a busy machine.

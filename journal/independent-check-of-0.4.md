@@ -16,7 +16,7 @@ Separate machines were not tried for 0.4.
 - In `pools`, a gateway with one core refused 19 and 39 honest calls as `overloaded`, each time after a pause of just under 250 ms. All were taken when they were sent again.
 - On full cores, `bucket` had six of 170,627 calls answered after over 5 s, and `overload` six of 164,425.
 - In the reproduction that shows, an overload of plain gRPC calls, every call was answered, but the p99 was 6.1 s. In one that does not judge waits, calls over HTTP/1.1 waited for up to 9.2 s.
-- In `limits`, one call was refused although its broker had memory left. The gateway had probably not yet freed another's, which [the API](../docs/brokers/api.md#limits) allows. It did not happen again by itself, but it does if the other's hang-up is put off by 200 ms. [The scenario](../tests/black-box/shares.go) now waits for that memory, for at most a second.
+- In `limits`, one call was refused although its broker had memory left. The gateway had probably not yet freed another's, which [the API](../docs/reference/api.md#limits) allows. It did not happen again by itself, but it does if the other's hang-up is put off by 200 ms. [The scenario](../tests/black-box/shares.go) now waits for that memory, for at most a second.
 - `store_put_back_while_it_runs` could not copy the store over folders that the archives had just made. With that allowed, it was kept.
 
 Such failures come and go. The record also has a smaller pass on `3e94e740`, which kept `bucket`, `overload` and the overload of gRPC. But `pools` failed with the other seed, and refusals outlasted an overload of HTTP/1.1 by 5 s.

@@ -40,7 +40,7 @@ Nobody else has yet reviewed these three changes.
 
 ## Seen, and not explained
 
-After a take-over, two scenarios took 174 and 407 s, most of it after the new venue was up, where they send 1,514 and 3,298 lost requests again one at a time. An `expired` now waits for the notice board. We did not measure whether that is the cause.
+After a take-over, two scenarios took 174 and 407 s, most of it after the new venue was up, where they send 1,514 and 3,298 lost requests again one at a time. An `expired` now waits for the notice board. We did not measure whether that is the cause. [It was not](the-ports-last-faults.md#resending-after-a-take-over).
 
 ## Not run
 

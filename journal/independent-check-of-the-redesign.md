@@ -14,7 +14,7 @@ All had their default seeds, on at most 12 cores. On the first two builds, up to
 
 | build | kept | failed |
 |---|---|---|
-| a developer's, shortly before `d2d106be` | `batches`, `folders`, `disasters`, `archives`, `surface` | `limits`, `upgrade` |
+| a working build, shortly before `d2d106be` | `batches`, `folders`, `disasters`, `archives`, `surface` | `limits`, `upgrade` |
 | `d2d106be` | `batches`, `backlog` and its 48 forgeries, `clients`, `sessions`, `bucket`, `impatient`, `thefts`, `limits`, `stranded` | `usual`, `wide`, `endurance`, `overload`, `upgrade`, `sites` |
 | `00f03ea6`, the last | `batches`, `clients`, `crosscheck`, `sites`, `archives`, `disasters`, `folders`, `upgrade`, `falseroot`, `overload` (by itself); the operator's `old_copies_beside_a_log_that_lags` and `second_disaster_on_other_machines` | none |
 

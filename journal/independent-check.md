@@ -5,9 +5,9 @@ This is the record of every run of [the black-box check](../tests/black-box/READ
 
 ## The problem
 
-[The first check](first-independent-check.md) passed, and reviewers then showed that a scripted operator could destroy a venue and that one key could
+[The first check](first-independent-check.md) passed, and reviews by other models then showed that a scripted operator could destroy a venue and that one key could
 stop it. That check had played only a patient operator and polite brokers. Since then most of the system was rewritten, and it promises much more.
-So someone who had written neither the system nor the first check extended it, again from the documents and the public interface alone.
+So a model that had written neither the system nor the first check extended it, again from the documents and the public interface alone.
 
 ## The runs for the release
 

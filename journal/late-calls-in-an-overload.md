@@ -32,3 +32,5 @@ Each reading advances a simulated clock, so that version also shifted every simu
 They pass again, unchanged. But each failed with three of the seeds 1 to 8, so both weaknesses are real, and are known issues.
 
 The shift had also hidden a failure. With the limit on calls in flight we had deleted the limit of 512 calls in a bundle, and honest brokers then waited longer as a flood began. That limit is back, and the test passes.
+
+[A later entry](the-ports-last-faults.md) goes on with the late calls, and [another](admission-on-any-seed.md) mends both weaknesses.

@@ -25,7 +25,7 @@ The model also showed a cold cluster being taken for an overloaded one, though n
 | replacing the window's gradual loss of trust by whether the last result was late | A gateway with little traffic closed its window while another was flooded, and refused honest brokers. |
 | sending suspects last before they are refused | A cold start slowed them down until the suspicion came true. |
 | less tolerance after a first refusal | No test needed it, so it is gone. |
-| renewing a restraint whenever its broker sends a group that is too slow | A reviewer showed that this could last for ever, as only a result lowers a price. The renewals now end after 20 s. |
+| renewing a restraint whenever its broker sends a group that is too slow | A review showed that this could last for ever, as only a result lowers a price. The renewals now end after 20 s. |
 
 ## Measurements
 

@@ -78,3 +78,5 @@ with short slots. On a machine with far more threads than cores:
 | on the poster's thread | 87,000 (an earlier run, on a quieter machine) |
 | on a new thread for each frame, in step with the encoder | 90,000 to 105,000 |
 | **on one thread for each batch, behind a queue** | 120,000 to 185,000 |
+
+The longest wait for a header that we have seen since was 64 s from execution, once, on a busy machine.

@@ -112,3 +112,7 @@ The sequencers' logs, which we had suspected, play no part when their disks are 
 
 The rest is the price of what version 0.2 did not do: it executed nothing, and made no rehearsal. By these figures 400,000,000 would now take about 110 s, but we did not run that.
 Costly rules add to the second row, as they run on one core.
+
+## With a backlog
+
+A backlog added about 2 s to a recovery for each 10,000,000 transactions.

@@ -4,7 +4,7 @@
 overlap, was untested, and on real processes a failure cannot be replayed.
 
 **Choice.** Every role is a state machine with no sockets, clock or threads, so the real code runs in one thread on a
-seeded network and disk. [docs/testing.md](../docs/internals/testing.md) describes it. This entry has the decisions.
+seeded network and disk. [The manual](../docs/internals/simulation.md) describes it. This entry has the decisions.
 
 ## A checker that hardly searches
 
@@ -112,3 +112,28 @@ It was not: a trace of the ids that the log takes does not have it. That place h
 one under the expired id, sent at 18.3 s, and one without an id, sent at 25.3 s. The checker gave the place to the earlier.
 
 A request whose id was called `expired` is now the last to be tried. If it alone fits, the checker still calls that answer untrue. [A test](../crates/testing/history-checker/tests/checks/ids.rs) has both cases, and the seed passes.
+
+## Long runs and planted bugs, up to 0.4
+
+The longest run was of 111,200 seeds, at `2977a12`. One failed, and that was [a false alarm of the checker](#the-checkers-wrong-guess), which is mended.
+Then 27,000 more passed, up to `0275839`. Of 16,000 at `822b0ff5`, one found [a fault in the handling of clocks](clocks-that-jump.md#a-witness-whose-own-clock-is-right), which [a new design](bugs/log-jump-freezes-time.md) has since mended. That was seed 10742.
+Of 20,000 fresh seeds on the final 0.4.0 (`a13581b1`), with overflow checks, one failed. That was [another wrong guess of the checker](#an-expired-id-that-fitted), which is mended.
+[An earlier run](#a-hundred-thousand-seeds) of 100,800 had found bugs in 23 seeds. None of those lost a transaction or gave a wrong result, and all are mended.
+
+Version 0.4 had 41 planted bugs, and caught them all: those with a test of their own at `3e94e740`, and these at `395f8431`.
+
+| bug | seeds of 200 that catch it | most often by |
+|---|---|---|
+| `answer-before-fsync` | 9 | `Durable` |
+| `count-a-resend-twice` | 18 | `ExactlyOnce` |
+| `count-an-older-life` | 17 | `Durable` |
+| `expire-an-applied-id` | 166 | `Refusal` |
+| `never-fsync` | 59 | `Recovery` |
+| `post-twice` | 20 | `Chain` |
+| `refuse-what-was-sent` | 17 | `Refusal` |
+| `replay-other-transactions` | 181 | `AllOrNone` |
+| `serve-a-stale-read` | 48 | `Fresh` |
+| `skip-a-validation` | 109 | `Recovery` |
+| `start-cold-behind-the-store` | 14 | `Durable` |
+| `vote-with-an-empty-disk` | 53 | `Recovery` |
+| `vote-with-an-old-disk` | 87 | `Recovery` |

@@ -5,7 +5,7 @@
 ## The problem
 
 Every two seconds the executors must hash what changed: on `plain` at 80,000/s, about 590,000 writes to 132,000 accounts. The root must not depend on the number of shards, must prove
-any one balance, and should cost about a microsecond a changed account and much less memory than the state. [docs/state-root.md](../docs/reference/state-root.md) has the bytes.
+any one balance, and should cost about a microsecond a changed account and much less memory than the state. [The reference](../docs/reference/state-root.md) has the bytes.
 
 ## The options
 

@@ -1,6 +1,6 @@
 # Strangers: a budget for each kind of caller, enforced by closing connections
 
-*These budgets stand, but [the numbers of connections](../docs/operators/security.md#strangers) have changed. [A later entry](one-queue-at-the-front.md) lets busy connections pass them for a while, and shares out processor time and bandwidth.*
+*These budgets stand, but [the numbers of connections](../docs/reference/gateway-budgets.md#connections) have changed. [A later entry](one-queue-at-the-front.md) lets busy connections pass them for a while, and shares out processor time and bandwidth.*
 
 **The problem.** Anyone who can reach a port could do two things without a key. HTTP/2 lets a client open 1,024 streams and announce
 a window of 0, and the server then keeps every answer. And when the port was full, a newcomer pushed out a connection of the address that

@@ -60,7 +60,7 @@ into those of the next three, so a venue now gets as many as it can fill.
 
 ## Tests that were changed
 
-Someone who wrote none of them read the changes to existing tests from `dd212bd` to `581fc9f`, and planted bugs in the archives' vote, the engine and the gateway's shares to try the new ones.
+A model that wrote none of them read the changes to existing tests from `dd212bd` to `581fc9f`, and planted bugs in the archives' vote, the engine and the gateway's shares to try the new ones.
 Each old test had been wrong, or had followed behaviour that was changed on purpose. Two of the new tests missed bugs, and were strengthened:
 
 - The tests of the vote on roots never falsified the catalog's root, and passed an archive that trusted a lone executor for ever.

@@ -1,6 +1,6 @@
 # What health means
 
-**The problem.** The operator's guide said: replace one archive, wait until it is healthy, and go on to the next. Someone did exactly
+**The problem.** The operator's guide said: replace one archive, wait until it is healthy, and go on to the next. A trial did exactly
 that, and wiped all three. An archive called itself healthy unless it had heard of a peer that was ahead, and one that has just
 started on an empty disk has heard of nobody. Then both resolvers, seeing that the archives lacked their blocks, dropped the only
 remaining copy of the state in order to execute a log that had been pruned.
@@ -21,7 +21,7 @@ A resolver or an executor that was cut off from everything stayed healthy. So di
 
 So health is now good news that goes stale. [`CatchUp`](../crates/core/timing/src/catch_up.rs) remembers one head that the node has heard of,
 and when. The node is healthy for 4 s from the moment that it *heard* of a head that it has since reached. Sequencers, resolvers, executors,
-archives and posters all use it, each with its own head; [the guide](../docs/operators/operations.md#watching) lists them. The simulation and the chaos
+archives and posters all use it, each with its own head; [the guide](../docs/operators/monitoring.md) lists them. The simulation and the chaos
 runs now trust a disk again at the first healthy report, as an operator would.
 
 **What it costs.** Without a leader of the sequencers nothing can tell whether it is current, so every archive, resolver and executor reports

@@ -33,7 +33,7 @@ And one honest broker at one gateway is now served up to about 120,000 calls to 
 
 - After a gap from the base ledger, `recover --confirm` waits 10 s. Lookups of ids from around the gap get `unavailable`, and so do payments like the gap's under those ids, [even if they were never applied](bugs/log-thief-publishes-without-memos.md).
 - `recover --confirm` claims its number at the ledgers, so it must reach one itself or have its folder. A proxy alone is no longer enough.
-- After a gap, `submit` [refuses some honest files and pipes](../docs/brokers/api.md#the-rust-client) until they are named, or the lost runs are given up.
+- After a gap, `submit` [refuses some honest files and pipes](../clients/README.md#the-rust-client) until they are named, or the lost runs are given up.
 
 ## Formats and protocols
 

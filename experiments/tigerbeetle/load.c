@@ -27,7 +27,7 @@
 
 struct session {
     tb_client_t client;
-    tb_packet_t packet;
+    tb_batch_t batch;
     bool busy;
     // The timed transfers in flight, if any.
     struct transfer *first;
@@ -67,8 +67,8 @@ static tb_transfer_t new_transfer(tb_uint128_t id, tb_uint128_t from, tb_uint128
 
 static void submit(struct session *session, TB_OPERATION operation, size_t bytes) {
     session->busy = true;
-    session->packet = (tb_packet_t){.operation = operation, .data = &session->request, .data_size = bytes};
-    if (tb_client_submit(&session->client, &session->packet) != TB_CLIENT_OK) errx(1, "the client is closed");
+    session->batch = (tb_batch_t){.operation = operation, .data = &session->request, .data_size = bytes};
+    if (tb_client_submit(&session->client, &session->batch) != TB_CLIENT_SUCCESS) errx(1, "the client is closed");
 }
 
 // Gives an idle session the oldest released transfers. Those that have outlasted the patience are never sent.
@@ -99,9 +99,9 @@ static void record(struct transfer *transfers, const tb_create_transfer_result_t
     }
 }
 
-static void on_reply(uintptr_t context, tb_packet_t *packet, uint64_t timestamp, const uint8_t *reply, uint32_t bytes) {
+static void on_reply(uintptr_t context, tb_batch_t *batch, uint64_t timestamp, const uint8_t *reply, uint32_t bytes) {
     (void)timestamp;
-    if (packet->status != TB_PACKET_OK) errx(1, "a request failed with status %d", packet->status);
+    if (batch->status != TB_BATCH_OK) errx(1, "a request failed with status %d", batch->status);
     struct session *session = (struct session *)context;
     // The results of accounts have the same layout, and the same status for success.
     const tb_create_transfer_result_t *results = (const void *)reply;

@@ -47,12 +47,12 @@ static void print_transfer(void) {
 }
 
 int main(int argc, char **argv) {
-    if (argc == 4) accounts = atol(argv[1]), skew = atof(argv[3]);
+    if (argc == 4 || argc == 5) accounts = atol(argv[1]), skew = atof(argv[3]);
     if (accounts < 3 || accounts > ACCOUNTS_MAX || !(skew >= 0 && skew < 1)) {
-        fprintf(stderr, "usage: transfers ACCOUNTS TRANSFERS SKEW, with 3 to %d accounts and 0 <= SKEW < 1\n", ACCOUNTS_MAX);
+        fprintf(stderr, "usage: transfers ACCOUNTS TRANSFERS SKEW [SEED], with 3 to %d accounts and 0 <= SKEW < 1\n", ACCOUNTS_MAX);
         return 2;
     }
-    srand48(1);
+    srand48(argc == 5 ? atol(argv[4]) : 1);
     print_setup();
     for (long left = atol(argv[2]); left > 0; left--) print_transfer();
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A late call makes its pool open a connection. All new connections together had one broker's share of the time, so they were later still, and pools opened more. At its limits the port then closed thousands, with their requests unread or under way.
 
-**Fix.** New connections weigh a sixteenth of all other shares together, and at least as much as one. At most 1,024 are accepted and not yet begun, and the rest wait in the kernel, as they do while the strangers' table is full of connections that are under 2 s old. A connection that waits to be read is not idle. A crowded port ends a broker's connection with its next answer, and a full one refuses the first call of a new connection as `overloaded`. [Security](../../docs/operators/security.md#strangers) has the numbers.
+**Fix.** New connections weigh a sixteenth of all other shares together, and at least as much as one. At most 1,024 are accepted and not yet begun, and the rest wait in the kernel, as they do while the strangers' table is full of connections that are under 2 s old. A connection that waits to be read is not idle. A crowded port ends a broker's connection with its next answer, and a full one refuses the first call of a new connection as `overloaded`. [Security](../../docs/reference/gateway-budgets.md#connections) has the numbers.
 
 At first they weighed half, which was worse than before near a gateway's capacity. They made the calls of open connections late, so pools opened more, and a step from empty pools to 13,000 to 15,000 calls a second on one core brought waits of 5 to 9 s. With a twelfth or less, the same steps were served whole but for a few refusals, and the longest wait was 0.6 to 4.4 s.
 

@@ -14,4 +14,4 @@ A small correction would take ten times its size, so each bundle also says how f
 In [the tests on real processes](../../crates/cli/tests/operations/clocks.rs): `up_resumes_after_any_stop_and_other_starts_ask_an_operator_after_an_implausible_one`. The simulation now deals jumps of hours and of a month, either way, and lets any sequencer restart in them.
 
 **Cost.** A start after all sequencers have stopped for over 2 minutes takes 30 s longer unless the resolvers ran on, and after over 7 days it needs an operator. So does a true step of over 15 minutes. While the clocks are off, ids are kept for longer.
-A bundle has one byte more, the sequencers' messages have changed, and each writes a small file every 10 s. [What remains](../../docs/operators/clocks.md#what-remains) cannot be told from a stop.
+A bundle has one byte more, the sequencers' messages have changed, and each writes a small file every 10 s. [What remains](../../docs/operators/clocks.md#if-a-wrong-time-was-believed) cannot be told from a stop.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"keelhaul/independent-check/model"
 )
@@ -22,9 +21,7 @@ type order struct {
 }
 
 func (r *run) newOrder(kind string, broker uint32) order {
-	ms := time.Now().UnixMilli()
-	uuid := fmt.Sprintf("%08x-%04x-7%03x-8%03x-%012x", ms>>16, ms&0xffff, rand.IntN(1<<12), rand.IntN(1<<12), rand.Int64N(1<<48))
-	return order{submission: r.newChunk(Chunk{Kind: kind, Broker: broker, Count: 2 + rand.IntN(3)}), uuid: uuid}
+	return order{submission: r.newChunk(Chunk{Kind: kind, Broker: broker, Count: 2 + rand.IntN(3)}), uuid: newID(0)}
 }
 
 // listOf gives a chunk's transactions as JSON, with its offence.

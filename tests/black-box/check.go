@@ -57,6 +57,9 @@ func check(record *Record) *checker { return checkHistory(record).checkRest() }
 func (c *checker) checkRest() *checker {
 	c.hold("1 the cluster heals by itself, and settlement catches up", len(c.Failures) == 0, "%q", c.Failures)
 	c.checkObservations()
+	for _, page := range c.Rereads {
+		c.hold("1 after the last fault, each page of the log is as it was before", page.Before == page.After, "the one from %d differs", page.From)
+	}
 	c.checkAudits()
 	return c
 }
@@ -66,6 +69,8 @@ func checkHistory(record *Record) *checker {
 	c.placeChunks()
 	c.checkAcknowledgements()
 	c.checkOrder()
+	c.checkIDs()
+	c.checkRecoveries()
 	c.checkChain()
 	c.replay()
 	c.checkFreshness()

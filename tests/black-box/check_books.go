@@ -9,7 +9,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +30,7 @@ type view struct {
 	broker        uint32
 	from, next    uint64
 	rest          []Sighting
+	visits        []Visit
 	broken        bool
 }
 
@@ -85,12 +85,13 @@ func (c *checker) openBooks(s stretch, tabs []*tab) *books {
 	}
 	for _, page := range c.Pages {
 		if page.Code == "ok" && reachesIn(page.From, page.Next) {
-			watch(&view{"4 a page of the log is what its broker may see of the last log", page.describe(), page.Broker, page.From, page.Next, sightings(page.Entries), false})
+			watch(&view{"4 a page of the log is what its broker may see of the last log", page.describe(), page.Broker, page.From, page.Next, sightings(page.Entries),
+				[]Visit{{page.Span, page.Server, page.From}}, false})
 		}
 	}
 	for _, feed := range c.Feeds {
 		if reachesIn(1, feed.Next) {
-			watch(&view{"feed: it has each of its broker's entries once and in order, and no other", "in its feed", feed.Broker, 1, feed.Next, feed.Seen, false})
+			watch(&view{"feed: it has each of its broker's entries once and in order, and no other", "in its feed", feed.Broker, 1, feed.Next, feed.Seen, feed.Visits, false})
 		}
 	}
 	slices.SortFunc(b.waiting, func(one, other *view) int { return cmp.Compare(one.from, other.from) })
@@ -210,7 +211,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 		if due && v.broker != 0 && b.mayLackOpenings(s, entry) && audienceOf(s.tx, evidentCarriers(s, entry.Status.String()))>>v.broker&1 == 0 {
 			due = shown
 		}
-		if shown != due && (due || !b.mayReachLaterBrokers(s, entry)) {
+		if shown != due && (due || !b.mayReachLaterBrokers(v, s, entry)) {
 			b.hold(v.claim, false, "%d to broker %d: shown is %t %s", s.seq, v.broker, shown, v.source)
 			return true
 		}
@@ -272,27 +273,35 @@ func (b *books) mayLackOpenings(s step, entry *Entry) bool {
 }
 
 // mayReachLaterBrokers says whether a gateway of 0.4 may have shown such a transaction to whoever got one of its accounts later.
-func (b *books) mayReachLaterBrokers(s step, entry *Entry) bool {
-	return b.mayLackOpenings(s, entry) && b.mayBeShownWhole(entry) && audienceOf(s.tx, s.state.Carrier)&maybeAnyone != 0
+func (b *books) mayReachLaterBrokers(v *view, s step, entry *Entry) bool {
+	return b.mayLackOpenings(s, entry) && b.mayBeShownWhole(v, s.seq) && audienceOf(s.tx, s.state.Carrier)&maybeAnyone != 0
 }
 
-// mayBeShownWhole says whether a gateway of 0.4 ran after an entry was sequenced. That shows all of another's group or range.
-func (b *books) mayBeShownWhole(entry *Entry) bool {
-	return b.Upgraded && slices.ContainsFunc(b.Faults, func(f Fault) bool {
-		return f.Kind == "upgraded-in-turn" && strings.HasPrefix(f.Nodes[0], "gateway") && entry.Time <= b.Began.Add(f.End).UnixMilli()
+// mayBeShownWhole says whether it was a gateway of 0.4 that gave a view an entry. That shows all of another's group or range.
+func (b *books) mayBeShownWhole(v *view, seq uint64) bool {
+	if !b.Upgraded {
+		return false
+	}
+	visit := v.visits[sort.Search(len(v.visits), func(i int) bool { return v.visits[i].From > seq })-1]
+	isLater := slices.ContainsFunc(b.Upgrades, func(u Upgrade) bool {
+		return u.Server == visit.Server && u.Start <= visit.Start && visit.End <= u.End
 	})
+	if isLater {
+		b.counts["upgrade: sightings that only the later release can have given"]++
+	}
+	return !isLater
 }
 
 func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	seen, due := v.rest[0], entry.sighting()
 	if v.broker != 0 && v.broker != s.tx.By {
-		if seen.Common != due.Common || !b.mayBeShownWhole(entry) {
+		if seen.Common != due.Common || !b.mayBeShownWhole(v, s.seq) {
 			due = excerpt(*entry, s, v.broker, b.dayText, s.state.Carrier).sighting()
 		}
 		if seen.Common != due.Common && b.mayLackOpenings(s, entry) {
 			due = excerpt(*entry, s, v.broker, b.dayText, evidentCarriers(s, entry.Status.String())).sighting()
 		}
-		if b.mayReachLaterBrokers(s, entry) && (s.tx.Op == "atomic" || s.tx.Count > 0) {
+		if b.mayReachLaterBrokers(v, s, entry) && (s.tx.Op == "atomic" || s.tx.Count > 0) {
 			due.Common = seen.Common
 		}
 		due.Legs = 0

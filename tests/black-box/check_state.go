@@ -153,7 +153,7 @@ func (b *books) replayStretch(state *model.State, stops map[uint64][]stop) {
 	results := map[string]int{}
 	for _, id := range b.chunks {
 		chunk := &b.Chunks[id]
-		txs := b.transactions(id, chunk)
+		txs, requestID := b.transactions(id, chunk), digestReference(chunk.ID, 0)
 		for i := range txs {
 			t, entry := &txs[i], &b.Log[seq]
 			seq++
@@ -161,7 +161,7 @@ func (b *books) replayStretch(state *model.State, stops map[uint64][]stop) {
 			status, amount := state.Apply(t)
 			b.batchTransactions, b.batchResults = t.AppendCanonical(b.batchTransactions), model.AppendResult(b.batchResults, status, amount)
 			results[status]++
-			b.holdOften("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text),
+			b.holdOften("1 the log has each transaction as it was sent", entry.Seq == seq && entry.Fingerprint == model.Fingerprint(text) && (chunk.ID == "" || entry.ID == requestID),
 				func() string { return fmt.Sprintf("%d should be %s", seq, text) })
 			b.holdOften("2 every result is the model's", entry.Status.String() == status && entry.Amount == amount,
 				func() string { return fmt.Sprintf("%s gave %+v, not %s %d", text, entry, status, amount) })
@@ -202,7 +202,7 @@ func (c *checker) checkFreshness() {
 		}
 	}
 	for _, status := range c.Statuses {
-		// docs/brokers/api.md lets the status be old while no majority is in reach.
+		// docs/reference/api.md lets the status be old while no majority is in reach.
 		if before := c.acknowledgedBefore(status.Start); status.Code == "ok" && !slices.ContainsFunc(c.Troubled, status.overlaps) {
 			c.hold("4 with no fault, the status covers all that was acknowledged", status.Executed >= before, "%d, not %d %s", status.Executed, before, status.describe())
 		}

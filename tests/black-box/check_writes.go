@@ -24,7 +24,7 @@ func (c *checker) piecesOf(ids ...int) (pieces []int) {
 }
 
 // placeChunks finds each chunk's marker in the log. The replay compares the rest of its transactions.
-// A piece has no marker, and is known by its first transaction together with its number in its stream.
+// A piece or a workload's text has no marker, and is known by its first transaction together with its id, or its number in its stream.
 func (c *checker) placeChunks() {
 	type sign struct {
 		fingerprint uint64
@@ -37,6 +37,9 @@ func (c *checker) placeChunks() {
 	for id, chunk := range c.Chunks {
 		if _, split := c.Pieces[id]; split {
 			c.counts["requests that were sent again in pieces"]++
+		} else if chunk.Text != "" {
+			first := c.opening(id, &chunk)
+			markers[sign{model.Fingerprint(first.AppendJSON(nil, true)), digestReference(cmp.Or(chunk.ID, chunk.Stream), chunk.First)}] = id
 		} else if chunk.isPiece() {
 			markers[sign{model.Fingerprint(c.transactions(id, &chunk)[0].AppendJSON(nil, true)), digestReference(chunk.Stream, chunk.First)}] = id
 		} else {
@@ -48,7 +51,7 @@ func (c *checker) placeChunks() {
 	for i := 0; i < len(c.Log); {
 		id, sent := markers[sign{c.Log[i].Fingerprint, 0}]
 		if !sent {
-			id, sent = markers[sign{c.Log[i].Fingerprint, c.Log[i].Reference}]
+			id, sent = markers[sign{c.Log[i].Fingerprint, cmp.Or(c.Log[i].Reference, c.Log[i].ID)}]
 		}
 		whole := sent && i+c.Chunks[id].Count <= len(c.Log)
 		if !c.hold("1 the log is made of whole requests that were sent", whole, "at %d: %+v", i+1, c.Log[i]) {
@@ -93,6 +96,18 @@ func (c *checker) checkAcknowledgements() {
 		c.acks[i].seq = max(c.acks[i].seq, c.acks[i-1].seq)
 		if gap := c.acks[i].at - c.acks[i-1].at; c.acks[i].at < c.Load.End {
 			c.counts["longest wait for any acknowledgement, ms"] = max(c.counts["longest wait for any acknowledgement, ms"], int(gap.Milliseconds()))
+			c.blameFaults(Span{c.acks[i-1].at, c.acks[i].at})
+		}
+	}
+}
+
+// blameFaults counts a long time without any acknowledgement against each fault that was in force. That depends on the machine, and is no claim.
+func (c *checker) blameFaults(stall Span) {
+	if ms := int((stall.End - stall.Start).Milliseconds()); ms > 200 {
+		for _, fault := range c.Faults {
+			if name := "longest stall, ms, with " + fault.Kind; fault.overlaps(stall) {
+				c.counts[name] = max(c.counts[name], ms)
+			}
 		}
 	}
 }
@@ -138,7 +153,7 @@ func (c *checker) checkOrder() {
 // Any request may get these, with these HTTP statuses.
 var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "storage_full": 507, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
 
-var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409, "id_conflict": 409}
+var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409, "id_conflict": 409, "recovered": 409, "expired": 410}
 
 // resultsKept is how long a repeat is promised its results.
 const resultsKept = 10 * time.Minute
@@ -166,7 +181,7 @@ func (c *checker) checkAnswer(what string, call *Call, expected string) {
 	c.hold("5 a running gateway answers within 5 s", call.HTTP != 0 && call.End-call.Start <= deadline, "%s %s", what, call.describe())
 }
 
-// noResolver says whether every resolver was dead or paused. docs/brokers/api.md promises a repeat its results only if one is in reach.
+// noResolver says whether every resolver was dead or paused. docs/reference/api.md promises a repeat its results only if one is in reach.
 func (c *checker) noResolver(during Span) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool {
 		return slices.Contains(f.Nodes, "resolver-0") && slices.Contains(f.Nodes, "resolver-1") && f.overlaps(during)
@@ -200,6 +215,9 @@ func (c *checker) checkAnswers() {
 		chunk := &c.Chunks[attempt.Chunks[0]]
 		expected := chunk.Kind
 		switch {
+		case chunk.mayBeTaken() && chunk.ID != "" && attempt.Code == "expired", // checkIDs says when that is right
+			attempt.Code == "recovered" && c.recoveryAfter(attempt.Start).overlaps(attempt.Span):
+			expected = attempt.Code
 		case chunk.mayBeTaken():
 			expected = "ok"
 		case chunk.Kind == "revoked" && attempt.Code == "unauthenticated":
@@ -268,7 +286,7 @@ func (c *checker) checkShares() {
 		if c.Chunks[a.Chunks[0]].Kind == "urgent" {
 			c.hold("shares: the venue's freeze passes an overload and a full backlog", a.HTTP != 429, "%s", a.describe())
 		}
-		if broker != modestBroker {
+		if broker != modestBroker || c.Honest {
 			continue
 		}
 		c.hold("shares: a broker that asks for little is never over one", a.Share == "", "%s %s", a.Share, a.describe())
@@ -293,16 +311,16 @@ func (c *checker) checkChanges() {
 	}
 }
 
-// checkLostMajorities looks at the times when a majority of the sequencers was dead, and nothing else was wrong.
+// checkLostMajorities looks at the times when a majority of the sequencers was dead. With "lost-majority", nothing else was wrong.
 func (c *checker) checkLostMajorities() {
-	const noticed = 2 * time.Second // docs/brokers/api.md: "no majority for over a second"
+	const noticed = 2 * time.Second // docs/reference/api.md: "no majority for over a second"
 	firsts := c.earliestAttempts(func(*Attempt) bool { return true })
 	for _, fault := range c.Faults {
-		if fault.Kind != "lost-majority" {
+		if fault.Kind != "lost-majority" && fault.Kind != "kill-majority" {
 			continue
 		}
 		within := func(call Call, after time.Duration) bool {
-			return call.Start > fault.Start+after && call.Start < fault.End-time.Second
+			return fault.Kind == "lost-majority" && call.Start > fault.Start+after && call.Start < fault.End-time.Second
 		}
 		for _, attempt := range c.Attempts {
 			id := attempt.Chunks[len(attempt.Chunks)-1]
@@ -314,7 +332,7 @@ func (c *checker) checkLostMajorities() {
 				c.hold("5 without a majority, new requests are refused outright", attempt.HTTP == 503 || attempt.HTTP == 429, "chunk %d %s", id, attempt.describe())
 			}
 			if place := c.place[id]; place > 0 && place <= c.acknowledgedBefore(fault.Start) && within(attempt.Call, 0) {
-				excused := attempt.Code == "overloaded" || c.Pruning && attempt.Code == "already_applied" // as docs/brokers/api.md says
+				excused := attempt.Code == "overloaded" || c.Pruning && attempt.Code == "already_applied" // as docs/reference/api.md says
 				c.hold("5 without a majority, a repeat gets its results", attempt.Code == "ok" || excused, "chunk %d at %d %s", id, place, attempt.describe())
 			}
 		}

@@ -48,23 +48,26 @@ type clusterFile struct {
 // A run is a cluster, and the record that is being made of it.
 type run struct {
 	clusterFile
-	path, program string
-	storeInPlace  sync.Mutex // held while the store is counted, or is away
-	store         string     // the folder of the store, if it is in reach
-	up            *exec.Cmd  // if `keelhaul up` runs the cluster
-	client, http2 *http.Client
-	pythonTrusts  atomic.Pointer[x509.CertPool] // the authorities with which the Python client was last started
-	follower      *exec.Cmd
-	authorities   atomic.Pointer[x509.CertPool]
-	acknowledged  atomic.Uint64 // the highest sequence number so far
-	featureLevel  atomic.Uint32 // what the venue sets in each surge
-	doubtedAt     atomic.Int64  // when a revocation was last left in doubt
-	stopping      atomic.Bool
-	abandoned     atomic.Bool    // the writers give up even the requests whose outcome they do not know
-	lingering     sync.WaitGroup // what collect has left running
-	finishFeeds   func(last uint64)
-	lock          sync.Mutex // guards record, and Ledgers, as one may be replaced
-	record        *Record
+	path, program  string
+	storeInPlace   sync.Mutex // held while the store is counted, or is away
+	store          string     // the folder of the store, if it is in reach
+	up             *exec.Cmd  // if `keelhaul up` runs the cluster
+	client, http2  *http.Client
+	ownConnections sync.Map                      // each key's *http.Client, in a market
+	setUpLines     int                           // how many of the workload's lines are its set-up
+	published      uint64                        // the last transaction that was published for good when the ledger was read back
+	pythonTrusts   atomic.Pointer[x509.CertPool] // the authorities with which the Python client was last started
+	follower       *exec.Cmd
+	authorities    atomic.Pointer[x509.CertPool]
+	acknowledged   atomic.Uint64 // the highest sequence number so far
+	featureLevel   atomic.Uint32 // what the venue sets in each surge
+	doubtedAt      atomic.Int64  // when a revocation was last left in doubt
+	stopping       atomic.Bool
+	abandoned      atomic.Bool    // the writers give up even the requests whose outcome they do not know
+	lingering      sync.WaitGroup // what collect has left running
+	finishFeeds    func(last uint64)
+	lock           sync.Mutex // guards record, and Ledgers, as one may be replaced
+	record         *Record
 }
 
 func newRun(path string) (*run, error) {
@@ -100,7 +103,7 @@ func newRun(path string) (*run, error) {
 	multiplexed.Protocols.SetHTTP2(true)
 	multiplexed.Protocols.SetUnencryptedHTTP2(true)
 	r.http2 = &http.Client{Transport: multiplexed}
-	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500)}, Pruning: *pruning, Upgraded: *successor != "",
+	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500)}, Pruning: *pruning, Upgraded: *successor != "", Honest: *workload != "",
 		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}, Pieces: map[int][]int{}}
 	return r, nil
 }
@@ -185,7 +188,11 @@ func (r *run) request(method, url, key string, body []byte, answer any) Call {
 	}
 	call := Call{Span: Span{Start: r.now()}, Code: "ok"}
 	var text []byte
-	response, err := r.client.Do(request)
+	client := r.client
+	if r.record.Honest && body != nil {
+		client = r.connectionsOf(key)
+	}
+	response, err := client.Do(request)
 	if err == nil {
 		text, err = io.ReadAll(response.Body)
 		response.Body.Close()
@@ -196,6 +203,7 @@ func (r *run) request(method, url, key string, body []byte, answer any) Call {
 		Error struct {
 			Code, Message, Share string
 			Fits                 int
+			Notice
 		}
 	}
 	switch {
@@ -213,6 +221,9 @@ func (r *run) request(method, url, key string, body []byte, answer any) Call {
 		if json.Unmarshal(text, &refusal) == nil && (call.HTTP != 429 || isLedger || response.Header.Get("Retry-After") != "") {
 			call.Code, call.Message = intern(refusal.Error.Code), intern(refusal.Error.Message)
 			call.Share, call.Fits = intern(refusal.Error.Share), refusal.Error.Fits
+			if call.Code == "recovered" {
+				call.Notice = &refusal.Error.Notice
+			}
 		}
 	}
 	return call

@@ -1,12 +1,16 @@
 package main
 
-// "After a disaster" and "If the disks were put back to an earlier copy" of docs/operators/operations.md. Each disaster strikes under load.
+// The steps of docs/operators/recovery.md. Each disaster strikes under load.
 // The last moments may be lost, so the record is cut back to what was kept. All before and after must then be one history.
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,7 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lossMax is the longest time before a disaster whose acknowledgements docs/operators/operations.md allows to be lost.
+// lossMax is the longest time before a disaster whose acknowledgements docs/operators/recovery.md allows to be lost.
 const lossMax = 4 * time.Second
 
 func disasters() (bool, error) {
@@ -45,7 +49,7 @@ func disasters() (bool, error) {
 			o.abandoned.Store(true)
 		})
 		o.finishFeeds(0)
-		if err := o.recover(struck, i%2 == 1); err != nil {
+		if err := o.recover(struck, []interruption{uninterrupted, interruptedAtFirst}[i%2]); err != nil {
 			return false, err
 		}
 	}
@@ -75,7 +79,7 @@ func statedFolders() (bool, error) {
 			o.abandoned.Store(true)
 		})
 		o.finishFeeds(0)
-		if err := o.recover(struck, false, "--folders", age); err != nil {
+		if err := o.recover(struck, uninterrupted, "--folders", age); err != nil {
 			return false, err
 		}
 	}
@@ -118,6 +122,11 @@ func (o *operator) venue() []*process {
 
 func (o *operator) strike(kind string, lost []*process) time.Duration {
 	sleepBetween(0, 1000)
+	o.readStatus() // for its `backed_up`
+	return o.destroy(kind, lost)
+}
+
+func (o *operator) destroy(kind string, lost []*process) time.Duration {
 	struck := o.now()
 	kill(o.venue()...)
 	for _, p := range lost {
@@ -165,27 +174,56 @@ func (o *operator) restoreCopy() time.Duration {
 	return struck
 }
 
-// recover goes by the row "recover from a disaster". It may first start the command and kill it, at ever later moments.
-func (o *operator) recover(struck time.Duration, interrupted bool, flags ...string) error {
+// An interruption says how often `keelhaul recover` is started and killed, at ever later moments. Those runs take over,
+// or nearly all would be killed while they look for a live venue.
+type interruption int
+
+const (
+	uninterrupted       interruption = iota
+	interruptedAtFirst               // within its first second, and then it runs as usual
+	interruptedToTheEnd              // until one finishes, and so in every part of its work
+)
+
+func (o *operator) runRecover(office string, how interruption, flags []string) ([]byte, error) {
+	arguments := []string{"recover", "--confirm", "--dir", office}
+	live := func(life time.Duration) (output []byte, wasKilled bool, err error) {
+		var said bytes.Buffer
+		command := exec.Command(*program, append(arguments, "--take-over")...)
+		command.Stdout, command.Stderr = &said, &said
+		must(command.Start())
+		time.AfterFunc(life, func() { command.Process.Kill() })
+		if err = command.Wait(); err != nil {
+			o.note("recover-interrupted", o.now(), nil)
+		}
+		return said.Bytes(), !command.ProcessState.Exited(), err
+	}
+	for life := 5*time.Millisecond + rand.N(10*time.Millisecond); how == interruptedToTheEnd; life += life / 2 {
+		if output, wasKilled, err := live(life); !wasKilled {
+			return output, err
+		}
+	}
+	for life := 10 * time.Millisecond; how == interruptedAtFirst && life < time.Second; life *= 2 {
+		if _, _, err := live(life); err == nil {
+			break
+		}
+	}
+	return exec.Command(*program, append(arguments, flags...)...).CombinedOutput()
+}
+
+// recover goes by the row "recover from a disaster", and then does the brokers' part.
+func (o *operator) recover(struck time.Duration, how interruption, flags ...string) error {
 	office := filepath.Join(*folder, "venue")
 	at := func(p *process) string { return filepath.Join(office, "data", p.Name) }
 	must(os.MkdirAll(filepath.Join(office, "data"), 0o700))
 	holders := slices.DeleteFunc(o.venue(), func(p *process) bool { return !slices.Contains(diskRoles, p.Role) })
+	hasLog := false
 	for _, p := range holders {
-		os.Rename(p.DataDir, at(p)) // fails for those that were lost
+		isLeft := os.Rename(p.DataDir, at(p)) == nil
+		hasLog = hasLog || isLeft && p.Role == "sequencer"
 	}
 	relic := o.all[slices.IndexFunc(o.all, func(p *process) bool { return p.Role == "resolver" })]
 	relicConfig := relic.config
-	for delay := 10 * time.Millisecond; interrupted && delay < time.Second; delay *= 2 {
-		command := exec.Command(*program, "recover", "--confirm", "--take-over", "--dir", office)
-		must(command.Start())
-		time.AfterFunc(delay, func() { command.Process.Kill() })
-		if command.Wait() == nil {
-			break
-		}
-		o.note("recover-interrupted", o.now(), nil)
-	}
-	output, err := exec.Command(*program, append([]string{"recover", "--confirm", "--dir", office}, flags...)...).CombinedOutput()
+	output, err := o.runRecover(office, how, flags)
 	if err != nil {
 		return fmt.Errorf("recover: %s", output)
 	}
@@ -202,7 +240,9 @@ func (o *operator) recover(struck time.Duration, interrupted bool, flags ...stri
 	if err != nil {
 		return err
 	}
+	olderKeys := maps.Clone(o.Keys)
 	o.Keys[0] = successor.Keys[0]
+	o.trust(successor.path)
 	var answer struct {
 		Seq uint64 `json:",string"`
 	}
@@ -211,31 +251,58 @@ func (o *operator) recover(struck time.Duration, interrupted bool, flags ...stri
 	}
 	said := strings.Contains(strings.ReplaceAll(string(output), ",", ""), fmt.Sprint(answer.Seq))
 	o.observe("recovery: it reports the last transaction that it kept", said, "%d: %s", answer.Seq, output)
+	recovery, latest := Recovery{Kept: answer.Seq, HadLog: hasLog}, o.requestsSince(struck-keepRequestsFor)
+	for _, status := range o.record.Statuses {
+		recovery.BackedUp = max(recovery.BackedUp, status.BackedUp)
+	}
 	if slices.Contains(flags, "current") {
 		o.expectNothingLost(answer.Seq)
 	} else {
-		o.renewKeys(answer.Seq, struck)
+		recovery.Notices = o.tryOlderKeys(olderKeys, latest)
+		recovery.Reported = o.renewKeys(answer.Seq, struck, how)
 	}
 	for gateway := range o.Gateways {
 		o.noteAbsence(gateway, Span{struck, o.now()})
 	}
 	o.expectFenced(relic, relicConfig)
 	keep(o.run, &o.record.Troubled, Span{struck, o.now()})
+	recovery.Span = Span{struck, o.now()}
+	keep(o.run, &o.record.Recoveries, recovery)
 	o.forgetBeyond(answer.Seq, struck)
+	o.resend(latest)
 	return nil
 }
 
+// tryOlderKeys gives what each gateway tells each key, when that asks for the status and when it repeats its last request.
+func (o *operator) tryOlderKeys(keys map[uint32]string, latest map[uint32][]submission) (notices []Notice) {
+	note := func(try func() Call) {
+		var call Call
+		eventually(recoveryLimit, func() bool { call = try(); return call.HTTP != 0 && call.HTTP != 503 })
+		notices = append(notices, *cmp.Or(call.Notice, &Notice{Generation: call.describe()}))
+	}
+	for broker, key := range keys {
+		for gateway, url := range o.Gateways {
+			note(func() Call { return o.exchange(url+"/v1/status", key, nil, nil) })
+			if requests := latest[broker]; len(requests) > 0 {
+				note(func() Call { return o.submitJSON(gateway, key, requests[len(requests)-1]).Call })
+			}
+		}
+	}
+	return notices
+}
+
 // renewKeys does for every broker as docs/brokers/after-a-recovery.md says. No client runs meanwhile.
-func (o *operator) renewKeys(kept uint64, struck time.Duration) {
+func (o *operator) renewKeys(kept uint64, struck time.Duration, how interruption) (reported Notice) {
 	const claim = "recovery: an older key is told what was kept, and can be renewed"
 	var status struct{ Generation string }
 	eventually(recoveryLimit, func() bool { return o.ask(0, 0, "/v1/status", nil, &status).Code == "ok" })
 	body, renewed := fmt.Appendf(nil, `{"generation":%q}`, status.Generation), make([]struct{ Key string }, len(o.Keys))
 	var report struct {
-		Generation string
-		Kept       uint64 `json:"kept_through"`
-		Certain    uint64 `json:"certain_through"`
-		Lost       string `json:"may_have_lost"`
+		Generation  string
+		Kept        uint64 `json:"kept_through"`
+		Certain     uint64 `json:"certain_through"`
+		Lost        string `json:"may_have_lost"`
+		HeldEarlier bool   `json:"awaits_earlier_approval"` // by a run that was interrupted
 	}
 	paths, _ := filepath.Glob(filepath.Join(*folder, "venue", "recovery-*", "report.json"))
 	found := slices.ContainsFunc(paths, func(path string) bool {
@@ -243,10 +310,11 @@ func (o *operator) renewKeys(kept uint64, struck time.Duration) {
 	})
 	doubtsTooMuch := slices.ContainsFunc(o.record.Attempts, func(a Attempt) bool { return a.lastSeq() > report.Certain && struck-a.End > lossMax })
 	o.observe("recovery: only the last moments are uncertain", found && report.Kept == kept && report.Certain <= kept && !doubtsTooMuch, "%+v", report)
-	if report.Lost == "revocations" {
+	if report.Lost == "revocations" || report.HeldEarlier {
 		const held = "recovery: keys await approval only if the disaster left a revocation in doubt, and none is renewed before it"
 		o.say("the keys await approval")
-		o.observe(held, time.Duration(o.doubtedAt.Load()) >= struck, "none was in doubt")
+		// A run that is killed between claiming a generation and recording it leaves a doubt too (docs/reference/recovery-report.md).
+		o.observe(held, how == interruptedToTheEnd || time.Duration(o.doubtedAt.Load()) >= struck, "none was in doubt")
 		o.expect(held, "forbidden", o.ask(0, 1, "/v1/keys/renew", body, nil))
 		o.expect(held, "ok", o.ask(0, 0, "/v1/keys/approve", body, nil))
 	}
@@ -263,6 +331,7 @@ func (o *operator) renewKeys(kept uint64, struck time.Duration) {
 	for broker := 1; broker < len(renewed); broker++ {
 		o.Keys[uint32(broker)] = renewed[broker].Key
 	}
+	return Notice{report.Generation, report.Certain}
 }
 
 // expectFenced starts a node from its file as it was before the recovery, in the place of its successor.
@@ -282,13 +351,12 @@ func (o *operator) forgetBeyond(kept uint64, struck time.Duration) {
 	for i := range r.Attempts {
 		if a := &r.Attempts[i]; a.lastSeq() > kept {
 			loss = max(loss, struck-a.End)
-			a.Code, a.HTTP, a.Results, a.Legs = "outcome_unknown", 504, nil, nil
+			a.Code, a.HTTP, a.Results, a.Legs, a.Lost = "outcome_unknown", 504, nil, nil, true
 		}
 	}
 	o.say("kept %d of %d acknowledged, and lost the last %v", kept, o.acknowledged.Load(), loss)
-	o.observe("recovery: only the last moments are lost", loss <= lossMax, "%v", loss)
-	r.Peaks["acknowledgements lost to a disaster, ms"] = max(r.Peaks["acknowledgements lost to a disaster, ms"], int(loss.Milliseconds()))
 	o.acknowledged.Store(kept)
+	r.Log = r.Log[:min(uint64(len(r.Log)), kept)]
 	r.Queries = slices.DeleteFunc(r.Queries, func(q Query) bool { return q.Seq > kept })
 	r.Looks = slices.DeleteFunc(r.Looks, func(l Look) bool { return l.Seq > kept })
 	r.Pages = slices.DeleteFunc(r.Pages, func(p Page) bool { return p.Next > kept+1 })

@@ -53,8 +53,17 @@ func endurance() (bool, error) {
 	})
 }
 
-// slow lets a node run for a tenth of the time.
 func (o *operator) slow(p *process) {
+	o.slowDuring(p, func() {
+		o.expectService("service and settlement go on while one node is slow", p.Name)
+		if p.Role == "sequencer" || p.Role == "resolver" {
+			o.expectRelieved("a leader or a resolver that is stopped for 45 ms in 50 is relieved", p)
+		}
+	})
+}
+
+// slowDuring lets a node run for a tenth of the time.
+func (o *operator) slowDuring(p *process, meanwhile func()) {
 	o.with([]*process{p}, func(victims []*process) {
 		var over atomic.Bool
 		var brake sync.WaitGroup
@@ -66,10 +75,7 @@ func (o *operator) slow(p *process) {
 				p.signal(syscall.SIGCONT)
 			}
 		})
-		o.expectService("service and settlement go on while one node is slow", p.Name)
-		if p.Role == "sequencer" || p.Role == "resolver" {
-			o.expectRelieved("a leader or a resolver that is stopped for 45 ms in 50 is relieved", p)
-		}
+		meanwhile()
 		over.Store(true)
 		brake.Wait()
 		o.note("slow", began, victims)
@@ -109,12 +115,19 @@ func (o *operator) distance(gateway int) time.Duration {
 }
 
 func (o *operator) slowLinks(p *process) {
+	o.mistreatOne("slow-links", p, fmt.Sprint("delay_ms = ", linkDelay.Milliseconds()), func() {
+		o.expectRelieved("a leader, a resolver or a gateway whose links are slow is relieved", p)
+		o.expectService("service and settlement go on while one node is slow", p.Name)
+	})
+}
+
+// mistreatOne gives one node a [faults] table for a while.
+func (o *operator) mistreatOne(kind string, p *process, table string, meanwhile func()) {
 	began := o.now()
-	p.writeConfig(fmt.Sprintf("%s\n[faults]\ndelay_ms = %d\n", p.config, linkDelay.Milliseconds()))
-	o.expectRelieved("a leader, a resolver or a gateway whose links are slow is relieved", p)
-	o.expectService("service and settlement go on while one node is slow", p.Name)
+	p.writeConfig(p.config + "\n[faults]\n" + table + "\n")
+	meanwhile()
 	p.writeConfig(p.config)
-	o.note("slow-links", began, []*process{p})
+	o.note(kind, began, []*process{p})
 	time.Sleep(time.Second) // until it has read its file
 }
 
@@ -147,9 +160,12 @@ func (o *operator) stayAway() {
 	o.leanOn(claim, away...)
 }
 
+func (o *operator) shard(number uint64) []*process {
+	return slices.DeleteFunc(o.role("executor"), func(p *process) bool { return p.metric("shard") != number })
+}
+
 func (o *operator) loseShard() {
-	copies := slices.DeleteFunc(o.role("executor"), func(p *process) bool { return p.metric("shard") != 0 })
-	o.without("lost-shard", copies, func() { o.expectService("a shard that lost every executor is taken over", "without shard 0") })
+	o.without("lost-shard", o.shard(0), func() { o.expectService("a shard that lost every executor is taken over", "without shard 0") })
 }
 
 func (o *operator) loseSettlement() {

@@ -83,6 +83,7 @@ type shownEntry struct {
 	Time   string          `json:"time"`
 	Date   string          `json:"date"`
 	Legs   []shownLeg      `json:"legs"`
+	ID     string          `json:"id"`
 	Stream string          `json:"stream"`
 	Number uint64          `json:"number"`
 	Member *int            `json:"member"`
@@ -103,7 +104,14 @@ func (e *shownEntry) digest() Entry {
 		member = *e.Member
 	}
 	return Entry{Result{e.Seq, e.Amount, model.StatusNamed(e.Status)}, model.Fingerprint(e.Tx), milliseconds(e.Time),
-		digestTerms(e.Date, member), digestLegs(legsOf(e.Legs)), digestReference(e.Stream, e.Number)}
+		digestTerms(e.Date, member), digestLegs(legsOf(e.Legs)), digestReference(e.Stream, e.Number), digestReference(e.ID, 0)}
+}
+
+func digestPage(entries []Entry) (sum digest) {
+	for _, e := range entries {
+		sum = sum.add(e.Seq, e.Amount, uint64(e.Status), e.Fingerprint, uint64(e.Time), uint64(e.Terms), uint64(e.Legs), uint64(e.Reference), uint64(e.ID))
+	}
+	return sum
 }
 
 func (e *Entry) sighting() Sighting {

@@ -68,6 +68,10 @@ func (s *saboteur) minority(role string) []*process {
 	return nodes[rand.IntN(2):][:(len(nodes)-1)/2]
 }
 
+func (s *saboteur) allBut(nodes []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(s.all), func(p *process) bool { return slices.Contains(nodes, p) })
+}
+
 func (s *saboteur) note(kind string, began time.Duration, victims []*process) {
 	fault := Fault{Span{began, s.now()}, kind, nil}
 	for _, p := range victims {
@@ -94,20 +98,25 @@ func (s *saboteur) with(nodes []*process, action func([]*process)) {
 	}
 }
 
-// crash kills nodes, does something to their disks, and starts them. Half the time it kills them again as they recover.
+// keepDown kills nodes that the caller has to itself, does something to their disks, and starts them when meanwhile is done.
+func (s *saboteur) keepDown(kind string, victims []*process, damage func(*process), meanwhile func()) {
+	s.expectAlive(victims)
+	kill(victims...)
+	began := s.now()
+	for _, p := range victims {
+		if damage != nil {
+			damage(p)
+		}
+	}
+	meanwhile()
+	s.note(kind, began, victims)
+	start(victims...)
+}
+
+// crash keeps nodes down for a moment. Half the time it kills them again as they recover.
 func (s *saboteur) crash(kind string, nodes []*process, damage func(*process)) {
 	s.with(nodes, func(victims []*process) {
-		s.expectAlive(victims)
-		kill(victims...)
-		began := s.now()
-		for _, p := range victims {
-			if damage != nil {
-				damage(p)
-			}
-		}
-		sleepBetween(100, 1200)
-		s.note(kind, began, victims)
-		if start(victims...); rand.IntN(2) == 0 {
+		if s.keepDown(kind, victims, damage, func() { sleepBetween(100, 1200) }); rand.IntN(2) == 0 {
 			sleepBetween(30, 700)
 			kill(victims...)
 			s.note("kill-in-recovery", s.now(), victims)
@@ -301,7 +310,7 @@ func (s *saboteur) lesserFault(role string, draw int) {
 }
 
 // expectAlive fails the run if a node has ended by itself, unless its files were corrupted.
-// For that, docs/operators/operations.md says to empty its folder.
+// For that, docs/operators/disks.md says to empty its folder.
 func (s *saboteur) expectAlive(nodes []*process) {
 	for _, p := range nodes {
 		if p.alive() {

@@ -17,7 +17,7 @@ import (
 	"github.com/segmentio/encoding/json"
 )
 
-// A quiet feed has a comment every second, and docs/brokers/api.md says to leave a gateway that is silent for longer.
+// A quiet feed has a comment every second, and docs/brokers/feed.md says to leave a gateway that is silent for longer.
 const feedSilenceMax = 3 * time.Second
 
 type listener struct {
@@ -76,7 +76,8 @@ func (l *listener) connect(done func() bool) {
 	if len(l.Seen) > 0 {
 		lastID = l.Seen[len(l.Seen)-1].Seq
 	}
-	response, err := l.run.openFeed(ctx, l.run.anyGateway(), l.Broker, lastID)
+	gateway, began := l.run.anyGateway(), l.run.now()
+	response, err := l.run.openFeed(ctx, gateway, l.Broker, lastID)
 	if err != nil {
 		return
 	}
@@ -87,6 +88,7 @@ func (l *listener) connect(done func() bool) {
 		return
 	}
 	l.Connections++
+	l.Visits = append(l.Visits, Visit{Span{began, l.run.now()}, gateway, l.Next})
 	var id uint64
 	var data []byte
 	for lines := bufio.NewReaderSize(response.Body, 1<<16); !done(); silence.Reset(feedSilenceMax) {

@@ -5,8 +5,9 @@ go 1.26.8
 require (
 	github.com/parquet-go/parquet-go v0.25.1
 	github.com/segmentio/encoding v0.5.4
+	github.com/tetratelabs/wazero v1.12.0
 	github.com/zeebo/blake3 v0.2.4
-	golang.org/x/sys v0.21.0
+	golang.org/x/sys v0.44.0
 )
 
 require (

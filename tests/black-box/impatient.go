@@ -4,6 +4,8 @@ package main
 // Other nodes are killed, paused and cut off meanwhile, and the record shows whether anything was lost.
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +33,7 @@ func upgrade() (bool, error) {
 	return operate(firstMachines, func(*process) {}, func(o *operator) (plays []func()) {
 		for _, build := range []string{*successor, *program, *successor} {
 			plays = append(plays, func() {
-				o.inTurn("upgraded-in-turn", o.all, func(p *process) { p.Command[0] = build })
+				o.inTurn("upgraded-in-turn", o.all, func(p *process) { o.install(p, build) })
 				o.expectService("upgrade: service and settlement go on", build)
 			})
 		}
@@ -40,6 +42,20 @@ func upgrade() (bool, error) {
 		}
 		return plays
 	})
+}
+
+// install gives a stopped node another build. The record says when each gateway had the later one.
+func (o *operator) install(p *process, build string) {
+	p.Command[0] = build
+	gateway := slices.Index(o.Gateways, p.URL)
+	for i := range o.record.Upgrades {
+		if last := &o.record.Upgrades[i]; last.Server == gateway {
+			last.End = min(last.End, o.now())
+		}
+	}
+	if gateway >= 0 && build == *successor {
+		o.record.Upgrades = append(o.record.Upgrades, Upgrade{Span{o.now(), math.MaxInt64}, gateway})
+	}
 }
 
 // activate raises the feature level in the midst of a surge, so that the resolvers meet it while they execute in parallel.

@@ -143,6 +143,7 @@ func (r *run) awaitFollower() {
 		if lines := r.record.Followed; len(lines) > 0 {
 			last = lines[len(lines)-1]
 		}
-		return last.Transactions == uint64(len(r.record.Log))
+		isRunning := (&process{node: &node{Pid: r.follower.Process.Pid}}).alive()
+		return isRunning && (last.Transactions == uint64(len(r.record.Log)) || !r.record.Drained && last.Transactions >= max(r.published, 1))
 	}), "it is at %+v", &last)
 }

@@ -1,6 +1,6 @@
 package main
 
-// "Limits" and "gRPC" of docs/brokers/api.md, on a quiet cluster. Each limit is tried from both sides.
+// "Limits" and "gRPC" of docs/reference/api.md, on a quiet cluster. Each limit is tried from both sides.
 
 import (
 	"encoding/json"

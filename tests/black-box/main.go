@@ -16,8 +16,8 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|folders|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
-       independent-check surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
+       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|folders|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers|recoveries --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check chaos|customer|surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
 It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
@@ -29,7 +29,11 @@ var (
 	folder     = flag.String("dir", "", "local: where to put the cluster")
 	rounds     = flag.Int("rounds", 20, "rounds of faults; for local, 20 play every kind once")
 	cluster    = flag.String("cluster", "cluster.json", "remote: the file of a new cluster")
-	seconds    = flag.Int("seconds", 120, "remote: how long the load runs")
+	seconds    = flag.Int("seconds", 120, "remote, customer: how long the load runs")
+	gentle     = flag.Int("gentle", 0, "remote, with --workload: in this many first seconds at most one machine is faulty at a time, so every request must be served")
+	workload   = flag.String("workload", "", "honest brokers send this workload of `keelhaul workload`, in place of the usual cast")
+	faultKinds = flag.String("faults", "", "customer: usual, rough, pools or disaster; chaos, recoveries: only these kinds, with commas between")
+	ids        = flag.Bool("ids", false, "half as many transactions again are sent with ids, of which some are repeated, misused or too old")
 	quiet      = flag.Int("quiet", 30, "remote: no fault is in force in this many last seconds of the load")
 	drain      = flag.Bool("drain", false, "remote: wait until every body is final, and not only every header")
 	pruning    = flag.Bool("pruning", false, "the archives are set to keep little, so old results may be gone, and the log is exported")
@@ -40,7 +44,7 @@ var (
 	follow     = flag.Bool("follow", false, "an audit follows the ledger throughout")
 	smallDisks = flag.Bool("small-disks", false, "endurance: mount disks in memory, to fill them; for a mount namespace of its own")
 	rate       = flag.Float64("rate", 40000, "transactions offered a second, besides the bursts")
-	accounts   = flag.Uint("accounts", 20000, "a multiple of 20,000, up to 600,000")
+	accounts   = flag.Uint("accounts", 20000, "a multiple of 20,000, up to 600,000; with --workload, any number")
 	seed       = flag.Uint64("seed", 1, "fixes each request's contents, and the order of the rounds")
 	store      = flag.String("store", "", "the folder of the venue's store, or of a copy; local has its own, and without one the store's files are not read")
 	recordPath = flag.String("record", "", "the record's file")
@@ -51,6 +55,7 @@ func main() {
 		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters, "folders": statedFolders,
 		"archives": archives, "halt": haltAmidRotation, "surges": surging, "bucket": failingBucket, "catchup": catchingUp,
 		"stranded": strandedReads, "overload": overloadOfPlainCalls, "thefts": thefts, "sessions": pausedSessions, "markers": folderMarkers,
+		"chaos": chaos, "recoveries": recoveries, "customer": customer,
 		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)
@@ -137,10 +142,11 @@ func (s *saboteur) underLoad(faults func()) (bool, error) {
 	s.load(*rate, faults)
 	// What is read back must come from the disks.
 	s.round(card{func() { s.crash("kill-everything", s.all, nil) }, true})
-	s.collect(true)
+	s.collect(!s.record.Honest)
 	s.lingering.Wait()
 	if *follow {
 		s.awaitFollower()
+		s.follower.Process.Kill()
 	}
 	s.expectAlive(s.all)
 	kill(s.all...)
@@ -153,21 +159,21 @@ func remote() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	var over, loadOver atomic.Bool
-	var watchers, follower sync.WaitGroup
+	var over atomic.Bool
+	var watchers sync.WaitGroup
 	for gateway := range r.Gateways {
 		watchers.Go(func() { r.watchGateway(gateway, over.Load) })
 	}
-	follower.Go(func() { r.followLog(loadOver.Load) })
-	r.load(*rate, func() {
+	r.reserveLog()
+	awaitFaults := func() {
+		r.record.Gentle = []Span{{r.now(), r.now() + time.Duration(*gentle)*time.Second}}
 		time.Sleep(time.Duration(*seconds-*quiet) * time.Second)
 		r.say("FAULTS MUST BE OVER")
 		// Half of the quiet time is left for recovery.
 		r.record.Troubled = []Span{{0, r.now() + time.Duration(*quiet)*time.Second/2}}
 		time.Sleep(time.Duration(*quiet) * time.Second)
-	})
-	loadOver.Store(true)
-	follower.Wait()
+	}
+	r.followLogDuring(func() { r.load(*rate, awaitFaults) })
 	for _, n := range r.Nodes {
 		if !eventually(recoveryLimit, func() bool { return r.exchange(n.URL+"/health", "", nil, nil).HTTP == 200 }) {
 			r.fail("%s is not healthy %v after the last fault", n.Name, recoveryLimit)

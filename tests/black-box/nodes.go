@@ -1,12 +1,13 @@
 package main
 
-// The means to hurt a local cluster: signals, files, and the [faults] table of docs/operators/operations.md.
+// The means to hurt a local cluster: signals, files, and the [faults] table of docs/operators/rehearsing.md.
 
 import (
 	"bytes"
+	cryptorand "crypto/rand"
 	"fmt"
-	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -92,28 +93,82 @@ func (p *process) oldDisk() {
 	must(os.CopyFS(p.DataDir, os.DirFS(p.DataDir+".old")))
 }
 
-// eachFile opens the node's files that hold something. Zeros at the end do not count, as damage there would be wasted.
-func (p *process) eachFile(damage func(file *os.File, size int64)) {
-	p.damaged = true
-	filepath.WalkDir(p.DataDir, func(path string, _ fs.DirEntry, _ error) error {
-		if file, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-			contents, _ := io.ReadAll(file)
-			if size := len(bytes.TrimRight(contents, "\x00")); size > 0 {
-				damage(file, int64(size))
-			}
-			file.Close()
+// A dataFile holds something. Zeros at its end do not count, as damage there would be wasted.
+type dataFile struct {
+	path    string
+	size    int64
+	written time.Time
+}
+
+// dataFiles lists those under a folder, the newest first.
+func dataFiles(folder string) (files []dataFile) {
+	filepath.Walk(folder, func(path string, about fs.FileInfo, _ error) error {
+		contents, _ := os.ReadFile(path)
+		if size := len(bytes.TrimRight(contents, "\x00")); size > 0 && about != nil {
+			files = append(files, dataFile{path, int64(size), about.ModTime()})
 		}
 		return nil
 	})
+	slices.SortFunc(files, func(a, b dataFile) int { return b.written.Compare(a.written) })
+	return files
+}
+
+// damageFirst opens some of the files, of which a running node may have deleted any.
+func damageFirst(count int, files []dataFile, damage func(file *os.File, size int64)) {
+	for _, each := range files[:min(count, len(files))] {
+		if file, err := os.OpenFile(each.path, os.O_RDWR, 0); err == nil {
+			damage(file, each.size)
+			file.Close()
+		}
+	}
+}
+
+// eachFile damages even the files that name the folder, so the node may refuse to start.
+func (p *process) eachFile(damage func(file *os.File, size int64)) {
+	p.damaged = true
+	damageFirst(math.MaxInt, dataFiles(p.DataDir), damage)
+}
+
+func flipBit(file *os.File, size int64) {
+	one, at := []byte{0}, rand.Int64N(size)
+	if _, err := file.ReadAt(one, at); err == nil {
+		one[0] ^= 1 << rand.IntN(8)
+		file.WriteAt(one, at)
+	}
 }
 
 func (p *process) flipBits() {
 	p.eachFile(func(file *os.File, size int64) {
-		one, at := []byte{0}, rand.Int64N(size)
-		if _, err := file.ReadAt(one, at); err == nil && rand.IntN(3) > 0 {
-			one[0] ^= 1 << rand.IntN(8)
-			file.WriteAt(one, at)
+		if rand.IntN(3) > 0 {
+			flipBit(file, size)
 		}
+	})
+}
+
+// A torn write reaches no further than a page.
+const tearBytesMax = 4096
+
+func (p *process) diskFiles() []dataFile { return dataFiles(filepath.Join(p.DataDir, "disk")) }
+
+// flipFourBits is likely to touch a log, a checkpoint and history alike.
+func (p *process) flipFourBits() {
+	files := p.diskFiles()
+	rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	damageFirst(4, files, flipBit)
+}
+
+// tearNewestFile takes an end away that was synced.
+func (p *process) tearNewestFile() {
+	damageFirst(1, p.diskFiles(), func(file *os.File, size int64) { must(file.Truncate(max(0, size-1-rand.Int64N(tearBytesMax)))) })
+}
+
+// endNewestFileInRubbish is a write that a loss of power cut short. Nothing that was synced is lost.
+func (p *process) endNewestFileInRubbish() {
+	damageFirst(1, p.diskFiles(), func(file *os.File, size int64) {
+		rubbish := make([]byte, 1+rand.IntN(tearBytesMax))
+		cryptorand.Read(rubbish)
+		_, err := file.WriteAt(rubbish, size)
+		must(err)
 	})
 }
 

@@ -177,7 +177,7 @@ func (o *operator) becomesFinal(target uint64, limit time.Duration) bool {
 	})
 }
 
-// settlingLimit is longer only while every node that compresses is still encoding again what was published before it restarted (docs/auditors/settlement.md).
+// settlingLimit is longer only while every node that compresses is still encoding again what was published before it restarted (docs/internals/posting.md).
 func (o *operator) settlingLimit() time.Duration {
 	published := o.readStatus().Published
 	if slices.ContainsFunc(o.all, func(p *process) bool {
@@ -190,13 +190,7 @@ func (o *operator) settlingLimit() time.Duration {
 
 // without kills some nodes for a while.
 func (o *operator) without(kind string, nodes []*process, meanwhile func()) {
-	o.with(nodes, func(victims []*process) {
-		kill(victims...)
-		began := o.now()
-		meanwhile()
-		o.note(kind, began, victims)
-		start(victims...)
-	})
+	o.with(nodes, func(victims []*process) { o.keepDown(kind, victims, nil, meanwhile) })
 }
 
 // leanOn takes away as many of each node's peers as its role can spare, so that service depends on that node.

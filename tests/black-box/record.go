@@ -26,8 +26,30 @@ type Call struct {
 	Span
 	Server, HTTP  int
 	Code, Message string
-	Share         string // the share that a refusal names
-	Fits          int    // how many transactions would have been taken, with `too_large`
+	Share         string  // the share that a refusal names
+	Fits          int     // how many transactions would have been taken, with `too_large`
+	Notice        *Notice // what `recovered` says
+}
+
+// A Notice tells a broker of a recovery.
+type Notice struct {
+	Generation  string
+	KeptThrough uint64 `json:"kept_through,string"`
+}
+
+// A Recovery lasts from the disaster until the brokers have their keys again.
+type Recovery struct {
+	Span
+	HadLog         bool     // some sequencer's folder was left
+	Kept, BackedUp uint64   // the log's end afterwards, and the highest `backed_up` before
+	Reported       Notice   // by `recover`
+	Notices        []Notice // to each older key, by each gateway
+}
+
+// A Reread has digests of a page of the log as it was first read, and as it was after the last fault.
+type Reread struct {
+	From          uint64
+	Before, After digest
 }
 
 // library is the Server of a call through one of Keelhaul's own clients, which may try many gateways for long.
@@ -57,6 +79,8 @@ type Chunk struct {
 	Costly       bool   // its transactions are groups that call a costly rule as often as they may
 	Rare         bool   // it concerns the rare broker
 	Piece        Piece
+	ID           string // its request's id, if the check chose that
+	Text         string // its transactions, one to a line, unless they follow from the seed
 }
 
 // A Piece says which part of another chunk this one is, if that was sent again in pieces under the same numbers.
@@ -72,9 +96,11 @@ func (c *Chunk) mayBeTaken() bool {
 // An Attempt is one POST /v1/transactions, of one chunk or of two that are adjacent in a stream.
 type Attempt struct {
 	Call
-	Chunks  []int
-	Results []Result
-	Legs    []uint32 // a digest of each result's legs, if they were asked for
+	Chunks   []int
+	Results  []Result
+	Legs     []uint32 // a digest of each result's legs, if they were asked for
+	Replayed bool
+	Lost     bool // it was acknowledged, beyond what a recovery then kept
 }
 
 // A Result is one transaction's acknowledgement.
@@ -90,6 +116,7 @@ type Entry struct {
 	Fingerprint            uint64
 	Time                   int64  // Unix milliseconds
 	Terms, Legs, Reference uint32 // digests: of the date and the failed member, of the legs, and of the stream and number
+	ID                     uint32 // a digest of its request's id
 }
 
 // A Sighting is an entry in less room. Common is a digest of what is the same for every reader.
@@ -106,6 +133,20 @@ type Feed struct {
 	Seen        []Sighting
 	Balances    map[Book]int64 // made from those entries alone
 	Disorders   []string
+	Visits      []Visit
+}
+
+// A Visit is one connection of a feed. Its span ends as the gateway accepts it.
+type Visit struct {
+	Span
+	Server int
+	From   uint64
+}
+
+// An Upgrade is a time in which a gateway ran the later release, if it ran at all.
+type Upgrade struct {
+	Span
+	Server int
 }
 
 // A Statement is one GET /v1/accounts/A/statement.
@@ -175,6 +216,7 @@ type Position struct {
 type Status struct {
 	Call
 	Sequenced, Executed, Anchored, Published, Final, Stored uint64 `json:",string"`
+	BackedUp                                                uint64 `json:"backed_up,string"`
 	HasFinal                                                bool   `json:"-"` // a gateway leaves out what it cannot know
 	Batch                                                   struct {
 		Number uint64
@@ -264,6 +306,8 @@ type Record struct {
 	World
 	Pruning     bool // the archives were told to keep less than the promised 10 minutes
 	Upgraded    bool // the venue began with an earlier release
+	Honest      bool // the load is a market in which nobody misbehaves
+	Upgrades    []Upgrade
 	Began       time.Time
 	Load        Span
 	Chunks      []Chunk
@@ -288,13 +332,16 @@ type Record struct {
 	Peaks map[string]int // the highest value that any node showed for some metrics
 
 	Faults       []Fault
-	Troubled     []Span         // when something may have been wrong
+	Troubled     []Span // when something may have been wrong
+	Gentle       []Span // when an honest market met at most one fault at a time
+	Recoveries   []Recovery
 	Absences     map[int][]Span // when each gateway was down, paused or out of reach
 	Observations []Observation
 	Failures     []string // what did not come back, or ended by itself
 
 	// Read after the last fault.
 	Log         []Entry
+	Rereads     []Reread
 	Chain       []LedgerEntry
 	Key         PublishedKey
 	Audit       *Audit

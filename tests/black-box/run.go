@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -37,8 +38,16 @@ func (r *run) setUp() error {
 	}
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	chunk := r.newChunk(Chunk{Kind: "set-up", Stream: "set-up", First: 1, Count: 1 + len(r.record.setUp())})
-	if !eventually(recoveryLimit, func() bool { answer, _ := r.settle(&calls, chunk); return answer.Code == "ok" }) {
+	if r.record.Honest {
+		return r.setUpMarket(&calls)
+	}
+	return r.settleSetUp(&calls, Chunk{First: 1, Count: 1 + len(r.record.setUp())})
+}
+
+func (r *run) settleSetUp(calls *sync.WaitGroup, part Chunk) error {
+	part.Kind, part.Stream = "set-up", "set-up"
+	chunk := r.newChunk(part)
+	if !eventually(recoveryLimit, func() bool { answer, _ := r.settle(calls, chunk); return answer.Code == "ok" }) {
 		return errors.New("the set-up was not acknowledged")
 	}
 	return nil
@@ -50,10 +59,15 @@ func (r *run) load(rate float64, meanwhile func()) {
 	r.record.Load.Start = cmp.Or(r.record.Load.Start, r.now())
 	r.stopping.Store(false)
 	r.abandoned.Store(false)
-	r.finishFeeds = r.listen()
 	r.say("LOAD BEGINS at Unix time %d", time.Now().Unix())
-	r.startWriters(&calls, rate)
-	r.startReaders(&calls)
+	if r.record.Honest {
+		r.finishFeeds = func(uint64) {}
+		r.startMarket(&calls, rate)
+	} else {
+		r.finishFeeds = r.listen()
+		r.startWriters(&calls, rate)
+		r.startReaders(&calls)
+	}
 	if *batches {
 		r.startBatches(&calls)
 	}
@@ -91,7 +105,9 @@ func (r *run) collect(drain bool) {
 	if r.record.Pruning {
 		r.exportLog()
 	}
-	r.collectStatements()
+	if !r.record.Honest {
+		r.collectStatements()
+	}
 	r.collectBalances()
 	if r.program != "" {
 		r.exportBalances()
@@ -130,16 +146,26 @@ func (r *run) extendLog(last uint64) {
 	r.readLog(first, last, func(from uint64, entries []Entry) { copy(r.record.Log[from-1:], entries) })
 }
 
-// followLog reads the log while the load runs, so that a long run's verdict need not wait for that.
-// The room for it is mapped and not allocated, as only the part that gets used should count as memory.
-func (r *run) followLog(over func() bool) {
+// reserveLog makes room for a long run's log. It is mapped and not allocated, as only the part that gets used should count as memory.
+func (r *run) reserveLog() {
 	const entriesMax = 1 << 30
 	room, err := syscall.Mmap(-1, 0, entriesMax*int(unsafe.Sizeof(Entry{})), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
 	must(err)
 	r.record.Log = unsafe.Slice((*Entry)(unsafe.Pointer(&room[0])), entriesMax)[:0]
-	for ; !over(); time.Sleep(200 * time.Millisecond) {
-		r.extendLog(r.acknowledged.Load())
-	}
+}
+
+// followLogDuring reads the log as it grows, so that the verdict need not wait for that, and a later change of it shows.
+func (r *run) followLogDuring(meanwhile func()) {
+	var over atomic.Bool
+	var follower sync.WaitGroup
+	follower.Go(func() {
+		for ; !over.Load(); time.Sleep(200 * time.Millisecond) {
+			r.extendLog(r.acknowledged.Load())
+		}
+	})
+	meanwhile()
+	over.Store(true)
+	follower.Wait()
 }
 
 // collectLog reads the whole log after the last fault. What was read before is read again, and must not have changed.
@@ -153,8 +179,7 @@ func (r *run) collectLog(last uint64) {
 	if early > 0 {
 		r.lingering.Go(func() {
 			r.readLog(1, early, func(from uint64, entries []Entry) {
-				same := slices.Equal(entries, r.record.Log[from-1:][:len(entries)])
-				r.observe("1 after the last fault, each page of the log is as it was before", same, "the one from %d differs", from)
+				keep(r, &r.record.Rereads, Reread{from, digestPage(r.record.Log[from-1:][:len(entries)]), digestPage(entries)})
 			})
 			r.say("read the log again")
 		})
@@ -265,6 +290,7 @@ func (r *run) collectLedger(last uint64, drain bool) {
 	}) {
 		r.fail("after %v the final chain anchors %d and publishes %d of %d", settlementLimit, reached.anchored.seq, reached.published.seq, last)
 	}
+	r.published = reached.published.seq
 	r.collectKey()
 	r.say("read the ledger: %d anchored and %d published for good", reached.anchored.seq, reached.published.seq)
 	if r.program == "" {

@@ -1,6 +1,6 @@
 package main
 
-// "One broker against the rest" of docs/operators/security.md: what one may hold at a gateway, and that the others are served meanwhile.
+// "Each broker" of docs/reference/gateway-budgets.md: what one may hold at a gateway, and that the others are served meanwhile.
 
 import (
 	"bufio"

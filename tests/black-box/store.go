@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -150,8 +151,13 @@ func (r *run) readStore() {
 }
 
 func (r *run) collectStore(last uint64) {
-	if !eventually(settlementLimit, func() bool { return r.readStatus().Stored >= last }) {
-		r.fail("after %v the store has %d of %d", settlementLimit, r.readStatus().Stored, last)
+	var status Status
+	limit := settlementLimit
+	if r.record.Honest {
+		limit = 3 * time.Minute
+	}
+	if !eventually(limit, func() bool { status = r.readStatus(); return min(status.Stored, status.BackedUp) >= last }) {
+		r.fail("after %v the store has %d, and its backup %d, of %d", limit, status.Stored, status.BackedUp, last)
 	}
 	if r.store != "" {
 		r.readStore()

@@ -45,7 +45,7 @@ func falseRoot() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	newSaboteur(r).postFalsehood("a false root fails the audit, and is upheld when challenged", true, func(entry LedgerEntry, p posting) ([]byte, uint64) {
+	newSaboteur(r).postFalsehood("a false root fails the audit, and is upheld when challenged", func(entry LedgerEntry, p posting) ([]byte, uint64) {
 		honest := p.headers[len(p.headers)-1]
 		forged := honest
 		forged.root[0]++
@@ -229,7 +229,7 @@ func (r *run) newestEntry() (newest LedgerEntry) {
 // falseBody leaves the headers as the venue made them, so that only the audit can tell that something is wrong.
 func (s *saboteur) falseBody() {
 	const claim = "a false body fails the audit, is upheld when challenged, and halts the venue, whose reads go on"
-	s.postFalsehood(claim, false, func(entry LedgerEntry, p posting) ([]byte, uint64) {
+	s.postFalsehood(claim, func(entry LedgerEntry, p posting) ([]byte, uint64) {
 		var stream []byte
 		for height := uint64(1); height < entry.Height; height++ {
 			_, entries := s.readLedger(height)
@@ -255,7 +255,7 @@ func (s *saboteur) falseBody() {
 }
 
 // postFalsehood plays a dishonest venue: it takes back the newest entry, and signs and posts a forgery of it, in which one batch is wrong.
-func (s *saboteur) postFalsehood(claim string, haltsUnasked bool, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
+func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
 	entry, posters := s.newestEntry(), s.role("poster")
 	p, err := parsePosting(entry.Payload)
 	must(err)
@@ -269,12 +269,9 @@ func (s *saboteur) postFalsehood(claim string, haltsUnasked bool, forge func(Led
 	start(posters...)
 	for _, referee := range s.role("referee") {
 		alerts := eventually(time.Minute, func() bool {
-			if haltsUnasked {
-				return referee.metric("wrong_batch") == batch && referee.metric("challenges_upheld_total") > 0
-			}
-			return referee.metric("wrong_batch") == batch && s.exchange(referee.URL+"/health", "", nil, nil).HTTP == 503
+			return referee.metric("wrong_batch") == batch && referee.metric("challenges_upheld_total") > 0
 		})
-		s.observe("the referee alerts before anybody challenges", alerts, "%s", referee.Name)
+		s.observe("the referee alerts, and gives its verdict, before anybody challenges", alerts, "%s", referee.Name)
 	}
 	s.command(claim, 0, "Upheld", "challenge", "--cluster", s.path, "--batch", fmt.Sprint(batch))
 	s.command(claim, 1, fmt.Sprintf(`"wrong_batch":%d`, batch), "audit", "--cluster", s.path, "--json")

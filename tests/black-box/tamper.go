@@ -3,6 +3,7 @@ package main
 // Proof that the checks can fail: each forgery of a good record must change it, and break the claim that it aims at.
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keelhaul/independent-check/model"
 )
 
 // middle picks from the later half of a list the first item that fits.
@@ -22,9 +25,14 @@ func middle[T any](list []T, fits func(*T) bool) *T {
 	panic("the record has nothing to forge")
 }
 
+// looseAck is the answer to a request without a stream, which was sent once. In a market, it had to be served.
 func looseAck(r *Record) *Attempt {
+	copies := make([]int, len(r.Chunks))
+	for _, a := range r.Attempts {
+		copies[a.Chunks[0]]++
+	}
 	return middle(r.Attempts, func(a *Attempt) bool {
-		return len(a.Results) > 1 && len(a.Chunks) == 1 && r.Chunks[a.Chunks[0]].Stream == ""
+		return len(a.Results) > 1 && len(a.Chunks) == 1 && r.Chunks[a.Chunks[0]].Stream == "" && copies[a.Chunks[0]] == 1 && (!r.Honest || r.isGentle(a))
 	})
 }
 
@@ -46,14 +54,62 @@ func foreignSighting(r *Record, differs func(*Sighting, *Entry) bool) *Sighting 
 	return middle(feed.Seen, func(s *Sighting) bool { return differs(s, &r.Log[s.Seq-1]) })
 }
 
+// entryWithHeaders is from the chain's first half, and its first batch changes the state.
 func entryWithHeaders(r *Record) *LedgerEntry {
-	return middle(r.Chain, func(e *LedgerEntry) bool { p, _ := parsePosting(e.Payload); return len(p.headers) > 0 })
+	return middle(r.Chain[:len(r.Chain)/2], func(e *LedgerEntry) bool {
+		p, _ := parsePosting(e.Payload)
+		return len(p.headers) > 0 && p.headers[0].root != p.headers[0].previousRoot
+	})
 }
 
-var forgeries = []struct {
+func spoilHeader(r *Record, choose func(header) model.Hash) {
+	entry := entryWithHeaders(r)
+	p, _ := parsePosting(entry.Payload)
+	hash := choose(p.headers[0])
+	entry.Payload[bytes.Index(entry.Payload, hash[:])]++
+}
+
+type forgery struct {
 	name, breaks string
 	forge        func(*Record)
-}{
+}
+
+// forgeriesOf gives those for which a record has the material.
+func forgeriesOf(r *Record) []forgery {
+	if !r.Honest {
+		return slices.Concat(forgeries, forgeriesOfTheUsualCast)
+	} else if len(r.Recoveries) == 0 {
+		return slices.Concat(forgeries, forgeriesOfAMarket)
+	}
+	return slices.Concat(forgeries, forgeriesOfAMarket, forgeriesOfARecovery)
+}
+
+var forgeriesOfAMarket = []forgery{
+	{"log a request that nobody sent", "whole requests that were sent", func(r *Record) { r.Chunks[looseAck(r).Chunks[0]].ID = newID(0) }},
+	{"log part of a request under another id", "each transaction as it was sent", func(r *Record) { r.Log[looseAck(r).lastSeq()-1].ID++ }},
+	{"rewrite a page", "as it was before", func(r *Record) { r.Rereads[0].After++ }},
+	{"call a first copy replayed", "is called replayed", func(r *Record) { looseAck(r).Replayed = true }},
+	{"leave a request in doubt", "ends in results or expired", func(r *Record) { looseAck(r).Code = "outcome_unknown" }},
+	{"let a fresh id expire", "not called expired", func(r *Record) { looseAck(r).Code = "expired" }},
+	{"sequence an id that has expired", "expired is not in the log", func(r *Record) { looseAck(r).Code = "expired" }},
+	{"brake an honest market", "no brake", func(r *Record) { looseAck(r).Code = "settlement_backlog" }},
+	{"refuse without a fault", "every request is acknowledged", func(r *Record) { looseAck(r).Code = "unavailable" }},
+	{"be overloaded without a fault", "refused as overloaded", func(r *Record) { looseAck(r).Code = "overloaded" }},
+}
+
+var forgeriesOfARecovery = []forgery{
+	{"lose what was backed up", "backed up is kept", func(r *Record) { r.Recoveries[0].BackedUp = r.Recoveries[0].Kept + 1 }},
+	{"lose an answer of long ago", "only the last moments are lost", func(r *Record) { r.Attempts[0].Lost = true }},
+	{"give a notice unlike the report", "what the report says", func(r *Record) { r.Recoveries[0].Notices[0].KeptThrough++ }},
+	{"never make a loss good", "applied anew", func(r *Record) { a := looseAck(r); a.Code, a.Lost = "outcome_unknown", true }},
+}
+
+var forgeries = []forgery{
+	{"acknowledge another number", "an acknowledgement is in the last log", func(r *Record) { looseAck(r).Results[0].Seq-- }},
+	{"end the chain early", "the chain reaches the end", func(r *Record) { r.Chain = r.Chain[:entryWithHeaders(r).Height-1] }},
+	{"follow to another root", "`audit --follow`", func(r *Record) { r.Followed[len(r.Followed)-1].Root = r.Followed[0].Root }},
+	{"tell of a recovery that never was", "the right one", func(r *Record) { a := looseAck(r); a.Code, a.HTTP = "recovered", 409 }},
+	{"leave a node down", "heals by itself", func(r *Record) { r.Failures = append(r.Failures, "archive-0 is not healthy") }},
 	{"lose the log's tail", "an acknowledgement is in the last log", func(r *Record) { r.Log = r.Log[:looseAck(r).Results[0].Seq-1] }},
 	{"change an acknowledged amount", "an acknowledgement is in the last log", func(r *Record) { looseAck(r).Results[1].Amount++ }},
 	{"apply a request twice", "nothing is applied twice", func(r *Record) {
@@ -79,15 +135,18 @@ var forgeries = []struct {
 		q.Holdings[q.Accounts[len(q.Accounts)-1]][0].Amount++
 	}},
 	{"serve a stale read", "query covers all that was acknowledged", func(r *Record) { goodQuery(r).Start = r.Load.End }},
+	{"post an entry twice", "each batch follows the one before", func(r *Record) { r.Chain = append(r.Chain, *entryWithHeaders(r)) }},
+	{"post a wrong root", "every root on the ledger", func(r *Record) { spoilHeader(r, func(h header) model.Hash { return h.root }) }},
+	{"post a wrong root before", "each batch follows the one before", func(r *Record) { spoilHeader(r, func(h header) model.Hash { return h.previousRoot }) }},
+	{"post the hash of other transactions", "has the hashes of what was sent", func(r *Record) { spoilHeader(r, func(h header) model.Hash { return h.transactions }) }},
+	{"post the hash of other results", "has the hashes of what was sent", func(r *Record) { spoilHeader(r, func(h header) model.Hash { return h.result }) }},
+	{"skip an entry's batches", "each batch follows the one before", func(r *Record) { entryWithHeaders(r).Author = "public" }},
+}
+
+var forgeriesOfTheUsualCast = []forgery{
 	{"hide an entry of a page", "a page of the log", func(r *Record) {
 		page := middle(r.Pages, func(p *Page) bool { return p.Broker == 0 && len(p.Entries) > 1 })
 		page.Entries = page.Entries[1:]
-	}},
-	{"post an entry twice", "each batch follows the one before", func(r *Record) { r.Chain = append(r.Chain, *entryWithHeaders(r)) }},
-	{"post a wrong root", "every root on the ledger", func(r *Record) {
-		entry := entryWithHeaders(r)
-		p, _ := parsePosting(entry.Payload)
-		entry.Payload[strings.LastIndex(string(entry.Payload), string(p.headers[0].root[:]))]++ // the root before may be the same
 	}},
 	{"change a final body", "what was final stays", func(r *Record) {
 		for _, entry := range r.Chain {
@@ -101,10 +160,10 @@ var forgeries = []struct {
 	}},
 	{"export other balances", "`export balances` writes", func(r *Record) { r.Exports[0].Digest[0]++ }},
 	{"export old balances", "`export balances` covers", func(r *Record) { r.Exports[0].Seq-- }},
-	{"follow to another root", "`audit --follow`", func(r *Record) { r.Followed[len(r.Followed)-1].Root = r.Followed[0].Root }},
 	{"stop for a change", "changes need no stop", func(r *Record) { r.Faults = []Fault{{r.Load, "change-all", nil}} }},
 	{"answer late", "within 5 s", func(r *Record) { r.Absences = nil; looseAck(r).End += 5 * time.Second }},
 	{"acknowledge without a majority", "nothing new is acknowledged", func(r *Record) { r.Faults = []Fault{{r.Load, "lost-majority", nil}} }},
+	{"acknowledge without a majority, amid other faults", "nothing new is acknowledged", func(r *Record) { r.Faults = []Fault{{r.Load, "kill-majority", nil}} }},
 	{"take back what was final", "`final` never goes back", func(r *Record) {
 		last := r.Statuses[0]
 		for _, s := range r.Statuses {
@@ -175,7 +234,7 @@ func tamper(path string) bool {
 	original, before, turns := load(), check(load()).claims, make(chan struct{}, atOnce)
 	var missed atomic.Bool
 	var group sync.WaitGroup
-	for _, forgery := range forgeries {
+	for _, forgery := range forgeriesOf(original) {
 		turns <- struct{}{}
 		group.Go(func() {
 			defer func() { <-turns }()

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"keelhaul/independent-check/model"
@@ -115,7 +116,9 @@ func marker(id int, broker uint32) tx {
 // opening is the transaction by which a chunk is recognised. Keelhaul's own clients may split a request anywhere, so they are
 // given chunks of a single transaction. That is a trade at a price that no other has, whose rule makes them split.
 func (w World) opening(id int, c *Chunk) tx {
-	if c.Kind == "urgent" { // nothing but a freeze, of an account that no other request names
+	if line, _, _ := strings.Cut(c.Text, "\n"); line != "" {
+		return model.Parse([]byte(line))
+	} else if c.Kind == "urgent" { // nothing but a freeze, of an account that no other request names
 		return tx{Op: "set_frozen", Account: 1<<31 + uint32(id), Frozen: true}
 	} else if c.Count > 1 {
 		return marker(id, c.Broker)
@@ -130,7 +133,13 @@ func (w World) opening(id int, c *Chunk) tx {
 
 // transactions gives what a chunk holds.
 func (w World) transactions(id int, c *Chunk) []tx {
-	if c.isPiece() {
+	if c.Text != "" {
+		txs := make([]tx, 0, c.Count)
+		for line := range strings.Lines(c.Text) {
+			txs = append(txs, model.Parse([]byte(line)))
+		}
+		return txs
+	} else if c.isPiece() {
 		whole := Chunk{Kind: c.Kind, Broker: c.Broker, Count: c.Piece.WholeCount}
 		return w.transactions(c.Piece.Whole, &whole)[c.Piece.Offset:][:c.Count]
 	}

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	writeGap                    = 40 * time.Millisecond
 	chunkMax                    = 1500
 	hedgeAfter                  = 700 * time.Millisecond
-	recoveryLimit               = 120 * time.Second // docs/internals/chaos.md gives a cluster two minutes to heal
+	recoveryLimit               = 120 * time.Second // how long a cluster gets to heal
 )
 
 // A submission is a chunk and its id.
@@ -31,7 +32,7 @@ func (r *run) newChunk(chunk Chunk) submission {
 
 // submit makes one attempt.
 func (r *run) submit(gateway int, parts ...submission) Attempt {
-	if *clients && rand.IntN(2) == 0 {
+	if *clients && parts[0].ID == "" && rand.IntN(2) == 0 {
 		return r.submitPacked(gateway, rand.IntN(2) == 0, parts...)
 	}
 	return r.submitJSON(gateway, r.Keys[parts[0].Broker], parts...)
@@ -40,16 +41,22 @@ func (r *run) submit(gateway int, parts ...submission) Attempt {
 func (r *run) submitJSON(gateway int, key string, parts ...submission) Attempt {
 	var attempt Attempt
 	head, body := parts[0], []byte("{")
-	wantsLegs := head.id%16 == 1
+	wantsLegs := head.id%16 == 1 && head.Text == ""
 	if wantsLegs {
 		body = append(body, `"legs":true,`...)
 	}
 	if head.Stream != "" {
 		body = fmt.Appendf(body, `"stream":%q,"first":%d,`, head.Stream, head.First)
+	} else if head.ID != "" {
+		body = fmt.Appendf(body, `"id":%q,`, head.ID)
 	}
 	body = append(body, `"txs":[`...)
 	for _, part := range parts {
 		attempt.Chunks = append(attempt.Chunks, part.id)
+		if part.Text != "" {
+			body = append(append(body, strings.ReplaceAll(part.Text, "\n", ",")...), ',')
+			continue
+		}
 		for _, t := range r.record.transactions(part.id, &part.Chunk) {
 			body = append(t.AppendJSON(body, part.id%2 == 0 || t.By != part.Broker), ',')
 		}
@@ -57,9 +64,12 @@ func (r *run) submitJSON(gateway int, key string, parts ...submission) Attempt {
 	for _, t := range offence(head) {
 		body = append(t.AppendJSON(body, true), ',')
 	}
-	var answer struct{ Results []shownEntry }
+	var answer struct {
+		Results  []shownEntry
+		Replayed bool
+	}
 	attempt.Call = r.exchange(r.Gateways[gateway]+"/v1/transactions", key, append(body[:len(body)-1], "]}"...), &answer)
-	attempt.Server, attempt.Results = gateway, make([]Result, len(answer.Results))
+	attempt.Server, attempt.Replayed, attempt.Results = gateway, answer.Replayed, make([]Result, len(answer.Results))
 	for i, result := range answer.Results {
 		attempt.Results[i] = Result{result.Seq, result.Amount, model.StatusNamed(result.Status)}
 		if wantsLegs {
@@ -311,6 +321,9 @@ func (r *run) startWriters(calls *sync.WaitGroup, rate float64) {
 		calls.Go(func() { r.writeLoose(calls, each) })
 	}
 	calls.Go(func() { r.repeatOld(calls) })
+	if *ids {
+		calls.Go(func() { r.writeWithIDs(calls, rate/2) })
+	}
 	if *surges {
 		calls.Go(func() { r.repeat(0, r.surgeByTheClock) })
 	}

@@ -52,6 +52,8 @@ class Request:
     reference: dict
     txs: list
     copies: list = field(default_factory=list)
+    # What `fits` may be, if its rule is so slow that it can be `too_large`.
+    cuts: list[int] = field(default_factory=list)
 
     def acknowledgements(self):
         return [copy for copy in self.copies if copy.status == 200]

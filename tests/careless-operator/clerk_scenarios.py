@@ -106,6 +106,7 @@ def buyers_during_a_coupon(venue: Venue, brokers: Brokers, chance: random.Random
     while gifts:
         status, answer = venue.get("/v1/transactions", 6, {"id": new_id(), "txs": gifts[:size]})
         if code_of(answer) == "too_large":
+            require(1 < answer["error"]["fits"] < size, f"neighbours cannot share a request: {answer}")
             size = answer["error"]["fits"]
             continue
         require(status == 200 and {it["status"] for it in answer["results"]} == {"ok"}, f"transfers got {answer}")

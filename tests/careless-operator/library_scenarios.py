@@ -67,7 +67,10 @@ class Library:
 
     def ask(self, command):
         self.order(command, (answers := queue.Queue()).put)
-        return answers.get(timeout=30)
+        try:
+            return answers.get(timeout=30)
+        except queue.Empty:
+            raise Broken(f"{self.process.args[0]} has not answered `{command}` in 30 s") from None
 
     def pay(self):
         giver, taker = random.randrange(10, 20), random.choice(ACCOUNTS[10:])

@@ -51,11 +51,15 @@ class Disk:
             os.close(folder)
 
 
-@contextlib.contextmanager
 def on_disks(venue, brokers):
     begin(venue, brokers, PRUNING)
+    return moved_to_disks(venue, "sequencer", "archive", "ledger")
+
+
+@contextlib.contextmanager
+def moved_to_disks(venue, *roles):
     venue.stop()
-    folders = {name: venue.data(name) for name in venue.named("sequencer", "archive", "ledger")}
+    folders = {name: venue.data(name) for name in venue.named(*roles)}
     disks = {}
     try:
         for name, folder in {**folders, "store": venue.store}.items():

@@ -10,7 +10,7 @@ from brokers import ACCOUNTS, BROKERS, Brokers, code_of, new_id
 from fault_scenarios import deal_a_fault
 from hostile_scenarios import ask_an_auditor, ask_the_ledger, final_height, post_as_the_venue
 from operator_steps import begin, recover
-from venue import PRUNING, Broken, Venue, require, wait_for
+from venue import PRUNING, Venue, require, wait_for
 from verdict import Model, judge
 
 
@@ -133,17 +133,12 @@ def corrected_under_load(venue: Venue, brokers: Brokers, chance: random.Random) 
     venue.slot_ms, venue.up_flags = 1500, ["--set=ledger.rewrite_one_in=0"]
     begin(venue, brokers, PRUNING)
     keys, flags = venue.keys, ["--correct", "--folders", "current", "--confirm", "--json"]
-    challenged = []
     for part in chance.sample(["root", "body"], 2):
         brokers.start()
         deal_a_fault(venue, brokers, chance)
         upheld = venue.metric("referee-0", "challenges_upheld_total")
         forge_the_newest_entry(venue, part)
-        try:
-            wait_for("a verdict", lambda before=upheld: venue.metric("referee-0", "challenges_upheld_total") > before)
-        except Broken:
-            challenged.append(part)
-            venue.client("challenge", "--batch", int(venue.metric("referee-0", "wrong_batch")))
+        wait_for("a verdict", lambda before=upheld: venue.metric("referee-0", "challenges_upheld_total") > before)
         require(ask_an_auditor(venue, "audit").returncode == 1, f"a false {part} passed the audit")
         wait_for("the halt", lambda: brokers.probe(2) == 0)
         venue.stop()
@@ -161,7 +156,6 @@ def corrected_under_load(venue: Venue, brokers: Brokers, chance: random.Random) 
         judge(venue, brokers)
     corrections = json.loads(ask_an_auditor(venue, "audit", "--json").stdout)["corrections"]
     require([it["judgement"] for it in corrections] == ["founded"] * 2, f"the audit found {corrections}")
-    require(not challenged, f"all was corrected, but no verdict came until a challenge: {challenged}")
 
 
 SCENARIOS = [moments_through_faults, mirrors_through_faults, corrected_under_load]

@@ -1,6 +1,7 @@
 """The operator forgets a mount, spoils the store, or lets a disk fill."""
 
 import itertools
+import json
 import re
 import shutil
 import subprocess
@@ -149,6 +150,13 @@ def objects_unreadable(venue, brokers, chance):
         make_unreadable(victim)
     flip_a_bit(venue.objects("backup/0/pieces")[2], chance)  # Damage behind such an object must be found too.
     brokers.probe(3)
+    if (done := venue.operate("recover", "--json")).returncode == 0:
+        require(int(json.loads(done.stdout)["kept_through"]) > 6000, "recover stopped at an object that cannot be read")
+    else:
+        # It must not bridge a gap over an unreadable piece, and no archive need have come to that one yet.
+        is_due = "may hold what a gap" in done.stderr and victims[0].name in done.stderr
+        require(is_due, f"the venue cannot be recovered: {done.stderr}")
+        wait_for("the piece to be stored again", lambda: victims[0].is_file() and not victims[0].is_symlink())
     require(int(rehearse(venue)["kept_through"]) > 6000, "recover stopped at an object that cannot be read")
     require(wait_for_a_whole_backup(venue), "the archives had everything, yet did not mend the store")
     venue.kill("archive-0")
@@ -212,12 +220,16 @@ def folders_of_the_store_deleted(venue, brokers, chance):
 
 def snapshots_spoilt(venue, brokers, chance):
     begin(venue, brokers, PRUNING, 15000)
+    first = 0
     for harm in ("flip", "overwrite", "delete"):
         venue.wait_settled()
         for _ in range(len(venue.objects("snapshots"))):
             spoil(venue, chance, "snapshots", harm)
+        snapshots = [int(path.name) for path in venue.objects("backup/0/snapshots")]
+        first = first or min(snapshots, default=0)
         spoil(venue, chance, "backup", harm)
-        wait_for_a_whole_backup(venue)
+        # The first may stay damaged only once `recover` starts from a later one.
+        wait_for_a_whole_backup(venue, first and max([first + 1, *snapshots]))
         brokers.trade()
     judge(venue, brokers, lose_every_disk(venue, brokers))
 

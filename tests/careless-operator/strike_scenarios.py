@@ -21,6 +21,7 @@ def mixed_request(brokers: Brokers, broker: int, reference: dict | None = None) 
     extra = DEAR if random.random() < 0.3 else 0
     request.txs += [units(extra + next(brokers.amounts), broker) for _ in range(random.randint(1, 12))]
     request.txs.append(brokers.transaction(broker))
+    request.cuts = [place for place, tx in enumerate(request.txs) if tx["asset"] == FUND]
     return request
 
 

@@ -82,7 +82,7 @@ class Venue:
         self.store = self.dir / "store"
         self.journal = open(folder / "journal.txt", "a", buffering=1)
         self.nodes, self.pids, self.children, self.parent = {}, {}, [], None
-        self.deeds, self.sequencers, self.slot_ms = Counter(), 3, 600
+        self.deeds, self.sequencers, self.executors, self.slot_ms = Counter(), 3, 2, 600
         self.up_flags, self.audit_flags = [], []
         self.environments = {}  # What is added to each node's, to that of the "operator", and under None to `up`'s.
         self.born_ahead = 0  # A new venue believes its clocks, which may be so many seconds fast.
@@ -129,8 +129,9 @@ class Venue:
         file = self.dir / "cluster.json"
         before = file.exists() and file.read_text()
         self.note("up")
-        shape = ["--sequencers", self.sequencers, "--executors", 2, "--gateways", 2, "--slot-ms", self.slot_ms]
-        shape += ["--base-port", self.port, "--store", f"file://{self.store}", *self.up_flags]
+        shape = ["--sequencers", self.sequencers, "--executors", self.executors, "--gateways", 2]
+        shape += ["--slot-ms", self.slot_ms, "--base-port", self.port, "--store", f"file://{self.store}"]
+        shape += self.up_flags
         self.parent = self.spawn([self.program, "up", "--dir", self.dir, *shape, *(f"--set={s}" for s in settings)])
         wait_for("up", lambda: self.parent.poll() is not None or file.exists() and file.read_text() != before, 150)
         if self.parent.poll() is not None:

@@ -87,10 +87,11 @@ def check_request(request, log, places, anonymous, time_error_max, acknowledged_
     for copy in request.copies:
         code = code_of(copy.body)
         age = time_of_day(copy.answered) - time_of_id(request.reference["id"]) if "id" in request.reference else 0
-        if code == "malformed" and age - (copy.answered - copy.sent) < -10:
-            # The broker's clock was ahead. That refuses a new request, but a repeat is owed its results.
+        is_early = code == "malformed" and age - (copy.answered - copy.sent) < -10
+        if is_early or (copy.status, code) == (413, "too_large") and copy.body["error"].get("fits") in request.cuts:
+            # A clock that is ahead, or slow calls, refuse a new request, but a repeat is owed its results.
             is_repeat = any(found) and max(filter(None, found)) <= acknowledged_before(copy.sent)
-            require(not is_repeat, f"{about} was applied, and then called malformed: {copy}")
+            require(not is_repeat, f"{about} was applied, and then called {code}: {copy}")
             continue
         require(copy.status in (0, 200) or STATUS_OF_CODE.get(code) == copy.status, f"{about} got {copy}")
         require(code != "expired" or not -10 <= age <= 60, f"{about} was called expired at the age of {age:.1f} s")

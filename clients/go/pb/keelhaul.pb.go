@@ -4237,7 +4237,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"\b_expiresB\n" +
 	"\n" +
-	"\b_auditor2\x85\x12\n" +
+	"\b_auditor2\xcc\x12\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +
@@ -4258,7 +4258,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"ListAssets\x12\x1a.keelhaul.v1.AssetsRequest\x1a\x18.keelhaul.v1.AssetsReply\x12K\n" +
 	"\rListPositions\x12\x1d.keelhaul.v1.PositionsRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12G\n" +
 	"\vListHolders\x12\x1b.keelhaul.v1.HoldersRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12H\n" +
-	"\fListAccounts\x12\x1c.keelhaul.v1.AccountsRequest\x1a\x1a.keelhaul.v1.AccountsReply\x12T\n" +
+	"\fListAccounts\x12\x1c.keelhaul.v1.AccountsRequest\x1a\x1a.keelhaul.v1.AccountsReply\x12E\n" +
+	"\vListCoupons\x12\x1b.keelhaul.v1.CouponsRequest\x1a\x19.keelhaul.v1.CouponsReply\x12T\n" +
 	"\x10ListInstructions\x12 .keelhaul.v1.InstructionsRequest\x1a\x1e.keelhaul.v1.InstructionsReply\x12Q\n" +
 	"\x0eGetInstruction\x12\x1f.keelhaul.v1.InstructionRequest\x1a\x1e.keelhaul.v1.InstructionRecord\x12T\n" +
 	"\x10ListReservations\x12 .keelhaul.v1.AccountItemsRequest\x1a\x1e.keelhaul.v1.ReservationsReply\x12H\n" +
@@ -4360,19 +4361,21 @@ var file_keelhaul_proto_goTypes = []any{
 	(*PositionsRequest)(nil),    // 65: keelhaul.v1.PositionsRequest
 	(*HoldersRequest)(nil),      // 66: keelhaul.v1.HoldersRequest
 	(*AccountsRequest)(nil),     // 67: keelhaul.v1.AccountsRequest
-	(*InstructionsRequest)(nil), // 68: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 69: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 70: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 71: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 72: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 73: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 74: keelhaul.v1.AssetsReply
-	(*PositionsReply)(nil),      // 75: keelhaul.v1.PositionsReply
-	(*AccountsReply)(nil),       // 76: keelhaul.v1.AccountsReply
-	(*InstructionsReply)(nil),   // 77: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 78: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 79: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 80: keelhaul.v1.OrdersReply
+	(*CouponsRequest)(nil),      // 68: keelhaul.v1.CouponsRequest
+	(*InstructionsRequest)(nil), // 69: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 70: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 71: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 72: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 73: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 74: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 75: keelhaul.v1.AssetsReply
+	(*PositionsReply)(nil),      // 76: keelhaul.v1.PositionsReply
+	(*AccountsReply)(nil),       // 77: keelhaul.v1.AccountsReply
+	(*CouponsReply)(nil),        // 78: keelhaul.v1.CouponsReply
+	(*InstructionsReply)(nil),   // 79: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 80: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 81: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 82: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
 	58, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
@@ -4428,58 +4431,60 @@ var file_keelhaul_proto_depIdxs = []int32{
 	65, // 50: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
 	66, // 51: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
 	67, // 52: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
-	68, // 53: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	69, // 54: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	70, // 55: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	70, // 56: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	26, // 57: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	30, // 58: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	32, // 59: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	34, // 60: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	36, // 61: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	38, // 62: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	39, // 63: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	44, // 64: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
-	47, // 65: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	48, // 66: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	49, // 67: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	51, // 68: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	52, // 69: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 70: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 71: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 72: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 73: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 74: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	24, // 75: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	25, // 76: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 77: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	24, // 78: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	71, // 79: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	72, // 80: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	73, // 81: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	74, // 82: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	75, // 83: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
-	75, // 84: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
-	76, // 85: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
-	77, // 86: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	78, // 87: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	79, // 88: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	80, // 89: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	27, // 90: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	31, // 91: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	33, // 92: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	35, // 93: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	37, // 94: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	42, // 95: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	40, // 96: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	46, // 97: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
-	53, // 98: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	53, // 99: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	50, // 100: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	53, // 101: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	50, // 102: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	70, // [70:103] is the sub-list for method output_type
-	37, // [37:70] is the sub-list for method input_type
+	68, // 53: keelhaul.v1.Keelhaul.ListCoupons:input_type -> keelhaul.v1.CouponsRequest
+	69, // 54: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	70, // 55: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	71, // 56: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	71, // 57: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	26, // 58: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	30, // 59: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	32, // 60: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	34, // 61: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	36, // 62: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	38, // 63: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
+	39, // 64: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
+	44, // 65: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
+	47, // 66: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	48, // 67: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	49, // 68: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	51, // 69: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	52, // 70: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 71: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 72: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 73: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 74: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 75: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	24, // 76: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	25, // 77: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 78: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	24, // 79: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	72, // 80: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	73, // 81: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	74, // 82: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	75, // 83: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	76, // 84: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
+	76, // 85: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
+	77, // 86: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
+	78, // 87: keelhaul.v1.Keelhaul.ListCoupons:output_type -> keelhaul.v1.CouponsReply
+	79, // 88: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	80, // 89: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	81, // 90: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	82, // 91: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	27, // 92: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	31, // 93: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	33, // 94: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	35, // 95: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	37, // 96: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	42, // 97: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
+	40, // 98: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
+	46, // 99: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
+	53, // 100: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	53, // 101: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	50, // 102: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	53, // 103: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	50, // 104: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	71, // [71:105] is the sub-list for method output_type
+	37, // [37:71] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name

@@ -36,6 +36,7 @@ const (
 	Keelhaul_ListPositions_FullMethodName    = "/keelhaul.v1.Keelhaul/ListPositions"
 	Keelhaul_ListHolders_FullMethodName      = "/keelhaul.v1.Keelhaul/ListHolders"
 	Keelhaul_ListAccounts_FullMethodName     = "/keelhaul.v1.Keelhaul/ListAccounts"
+	Keelhaul_ListCoupons_FullMethodName      = "/keelhaul.v1.Keelhaul/ListCoupons"
 	Keelhaul_ListInstructions_FullMethodName = "/keelhaul.v1.Keelhaul/ListInstructions"
 	Keelhaul_GetInstruction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetInstruction"
 	Keelhaul_ListReservations_FullMethodName = "/keelhaul.v1.Keelhaul/ListReservations"
@@ -97,6 +98,8 @@ type KeelhaulClient interface {
 	ListHolders(ctx context.Context, in *HoldersRequest, opts ...grpc.CallOption) (*PositionsReply, error)
 	// The accounts that the caller carried at one moment.
 	ListAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*AccountsReply, error)
+	// For `keelhaul open-day`: how far each asset's coupons are settled, and what others have declared since.
+	ListCoupons(ctx context.Context, in *CouponsRequest, opts ...grpc.CallOption) (*CouponsReply, error)
 	// The caller's open instructions.
 	ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error)
 	// One of them.
@@ -307,6 +310,16 @@ func (c *keelhaulClient) ListAccounts(ctx context.Context, in *AccountsRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AccountsReply)
 	err := c.cc.Invoke(ctx, Keelhaul_ListAccounts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) ListCoupons(ctx context.Context, in *CouponsRequest, opts ...grpc.CallOption) (*CouponsReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CouponsReply)
+	err := c.cc.Invoke(ctx, Keelhaul_ListCoupons_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -525,6 +538,8 @@ type KeelhaulServer interface {
 	ListHolders(context.Context, *HoldersRequest) (*PositionsReply, error)
 	// The accounts that the caller carried at one moment.
 	ListAccounts(context.Context, *AccountsRequest) (*AccountsReply, error)
+	// For `keelhaul open-day`: how far each asset's coupons are settled, and what others have declared since.
+	ListCoupons(context.Context, *CouponsRequest) (*CouponsReply, error)
 	// The caller's open instructions.
 	ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error)
 	// One of them.
@@ -616,6 +631,9 @@ func (UnimplementedKeelhaulServer) ListHolders(context.Context, *HoldersRequest)
 }
 func (UnimplementedKeelhaulServer) ListAccounts(context.Context, *AccountsRequest) (*AccountsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAccounts not implemented")
+}
+func (UnimplementedKeelhaulServer) ListCoupons(context.Context, *CouponsRequest) (*CouponsReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCoupons not implemented")
 }
 func (UnimplementedKeelhaulServer) ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInstructions not implemented")
@@ -955,6 +973,24 @@ func _Keelhaul_ListAccounts_Handler(srv interface{}, ctx context.Context, dec fu
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeelhaulServer).ListAccounts(ctx, req.(*AccountsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_ListCoupons_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CouponsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).ListCoupons(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_ListCoupons_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).ListCoupons(ctx, req.(*CouponsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1327,6 +1363,10 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListAccounts",
 			Handler:    _Keelhaul_ListAccounts_Handler,
+		},
+		{
+			MethodName: "ListCoupons",
+			Handler:    _Keelhaul_ListCoupons_Handler,
 		},
 		{
 			MethodName: "ListInstructions",

@@ -30,7 +30,7 @@ pub struct ClusterArgs {
     #[arg(long = "as", global = true, value_name = "BROKER")]
     acting_as: Option<u16>,
     /// Ride out faults and refusals for this long
-    #[arg(long, alias = "patience", global = true, value_name = "SECONDS", default_value_t = 120)]
+    #[arg(long, global = true, value_name = "SECONDS", default_value_t = 120)]
     timeout: u32,
 }
 

@@ -170,6 +170,21 @@ fn workload() -> Workload {
     Workload::new(Params::named("close", 2000, 1))
 }
 
+/// Repeats a call for as long as a client would.
+fn lasting_answer(request: reqwest::blocking::RequestBuilder) -> reqwest::blocking::Response {
+    let mut answer = None;
+    until("there is a lasting answer", || {
+        answer = request
+            .try_clone()
+            .unwrap()
+            .send()
+            .ok()
+            .filter(|it| ![429, 503, 504].contains(&it.status().as_u16()));
+        answer.is_some()
+    });
+    answer.unwrap()
+}
+
 #[test]
 fn the_ledger_alone_proves_all_that_was_executed_through_kills_and_rewrites() {
     let (mut venue, workload) = (Venue::start(&[]), workload());
@@ -279,7 +294,7 @@ fn auditors_and_the_referee_check_a_backlog_that_nobody_else_may_read() {
     let get = |path: &str, key: Option<&str>| {
         let request =
             http::connect(None, Duration::from_secs(30)).unwrap().get(format!("{gateway}/v1/{path}"));
-        key.into_iter().fold(request, |it, key| it.bearer_auth(key)).send().unwrap().status().as_u16()
+        lasting_answer(key.into_iter().fold(request, |it, key| it.bearer_auth(key))).status().as_u16()
     };
     let callers = [None, Some(&manifest.keys[&1][..]), Some(key)];
     let paths =

@@ -15,13 +15,13 @@ const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
     AuthorityRecord.used AssetRecord.supply AssetsReply.seq PositionsReply.at Position.amount AccountsReply.at
     InstructionsReply.seq InstructionRecord.ref InstructionRecord.quantity InstructionRecord.cash_amount
     ReservationsReply.seq ReservationRecord.ref ReservationRecord.amount
-    OrdersReply.seq OrderRecord.cash_amount OrderRecord.units";
+    OrdersReply.seq OrderRecord.cash_amount OrderRecord.units CouponsReply.at OtherDeclare.seq";
 
 /// The same, for those that are left out when absent.
 const OPTIONAL_DECIMALS: &str =
     "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max
     StatusReply.anchored StatusReply.published StatusReply.certified StatusReply.final StatusReply.checked
-    Error.kept_through";
+    Error.kept_through CouponHistory.settled_by";
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
@@ -44,6 +44,7 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     AssetRecord.first_coupon AssetRecord.suspended AssetRecord.forward AssetRecord.record_date AssetRecord.paying
     AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
     ReservationRecord.until OrdersReply.next PositionsReply.next AccountsReply.next AccountBalances.next
+    CouponsReply.next CouponHistory.settled_through
     TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
     LogEntry.id Error.generation StatusReply.store_unknown SubmitOutcome.reply SubmitOutcome.error
     Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";

@@ -31,6 +31,18 @@ func (all *accounts) put(id uint32, a *account) {
 	all.low[id] = a
 }
 
+// each is quicker than inOrder, as it sorts nothing.
+func (all *accounts) each(visit func(uint32, *account)) {
+	for id, a := range all.low {
+		if a != nil {
+			visit(uint32(id), a)
+		}
+	}
+	for id, a := range all.high {
+		visit(id, a)
+	}
+}
+
 func (all *accounts) inOrder() iter.Seq2[uint32, *account] {
 	return func(yield func(uint32, *account) bool) {
 		for id, a := range all.low {

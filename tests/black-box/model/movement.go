@@ -31,19 +31,15 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 	if status != "ok" || p.legs == nil {
 		return status, 0
 	}
-	if a.Rule != 0 {
-		charge, trapped := s.runRule(a, &p)
-		if trapped || charge > 0 && uint64(charge) > a.chargeMax() {
-			return "rule_failed", 0
-		} else if charge < 0 {
-			return "rule_denied", 0
-		} else if charge > 0 {
-			p.legs = append(p.legs, leg{p.payer, a.Issuer, a.Cash, uint64(charge)})
-		}
+	status, charge := s.charge(a, &p)
+	if status != "ok" {
+		return status, 0
+	} else if charge > 0 {
+		p.legs = append(p.legs, leg{p.payer, a.Issuer, a.Cash, charge})
 	}
 	for _, l := range p.legs {
 		had := s.Balance(l.from, l.asset)
-		if had < l.amount {
+		if had-s.reserved[book{l.from, l.asset}] < l.amount {
 			return "insufficient_funds", 0
 		}
 		s.setBalance(l.from, l.asset, had-l.amount)
@@ -60,6 +56,20 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 		}
 	}
 	return "ok", p.amount
+}
+
+// charge is step 6.
+func (s *State) charge(a *asset, p *plan) (string, uint64) {
+	if a.Rule == 0 {
+		return "ok", 0
+	}
+	charge, trapped := s.runRule(a, p)
+	if trapped || charge > 0 && uint64(charge) > a.chargeMax() {
+		return "rule_failed", 0
+	} else if charge < 0 {
+		return "rule_denied", 0
+	}
+	return "ok", uint64(charge)
 }
 
 // reliedOn gives the authorities that a permitted movement relies on, each with its account.
@@ -88,7 +98,7 @@ func (s *State) admit(t *Tx, a *asset, by uint32) string {
 	case "trade":
 		first, second, kindFits = t.Buyer, t.Seller, a.Kind != "cash"
 	case "subscribe", "redeem":
-		first, second, kindFits = t.Account, t.Account, a.Kind == "fund"
+		first, second, kindFits = t.Account, t.Account, a.Kind == "fund" && !a.isForward
 	}
 	one, other := s.accounts.get(first), s.accounts.get(second)
 	mayTrade := func(a *account) bool {
@@ -103,10 +113,8 @@ func (s *State) admit(t *Tx, a *asset, by uint32) string {
 	case by != 0 && t.Op == "trade" && !(mayTrade(one) && mayTrade(other)),
 		by != 0 && t.Op != "trade" && one.broker != by:
 		return "not_permitted"
-	case one.frozen || other.frozen:
-		return "frozen"
 	}
-	return "ok"
+	return s.mayMove(a, first, second)
 }
 
 func sized(amount uint64) string {
@@ -134,13 +142,19 @@ func (s *State) plan(t *Tx, a *asset, by uint32) (plan, string) {
 	}
 	moved := leg{t.From, t.To, t.Asset, t.Amount}
 	if t.Op == "sweep" {
-		has := s.Balance(t.From, t.Asset)
+		has := s.available(t.From, t.Asset)
 		if has <= t.Keep {
 			return plan{}, "ok"
 		}
 		moved.amount = has - t.Keep
 	}
 	return plan{1, a.Price, moved.amount, t.From, moved, []leg{moved}}, "ok"
+}
+
+func isOffMarket(price, mark uint64, band uint32) bool {
+	gapHigh, gapLow := bits.Mul64(max(price, mark)-min(price, mark), basisPoints)
+	bandHigh, bandLow := bits.Mul64(mark, uint64(band))
+	return gapHigh > bandHigh || gapHigh == bandHigh && gapLow > bandLow
 }
 
 func (s *State) planTrade(t *Tx, a *asset, by uint32) (plan, string) {
@@ -151,13 +165,11 @@ func (s *State) planTrade(t *Tx, a *asset, by uint32) (plan, string) {
 		}
 		accrued = s.accrued(a, t.Quantity)
 	}
-	gapHigh, gapLow := bits.Mul64(max(t.Price, a.Price)-min(t.Price, a.Price), basisPoints)
 	band := a.BandBps
 	for _, relied := range s.reliedOn(t, by) {
 		band = min(band, relied.bandBps)
 	}
-	bandHigh, bandLow := bits.Mul64(a.Price, uint64(band))
-	if gapHigh > bandHigh || gapHigh == bandHigh && gapLow > bandLow {
+	if isOffMarket(t.Price, a.Price, band) {
 		return plan{}, "off_market"
 	}
 	value := mulDiv(t.Quantity, t.Price, million)
@@ -184,12 +196,20 @@ func (s *State) accrued(a *asset, quantity uint64) uint64 {
 	if a.Dated != nil {
 		start = max(start, *a.Dated)
 	}
-	if s.date < start {
+	coupon, period := 100*uint64(a.CouponBps)+a.CouponHundredths, uint64(next-previous)
+	isLong := a.FirstCoupon != nil && *a.FirstCoupon == next && *a.Dated < previous
+	switch {
+	case s.date < start:
 		return 0
-	} else if a.DayCount == thirty360 {
-		return mulDiv(quantity, uint64(a.CouponBps)*days360(start, s.date), basisPoints*360)
+	case a.DayCount == thirty360 && isLong:
+		return mulDiv(quantity, coupon*days360(*a.Dated, s.date), million*360)
+	case a.DayCount == thirty360:
+		return mulDiv(quantity, coupon*days360(start, s.date), million*360)
+	case isLong:
+		earlier := uint64(previous - a.couponDate(left+1))
+		return mulDiv(quantity, coupon*(uint64(previous-*a.Dated)*period+uint64(s.date-previous)*earlier), million*uint64(a.Frequency)*period*earlier)
 	}
-	return mulDiv(quantity, uint64(a.CouponBps)*uint64(s.date-start), basisPoints*uint64(a.Frequency)*uint64(next-previous))
+	return mulDiv(quantity, coupon*uint64(s.date-start), million*uint64(a.Frequency)*period)
 }
 
 func days360(from, to int64) uint64 {

@@ -2,7 +2,7 @@ package model
 
 import _ "embed"
 
-// The model runs no WebAssembly. It knows what two modules mean, so it shares no engine with Keelhaul.
+// The model knows what two modules mean, and needs no engine for them.
 var (
 	//go:embed rules/churn.base64
 	Churn string
@@ -23,7 +23,7 @@ func (s *State) runRule(a *asset, p *plan) (result int64, trapped bool) {
 	case StressCharge:
 		return s.stressCharge(a, p), false
 	}
-	panic("the model does not know this rule's meaning")
+	return s.runModule(a, p)
 }
 
 // churn is rules/churn.wat.

@@ -50,6 +50,7 @@ type oldAuthority struct {
 // An asset is its listing, in which Price and the fields of set_rule are kept current.
 type asset struct {
 	Tx
+	servicing
 	supply uint64
 }
 
@@ -60,6 +61,7 @@ type oldBalance struct {
 
 // State executes transactions one at a time.
 type State struct {
+	pending
 	date      int64
 	dateLimit uint32
 	level     uint32
@@ -79,7 +81,7 @@ type State struct {
 
 // Genesis is the state before any transaction.
 func Genesis() *State {
-	s := &State{level: 1, accounts: accounts{[]*account{{}}, map[uint32]*account{}}, assets: map[uint32]*asset{},
+	s := &State{pending: nothingPending(), level: 1, accounts: accounts{[]*account{{}}, map[uint32]*account{}}, assets: map[uint32]*asset{},
 		rules: map[uint32]string{}, losses: map[lossKey]uint64{}}
 	for level := range s.tree {
 		s.tree[level] = map[uint32]Hash{}
@@ -97,8 +99,9 @@ func (s *State) Clone() *State {
 		clone.touch(id)
 	}
 	for id, a := range s.assets {
-		clone.assets[id] = &asset{a.Tx, a.supply}
+		clone.assets[id] = &asset{a.Tx, a.servicing.clone(), a.supply}
 	}
+	clone.pending = s.pending.clone()
 	return clone
 }
 
@@ -183,7 +186,11 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	case "set_authority":
 		status = s.setAuthority(t)
 	default:
-		status = s.administer(t)
+		if operation := level2Operations[t.Op]; operation != nil {
+			status, amount = operation(s, t)
+		} else {
+			status = s.administer(t)
+		}
 	}
 	if status == "ok" {
 		return status, amount
@@ -293,6 +300,8 @@ func (s *State) changeAsset(t *Tx) string {
 	switch {
 	case a == nil:
 		return "unknown_asset"
+	case (t.Op == "issue" || t.Op == "retire") && (a.isRetiring() || a.isStruck()):
+		return "still_paying"
 	case t.Op == "issue":
 		total := mulDiv(uint64(t.Count), t.Amount, 1)
 		if s.countOpen(t) < t.Count {
@@ -308,7 +317,7 @@ func (s *State) changeAsset(t *Tx) string {
 	case t.Op == "retire":
 		if s.accounts.get(t.Account) == nil {
 			return "unknown_account"
-		} else if s.Balance(t.Account, t.Asset) < t.Amount {
+		} else if s.available(t.Account, t.Asset) < t.Amount {
 			return "insufficient_funds"
 		}
 		a.supply -= t.Amount

@@ -24,6 +24,16 @@ type Tx struct {
 	DayCount                                         string  // empty if left out
 	Frozen, Allowed, EndOfMonth                      bool
 	Txs                                              []Tx
+
+	// Level 2's fields are only parsed, and never written.
+	Ref, Rate, RetirePpm, CouponHundredths uint64
+	FillPpm                                *uint64
+	SettleDate                             int64
+	Until, RecordDate, Next, FirstCoupon   *int64
+	Suspended, Forward                     *bool
+	Partial, Held, Closed                  bool
+	hasBroker, hasClass                    bool
+	Items                                  []Tx
 }
 
 const secondsPerDay = 86400

@@ -4,40 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"reflect"
-	"strconv"
 	"strings"
 	"testing"
-	"time"
 )
-
-func parse(fields map[string]any) Tx {
-	t := Tx{Count: 1, BandBps: basisPoints}
-	for name, value := range fields {
-		field := reflect.ValueOf(&t).Elem().FieldByNameFunc(func(own string) bool {
-			return strings.EqualFold(own, strings.ReplaceAll(name, "_", ""))
-		})
-		if field.Kind() == reflect.Pointer {
-			field.Set(reflect.New(field.Type().Elem()))
-			field = field.Elem()
-		}
-		switch field.Kind() {
-		case reflect.String, reflect.Bool:
-			field.Set(reflect.ValueOf(value))
-		case reflect.Int64:
-			date, _ := time.Parse(time.DateOnly, value.(string))
-			field.SetInt(Day(date.Date()))
-		case reflect.Slice:
-			for _, member := range value.([]any) {
-				t.Txs = append(t.Txs, parse(member.(map[string]any)))
-			}
-		default:
-			number, _ := strconv.ParseUint(fmt.Sprint(value), 10, 64)
-			field.SetUint(number)
-		}
-	}
-	return t
-}
 
 func read(t *testing.T, path string) string {
 	text, err := os.ReadFile("../../../" + path)
@@ -52,14 +21,13 @@ func TestTheModelGivesTheVectorsResultsAndTheDocumentedRoots(t *testing.T) {
 	for _, name := range []string{"stress-charge", "extremes"} {
 		state, results := Genesis(), strings.Split(read(t, "tests/vectors/"+name+".results"), "\n")
 		lines := json.NewDecoder(strings.NewReader(read(t, "tests/vectors/"+name+".jsonl")))
-		lines.UseNumber()
 		var legs strings.Builder
 		for i := 0; lines.More(); i++ {
-			var fields map[string]any
-			if err := lines.Decode(&fields); err != nil {
+			var line json.RawMessage
+			if err := lines.Decode(&line); err != nil {
 				t.Fatal(err)
 			}
-			tx := parse(fields)
+			tx := Parse(line)
 			status, amount := state.Apply(&tx)
 			if got := fmt.Sprintf("%d %s %d", i+1, status, amount); got != results[i] {
 				t.Fatalf("%s: %q, not %q", name, got, results[i])

@@ -8,7 +8,6 @@ mod balance;
 mod bench;
 mod bootstrap;
 mod challenge;
-mod chaos;
 mod compile_rule;
 mod completions;
 mod demo;
@@ -100,7 +99,6 @@ commands! {
     Prove: prove,
     #[command(hide = true)] Bench: bench,
     #[command(hide = true)] Attack: attack,
-    #[command(hide = true)] Chaos: chaos,
     #[command(hide = true)] Simulate: simulate,
     Init: init,
     Bootstrap: bootstrap,

@@ -1,8 +1,9 @@
 //! `keelhaul open-day`: moves the business date, and declares what the bonds' terms make due.
 //!
-//! It keeps nothing of its own. Before the date moves, each due bond gets the day before its payment as its record date, and the
-//! `declare` replaces that. Nobody can announce a past date again, so a later run knows exactly what an earlier one left.
+//! It keeps nothing of its own. The venue's history says up to which date this command has settled each bond, and whether anybody
+//! else has declared anything since. If so, only the operator can say whether that was the coupon.
 
+mod history;
 mod plan;
 mod report;
 mod stream;
@@ -10,7 +11,8 @@ mod stream;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Status};
+use history::{Answer, Answers, Question};
+use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Status};
 use keelhaul_client::Client;
 use plan::{Plan, State};
 use stream::DayStream;
@@ -32,33 +34,49 @@ pub struct Args {
     /// Print every payment and every short issuer, as JSON
     #[arg(long)]
     json: bool,
-    /// The venue's stream that keeps two runs apart. Change it only if a recovery has closed this one
-    #[arg(long, value_name = "NAME", default_value = "open-day")]
-    stream: String,
+    /// Record that these payments were made by hand, in full, and declare nothing for them
+    #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',')]
+    paid: Vec<Question>,
+    /// Declare these payments, though they are in doubt
+    #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',')]
+    unpaid: Vec<Question>,
+    /// Put this before the name of the stream that keeps two runs apart. Give it only if a recovery has closed that stream
+    #[arg(long, value_name = "NAME")]
+    stream: Option<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut answers = Answers::new();
+    for (questions, answer) in [(&args.paid, Answer::Paid), (&args.unpaid, Answer::Unpaid)] {
+        for &question in questions {
+            let before = answers.insert(question.asset, (question, answer));
+            ensure!(before.is_none(), "asset {} has two answers: give one", question.asset);
+        }
+    }
     let mut is_complete = true;
     args.cluster.run(async |client, status| {
         ensure!(status.broker == u32::from(BrokerId::VENUE.0), "only the venue's key can open a day");
         // The stream's position is read first, so that whatever another run sends from now on conflicts with this plan.
-        let stream = DayStream::open(&client, &args.stream).await?;
+        let stream = DayStream::open(&client, args.stream.as_deref()).await?;
         let today = client.business_date().await?;
         ensure_can_move(&client, today, args.date).await?;
         if status.feature_level < FeatureLevel::SECOND.0.into() {
             remark!("warning: coupons and redemptions are declared only after `keelhaul activate 2`");
         }
-        let mut plan = Plan::make(&client, today, args.date).await?;
+        let mut plan = Plan::make(&client, today, args.date, &mut answers).await?;
+        for (question, _) in answers.values() {
+            remark!("warning: the answer to {question} is not used, as that asset owes nothing");
+        }
         if !args.json {
             report::before(&plan);
         }
         if args.confirm {
-            carry_out(&mut plan, &stream)
+            carry_out(&client, &mut plan, &stream)
                 .await
                 .context("stopped part of the way: run this again to go on")?;
-            is_complete = plan.payments.iter().all(|it| it.state == State::Declared);
+            is_complete = plan.payments.iter().all(|it| it.state.is_done());
         }
         match (args.json, args.confirm) {
             (true, _) => say!("{}", serde_json::to_string(&plan)?),
@@ -80,15 +98,30 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
     Ok(())
 }
 
-async fn carry_out(plan: &mut Plan, stream: &DayStream) -> anyhow::Result<()> {
+async fn carry_out(client: &Client, plan: &mut Plan, stream: &DayStream) -> anyhow::Result<()> {
     let mut opening = Vec::from_iter(plan.payments.iter().filter_map(|it| it.announcement()));
     opening.extend((plan.date > plan.today).then_some(Operation::SetDate { date: plan.date }));
-    // A `declare` on the eve would succeed though the date had not moved, and a later run would then repeat it.
+    // What follows settles a bond up to the business date at that moment, so it waits until the date has moved.
     let opened = stream.send(opening.into_iter()).await?;
-    ensure!(opened.iter().all(|it| it.status == Status::Ok), "somebody else has moved the date or its limit");
+    ensure!(
+        opened.iter().all(|(_, it)| it.status == Status::Ok),
+        "somebody else has moved the date or its limit"
+    );
+    if !plan.payments.is_empty() {
+        // Anybody's `declare` after this look takes the record date away, so that this run's fails.
+        let now = Seq(client.query_at(&[], None).await?.seq);
+        let since_the_plan = history::read(client, plan.at, now).await?;
+        let is_own = |seq| opened.binary_search_by_key(&seq, |it| it.0).is_ok();
+        for payment in &mut plan.payments {
+            since_the_plan.get(&payment.asset).inspect(|history| payment.doubt(history, is_own));
+        }
+    }
+    stream
+        .send(plan.payments.iter().filter(|it| it.state == State::Paid).flat_map(|it| it.receipt()))
+        .await?;
     let mut ready = Vec::from_iter(plan.payments.iter_mut().filter(|it| it.state == State::Ready));
     let declared = stream.send(ready.iter().map(|it| it.declaration())).await?;
-    for (payment, outcome) in ready.iter_mut().zip(declared) {
+    for (payment, (_, outcome)) in ready.iter_mut().zip(declared) {
         (payment.state, payment.amount) = match outcome.status {
             Status::Ok => (State::Declared, outcome.amount),
             status => (State::Held(status), payment.amount),

@@ -188,13 +188,10 @@ impl Sender<'_> {
         next_size: fn(usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
         let (mut in_flight, mut size) = (VecDeque::new(), REQUEST_TRANSACTIONS_MIN);
-        let mut window = REQUESTS_IN_FLIGHT;
         loop {
-            while in_flight.len() < window
-                && let Some((numbers, request, raises_level)) = next_request(&mut lines, size)?
+            while in_flight.len() < REQUESTS_IN_FLIGHT
+                && let Some((numbers, request)) = next_request(&mut lines, size)?
             {
-                // A gateway that has not seen the rise would refuse the lines that need it.
-                window = if raises_level { 1 } else { REQUESTS_IN_FLIGHT };
                 in_flight.push_back((
                     Instant::now(),
                     numbers,
@@ -242,23 +239,24 @@ fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
     }
 }
 
-/// The numbers of some lines, their transactions, and whether the last raises the feature level.
-type Request = (RangeInclusive<u64>, Packed<Transaction>, bool);
-
-fn next_request(lines: &mut impl Iterator<Item = Line>, size: usize) -> anyhow::Result<Option<Request>> {
-    let (mut packer, mut first, mut last, mut raises_level) = (Packer::default(), None, 0, false);
+/// The next transactions, and the numbers of their lines.
+fn next_request(
+    lines: &mut impl Iterator<Item = Line>,
+    size: usize,
+) -> anyhow::Result<Option<(RangeInclusive<u64>, Packed<Transaction>)>> {
+    let (mut packer, mut first, mut last) = (Packer::default(), None, 0);
     for line in lines.take(size) {
         let transaction;
         (last, transaction) = line?;
         first.get_or_insert(last);
         packer.push(&transaction);
-        raises_level = matches!(transaction.operation, Operation::SetFeatureLevel { .. });
-        // Only modules are large enough to make a request too large.
-        if raises_level || matches!(transaction.operation, Operation::InstallRule { .. }) {
+        // Only modules are large enough to make a request too large. A venue from 0.4 takes none that both sets a level and uses it.
+        if matches!(transaction.operation, Operation::InstallRule { .. } | Operation::SetFeatureLevel { .. })
+        {
             break;
         }
     }
-    Ok(first.map(|first| (first..=last, packer.take(), raises_level)))
+    Ok(first.map(|first| (first..=last, packer.take())))
 }
 
 fn next_size(size: usize, delay: Duration) -> usize {

@@ -1,4 +1,4 @@
-//! The shapes and the errors that docs/brokers/api.md promises.
+//! The shapes and the errors that docs/reference/api.md promises.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient, transaction::Operation};

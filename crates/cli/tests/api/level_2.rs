@@ -57,6 +57,30 @@ fn instruct(seller: u32, buyer: u32, reference: u64, quantity: u64, cash: u64) -
 }
 
 #[tokio::test]
+async fn a_request_that_overtakes_the_rise_of_the_level_on_its_stream_is_out_of_order() {
+    let venue = without_clerks();
+    let overtake =
+        async || venue.broker(0, 1).submit("file", 2, json!([{"op": "cut_off", "asset": 1}])).await;
+    assert_eq!(assert_refused(overtake().await, 409, "out_of_order")["next"], 1);
+    venue.broker(0, 0).submit("file", 1, json!([{"op": "set_feature_level", "level": 2}])).await.unwrap();
+    assert_eq!(overtake().await.unwrap()["results"][0]["status"], "unknown_asset");
+}
+
+#[tokio::test]
+async fn a_request_right_behind_the_rise_of_the_level_in_one_call_is_not_malformed() {
+    let venue = without_clerks();
+    let requests = [json!({"op": "set_feature_level", "level": 2}), json!({"op": "cut_off", "asset": 1})];
+    let call = json!({"requests": requests.map(|it| json!({"txs": [it]}))});
+    until(async || {
+        let reply = venue.broker(0, 0).post("/v1/submissions", call.clone()).await.unwrap();
+        let [rise, behind] = [0, 1].map(|place| &reply["answers"][place]);
+        assert!(rise["reply"].is_null() || behind["error"]["code"] != "malformed", "{reply}");
+        behind.get("reply").map(drop)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn every_gateway_refuses_level_2_until_it_is_activated_and_takes_it_typed_straight_afterwards() {
     let venue = without_clerks();
     let early = json!([{"op": "cut_off", "asset": 1}]);

@@ -3,9 +3,11 @@
 use std::{
     collections::BTreeMap,
     io::{self, Read},
-    process::Stdio,
+    os::unix::net::UnixStream,
+    process::{Child, Stdio},
 };
 
+use keelhaul_protocol::{Role, history::moment::OPEN_DAY_STREAM};
 use serde_json::{Value, json};
 
 use crate::{Venue, until};
@@ -24,7 +26,52 @@ fn issue(asset: u32, account: u32, amount: u64) -> Value {
     json!({"op": "issue", "asset": asset, "first": account, "amount": amount})
 }
 
+/// The venue declares a coupon on this day, and pays it.
+fn by_hand(asset: u32, today: &str, next: Option<&str>) -> [Value; 3] {
+    let mut declare = json!({"op": "declare", "asset": asset, "rate": COUPON * 1_000_000});
+    next.inspect(|&next| declare["next"] = next.into());
+    [announce(asset, today), declare, json!({"op": "pay_holders", "asset": asset, "first": 20})]
+}
+
+fn announce(asset: u32, date: &str) -> Value {
+    json!({"op": "announce", "asset": asset, "record_date": date})
+}
+
+/// A run that has made its plan, and has sent nothing.
+struct HeldRun(Child, UnixStream);
+
+impl HeldRun {
+    fn release(self) -> Child {
+        let Self(run, mut plan) = self;
+        std::thread::spawn(move || io::copy(&mut plan, &mut io::sink()));
+        run
+    }
+}
+
 impl Venue {
+    /// The plan must have 25 payments. This socket holds only a few lines, so the run stands still as it prints them.
+    fn hold_run(&self, date: &str) -> HeldRun {
+        let (mut plan, output) = UnixStream::pair().unwrap();
+        socket2::SockRef::from(&output).set_send_buffer_size(1).unwrap();
+        let words = format!("open-day {date} --confirm --cluster cluster.json");
+        let run = self.command(&words).stdout(std::os::fd::OwnedFd::from(output)).spawn().unwrap();
+        plan.read_exact(&mut [0]).unwrap();
+        HeldRun(run, plan)
+    }
+
+    /// The question of each payment that is due.
+    fn questions(&self, date: &str) -> Vec<String> {
+        let plan: Value =
+            serde_json::from_slice(&self.run(&format!("open-day {date} --json --cluster cluster.json")))
+                .unwrap();
+        plan["payments"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|it| it["question"].as_str().unwrap().into())
+            .collect()
+    }
+
     /// It is Friday, 14 January 2028, and account 10 has all the cash that an issuer could need.
     async fn on_a_friday() -> Self {
         let venue = Self::funded().await;
@@ -104,7 +151,7 @@ async fn a_weekends_payments_are_shown_then_declared_and_a_short_issuers_wait_fo
         let mut command = venue.command(&format!("open-day {date} --confirm --cluster cluster.json"));
         assert_eq!(command.output().unwrap().status.code(), Some(1));
     }
-    assert_eq!(venue.next_of("open-day").await, 1);
+    assert_eq!(venue.next_of(OPEN_DAY_STREAM).await, 1);
 
     assert_eq!(venue.open_day("2028-01-17 --confirm"), (2, all("declared"), short.clone()));
     for words in ["2028-01-17 --confirm", "2028-01-18 --confirm"] {
@@ -128,7 +175,6 @@ async fn a_weekends_payments_are_shown_then_declared_and_a_short_issuers_wait_fo
 #[tokio::test]
 async fn another_events_record_date_neither_hides_a_coupon_nor_repeats_one() {
     let venue = Venue::on_a_friday().await;
-    let announce = |asset, date| json!({"op": "announce", "asset": asset, "record_date": date});
     venue.apply(&[bond(2, 10, json!({})), bond(3, 10, json!({}))].concat()).await;
     venue.apply(&[announce(2, "2028-03-01")]).await;
     assert_eq!(venue.open_day("2028-01-15 --confirm").0, 0);
@@ -137,7 +183,7 @@ async fn another_events_record_date_neither_hides_a_coupon_nor_repeats_one() {
     venue.pay(3).await;
     venue.apply(&[announce(3, "2028-01-15")]).await;
     for words in ["2028-01-15 --confirm", "2028-01-16 --confirm", "2028-01-17 --confirm"] {
-        assert_eq!(venue.open_day(words), (2, json!([[3, COUPON, "in_doubt"]]), json!([])));
+        assert_eq!(venue.open_day(words), (0, json!([]), json!([])));
     }
     assert_eq!(venue.pots(), [(2, vec![COUPON]), (3, vec![COUPON])].into());
 }
@@ -162,24 +208,16 @@ async fn a_late_coupon_that_was_declared_by_hand_is_not_repeated_on_any_stream()
 async fn no_coupon_is_repeated_after_the_date_failed_to_move_nor_after_a_declare_by_hand_on_the_eve() {
     let venue = Venue::on_a_friday().await;
     venue.apply(&[bond(2, 10, json!({})), bond(3, 10, json!({}))].concat()).await;
-    // This socket holds only a few lines, so the run stands still in the midst of printing its plan.
-    let (mut plan, output) = std::os::unix::net::UnixStream::pair().unwrap();
-    socket2::SockRef::from(&output).set_send_buffer_size(1).unwrap();
     let others = 100..123;
     venue.apply(&Vec::from_iter(others.clone().flat_map(|asset| bond(asset, 10, json!({}))))).await;
-    let mut run = venue
-        .command("open-day 2028-01-17 --confirm --cluster cluster.json")
-        .stdout(std::os::fd::OwnedFd::from(output))
-        .spawn()
-        .unwrap();
-    plan.read_exact(&mut [0]).unwrap();
+    let run = venue.hold_run("2028-01-17");
     venue.apply(&[json!({"op": "set_date_limit", "days": 1})]).await;
-    io::copy(&mut plan, &mut io::sink()).unwrap();
-    assert_eq!(run.wait().unwrap().code(), Some(1));
-    assert_eq!(venue.broker(0, 0).get("/v1/assets/3").await.unwrap()["record_date"], "2028-01-14");
+    assert_eq!(run.release().wait().unwrap().code(), Some(1));
+    let record = venue.broker(0, 0).get("/v1/assets/3").await.unwrap();
+    assert_eq!((&record["record_date"], &record["suspended"]), (&json!("2028-01-15"), &json!(false)));
 
     let by_hand = json!({"op": "declare", "asset": 2, "rate": COUPON * 1_000_000, "next": "2028-07-15"});
-    venue.apply(&[by_hand, json!({"op": "set_date_limit", "days": 7})]).await;
+    venue.apply(&[announce(2, "2028-01-14"), by_hand, json!({"op": "set_date_limit", "days": 7})]).await;
     venue.pay(2).await;
     assert_eq!(venue.open_day("2028-01-17 --confirm").0, 2);
     assert_eq!(venue.open_day("2028-01-18 --confirm").1, json!([[2, COUPON, "in_doubt"]]));
@@ -198,7 +236,7 @@ async fn more_bonds_than_fit_a_request_are_declared_once_though_runs_overlap_and
         });
         until(async || {
             let have_ended = runs.iter_mut().all(|run| run.try_wait().unwrap().is_some());
-            (have_ended || venue.next_of("open-day").await > reached).then_some(())
+            (have_ended || venue.next_of(OPEN_DAY_STREAM).await > reached).then_some(())
         })
         .await;
         runs.iter_mut().for_each(|run| _ = (run.kill(), run.wait()));
@@ -207,4 +245,114 @@ async fn more_bonds_than_fit_a_request_are_declared_once_though_runs_overlap_and
     venue.command("open-day 2028-01-17 --confirm --cluster cluster.json").output().unwrap();
     assert_eq!(venue.open_day("2028-01-17 --confirm").0, 0);
     assert!(venue.pots() == assets.map(|asset| (asset.into(), vec![COUPON])).collect());
+}
+
+#[tokio::test]
+async fn a_coupon_declared_by_hand_at_any_step_with_any_next_date_stays_in_doubt_until_the_operator_answers()
+{
+    const NEXT: [Option<&str>; 5] =
+        [None, Some("2028-01-18"), Some("2028-01-20"), Some("2028-03-01"), Some("2028-07-18")];
+    let (venue, assets, untouched) = (Venue::on_a_friday().await, 100..131, 130);
+    let terms = || json!({"maturity": "2030-01-18"});
+    venue.apply(&Vec::from_iter(assets.clone().flat_map(|asset| bond(asset, 10, terms())))).await;
+    let mut unused = assets.clone();
+    let mut declare_by_hand = async |today: &str| {
+        let chosen = Vec::from_iter(unused.by_ref().take(NEXT.len()));
+        let declare =
+            |(&asset, next): (_, Option<&str>)| by_hand(asset, today, next.filter(|&it| it > today));
+        venue.apply(&Vec::from_iter(chosen.iter().zip(NEXT).flat_map(declare))).await;
+        chosen
+    };
+    let limit = |days: u32| [json!({"op": "set_date_limit", "days": days})];
+
+    declare_by_hand("2028-01-14").await;
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([]), json!([])));
+    declare_by_hand("2028-01-17").await;
+
+    // This run stops between its announcements and the new date.
+    let run = venue.hold_run("2028-01-19");
+    declare_by_hand("2028-01-17").await;
+    venue.apply(&limit(1)).await;
+    assert_eq!(run.release().wait().unwrap().code(), Some(1));
+    declare_by_hand("2028-01-17").await;
+    venue.apply(&limit(200)).await;
+
+    // This one is killed between the new date and its declares, as it waits for the history.
+    let (run, topology) = (venue.hold_run("2028-01-19"), venue.cluster.topology());
+    topology.of(Role::Archive).for_each(|id| venue.cluster.pause(id).unwrap());
+    let mut run = run.release();
+    let (operator, path) = (venue.broker(0, 0), format!("/v1/assets/{untouched}"));
+    until(async || (operator.get(&path).await.unwrap()["suspended"] == true).then_some(())).await;
+    _ = (run.kill(), run.wait());
+    topology.of(Role::Archive).for_each(|id| venue.cluster.resume(id).unwrap());
+    declare_by_hand("2028-01-19").await;
+
+    // These two have planned to declare what is now paid by hand, and announced again as for a call.
+    let runs = ["2028-01-19"; 2].map(|date| venue.hold_run(date));
+    let chosen = declare_by_hand("2028-01-19").await;
+    venue.apply(&Vec::from_iter(chosen.into_iter().map(|asset| announce(asset, "2028-01-19")))).await;
+    for mut run in runs.map(HeldRun::release) {
+        assert_eq!(run.wait().unwrap().code(), Some(2));
+    }
+
+    let in_doubt =
+        Value::from_iter((assets.start..untouched).map(|asset| json!([asset, COUPON, "in_doubt"])));
+    for words in ["2028-01-19 --confirm", "2028-01-20 --confirm --stream another", "2028-03-02 --confirm"] {
+        assert_eq!(venue.open_day(words), (2, in_doubt.clone(), json!([])));
+    }
+    let answered = format!("2028-03-02 --confirm --paid {}", venue.questions("2028-03-02").join(","));
+    assert_eq!(venue.open_day(&answered).0, 0);
+    assert_eq!(venue.open_day(&answered), (0, json!([]), json!([])));
+    let listed = operator.get("/v1/assets").await.unwrap();
+    assert!(listed["assets"].as_array().unwrap().iter().all(|it| it["suspended"] != true), "{listed}");
+    assert_eq!(venue.pots(), assets.clone().map(|asset| (asset.into(), vec![COUPON])).collect());
+
+    venue.pay(untouched).await;
+    assert_eq!(venue.open_day("2028-07-18 --confirm").0, 0);
+    assert_eq!(venue.pots(), assets.map(|asset| (asset.into(), vec![COUPON; 2])).collect());
+}
+
+#[tokio::test]
+async fn an_answer_that_a_coupon_is_unpaid_declares_it_once_and_does_not_outlive_another_declare() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[bond(2, 10, json!({})), bond(3, 10, json!({}))].concat()).await;
+    let mut fees = [2, 3].map(|asset| by_hand(asset, "2028-01-14", None));
+    fees.iter_mut().for_each(|txs| txs[1]["rate"] = 1_000_000.into());
+    venue.apply(&fees.concat()).await;
+    let answered = format!("2028-01-15 --confirm --unpaid {}", venue.questions("2028-01-15").join(","));
+    venue.apply(&by_hand(3, "2028-01-14", None)).await;
+    assert_eq!(venue.open_day(&answered).1, json!([[2, COUPON, "declared"], [3, COUPON, "in_doubt"]]));
+    venue.pay(2).await;
+    assert_eq!(venue.open_day(&answered).1, json!([[3, COUPON, "in_doubt"]]));
+    assert_eq!(venue.pots(), [(2, vec![1, COUPON]), (3, vec![1, COUPON])].into());
+    crate::assert_refused(venue.broker(1, 0).get("/v1/coupons").await, 403, "forbidden");
+}
+
+#[tokio::test]
+async fn an_announcement_by_hand_neither_puts_a_coupon_in_doubt_nor_loses_it() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[bond(2, 10, json!({})), bond(3, 11, json!({}))].concat()).await;
+    venue.apply(&[announce(2, "2029-01-15")]).await;
+    let payments = venue.open_day("2028-01-15 --confirm").1;
+    assert_eq!(payments, json!([[2, COUPON, "declared"], [3, COUPON, "insufficient_funds"]]));
+    assert_eq!(venue.broker(1, 0).get("/v1/assets/2").await.unwrap()["record_date"], "2029-01-15");
+
+    venue.apply(&[announce(3, "2028-07-15"), issue(1, 11, COUPON)]).await;
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (2, json!([[3, COUPON, "not_due"]]), json!([])));
+    let answered = format!("2028-01-18 --confirm --unpaid {}", venue.questions("2028-01-18")[0]);
+    assert_eq!(venue.open_day(&answered), (0, json!([[3, COUPON, "declared"]]), json!([])));
+    assert_eq!(venue.pots(), [(2, vec![COUPON]), (3, vec![COUPON])].into());
+}
+
+#[tokio::test]
+async fn a_run_that_is_overtaken_by_one_on_another_stream_repeats_no_coupon() {
+    let (venue, assets) = (Venue::on_a_friday().await, 100..125);
+    venue.apply(&Vec::from_iter(assets.clone().flat_map(|asset| bond(asset, 10, json!({}))))).await;
+    let run = venue.hold_run("2028-01-15");
+    assert_eq!(venue.open_day("2028-01-15 --confirm --stream another").0, 0);
+    for asset in assets.clone() {
+        venue.pay(asset).await;
+    }
+    let code = run.release().wait().unwrap().code();
+    assert_eq!((venue.pots(), code), (assets.map(|asset| (asset.into(), vec![COUPON])).collect(), Some(2)));
 }

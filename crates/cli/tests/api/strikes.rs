@@ -1,6 +1,7 @@
 //! A request whose calls would stop the venue for minutes is struck, and uses nothing up.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use keelhaul_protocol::Role;
 use reqwest::Method;
 use serde_json::json;
 
@@ -18,6 +19,9 @@ async fn a_request_of_endless_calls_is_struck_and_leaves_its_numbers_free() {
         {"op": "set_rule", "asset": 2, "rule": 1, "charge_max": 10},
     ]);
     venue.broker(0, 0).submit("set-up", 5, set_up).await.unwrap();
+    // A resolver that joined the roster later would let the request stand.
+    let is_seated = |resolver| venue.cluster.metric(resolver, "on_roster") == Some(1.0);
+    until(async || venue.cluster.topology().of(Role::Resolver).all(is_seated).then_some(())).await;
 
     let mut txs = vec![json!({"op": "transfer", "from": 10, "to": 11, "asset": 2, "amount": 1}); 2_000];
     txs[0] = transfer(10, 11, 1_000);

@@ -14,8 +14,12 @@ use crate::{
     venue::{TIMEOUT, Venue},
 };
 
-/// Below the ports that the system hands out.
-const PORT: u16 = 8443;
+/// The first of three, below those that the system hands out. Each front has an address of its own, so only a program that
+/// listens on every address can be in its way.
+fn free_ports() -> u16 {
+    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
+    (8443..9000).find(|&first| (first..first + 3).all(is_free)).unwrap()
+}
 
 fn address_of(venue: &Venue) -> &str {
     venue.manifest.gateways[0].split_once("://").unwrap().1
@@ -69,18 +73,19 @@ async fn cause(language: Language, manifest: &Manifest, command: &str, words: &s
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_client_pays_and_follows_its_feed_through_nginx_haproxy_a_path_and_ipv6() {
+    let port = free_ports();
     Language::all();
     let venue = Venue::start(1, true);
-    let Some(nginx) = Front::new().nginx(&[(PORT, "good.pem", &locations(&venue))]).await else { return };
-    let Some(haproxy) = Front::new().haproxy(PORT, address_of(&venue)).await else { return };
+    let Some(nginx) = Front::new().nginx(&[(port, "good.pem", &locations(&venue))]).await else { return };
+    let Some(haproxy) = Front::new().haproxy(port, address_of(&venue)).await else { return };
     let mut ways = vec![
-        (format!("https://{}:{PORT}/venue/", nginx.host), &nginx),
-        (format!("https://{}:{PORT}", haproxy.host), &haproxy),
+        (format!("https://{}:{port}/venue/", nginx.host), &nginx),
+        (format!("https://{}:{port}", haproxy.host), &haproxy),
     ];
     // Many containers have no IPv6.
     if let Ok(listener) = TcpListener::bind("[::1]:0").await {
         ways.push((
-            format!("https://{}/venue", forward(listener, format!("{}:{PORT}", nginx.host), &[])),
+            format!("https://{}/venue", forward(listener, format!("{}:{port}", nginx.host), &[])),
             &nginx,
         ));
     }
@@ -97,13 +102,14 @@ async fn each_client_pays_and_follows_its_feed_through_nginx_haproxy_a_path_and_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_client_goes_by_its_machines_proxy_authorities_and_way_of_saving_files() {
+    let port = free_ports();
     let (all, but_java) = (Language::all(), &[Language::Python, Language::Go]);
     let venue = Venue::start(1, false);
-    let Some(nginx) = Front::new().nginx(&[(PORT, "good.pem", &locations(&venue))]).await else { return };
+    let Some(nginx) = Front::new().nginx(&[(port, "good.pem", &locations(&venue))]).await else { return };
     let file = |host: &str, authority| {
         serde_json::to_vec(&through(&venue, format!("https://{host}/venue"), authority)).unwrap()
     };
-    let near = format!("{}:{PORT}", nginx.host);
+    let near = format!("{}:{port}", nginx.host);
 
     let greeting = &["CONNECT gateway.test:443 ", "Basic dXNlcjpzZWNyZXQ="];
     let proxy = forward(TcpListener::bind("127.0.0.1:0").await.unwrap(), near.clone(), greeting);
@@ -132,15 +138,16 @@ async fn each_client_goes_by_its_machines_proxy_authorities_and_way_of_saving_fi
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_client_names_what_is_wrong_with_tls_and_calls_the_payment_refused() {
+    let port = free_ports();
     Language::all();
     let (venue, stranger) = (Venue::start(1, false), Front::new());
-    let servers = [(PORT, "good.pem", ""), (PORT + 1, "expired.pem", ""), (PORT + 2, "misnamed.pem", "")];
+    let servers = [(port, "good.pem", ""), (port + 1, "expired.pem", ""), (port + 2, "misnamed.pem", "")];
     let Some(nginx) = Front::new().nginx(&servers).await else { return };
     let url = |port| format!("https://{}:{port}", nginx.host);
     for (url, authority, words) in [
-        (url(PORT), &stranger, "issuer|unknown authority|certification path"),
-        (url(PORT + 1), &nginx, "expired"),
-        (url(PORT + 2), &nginx, "not valid for|is valid for|no subject alternative name"),
+        (url(port), &stranger, "issuer|unknown authority|certification path"),
+        (url(port + 1), &nginx, "expired"),
+        (url(port + 2), &nginx, "not valid for|is valid for|no subject alternative name"),
         (format!("https://{}", address_of(&venue)), &nginx, "speak tls|tls handshake|not an ssl"),
     ] {
         let manifest = through(&venue, url, Some(&authority.authority));
@@ -152,24 +159,25 @@ async fn each_client_names_what_is_wrong_with_tls_and_calls_the_payment_refused(
         assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
     }
     // Here a client may have sent its request before it can tell.
-    let plain = through(&venue, format!("http://{}:{PORT}", nginx.host), None);
+    let plain = through(&venue, format!("http://{}:{port}", nginx.host), None);
     join_all(Language::all().iter().map(|&it| cause(it, &plain, "balance 1", "expect tls|to https port")))
         .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_proxys_own_answer_is_named_and_is_never_taken_for_a_refusal_of_what_was_sent() {
+    let port = free_ports();
     Language::all();
     let venue = Venue::start(1, false);
     let pages = "location /down/ { return 502; } location /login/ { return 307 /down/; }
                  location /portal/ { default_type text/html; return 200 <p>Welcome</p>; }";
-    let Some(nginx) = Front::new().nginx(&[(PORT, "good.pem", pages)]).await else { return };
+    let Some(nginx) = Front::new().nginx(&[(port, "good.pem", pages)]).await else { return };
     let cases =
         [("down", "http 502|code 502|: 502"), ("login", "http 307|code 307|: 307"), ("portal", "text/html")];
     join_all(Language::all().iter().map(async |&language| {
         for (path, words) in cases {
             let manifest =
-                through(&venue, format!("https://{}:{PORT}/{path}", nginx.host), Some(&nginx.authority));
+                through(&venue, format!("https://{}:{port}/{path}", nginx.host), Some(&nginx.authority));
             let said = cause(language, &manifest, "submit - 1 2 1", words).await;
             // The Rust client sends nothing until a gateway has opened a session.
             assert_eq!(said.contains("outcome_unknown"), language != Language::Rust, "{said}");

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use keelhaul_manifest::Manifest;
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::Role;
 use serde_json::{Value, json};
@@ -16,9 +17,14 @@ fn clerks(cluster: &LocalCluster) -> usize {
     cluster.topology().of(Role::Clerk).count()
 }
 
-fn assert_clerks_settle(cluster: &LocalCluster) {
-    let settled = || -> f64 {
-        cluster.topology().of(Role::Clerk).filter_map(|id| cluster.metric(id, "clerk_settled_total")).sum()
+fn assert_clerks_settle(dir: &TempDir, cluster: &LocalCluster) {
+    let settled = || -> u64 {
+        let buyer: Value = serde_json::from_str(&keelhaul(
+            dir,
+            &format!("show account {} --cluster cluster.json", BASE + 1),
+        ))
+        .unwrap();
+        buyer["balances"][(BASE + 1).to_string()].as_str().map_or(0, |amount| amount.parse().unwrap())
     };
     let before = settled();
     let instruction = json!({
@@ -51,17 +57,22 @@ fn a_venue_from_0_4_gains_clerks_once_it_is_activated_and_they_outlast_rotate_an
 
     let cluster = start(&dir, options());
     assert_eq!(clerks(&cluster), 2);
+    // Programs of 0.4 reject a file that has a role among its `nodes` which they do not know.
+    let path = dir.path().join("cluster.json");
+    let file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    assert!(file["nodes"].as_array().unwrap().iter().all(|node| node["role"] != "clerk"));
+    assert_eq!(Manifest::read(&path).unwrap().nodes.len(), cluster.nodes().len());
     for step in 1..=3 {
         keelhaul(&dir, "rotate --dir .");
         let log = |id| fs::read_to_string(cluster.log_path(id)).unwrap();
         let has_taken = |id| log(id).matches("took new credentials").count() == step;
         until("every node has taken its file", || cluster.nodes().into_iter().all(has_taken));
-        assert_clerks_settle(&cluster);
+        assert_clerks_settle(&dir, &cluster);
     }
     drop(cluster);
 
     keelhaul(&dir, "recover --dir . --confirm --hold-keys");
-    assert_clerks_settle(&start(&dir, options()));
+    assert_clerks_settle(&dir, &start(&dir, options()));
     assert_eq!(clerks(&start(&dir, Options { clerks: Some(0), ..options() })), 0);
     assert_eq!(clerks(&start(&dir, options())), 0);
 }
@@ -69,12 +80,23 @@ fn a_venue_from_0_4_gains_clerks_once_it_is_activated_and_they_outlast_rotate_an
 #[test]
 fn clerks_complete_the_depository_workload_and_it_matches_serial_execution() {
     let dir = TempDir::new().unwrap();
-    let cluster = start(&dir, Options::default());
+    let _cluster = start(&dir, Options::default());
     let load = "bench --cluster cluster.json --json --workload depository --accounts 20000 --instructions 12000 --rate 1000 \
                 --seconds 2 --cycle-txs 1500 --later-txs 300 --reads 0 --statements 0 --feeds 0 --list-assets false --check";
     let report: Value = serde_json::from_str(&keelhaul(&dir, load)).unwrap();
     assert!(report["check"]["acknowledged"].as_u64() > Some(0), "{report}");
-    for name in ["clerk_settled_total", "clerk_holders_total", "clerk_orders_total"] {
-        until(name, || cluster.topology().of(Role::Clerk).any(|id| cluster.metric(id, name) > Some(0.0)));
-    }
+    // The workload has none of these operations. A clerk's metrics would miss a request whose receipt was lost.
+    until("the clerks have settled, paid and filled", || {
+        let [log, results] = ["log", "results"].map(|what| {
+            keelhaul(&dir, &format!("export {what} {what} --cluster cluster.json"));
+            fs::read_to_string(dir.path().join(what)).unwrap()
+        });
+        [("settle", 0), ("pay_holders", 1), ("fill_orders", 1)].into_iter().all(|(name, least)| {
+            let theirs =
+                log.lines().zip(results.lines()).filter(|(line, _)| line.contains(&format!("{name:?}")));
+            theirs
+                .filter_map(|(_, result)| result.split_once(" ok "))
+                .any(|it| it.1.parse::<u64>().unwrap() >= least)
+        })
+    });
 }

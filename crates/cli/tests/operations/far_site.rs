@@ -70,11 +70,12 @@ fn the_far_site_serves_again_alone_and_says_exactly_what_was_kept() {
     let [far_sequencer, far_archive, far_ledger] = DURABLE_ROLES.map(|role| operator.hosts(role).remove(2));
 
     let (broker, is_over) = (Connection::new(&operator.manifest()), AtomicBool::new(false));
-    let mut finalized = 0;
+    let (mut finalized, mut backed_up) = (0, 0);
     let (sent, acknowledged) = thread::scope(|scope| {
         let load = scope.spawn(|| trade(&broker, &is_over));
         until("some of the load is final", || {
-            finalized = broker.status().r#final() as usize;
+            let status = broker.status();
+            (finalized, backed_up) = (status.r#final() as usize, status.backed_up as usize);
             finalized > 0
         });
         sites.iter().filter(|(_, site)| **site != "far").for_each(|(host, _)| operator.stop_node(host));
@@ -116,7 +117,17 @@ fn the_far_site_serves_again_alone_and_says_exactly_what_was_kept() {
     let kept = report["kept_through"].as_u64().unwrap() as usize;
     println!("{acknowledged} were acknowledged, and {kept} kept");
     assert!((finalized..=sent.len()).contains(&kept), "{report}");
-    assert!(report["certain_through"] == kept && report["is_end_known"] == false, "{report}");
+    let certain = report["certain_through"].as_u64().unwrap() as usize;
+    assert!(
+        (finalized.max(backed_up)..=kept).contains(&certain) && report["is_end_known"] == false,
+        "{report}"
+    );
+    // All is certain up to a request that the lost end of the log may have struck.
+    let may_be_struck = sent[certain..kept].chunks(REQUEST_SIZE).next().is_some_and(|request| {
+        request.iter().any(|it| it.operation.may_call_rules())
+            && !request.iter().any(|it| it.operation.is_venue_only())
+    });
+    assert!((certain == kept || may_be_struck) && report["may_keep_struck"] == may_be_struck, "{report}");
     keelhaul(&operator.dir, "export log log --cluster venue/cluster.json");
     let log = fs::read(operator.dir.path().join("log")).unwrap();
     assert!(files::read_transactions(&log[..]).map(Result::unwrap).eq(sent[..kept].iter().cloned()));
@@ -128,7 +139,10 @@ fn the_far_site_serves_again_alone_and_says_exactly_what_was_kept() {
     let submit =
         |it: Connection| it.threads.block_on(async { it.client.submit([next].into_iter().collect()).await });
     let refusal = submit(Connection::new(&old_keys)).unwrap_err();
-    assert!(refusal.code == Code::Recovered && refusal.to_string().contains(&kept.to_string()), "{refusal}");
+    assert!(
+        refusal.code == Code::Recovered && refusal.to_string().contains(&certain.to_string()),
+        "{refusal}"
+    );
     let results = submit(Connection::new(&operator.manifest())).unwrap();
     assert_eq!(results.outcomes, [(Seq(kept as u64 + 1), serial.execute(next))]);
     let watcher = Connection::new(&operator.manifest());

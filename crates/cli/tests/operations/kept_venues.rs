@@ -1,7 +1,11 @@
-//! The folders of small venues that earlier builds wrote, kept in tests/golden. Every later build must open them all,
-//! but for those of 0.2 and 0.3, which no venue runs. They must be refused, and their chains must still be audited.
+//! The folders of small venues that earlier builds wrote, kept in tests/golden. Every later build must open them all.
+//! Of 0.2 and 0.3 only the chains are kept, which must still be audited.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use keelhaul_audit::{Audit, Error, LedgerSource};
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
@@ -23,7 +27,6 @@ use crate::{
 
 /// What `keelhaul export` gave before the venue was stopped.
 const EXPORTS: [&str; 4] = ["log", "results", "balances", "legs"];
-const REFUSED: [&str; 2] = ["venue-0.2.0.tar.gz", "venue-0.3.0.tar.gz"];
 
 fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
     assert!(
@@ -49,17 +52,20 @@ fn await_settlement(connection: &Connection) {
     });
 }
 
-/// Every operation and status, a stream, a key added and one revoked, and enough batches for a checkpoint and a snapshot.
+/// The operations of both levels, a stream, a key added and one revoked, and enough batches for a snapshot and for a
+/// checkpoint with a layer. Without clerks, open items stay open.
 fn make(archive: &Path) {
     let dir = TempDir::new().unwrap();
     let settings = vec!["sequencer.segment_bytes=65536".to_owned()];
     let counts = [(Role::Executor, 2)].into();
-    let cluster = start(&dir, Options { slot_ms: Some(120), settings, counts, ..Options::default() });
+    let options = Options { slot_ms: Some(120), settings, counts, clerks: Some(0), ..Options::default() };
+    let cluster = start(&dir, options);
     let connection = Connection::new(&cluster.manifest());
     let Connection { client, threads } = &connection;
     threads.block_on(async {
         let stream = client.stream("kept", 1);
-        for request in conflict::random(1, 1_000).chunks(3) {
+        let transactions = conflict::level_2(1, 1_000);
+        for request in transactions[..800].chunks(2).chain(transactions[800..].chunks(1)) {
             stream.submit(request.iter().collect()).await.unwrap();
             tokio::time::sleep(std::time::Duration::from_millis(30)).await;
         }
@@ -137,12 +143,7 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
         make(&folder.join(concat!("venue-", env!("CARGO_PKG_VERSION"), ".tar.gz")));
     }
     let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
-    let archives: Vec<_> = files
-        .filter(|path| {
-            path.extension().is_some_and(|end| end == "gz")
-                && !REFUSED.iter().any(|name| path.ends_with(name))
-        })
-        .collect();
+    let archives: Vec<_> = files.filter(|path| path.extension().is_some_and(|end| end == "gz")).collect();
     assert!(!archives.is_empty(), "no venue is kept: run tools/bless-formats --venue");
     for archive in archives {
         let [whole, ruined] = [(); 2].map(|()| unpack(&archive));
@@ -157,14 +158,19 @@ fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
 }
 
 #[test]
-fn the_folders_of_0_2_and_0_3_are_refused_and_left_as_they_are() {
-    REFUSED.into_iter().for_each(assert_is_refused);
-}
-
-fn assert_is_refused(venue: &str) {
+fn the_folders_of_an_older_format_are_refused_and_left_as_they_are() {
     let [old, new] = [(); 2].map(|()| TempDir::new().unwrap());
-    let archive = keelhaul_golden::folder().join(venue);
-    tar(&old, "-xzf", &archive, &[]);
+    tar(&old, "-xzf", &keelhaul_golden::folder().join("venue-0.4.0.tar.gz"), &[]);
+    let plan = old.path().join("plan.json");
+    fs::write(&plan, fs::read_to_string(&plan).unwrap().replace(r#""format": 4"#, r#""format": 3"#)).unwrap();
+    let list = |dir: PathBuf| Vec::from_iter(fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()));
+    for file in list(old.path().join("data")).into_iter().flat_map(list) {
+        if file.extension().is_some_and(|end| end == "format-4") {
+            fs::rename(&file, file.with_extension("format-3")).unwrap();
+        }
+    }
+    let archive = old.path().join("before.tar.gz");
+    tar(&old, "-czf", &archive, &["plan.json", "data", "store"]);
     let assert_refuses = |command: &mut Command| {
         let said = failure(command.current_dir(&old));
         assert!(said.contains("was written by a release of Keelhaul whose format"), "{said}");

@@ -3,7 +3,6 @@
 
 mod broker;
 mod changes;
-mod chaos;
 mod clerks;
 #[cfg(target_os = "linux")]
 mod clocks;
@@ -37,6 +36,7 @@ mod rosters;
 mod rotation;
 mod s3_server;
 mod spoilt_store;
+mod stalls;
 mod status;
 mod stores;
 mod strangers;

@@ -235,10 +235,11 @@ fn resume_asks_for_the_silent_sequencer_whose_disk_may_be_the_only_true_one() {
     let (dir, mut cluster, mut broker) = venue_with_a_copy();
     let advice = "start sequencer-0, where the true log may be. Only if that is impossible";
     let others = [node("sequencer-1"), node("sequencer-2")];
-    // Or they might commit something without it, and its disk would not be the true one either.
-    others.into_iter().for_each(|id| cluster.pause(id).unwrap());
-    cluster.kill(node("sequencer-0")).unwrap();
+    // With one down, every commit needs the first, so its disk holds the whole log.
     cluster.wipe(others[0]).unwrap();
+    broker.trade_during(|_| {});
+    cluster.kill(node("sequencer-0")).unwrap();
+    cluster.kill(others[1]).unwrap();
     others.into_iter().for_each(|id| cluster.restart(id).unwrap());
     assert!(fails(&dir, "resume --dir . --confirm").contains(advice));
     put_back(&dir, &mut cluster, &others);

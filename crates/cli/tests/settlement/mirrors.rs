@@ -39,21 +39,6 @@ impl Venue {
     }
 }
 
-/// Repeats a call for as long as a client would.
-fn lasting_answer(request: reqwest::blocking::RequestBuilder) -> reqwest::blocking::Response {
-    let mut answer = None;
-    until("there is a lasting answer", || {
-        answer = request
-            .try_clone()
-            .unwrap()
-            .send()
-            .ok()
-            .filter(|it| ![429, 503, 504].contains(&it.status().as_u16()));
-        answer.is_some()
-    });
-    answer.unwrap()
-}
-
 fn status_of(url: &str, key: &str) -> u16 {
     lasting_answer(reqwest::blocking::Client::new().get(url).bearer_auth(key)).status().as_u16()
 }

@@ -82,6 +82,8 @@ pub struct Engine {
     /// After this transaction, each that [begins a batch](Transaction::begins_batch) writes the date even if it fails. That
     /// shows the archives which of a block's writes are in which batch.
     pub switched_at: Option<Seq>,
+    /// Whether the next transactions can be struck. If not, even the slowest calls are run side by side.
+    pub may_be_struck: bool,
     worker_states: Vec<WorkerState>,
     /// The transactions that are executed and not yet packed.
     journal: Journal,
@@ -115,6 +117,7 @@ impl Engine {
             worker_states: (0..workers.count()).map(|_| WorkerState::default()).collect(),
             workers,
             switched_at: None,
+            may_be_struck: false,
             journal: Journal::default(),
             closed_journal: Journal::default(),
             calls: Vec::new(),
@@ -190,7 +193,9 @@ impl Engine {
             .chain(jobs)
             .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
         // While few rules run here, finding the next ones would take longer than running each in its turn.
-        let looks_ahead = self.excess > BUDGET / 2 && self.workers.count() > 1 && !self.are_calls_slow;
+        let looks_ahead = self.excess > BUDGET / 2
+            && self.workers.count() > 1
+            && !(self.are_calls_slow && self.may_be_struck);
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let pass = |worker: &mut WorkerState| {
             let verdicts = Verdicts::new(

@@ -2,7 +2,7 @@
 
 use keelhaul_protocol::ledger::{EntryRef, Height, Note};
 
-use crate::{Correction, Notice, PublicKey, signing::after_corrections};
+use crate::{Correction, Notice, PublicKey, SigningKey, signing::after_corrections};
 
 /// A key that is replaced still counts for so many slots, which covers all that was signed before anybody could know.
 const OVERLAP_SLOTS: u64 = 8;
@@ -58,9 +58,16 @@ impl PublishedKey {
         is_news
     }
 
-    /// The note that replaces the newest key with this one.
-    pub fn replacement(&self, key: PublicKey) -> Notice {
-        Notice::NewKey { number: self.replaced.len() + 1, key }
+    /// Whether a key was the archives' and is no longer. It may have been stolen, so it must never be theirs again.
+    pub fn has_retired(&self, key: PublicKey) -> bool {
+        self.key != key && self.replaced.iter().any(|&(old, _)| old == key)
+    }
+
+    /// The note that replaces the newest key with this one, if a rotation has made it and the board has never had it.
+    pub fn replacement(&self, new: &SigningKey) -> Option<Notice> {
+        let (number, key) = (self.replaced.len() + 1, new.public());
+        (new.is_replacement && self.key != key && !self.has_retired(key))
+            .then_some(Notice::NewKey { number, key })
     }
 
     /// Whether a correction has taken this entry back, and with it whatever a reader has made of it.

@@ -17,8 +17,8 @@ pub(crate) type Signature = [u8; 64];
 #[derive(Clone, Debug)]
 pub struct SigningKey {
     pair: Arc<Ed25519KeyPair>,
-    /// Whether a rotation has made it, so that it is to take the place of whichever key the ledger has.
-    pub is_replacement: bool,
+    /// Whether a rotation has made it, so that it is to take the place of the key that the ledger has.
+    pub(crate) is_replacement: bool,
     /// How many corrections its holder knows of.
     correction_count: usize,
 }

@@ -297,4 +297,6 @@ pub enum ArchiveMessage {
     GetPage { shard: Shard, checkpoint: CheckpointId, number: u32 },
     /// A page, for that shard. After the switch of formats, it also answers `GetCheckpoint` from a node that can read it.
     Page(Shard, Box<Page>),
+    /// From a gateway, after the switch of formats: an answer waits until the backup holds this entry.
+    AwaitBackup(LogIndex),
 }

@@ -131,8 +131,8 @@ pub enum Receipt {
     Overtaken,
     /// The brokers need the room.
     Busy,
-    /// Its calls to rules could keep the brokers waiting too long.
-    TooCostly,
+    /// It calls these rules, which are suspended for so much longer.
+    Suspended(Vec<(RuleId, Duration)>),
     /// This gateway could not get it applied, or cannot tell, for this reason.
     Failed(String),
 }

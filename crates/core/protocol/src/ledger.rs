@@ -190,6 +190,8 @@ pub enum Request {
     Memo(Bytes),
     /// A replica of 0.4 may pass this on. It is rejected.
     Memos { from: u64, limit: u32 },
+    /// A `Rewrite` that is safe to repeat: it takes nothing unless the head has just this count of `rewrites`.
+    RewriteOnce { rewrite: Rewrite, rewrites: u64 },
 }
 
 /// What came of a [`Request`].
@@ -234,6 +236,9 @@ pub enum Rejection {
     /// The board is busy, and the stamp must show this many bits of work.
     #[error("the notice board is busy: bring a stamp of {0} bits, or wait for a slot")]
     NeedsWork(u8),
+    /// The request needs the formats of 0.5. This never passes between nodes.
+    #[error("a venue from 0.4 takes `rewrites` only after `activate 2`: leave it out")]
+    NotActivated,
 }
 
 /// A reply, and the head just after it.

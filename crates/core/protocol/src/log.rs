@@ -523,6 +523,6 @@ pub enum LogMessage {
     Switched,
     /// From a resolver, and relayed like a halt: append this, unless another ruling may follow that committed entry.
     ProposeRuling(LogIndex, Ruling),
-    /// From a resolver to the others, again and again while it objects.
+    /// From a resolver to the others, again and again while it objects. Sequencers pass it on, in case those are cut apart.
     Objection(Objection),
 }

@@ -14,6 +14,9 @@ pub fn signatures_needed(mirror_count: usize) -> usize {
 }
 
 /// Which bodies go to the base ledger.
+///
+/// The other modes free a day's volume from the ledger's throughput, and `Never` keeps trades private. They are off because
+/// an audit then depends on the mirrors. Choose one when the daily average outgrows the ledger. See journal/mirrors.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 #[serde(rename_all = "lowercase")]
 pub enum Publish {

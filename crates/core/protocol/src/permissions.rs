@@ -7,7 +7,7 @@
 //! A gateway faces the public, so its rows also bound every size that it states.
 //!
 //! No match here may have a wildcard for a message, so that a new one does not compile until it has been entered.
-//! docs/operators/security.md says what each role can still do within its rows.
+//! docs/operators/secrets.md says what each role can still do within its rows.
 
 use std::fmt;
 
@@ -106,7 +106,8 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::ProposeHalt(_) => link.is(&[Poster, Sequencer], &[Sequencer]),
         LogMessage::ProposeRuling(..) => link.is(&[Resolver, Sequencer], &[Sequencer]),
         LogMessage::Objection(objection) => {
-            link.is(&[Resolver], &[Resolver]) && objection.life.resolver == link.from
+            (link.is(&[Resolver], &[Resolver, Sequencer]) && objection.life.resolver == link.from)
+                || link.is(&[Sequencer], &[Resolver])
         }
         LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
         LogMessage::Ping(..) => link.is(&[Gateway], &[Sequencer]),
@@ -207,6 +208,7 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         }
         ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor, Clerk], &[Archive]),
         ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor, Clerk]),
+        ArchiveMessage::AwaitBackup(_) => link.is(&[Gateway], &[Archive]),
         ArchiveMessage::Roots(_) => link.is(&[Executor], &[Archive]),
         ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor]),
         ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
@@ -259,7 +261,10 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
         }
         LedgerMessage::Request { request: Request::Memo(_), .. } => link.is(&[Poster], &[Ledger]),
         // With rewrites, a thief could keep every entry from becoming final.
-        LedgerMessage::Request { request: Request::Rewrite(_) | Request::Memos { .. }, .. } => false,
+        LedgerMessage::Request {
+            request: Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memos { .. },
+            ..
+        } => false,
         LedgerMessage::Response { .. } => {
             link.is(&[Ledger], &[Poster, Referee, Ledger, Gateway, Archive, Sequencer])
         }

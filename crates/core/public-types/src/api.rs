@@ -38,7 +38,7 @@ pub const GENERATION_HEADER: &str = "keelhaul-generation";
 )]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
-#[expect(missing_docs, reason = "docs/brokers/api.md says when each arises")]
+#[expect(missing_docs, reason = "docs/reference/api.md says when each arises")]
 pub enum Code {
     Malformed,
     TooLarge,

@@ -18,6 +18,7 @@ mod bodies;
 mod body_fetcher;
 mod checkpointer;
 mod corrections;
+mod doubts;
 mod error;
 mod http_source;
 mod outline;

@@ -98,6 +98,14 @@ impl ReaderState {
         key.corrections.iter().skip(known.corrections.len()).any(|(new, _)| new.after < self.link.height)
     }
 
+    /// Whether the headers and the bytes that wait still have their hashes. They may have been in memory for a day.
+    pub fn is_intact(&self) -> bool {
+        let mut hash = self.watermarks.header_hash;
+        self.headers.iter().rev().all(|header| header.hash() == std::mem::replace(&mut hash, header.parent))
+            && self.headers.back().is_none_or(|header| header.root == self.root)
+            && self.read.past(&self.unread) == self.watermarks.cursor
+    }
+
     /// Whether an entry is the one that comes next.
     pub fn is_followed_by(&self, entry: &ledger::LedgerEntry) -> bool {
         (entry.height, entry.parent) == (self.link.height.next(), self.link.hash)

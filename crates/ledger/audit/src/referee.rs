@@ -2,8 +2,8 @@
 //!
 //! The referee trusts nothing but the ledger and its own execution. It verifies every batch as soon as that is anchored,
 //! whether or not anybody asks. So a challenge costs it no work, and none can keep another waiting: it reads them from
-//! the notice board, and posts there what it has already found, once the batch's header is final. A wrong root
-//! needs no challenge.
+//! the notice board, and posts there what it has already found, once the batch's header is final. A wrong batch
+//! needs no challenge, but it must be [found twice](crate::doubts).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -27,6 +27,7 @@ use crate::{
     auditor::Auditor,
     body_fetcher::{self, BodyFetcher},
     checkpointer::Checkpointer,
+    doubts::Doubts,
 };
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
@@ -57,8 +58,8 @@ pub struct Referee {
     halt_orders: Vec<HaltOrder>,
     auditor: Auditor,
     speculator: Option<Speculator>,
-    /// The batch that seemed wrong with the speculator's help, and so is executed again without it.
-    doubted: Option<BatchNumber>,
+    /// Between two turns, any fault that the auditor holds was one of these before its pass began.
+    doubts: Doubts,
     bodies: BodyFetcher,
     /// The newest included entry whose headers it has read.
     previewed: Option<EntryRef>,
@@ -97,7 +98,7 @@ impl Referee {
             too_old: None,
             auditor: auditor.unwrap_or_else(Auditor::genesis),
             speculator: None,
-            doubted: None,
+            doubts: Doubts::default(),
             bodies: BodyFetcher::new(id, topology),
             previewed: None,
             checkpointer,
@@ -159,7 +160,7 @@ impl Referee {
     fn confirm(&mut self, entry: Option<&ledger::LedgerEntry>) {
         if self.unconfirmed.take().map(|last_read| last_read.hash) != entry.map(ledger::LedgerEntry::hash) {
             tracing::warn!("its checkpoint is of another ledger: verifying from the first batch");
-            self.auditor = Auditor::genesis();
+            (self.auditor, self.doubts) = (Auditor::genesis(), Doubts::default());
             self.checkpointer.forget();
         }
     }
@@ -183,7 +184,7 @@ impl Referee {
                         batch = correction.batch.0,
                         "the venue has corrected its chain: going back"
                     );
-                    (self.restated, self.doubted, self.page, self.previewed) = Default::default();
+                    (self.restated, self.doubts, self.page, self.previewed) = Default::default();
                     self.load_before(correction.batch);
                 }
             }
@@ -241,44 +242,32 @@ impl Referee {
         self.checkpointer.commit(self.auditor.final_through());
         // A correction on a later page of the board would otherwise seem newer than the checkpoint.
         if !self.has_unread_notes() || !self.page.is_empty() {
+            if self.auditor.reader.state.is_voided_by(self.key.as_ref()) {
+                self.doubts = Doubts::default();
+            }
             self.auditor.learn_key(self.key.as_ref());
         }
-        let has_more = self.execute_slice()?;
-        let doubted =
-            self.auditor.fault.filter(|fault| self.speculator.is_some() && self.doubted != Some(fault.batch));
-        if let Some(batch) = self.auditor.replaced {
-            tracing::warn!(batch = batch.0, "after a rewrite the venue anchored another header: going back");
-            self.doubted = None;
-            self.go_back_before(batch);
-        } else if let Some(fault) = doubted {
-            tracing::warn!(%fault, "going back to execute that batch again, one transaction at a time");
-            self.doubted = Some(fault.batch);
-            self.go_back_before(fault.batch);
+        let has_more = self.execute_slice();
+        if self.go_back_if_due() {
+            return Ok(true);
         }
+        let has_more = has_more?;
         // A restart must read again whatever broke the chain.
         if self.auditor.is_between_batches() && self.auditor.invalid().is_none() {
             self.checkpointer.begin_if_due(&self.auditor);
         }
-        Ok(has_more || doubted.is_some() || self.checkpointer.is_writing())
+        Ok(has_more || self.checkpointer.is_writing())
     }
 
     fn execute_slice(&mut self) -> Result<bool, TooOld> {
-        let is_doubted = self.doubted == Some(self.auditor.verified.next_batch());
+        let is_doubted = self.doubts.has(self.auditor.verified.next_batch());
         // A whole entry takes half a second of a core, and the node is silent meanwhile.
         if (0..FRAMES_PER_SLICE).all(|_| self.auditor.read_past_frame()) {
             return Ok(true);
         }
         for _ in 0..TRANSACTIONS_PER_SLICE {
             match self.auditor.step(self.speculator.as_mut().filter(|_| !is_doubted))? {
-                Some(executed) if executed.ends_batch => {
-                    if is_doubted {
-                        tracing::error!(
-                            "the batch holds after all: suspect this machine's memory, or report a bug"
-                        );
-                        self.doubted = None;
-                    }
-                    break;
-                }
+                Some(executed) if executed.ends_batch => break,
                 Some(_) => {}
                 None => return Ok(self.feed()),
             }
@@ -306,14 +295,35 @@ impl Referee {
         }
     }
 
-    fn go_back_before(&mut self, batch: BatchNumber) {
+    /// Goes back to the checkpoint if this pass has found a new fault, or has gone by a header that was replaced.
+    fn go_back_if_due(&mut self) -> bool {
+        let Auditor { reader, fault, replaced, verified, .. } = &self.auditor;
+        self.doubts.dispel(&self.auditor);
+        if let Some(batch) = replaced {
+            tracing::warn!(batch = batch.0, "after a rewrite the venue anchored another header: going back");
+            self.doubts = Doubts::default();
+        }
+        let [is_misread, is_misexecuted] = [reader.state.invalid, fault.filter(|_| replaced.is_none())]
+            .map(|fault| fault.is_some_and(|fault| self.doubts.note(fault, reader.state.link.height)));
+        let is_due = is_misread || is_misexecuted || replaced.is_some();
+        if is_due {
+            // Roots vouch for a state that is past the reader's fault, and no checkpoint's reader is.
+            self.go_back_before(replaced.unwrap_or(verified.next_batch()), is_misread);
+        }
+        is_due
+    }
+
+    fn go_back_before(&mut self, batch: BatchNumber, must_read_again: bool) {
         let Auditor { reader, preview, .. } = std::mem::replace(&mut self.auditor, Auditor::genesis());
         self.load_before(batch);
         // Under a backlog the reader has passed nothing that is needed, which spares decoding its segment again.
-        if reader.state.watermarks.published < self.auditor.verified {
+        if !must_read_again
+            && reader.state.watermarks.published < self.auditor.verified
+            && reader.state.is_intact()
+        {
             (self.auditor.reader, self.auditor.preview) = (reader, preview);
         } else {
-            (self.page, self.previewed) = Default::default();
+            (self.page, self.previewed, self.restated) = Default::default();
         }
     }
 
@@ -358,18 +368,18 @@ impl Referee {
             return Some(verdict);
         }
         // The rest of a broken chain may yet hold a second history of a batch that was verified.
-        if self.auditor.invalid().is_some() && self.has_unread_entries() {
+        if !self.doubts.is_empty() && self.has_unread_entries() {
             return None;
         }
-        let wrong = self.first_of(self.auditor.fault);
+        let doubted = self.doubts.first();
         let mut checked = self.open.range(..=self.auditor.verified.batch.min(self.auditor.final_through()));
-        let &batch = checked.rfind(|&&batch| wrong.is_none_or(|wrong| batch < wrong.batch))?;
+        let &batch = checked.rfind(|&&batch| doubted.is_none_or(|doubted| batch < doubted))?;
         let reason = "re-execution gives the results and the state root in its header".to_owned();
         Some(Verdict { batch, wrong: None, reason, halt: None })
     }
 
-    /// A verdict against the venue that the board lacks. Once the chain is signed, and so can be corrected, a fault of
-    /// execution waits for no challenge. The reader's does, since that has had no second pass.
+    /// A verdict against the venue that the board lacks. Once the chain is signed, and so can be corrected, it waits for
+    /// no challenge.
     ///
     /// A rejection is overturned if its batch has been restated since. And a verdict is given again once the halt key
     /// has been replaced, as no poster may have carried the old order while the sequencers took it.
@@ -378,8 +388,7 @@ impl Referee {
         let halt = self.halt_keys.sign(invalid.batch);
         let lacks_order = !self.halt_orders.contains(&halt);
         let again = self.decided.range(first..).filter(|&(_, &is_upheld)| !is_upheld || lacks_order);
-        let is_confirmed = self.auditor.fault == Some(invalid) && self.auditor.reader.state.chain.is_signed;
-        let unasked = (lacks_order && is_confirmed).then_some(&invalid.batch);
+        let unasked = (lacks_order && self.auditor.reader.state.chain.is_signed).then_some(&invalid.batch);
         let &batch = self.open.range(first..).chain(again.map(|(batch, _)| batch)).chain(unasked).next()?;
         let reason = if batch < invalid.batch {
             format!("the venue has posted its chain again from batch {} on, and {invalid}", first.0)
@@ -503,7 +512,7 @@ impl Node for Referee {
             .gauge(
                 "wrong_batch",
                 "A batch that it has found to be wrong, or 0.",
-                self.first_of(self.auditor.fault).map_or(0, |it| it.batch.0),
+                self.doubts.first().unwrap_or_default().0,
             )
             .counter(
                 "entries_skipped_total",

@@ -104,16 +104,14 @@ pub trait LedgerSource {
     fn publish_key(&mut self, key: &SigningKey, has_unsigned_past: bool) -> Result<(), Error> {
         let notice = match self.published_key()? {
             None => Some(Notice::Key { key: key.public(), has_unsigned_past }),
-            Some(known) if known.key == key.public() => None,
-            Some(known) => (key.is_replacement || known.replaced.iter().any(|it| it.0 == key.public()))
-                .then(|| known.replacement(key.public())),
+            Some(known) => known.replacement(key),
         };
         if let Some(notice) = notice {
             self.ask(Request::Post { body: notice.encode(), stamp: 0 })?;
         }
         match self.published_key()? {
             Some(published) if published.key == key.public() => Ok(()),
-            Some(_) => Err(unchecked("the base ledger has published another venue's key")),
+            Some(_) => Err(unchecked("the base ledger has published a later key, or another venue's")),
             None => Err(unchecked(
                 "the base ledger did not take the archives' key: it must run 0.5 or later, with this plan's files",
             )),

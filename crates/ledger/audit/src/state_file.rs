@@ -126,19 +126,27 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
     }
     let mut auditor = Auditor::resume(Reader::new(read), Serial::resume(builder.finish().ok()?), verified);
     auditor.preview.headers = more.previewed;
-    more.root.is_none_or(|root| root == auditor.root).then_some((auditor, last_read))
+    let is_intact = more.root.is_none_or(|root| root == auditor.root) && auditor.reader.state.is_intact();
+    is_intact.then_some((auditor, last_read))
 }
 
 #[test]
-fn a_state_that_had_lost_its_root_before_it_was_saved_reads_as_damaged() {
-    for is_spoilt in [false, true] {
+fn a_state_or_a_reader_that_had_gone_bad_before_it_was_saved_reads_as_damaged() {
+    for spoilt in ["nothing", "state", "stream", "headers"] {
         let (mut auditor, mut state) = (Auditor::genesis(), keelhaul_state::State::genesis(Shard::WHOLE));
-        state.apply_all(is_spoilt.then_some(Write::DateLimit(9)));
+        match spoilt {
+            "state" => state.apply_all([Write::DateLimit(9)]),
+            "stream" => auditor.reader.segment_start.read.checksum ^= 1,
+            "headers" => {
+                auditor.reader.segment_start.headers.push_back(postcard::from_bytes(&[1; 256]).unwrap())
+            }
+            _ => {}
+        }
         auditor.serial = Serial::resume(state);
         let mut encoder = Encoder::new(&auditor);
         let mut parts = Vec::from_iter(std::iter::from_fn(|| encoder.next_part(&auditor)));
         parts.sort();
         let file = Vec::from_iter(parts.into_iter().flat_map(|(_, bytes)| bytes));
-        assert_eq!(decode(&file).is_none(), is_spoilt);
+        assert_eq!(decode(&file).is_none(), spoilt != "nothing", "{spoilt}");
     }
 }

@@ -51,13 +51,18 @@ impl Chain {
             Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
             Request::Notes { from, limit } => Ok(Reply::Notes(self.board.page(from, limit))),
             Request::Memos { .. } => Err(Rejection::Forbidden),
-            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if !may_write(author) => {
+            Request::Append(_) | Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memo(_)
+                if !may_write(author) =>
+            {
                 Err(Rejection::Forbidden)
             }
             Request::Memo(body) if body.len() > NOTE_BYTES_MAX => Err(Rejection::TooLarge),
             Request::Memo(_) => Ok(Reply::Posted(0)),
             Request::Append(append) => self.append(append).map(Reply::Accepted),
-            Request::Rewrite(rewrite) => self.rewrite(rewrite).map(Reply::Rewritten),
+            Request::RewriteOnce { rewrites, .. } if rewrites != self.rewrites => Ok(Reply::Rewritten(0)),
+            Request::Rewrite(rewrite) | Request::RewriteOnce { rewrite, .. } => {
+                self.rewrite(rewrite).map(Reply::Rewritten)
+            }
             Request::Post { body, stamp } => self.post(author, body, stamp).map(Reply::Posted),
         };
         Response { head: self.head(), reply: reply.unwrap_or_else(Reply::Rejected) }
@@ -133,10 +138,17 @@ impl Chain {
     pub(crate) fn would_change(&self, author: Author, request: &Request) -> bool {
         match request {
             Request::Head | Request::Entries { .. } | Request::Notes { .. } | Request::Memos { .. } => false,
-            Request::Append(_) | Request::Rewrite(_) | Request::Memo(_) if !may_write(author) => false,
+            Request::Append(_) | Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memo(_)
+                if !may_write(author) =>
+            {
+                false
+            }
             Request::Memo(body) => body.len() <= NOTE_BYTES_MAX,
             Request::Append(append) => self.check_append(append).is_ok(),
-            Request::Rewrite(rewrite) => check_depth(*rewrite).is_ok() && !self.head().recent.is_empty(),
+            Request::RewriteOnce { rewrites, .. } if *rewrites != self.rewrites => false,
+            Request::Rewrite(rewrite) | Request::RewriteOnce { rewrite, .. } => {
+                check_depth(*rewrite).is_ok() && !self.head().recent.is_empty()
+            }
             Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),
         }
     }

@@ -16,7 +16,7 @@ use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     lease::LeaseMessage,
-    ledger::{Author, Head, LedgerMessage, Request, Response},
+    ledger::{Author, Head, LedgerMessage, Rejection, Reply, Request, Response},
     log::{LogIndex, LogMessage},
 };
 use keelhaul_replicated_log::{
@@ -146,6 +146,10 @@ impl Ledger {
         callback: impl FnOnce(Response) + Send + 'static,
         io: &mut dyn Io,
     ) {
+        // A replica of 0.4 could read it neither in a message nor in the log.
+        if matches!(request, Request::RewriteOnce { .. }) && self.replica.formats().is_old() {
+            return callback(Response { head: self.head(), reply: Reply::Rejected(Rejection::NotActivated) });
+        }
         self.route(author, request, Caller::Local(Box::new(callback)), io);
     }
 

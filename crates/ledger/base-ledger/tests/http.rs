@@ -5,8 +5,8 @@ use std::{net::TcpListener, sync::mpsc, time::Duration};
 use keelhaul_base_ledger::{Ledger, Settings, http};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
-    NodeId, Role, Topology,
-    ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Rewrite},
+    Formats, NodeId, Role, Topology,
+    ledger::{Append, Author, ENTRY_BYTES_MAX, Head, Height, Rejection, Reply, Request, Rewrite},
 };
 use keelhaul_replicated_log::StoppedLog;
 use keelhaul_runtime::{ClusterView, Faults, Handle, Identity, Listing, NodeKey, Runtime, Sockets};
@@ -34,7 +34,7 @@ fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
         )
     };
     let cluster_view = ClusterView {
-        topology: Topology { nodes, shards: 1, slot, ..Topology::default() },
+        topology: Topology { nodes, shards: 1, slot, formats: Formats::V0_5, ..Topology::default() },
         listings: listeners.iter().map(listing).collect(),
         faults: Faults::default(),
     };
@@ -112,6 +112,25 @@ fn the_venue_appends_a_full_entry_and_anyone_reads_it_from_any_replica() {
         assert!(
             matches!(&response.reply, Reply::Entries(entries) if entries.len() == 1 && entries[0].link() == tip)
         );
+    }
+}
+
+/// Fillers take the places of what is rewritten, so a repeat always finds something to take until that is final.
+#[test]
+fn a_rewrite_that_gives_the_count_of_those_before_it_happens_once_through_any_replica() {
+    let urls = start(Duration::from_millis(300));
+    let client = |urls: &[String]| http::Client::new(urls, None).unwrap().with_timeout(TIMEOUT);
+    let venue = client(&urls).with_token(TOKEN);
+    let once = Request::RewriteOnce { rewrite: Rewrite { depth: 1, replace: true }, rewrites: 0 };
+    assert_eq!(client(&urls).ask(once.clone()).unwrap().reply, Reply::Rejected(Rejection::Forbidden));
+    while let head @ Head { rewrites: 0, .. } = venue.ask(once.clone()).unwrap().head {
+        let (height, parent) = (Height(head.tip().height.0 + 1), head.tip().hash);
+        venue.ask(Request::Append(Append { height, parent, payload: vec![7].into() })).unwrap();
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    for url in urls.chunks(1) {
+        let response = client(url).with_token(TOKEN).ask(once.clone()).unwrap();
+        assert_eq!((response.reply, response.head.rewrites), (Reply::Rewritten(0), 1));
     }
 }
 

@@ -103,9 +103,13 @@ impl Connection {
     }
 
     fn has_priority(&self) -> bool {
-        let mut priority = lock(&self.0.priority);
-        priority.take_if(|key_holds| !key_holds());
-        priority.is_some()
+        lock(&self.0.priority).as_ref().is_some_and(|key_holds| key_holds())
+    }
+
+    /// Whether the key that gave it priority no longer holds. It is then the first of the venue's to give up its room.
+    pub(crate) fn has_lost_priority(&self) -> bool {
+        self.owner() == Some(Owner::Venue)
+            && lock(&self.0.priority).as_ref().is_some_and(|key_holds| !key_holds())
     }
 
     /// Whose turns and bandwidth it takes now.

@@ -33,6 +33,8 @@ const GRACE: Duration = Duration::from_secs(2);
 const LEAVING_TIME: Duration = REQUEST_DEADLINE.saturating_mul(2);
 /// The connection that must go is the idlest of so many of the oldest.
 const CANDIDATES: usize = 16;
+/// Those of a revoked key are sought among so many of the venue's oldest, which is more than it has use for itself.
+const VENUE_CANDIDATES: usize = 1_024;
 /// Leaving connections may have one in so many of the files, and anonymous ones are sure of twice that.
 const SPARE_FILES_PART: usize = 64;
 
@@ -136,7 +138,9 @@ impl Connections {
         connection.set_owner(owner, open.accounts.entry(owner).or_default().clone());
         open.anonymous.remove(connection);
         open.kept.insert(owner, connection.clone(), now);
-        if let Some((_, largest)) = largest {
+        if let Some(revoked) = largest.and_then(|(_, largest)| open.find_revoked(largest)) {
+            open.dismiss(revoked, now);
+        } else if let Some((_, largest)) = largest {
             let other = idlest(open.kept.of(largest), now).expect("no pool is empty").connection;
             // The one that has just come is sure to have an answer on its way, and so to leave soon.
             let is_own_turn = is_large && other.idle_time(now) < REQUEST_DEADLINE;
@@ -168,7 +172,8 @@ impl Connections {
         self.is_stopping.load(Relaxed)
     }
 
-    /// Closes the connections that hold the most of one budget. It frees an eighth, so that it is not soon needed again.
+    /// Closes the connections that hold the most of one budget, but first those of a revoked key of the venue's. It frees an
+    /// eighth, so that it is not soon needed again.
     pub fn enforce_memory_budget(&self, owner: Option<Owner>) {
         let mut open = self.lock();
         let holding = |member: &Member| (member.connection.held_bytes(), member.connection.clone());
@@ -176,7 +181,7 @@ impl Connections {
             Some(owner) => open.kept.of(owner).chain(open.leaving.of(owner)).map(holding).collect(),
             None => open.anonymous.all().map(holding).collect(),
         };
-        holdings.sort_unstable_by_key(|&(bytes, _)| bytes);
+        holdings.sort_by_cached_key(|(bytes, connection)| (connection.has_lost_priority(), *bytes));
         let mut total_bytes: usize = holdings.iter().map(|(bytes, _)| bytes).sum();
         while total_bytes > self.budgets.bytes_of(owner) / 8 * 7
             && let Some((bytes, connection)) = holdings.pop()
@@ -203,6 +208,12 @@ impl Open {
         };
         let grace = if connection.0.has_unread.load(Relaxed) { GRACE } else { grace };
         (now >= since + grace).then_some(connection)
+    }
+
+    /// A connection that is in the venue's pool by a key that no longer holds, if this is that pool.
+    fn find_revoked(&self, pool: Owner) -> Option<Connection> {
+        let mut candidates = self.kept.of(pool).take(if pool == Owner::Venue { VENUE_CANDIDATES } else { 0 });
+        candidates.find(|it| it.connection.has_lost_priority()).map(|it| it.connection.clone())
     }
 
     /// Whether one more connection may be dismissed. Half of that room is kept for the owners of small pools, and only

@@ -70,6 +70,17 @@ impl<Flow: Copy + Eq + Hash, Item> FairQueue<Flow, Item> {
         self.make_head(flow, self.clock, waiting);
     }
 
+    /// As [`Self::push`], but before all that waits behind its flow's next item. No other flow loses by that.
+    pub fn push_front(&mut self, flow: Flow, cost: Duration, item: Item) {
+        self.push(flow, cost, item);
+        let items = &mut self.tails.get_mut(&flow).expect("each head has a tail").items;
+        if let Some(mut waiting) = items.pop_back() {
+            // The flow stays as overdue as it was.
+            waiting.since = items.front().map_or(waiting.since, |passed| passed.since);
+            items.push_front(waiting);
+        }
+    }
+
     /// The next item, and its cost.
     pub fn pop(&mut self) -> Option<(Duration, Item)> {
         let (&(since, oldest), (&first, _)) = (self.heads_by_age.first()?, self.heads.first_key_value()?);
@@ -126,6 +137,15 @@ mod tests {
         serve(&mut queue, 1_000);
         ask(&mut queue, 2, COST, 100);
         assert_eq!(serve(&mut queue, 200), [1, 2].repeat(100));
+    }
+
+    #[test]
+    fn an_item_at_the_front_passes_only_its_own_flow() {
+        let mut queue = FairQueue::default();
+        ask(&mut queue, 1, COST, 1_000);
+        ask(&mut queue, 2, COST, 1_000);
+        queue.push_front(1, COST, 0);
+        assert_eq!(serve(&mut queue, 6), [1, 2, 0, 2, 1, 2]);
     }
 
     #[test]

@@ -79,6 +79,14 @@ impl Gate {
         has_come
     }
 
+    /// Whether it is an owner's connection of HTTP/1.1, whose request has been read in part.
+    pub fn is_within_request(&self) -> bool {
+        let record = &self.connection.0;
+        record.open_requests.load(Relaxed) > 0
+            && !record.is_multiplexed.load(Relaxed)
+            && self.connection.owner().is_some()
+    }
+
     pub fn open(&self) {
         self.is_open.store(true, Relaxed);
         self.connection.wake();

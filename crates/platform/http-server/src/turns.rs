@@ -82,7 +82,13 @@ impl Turns {
             }
             self.has_waiters.notify_one();
         }
-        line.queue.push(flow, cost, waiter());
+        match waiter() {
+            // A body of several reads would otherwise wait behind its broker's whole pool once for each.
+            Waiter::Reader(gate) if gate.is_within_request() => {
+                line.queue.push_front(flow, cost, Waiter::Reader(gate))
+            }
+            waiter => line.queue.push(flow, cost, waiter),
+        }
         false
     }
 

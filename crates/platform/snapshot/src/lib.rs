@@ -6,7 +6,7 @@
 //!
 //! Nothing here is trusted. The hashes in a manifest only reveal damage, and whatever the bytes are, reading them
 //! gives an error or a state. That state is the true one if its root is in a header on the base ledger, which is
-//! for the caller to check. docs/auditors/settlement.md specifies the objects.
+//! for the caller to check. docs/reference/store.md specifies the objects.
 
 mod manifest;
 mod source;

@@ -5,7 +5,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `block_fetcher`, `root_collector` | pull in blocks, and the executors' roots |
+//! | `block_fetcher`, `root_collector`, `site_watch` | pull in blocks, and the executors' roots |
 //! | `storage` | holds the blocks, the batch headers and the checkpoints |
 //! | `records`, `files`, `block_writer` | put those on the disk |
 //! | `reader`, `server` | read them back, and answer other nodes |
@@ -36,6 +36,7 @@ mod salvage;
 mod scrub;
 mod server;
 mod settings;
+mod site_watch;
 mod storage;
 
 pub use keelhaul_history::annex_key;

@@ -7,12 +7,11 @@ use keelhaul_protocol::{
     Io, NodeId, ReplicaClient, Role, Time, Topology,
     clerical::{Extract, Fact, Inquiry, Receipt},
     keys::KeyProof,
-    timing::log_limited,
 };
 
 use crate::{
     IDLE_READ_PERIOD,
-    draft::{Allowance, Draft, Task},
+    draft::{Draft, Task},
     facts::Facts,
     feed::Feed,
     instructions::Instructions,
@@ -114,15 +113,11 @@ impl Desk {
                 self.withdraw(draft, now);
                 self.ranges.start_over();
             }
-            Receipt::TooCostly
-                if draft.calls.iter().all(|&asset| asset == draft.calls[0]) || draft.sets_with_calls == 1 =>
-            {
-                log_limited!(warn, assets = ?draft.calls, "set instructions aside, as no gateway takes their calls to rules");
-                self.instructions.shelve(&draft.calls, now);
-                self.outbox.trouble = None;
+            Receipt::Suspended(rules) => {
+                self.instructions.suspend(&rules, &self.facts, now);
                 self.withdraw(draft, now);
             }
-            Receipt::TooCostly | Receipt::Busy | Receipt::Failed(_) => {
+            Receipt::Busy | Receipt::Failed(_) => {
                 totals.refused += 1;
                 self.withdraw(draft, now);
             }
@@ -186,7 +181,7 @@ impl Desk {
     /// Says whether more could be planned at once. Ranges and instructions get half of a request each, if both can use it.
     fn plan(&mut self, io: &dyn Io) -> bool {
         let allowance = self.outbox.allowance;
-        self.ranges.fill(&mut self.draft, Allowance { time: allowance.time / 2, ..allowance });
+        self.ranges.fill(&mut self.draft, allowance / 2);
         let has_more = self.instructions.fill(&mut self.draft, allowance, &mut self.facts, io);
         if !has_more {
             self.ranges.fill(&mut self.draft, allowance);
@@ -243,7 +238,7 @@ impl Desk {
         let search =
             self.ranges.asking_since().map(|since| (since, "no executor searches some shard for it"));
         let request = self.outbox.trouble.as_ref().map(|(since, reason)| (*since, reason.as_str()));
-        [feed].into_iter().chain(search).chain(request).min()
+        [feed].into_iter().chain(search).chain(request).chain(self.instructions.trouble()).min()
     }
 
     pub fn check_invariants(&self) {

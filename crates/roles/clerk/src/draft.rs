@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_clearing::{
     AssetId, BrokerId, Item, Operation, Packed, RANGE_ACCOUNTS_MAX, REQUEST_STEPS_MAX, SETTLE_COST_MAX,
-    Transaction,
+    SETTLE_ITEMS_MAX, Transaction,
 };
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
 use keelhaul_rules::limits::COST_MAX;
@@ -14,6 +14,8 @@ use crate::{facts::Nets, instructions::Age, ranges::Range};
 /// Items that do not need each other share a `settle` up to this many, which no rules' costs can put over its limit.
 /// If a broker's transaction gets in first and fails one of them, it fails them all.
 const SHARING_ITEMS_MAX: usize = (SETTLE_COST_MAX / COST_MAX as u64) as usize;
+/// A gateway takes 2,048 in a request.
+const CALLS_MAX: usize = 2_048 - SETTLE_ITEMS_MAX;
 const ITEM_TIME: Duration = Duration::from_micros(2);
 
 /// The items of one `settle`, and what they have promised.
@@ -30,28 +32,19 @@ pub(crate) enum Task {
     Range(Range),
 }
 
-/// How much a request may hold.
-#[derive(Clone, Copy)]
-pub(crate) struct Allowance {
-    /// Of a resolver's, by estimate.
-    pub time: Duration,
-    pub calls: usize,
-}
-
 #[derive(Default)]
 pub(crate) struct Draft {
     pub tasks: Vec<Task>,
     pub calls: Vec<AssetId>,
-    /// How many of the sets of items that were added make any of those.
-    pub sets_with_calls: usize,
+    /// Of a resolver's, by estimate.
     pub time: Duration,
     steps: u32,
 }
 
 impl Draft {
-    pub fn has_room(&self, allowance: Allowance) -> bool {
-        self.time < allowance.time
-            && self.calls.len() < allowance.calls
+    pub fn has_room(&self, allowance: Duration) -> bool {
+        self.time < allowance
+            && self.calls.len() < CALLS_MAX
             && self.steps + RANGE_ACCOUNTS_MAX <= REQUEST_STEPS_MAX
             && self.tasks.len() < REQUEST_TRANSACTIONS_MAX
     }
@@ -65,7 +58,6 @@ impl Draft {
         let count = settlement.items.len();
         self.time += ITEM_TIME * count as u32 + rule_time;
         self.steps += count as u32;
-        self.sets_with_calls += usize::from(!calls.is_empty());
         self.calls.extend(calls);
         match self.tasks.last_mut() {
             Some(Task::Settle(last))

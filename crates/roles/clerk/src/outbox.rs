@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::SETTLE_ITEMS_MAX;
 use keelhaul_protocol::{
     Io, ReplicaClient, Time,
     clerical::{ClerkMessage, Receipt},
@@ -11,14 +10,12 @@ use keelhaul_protocol::{
     timing::log_limited,
 };
 
-use crate::draft::{Allowance, Draft};
+use crate::draft::Draft;
 
 /// Requests shrink while a resolver takes longer than this over one and what waits before it.
 const RESOLVER_TIME_MAX: Duration = Duration::from_millis(10);
 const TIME_MIN: Duration = Duration::from_micros(250);
 const TIME_MAX: Duration = Duration::from_millis(8);
-/// A gateway takes 2,048 in a request.
-const CALLS_MAX: usize = 2_048 - SETTLE_ITEMS_MAX;
 const BUSY_DELAY: Duration = Duration::from_millis(5);
 const FAILURE_DELAY: Duration = Duration::from_millis(100);
 /// After so many sendings without an answer, a request is planned anew.
@@ -37,7 +34,8 @@ pub(crate) struct Sent {
 
 pub(crate) struct Outbox {
     pub gateways: ReplicaClient,
-    pub allowance: Allowance,
+    /// How much of a resolver's time a request may take.
+    pub allowance: Duration,
     pub sent: Option<Sent>,
     /// Since when no request has got in, and why not.
     pub trouble: Option<(Time, String)>,
@@ -45,12 +43,7 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn new(gateways: ReplicaClient) -> Self {
-        Self {
-            gateways,
-            allowance: Allowance { time: 4 * TIME_MIN, calls: CALLS_MAX },
-            sent: None,
-            trouble: None,
-        }
+        Self { gateways, allowance: 4 * TIME_MIN, sent: None, trouble: None }
     }
 
     pub fn is_free(&self, now: Time) -> bool {
@@ -86,7 +79,7 @@ impl Outbox {
     /// Gives the request back, if this is its receipt.
     pub fn on_receipt(&mut self, id: u64, receipt: &Receipt, now: Time) -> Option<Sent> {
         let sent = self.sent.take_if(|_| self.gateways.on_response(id, true))?;
-        let Allowance { time, calls } = &mut self.allowance;
+        let time = &mut self.allowance;
         let (reason, delay) = match receipt {
             Receipt::Applied { time: took, .. } => {
                 if took.is_some_and(|took| took > RESOLVER_TIME_MAX) {
@@ -94,15 +87,11 @@ impl Outbox {
                 } else if sent.draft.time >= *time {
                     *time = TIME_MAX.min(*time + TIME_MIN);
                 }
-                *calls = CALLS_MAX.min(*calls + calls.div_ceil(16));
                 self.trouble = None;
                 return Some(sent);
             }
             Receipt::Overtaken => ("the clerks' stream refuses its numbers", Duration::ZERO),
-            Receipt::TooCostly => {
-                *calls = (sent.draft.calls.len() / 2).min(*calls / 2).max(1);
-                ("the gateways take none of its calls to rules", Duration::ZERO)
-            }
+            Receipt::Suspended(_) => ("its requests call suspended rules", BUSY_DELAY),
             Receipt::Busy => {
                 *time = TIME_MIN.max(*time * 3 / 4);
                 ("the brokers leave no room for it", BUSY_DELAY)

@@ -354,8 +354,29 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     /// How long ago the oldest unanswered bundle was sent.
-    pub fn flight_time(&self, now: Time) -> Duration {
-        self.sent.front().map_or(Duration::ZERO, |sent| now - sent.sent_at)
+    pub fn flight_time(&self, now: Time) -> Option<Duration> {
+        self.sent.front().map(|sent| now - sent.sent_at)
+    }
+
+    /// Has `answer` called for each job in flight whose timeout began by this time. A bundle that was sent cannot change, so
+    /// the job stays in it, and is from then on timed from its arrival at the gateway.
+    pub fn answer_overdue(&mut self, timed_by: Time, mut answer: impl FnMut(&mut Job<Ticket>)) {
+        let mut oldest = Time::MAX;
+        for sent in self.sent.iter_mut().rev() {
+            if sent.oldest > timed_by {
+                oldest = sent.oldest;
+                continue;
+            }
+            for job in &mut sent.jobs {
+                if job.timed_from() <= timed_by {
+                    answer(job);
+                    job.waited = Duration::ZERO;
+                }
+                oldest = oldest.min(job.timed_from());
+            }
+            oldest = oldest.min(sent.sent_at);
+            sent.oldest = oldest;
+        }
     }
 
     /// Leaves the channel, and gives back all its jobs. Their bundles may still be committed.

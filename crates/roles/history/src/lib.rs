@@ -17,7 +17,7 @@
 //! The historian has no state but what is in the store, and all slow work is done by its workers. It neither adds to
 //! what is stored nor answers from it until it has *confirmed* that it ends as the archive's own history does.
 //!
-//! docs/brokers/history.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
+//! docs/reference/store.md describes the store's layout, and journal/history-in-the-store.md the reasons for it.
 
 mod annexes;
 mod append;

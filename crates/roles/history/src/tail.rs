@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    index::{Span, marks},
+    index::{Span, coupons, marks},
     tail_legs::LegsByAccount,
 };
 
@@ -31,6 +31,7 @@ pub(crate) struct Unstored {
 struct Digest {
     is_administrative: bool,
     sets_marks: bool,
+    coupons: Vec<coupons::Row>,
     /// When the oldest of its ids was made.
     oldest_id_ms: Option<u64>,
 }
@@ -38,11 +39,15 @@ struct Digest {
 impl Unstored {
     fn digest(&self) -> &Digest {
         self.digest.get_or_init(|| {
-            let mut digest = Digest::default();
+            let (mut digest, mut has_events) = (Digest::default(), false);
             for transaction in self.bundle.transactions.iter() {
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
                 digest.sets_marks |= marks::set_by(&transaction, self.bundle.first).is_some();
+                has_events |= coupons::may_have_row(&transaction);
+            }
+            if has_events {
+                digest.coupons.extend(self.bundle.entries().filter_map(|entry| coupons::row_of(&entry)));
             }
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
             digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
@@ -58,6 +63,11 @@ impl Unstored {
     /// Whether it may give an asset a mark.
     pub fn sets_marks(&self) -> bool {
         self.digest().sets_marks
+    }
+
+    /// Its rows of the table of coupons, in order of sequence.
+    pub fn coupons(&self) -> &[coupons::Row] {
+        &self.digest().coupons
     }
 
     /// Whether it has an id that was made at this time or before.

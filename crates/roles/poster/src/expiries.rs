@@ -11,9 +11,11 @@ use std::{
 
 use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
-    Io, Message, NodeId, Time,
+    Io, Message, NodeId, RequestId, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
+    log::Reference,
     recoveries::Closure,
+    results::Precedent,
     timing::REQUEST_DEADLINE,
 };
 use keelhaul_sequencing::Registry;
@@ -45,10 +47,10 @@ impl Budget {
 #[derive(Default)]
 pub(crate) struct Expiries {
     slot: Duration,
-    /// The lookups of ids that the archive has yet to answer: whose each is, and when it was made.
-    asked: BTreeMap<(NodeId, u64), (BrokerId, u64)>,
-    /// Those that it has answered with "never applied".
-    held: BTreeMap<(NodeId, u64), (BrokerId, u64)>,
+    /// The lookups of ids that the archive has yet to answer.
+    asked: BTreeMap<(NodeId, u64), (BrokerId, RequestId)>,
+    /// Those that it has answered with "never applied", each with the time that the board must first close, if any.
+    held: BTreeMap<(NodeId, u64), Option<(BrokerId, u64)>>,
     /// When nobody waits for each any more.
     deadlines: VecDeque<(Time, (NodeId, u64))>,
     /// The spans that the board has yet to show.
@@ -69,7 +71,7 @@ impl Expiries {
         if let Message::Archive(ArchiveMessage::Lookup { id, lookup: Lookup::Reference { reference, .. } }) =
             message
             && let Some(request) = reference.id()
-            && self.asked.insert((from, *id), (reference.broker(), request.made_at_ms())).is_none()
+            && self.asked.insert((from, *id), (reference.broker(), request)).is_none()
         {
             self.deadlines.push_back((now + REQUEST_DEADLINE, (from, *id)));
         }
@@ -81,13 +83,16 @@ impl Expiries {
     }
 
     pub fn hold(&mut self, to: NodeId, message: &Message, registry: &Registry) {
-        let Some((lookup, (broker, time))) =
-            denial(message).and_then(|id| self.asked.remove_entry(&(to, id)))
+        let Some((lookup, (broker, id))) = denial(message).and_then(|id| self.asked.remove_entry(&(to, id)))
         else {
             return;
         };
-        self.held.insert(lookup, (broker, time));
-        if !self.is_posted(broker, &(time..=time)) && !self.is_owed(broker, time) {
+        // An id of a gap is never called expired. It may even be fresh, and to close it would close fresh ones before it.
+        let may_be_lost =
+            registry.precedent(&Reference::Id(broker, id)) == Some(Precedent::OldId { may_be_lost: true });
+        let time = id.made_at_ms();
+        self.held.insert(lookup, (!may_be_lost).then_some((broker, time)));
+        if !may_be_lost && !self.is_posted(broker, &(time..=time)) && !self.is_owed(broker, time) {
             let (first, last) = registry.closed_around(broker, time).into_inner();
             let grid = (self.slot.min(GRID_MAX).as_millis() as u64).max(1);
             let owed = self.owed.entry(broker).or_default();
@@ -147,14 +152,17 @@ impl Expiries {
             self.asked.remove(&lookup);
             self.held.remove(&lookup);
         }
-        for ((to, id), (broker, time)) in std::mem::take(&mut self.held) {
-            if self.is_posted(broker, &(time..=time)) || is_ledger_away && self.is_owed(broker, time) {
+        for ((to, id), awaited) in std::mem::take(&mut self.held) {
+            let may_go = |(broker, time)| {
+                self.is_posted(broker, &(time..=time)) || is_ledger_away && self.is_owed(broker, time)
+            };
+            if awaited.is_none_or(may_go) {
                 io.send(
                     to,
                     ArchiveMessage::LookupResult { id, result: LookupResult::Reference(None) }.into(),
                 );
             } else {
-                self.held.insert((to, id), (broker, time));
+                self.held.insert((to, id), awaited);
             }
         }
     }

@@ -12,6 +12,7 @@ use keelhaul_protocol::{
     Hash, Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     settlement::{Finding, ForkCheck},
+    timing::HEALTHY_LAG_MAX,
 };
 
 use keelhaul_ledger_format::{BatchEnd, Watermarks};
@@ -31,8 +32,12 @@ pub(crate) struct ForkChecker {
     lookup_id: Option<u64>,
     /// What an archive said of the target, and when.
     finding: Option<(Finding, Time)>,
-    /// The last result, which stands for health and logging while a new tip is being checked.
+    /// The last result, which stands for health while a new tip is being checked.
     last_result: Option<ForkCheck>,
+    /// When the finding last changed.
+    changed_at: Time,
+    /// The last finding that was sure enough to be logged.
+    logged: Option<Finding>,
 }
 
 impl ForkChecker {
@@ -91,9 +96,13 @@ impl ForkChecker {
 
     fn record(&mut self, finding: Finding, now: Time) {
         self.finding = Some((finding, now));
-        let previous = self.last_result;
+        if self.last_result.is_none_or(|previous| previous.finding != finding) {
+            self.changed_at = now;
+        }
         self.last_result = self.result();
-        if previous.is_some_and(|previous| previous.finding == finding) {
+        // An archive that was cut off takes itself to be current for a while, and so denies a header that it will yet have.
+        let is_sure = finding != Finding::Missing || now >= self.changed_at + HEALTHY_LAG_MAX;
+        if !is_sure || self.logged.replace(finding) == Some(finding) {
             return;
         }
         match self.objection() {
@@ -126,5 +135,23 @@ impl ForkChecker {
             Some(check) => check.objection(),
             None => Some("no archive has yet confirmed the base ledger's newest header".to_owned()),
         }
+    }
+}
+
+#[test]
+fn a_missing_header_stops_posting_at_once_but_is_no_alarm_while_an_archive_may_only_lag() {
+    let mut checker = ForkChecker::default();
+    for (second, finding, logged) in [
+        (0, Finding::Same, Finding::Same),
+        (10, Finding::Missing, Finding::Same),
+        (13, Finding::Missing, Finding::Same),
+        (15, Finding::Same, Finding::Same),
+        (30, Finding::Missing, Finding::Same),
+        (34, Finding::Missing, Finding::Missing),
+        (35, Finding::Different, Finding::Different),
+    ] {
+        let now = Time::from_secs(second);
+        checker.record(finding, now);
+        assert_eq!((checker.logged, checker.is_safe_to_post(now)), (Some(logged), finding == Finding::Same));
     }
 }

@@ -76,12 +76,9 @@ impl Poster {
 }
 
 impl Node for Poster {
-    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+    fn receive(&mut self, _: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         let now = io.now();
         self.observer.receive(&message, now);
-        if from.role == Role::Archive {
-            self.archive_contact.hear((), now);
-        }
         match message {
             Message::Ledger(LedgerMessage::Request { request: Request::Append(append), .. }) => {
                 self.carry(append, now);
@@ -94,6 +91,8 @@ impl Node for Poster {
                 }
             }
             Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
+                // An offer comes unasked, and so does not show that any archive hears this poster.
+                self.archive_contact.hear((), now);
                 self.composer.iter_mut().for_each(|composer| composer.receive(id, &result, now));
             }
             Message::Results(ResultMessage::Progress(progress)) => {

@@ -214,14 +214,16 @@ impl Signer {
             None => Notice::Key { key, has_unsigned_past: self.has_unsigned_past },
             Some(known) => {
                 let is_current = watcher.view.as_ref()?.standing.tip.generation == topology.generation_name;
-                (known.key != key && self.key.is_replacement && is_current).then(|| known.replacement(key))?
+                known.replacement(&self.key).filter(|_| is_current)?
             }
         };
         Some(Request::Post { body: notice.encode(), stamp: 0 })
     }
 
     fn objection(&self, Observer { watcher, .. }: &Observer, topology: &Topology) -> Option<&'static str> {
-        if watcher.key()?.key != self.key.public() {
+        if watcher.key()?.has_retired(self.key.public()) {
+            return Some("its signing key has been replaced, so it needs its newest file");
+        } else if watcher.key()?.key != self.key.public() {
             return Some("the base ledger has published another venue's key");
         }
         let is_superseded = watcher.view.as_ref()?.standing.tip.generation != topology.generation_name;

@@ -49,8 +49,9 @@ pub(crate) struct BlockFetcher {
     behind: Option<(LogIndex, Time)>,
     /// Since when others have been ahead and no block has come.
     waiting_since: Option<Time>,
-    /// When blocks or a heartbeat last came.
-    heard_at: Time,
+    /// When a heartbeat last came, and when blocks did.
+    heartbeat_at: Time,
+    blocks_at: Time,
     request: Option<Request>,
     /// A source that let it down, and until when it is passed over.
     silent: Option<(NodeId, Time)>,
@@ -65,12 +66,12 @@ impl BlockFetcher {
 
     pub fn on_heartbeat(&mut self, resolver: NodeId, heartbeat: Heartbeat, now: Time) {
         self.peers.insert(resolver, (heartbeat, now));
-        self.heard_at = now;
+        self.heartbeat_at = now;
     }
 
     /// Notes that some blocks came.
     pub fn on_blocks(&mut self, from: NodeId, now: Time) {
-        (self.waiting_since, self.heard_at) = (None, now);
+        (self.waiting_since, self.blocks_at) = (None, now);
         self.pinned_at = self.archives.contains_key(&from).then_some(from);
     }
 
@@ -90,8 +91,9 @@ impl BlockFetcher {
         stored.chain(self.peers(now).map(|(_, peer)| peer.finished)).max()
     }
 
-    /// The last transaction that another node has executed, as long as its block can be expected from there.
-    pub fn made_elsewhere(&mut self, pipeline: &Pipeline, now: Time) -> Seq {
+    /// The last transaction that another node has executed, as long as its block can be expected from there. A site
+    /// that is being lost may still send heartbeats, so once work `is_overdue`, only blocks are a reason to expect more.
+    pub fn made_elsewhere(&mut self, pipeline: &Pipeline, is_overdue: bool, now: Time) -> Seq {
         let executed = pipeline.executed();
         let stored = self.archives(now).map(|(_, status)| status.stored.seq);
         let furthest = stored.chain(self.peers(now).map(|(_, peer)| peer.executed)).max().unwrap_or_default();
@@ -100,7 +102,8 @@ impl BlockFetcher {
         } else if self.behind.is_none() {
             self.waiting_since = None;
         }
-        let is_heard = now < self.heard_at + SILENCE_MAX && !self.has_given_up(now);
+        let heard_at = if is_overdue { self.blocks_at } else { self.blocks_at.max(self.heartbeat_at) };
+        let is_heard = now < heard_at + SILENCE_MAX && !self.has_given_up(now);
         if is_heard || self.is_far_behind(pipeline.finished(), now) { furthest } else { executed }
     }
 
@@ -123,10 +126,10 @@ impl BlockFetcher {
             && !is_pinned_elsewhere
     }
 
-    /// Asks for the next blocks if this resolver is behind.
-    pub fn poll(&mut self, pipeline: &Pipeline, io: &mut dyn Io) {
+    /// Asks for the next blocks if this resolver is behind. One that `is_stuck` does not wait to see if it draws level.
+    pub fn poll(&mut self, pipeline: &Pipeline, is_stuck: bool, io: &mut dyn Io) {
         let (now, (after, last)) = (io.now(), pipeline.fetched_through());
-        if !self.is_behind(after, now) {
+        if !self.is_behind(after, is_stuck, now) {
             return;
         }
         self.waiting_since.get_or_insert(now);
@@ -160,7 +163,7 @@ impl BlockFetcher {
     }
 
     /// Whether this resolver, with the blocks through `made` at hand, should copy more.
-    fn is_behind(&mut self, made: LogIndex, now: Time) -> bool {
+    fn is_behind(&mut self, made: LogIndex, is_stuck: bool, now: Time) -> bool {
         let Some(furthest) = self.furthest(now).filter(|&furthest| furthest > made) else {
             self.behind = None;
             return false;
@@ -168,9 +171,9 @@ impl BlockFetcher {
         let (target, since) = *self.behind.get_or_insert((furthest, now));
         if made >= target {
             self.behind = Some((furthest, now));
-            return false;
+            return is_stuck;
         }
-        now >= since + LAG_MAX
+        is_stuck || now >= since + LAG_MAX
     }
 }
 

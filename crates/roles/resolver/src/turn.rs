@@ -56,6 +56,7 @@ impl Resolver {
         let now = io.now();
         if self.timers.last_turn.replace(now).is_some_and(|last| now > last + PAUSE_MIN) {
             self.timers.listening_until = now + LISTEN_TIME;
+            self.strikes.on_own_absence(now);
         }
         let ready =
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
@@ -63,7 +64,8 @@ impl Resolver {
         self.pipeline.take_in(&mut self.intake, &self.validator.engine);
         self.obey_rulings(io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
-        self.block_fetcher.poll(&self.pipeline, io);
+        let is_stuck = now >= self.timers.listening_until && self.dispatcher.is_stuck(now);
+        self.block_fetcher.poll(&self.pipeline, is_stuck, io);
         self.subscription.poll(self.received(), self.wants_entries(now), io);
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
@@ -71,7 +73,8 @@ impl Resolver {
             wake = self.timers.listening_until;
         } else if self.pipeline.fetched_through().0 == self.pipeline.finished() {
             // Otherwise fetched blocks wait to be applied, and would overtake any chunk.
-            let made_elsewhere = self.block_fetcher.made_elsewhere(&self.pipeline, now);
+            let made_elsewhere =
+                self.block_fetcher.made_elsewhere(&self.pipeline, self.dispatcher.is_overdue(now), now);
             wake = self.dispatcher.poll(made_elsewhere, &self.pipeline, &mut self.validator, io);
             io.flush();
         }
@@ -81,7 +84,11 @@ impl Resolver {
             self.entry_timer.wait_for_executors(io.now());
         }
         self.hide_begun_request();
-        self.seek_ruling(io.now(), io);
+        let worked_until = io.now();
+        if worked_until > now + PAUSE_MIN {
+            self.strikes.on_own_absence(worked_until);
+        }
+        self.seek_ruling(worked_until, io);
         // A resolver that is catching up has only results that were given long ago, and a stale state to read.
         if self.is_current() {
             self.gateway_service.serve(io);
@@ -151,6 +158,7 @@ impl Resolver {
                 } else {
                     Seq(0)
                 };
+                self.validator.engine.may_be_struck = self.pipeline.finished() >= self.strikes.roster.stood;
                 let count = |pipeline: &_, engine: &_, elapsed| {
                     self.strikes.debts.count(engine, elapsed, executors, pipeline, io)
                 };

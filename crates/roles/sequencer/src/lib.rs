@@ -147,6 +147,9 @@ impl Sequencer {
                     (None, None) => {}
                 }
             }
+            LogMessage::Objection(_) => {
+                io.send_each(self.topology.of(Role::Resolver).filter(|&other| other != from), message)
+            }
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
             LogMessage::Ping(sent, uptime) => {
                 self.clocks.tell(from, uptime, io);

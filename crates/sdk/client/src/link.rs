@@ -123,8 +123,7 @@ fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }:
     };
     let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
     let log_round_trip = Duration::from_micros(log_round_trip_us);
-    // A gateway of version 0.2 does not say.
-    let oldest_wait = oldest_wait_us.map_or(PING_TIMEOUT, Duration::from_micros);
+    let oldest_wait = Duration::from_micros(oldest_wait_us.unwrap_or_default());
     Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip, oldest_wait }) }
 }
 

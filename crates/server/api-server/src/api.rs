@@ -191,7 +191,7 @@ impl Api {
             Ok(caller) => Arc::new(caller),
             Err(failure) if form == Form::Typed => return Err(failure),
             Err(failure) => {
-                discard(request.body_mut()).await;
+                _ = Deadline::of_body(deadline.arrived_at).keep(discard(request.body_mut()).map(Ok)).await;
                 return Err(failure);
             }
         };
@@ -316,11 +316,15 @@ pub fn bearer(headers: &HeaderMap) -> Option<&str> {
 }
 
 #[cfg(test)]
+mod late_body;
+#[cfg(test)]
 mod late_session;
 #[cfg(test)]
 mod pipelining;
 #[cfg(test)]
 mod rig;
+#[cfg(test)]
+mod slow_reader;
 #[cfg(test)]
 mod unknown_keys;
 #[cfg(test)]

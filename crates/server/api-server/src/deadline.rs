@@ -30,6 +30,11 @@ impl Deadline {
         Self { arrived_at, at: arrived_at + READ_TIME, code: Code::Unavailable }
     }
 
+    /// A call whose body has yet to come has done nothing, even if it is a write.
+    pub fn of_body(arrived_at: Instant) -> Self {
+        Self { at: arrived_at + GATEWAY_CALL_TIMEOUT, ..Self::of_read(arrived_at) }
+    }
+
     pub fn of_write(arrived_at: Instant) -> Self {
         Self { arrived_at, at: arrived_at + WRITE_TIME, code: Code::OutcomeUnknown }
     }

@@ -32,7 +32,7 @@ use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
 use keelhaul_http_server::Connection;
 use keelhaul_protocol::{
     api::{Code, Failure},
-    timing::REQUEST_DEADLINE,
+    timing::{MovingAverage, REQUEST_DEADLINE},
 };
 use prost::Message;
 use tokio::time::timeout;
@@ -42,6 +42,7 @@ use crate::{
     api::bearer,
     body,
     caller::Caller,
+    deadline::Deadline,
     handlers::{self, submit::Submitted},
     memory::Reservation,
     session,
@@ -60,11 +61,15 @@ const HEAD_BYTES: usize = 5;
 /// A stream is read this far beyond the message that is next. It is a window's worth, so what waits unseen behind it
 /// waits no longer than what is seen.
 const AHEAD_BYTES_MAX: usize = 2 << 20;
-const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
+pub const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
+/// The library of HTTP/2 closes a connection that has some thousands of frames unread which are smaller than this.
+const SMALL_FRAME_BYTES: f64 = 256.0;
+/// The weight of the newest frame in a stream's mean size.
+const FRAME_WEIGHT: f64 = 1.0 / 256.0;
 
 /// Runs the call `Submit`.
 pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
-    let bytes = only_message(request.body_mut(), &caller.memory).await?;
+    let bytes = only_message(request.body_mut(), caller).await?;
     let mut message: rpc::SubmitRequest = rpc::decode(bytes, |bytes| caller.memory.add(bytes))?;
     message.id = handlers::submit::id_of(message.id, request.headers())?;
     drop(request);
@@ -76,11 +81,10 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     let ((head, mut body), memory) = (request.into_parts(), &caller.memory);
     let method = &head.uri.path()[PREFIX.len()..];
     if method == SESSION {
-        let (connection, buffer, arrivals) = (caller.connection.clone(), BytesMut::new(), VecDeque::new());
-        let answers = session::open(caller, Messages { body: Some(body), connection, buffer, arrivals })?;
+        let answers = session::open(caller, Messages::new(body, caller.connection.clone()))?;
         return Ok(respond_each(answers, caller.clone()));
     }
-    let bytes = only_message(&mut body, memory).await?;
+    let bytes = only_message(&mut body, caller).await?;
     let make_room = |bytes| memory.add(bytes);
     // Boxing each keeps small the future that every call needs.
     macro_rules! one {
@@ -118,6 +122,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "ListPositions" => one!(moments::positions),
         "ListHolders" => one!(moments::holders),
         "ListAccounts" => one!(moments::accounts),
+        "ListCoupons" => one!(moments::coupons),
         "ListInstructions" => one!(open_items::instructions),
         "GetInstruction" => one!(open_items::instruction),
         "ListReservations" => one!(open_items::reservations),
@@ -143,8 +148,9 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     Ok(respond_once(reply, memory))
 }
 
-async fn only_message(body: &mut Incoming, memory: &Reservation) -> Result<Bytes, Failure> {
-    let mut bytes = body::read(body, HEAD_BYTES + MESSAGE_BYTES_MAX, memory).await?;
+async fn only_message(body: &mut Incoming, caller: &Caller) -> Result<Bytes, Failure> {
+    let reading = body::read(body, HEAD_BYTES + MESSAGE_BYTES_MAX, &caller.memory);
+    let mut bytes = Deadline::of_body(caller.arrived_at).keep(reading).await?;
     if length(&bytes)? != Some(bytes.len()) {
         return Err(Code::Malformed.because("this call takes exactly one message"));
     }
@@ -170,9 +176,15 @@ pub struct Messages {
     buffer: BytesMut,
     /// When each part of the buffer arrived, and how many of its bytes are left.
     arrivals: VecDeque<(Instant, usize)>,
+    frame_bytes: MovingAverage,
 }
 
 impl Messages {
+    fn new(body: Incoming, connection: Connection) -> Self {
+        let (buffer, arrivals) = Default::default();
+        Self { body: Some(body), connection, buffer, arrivals, frame_bytes: MovingAverage::new(FRAME_WEIGHT) }
+    }
+
     /// The next message and when its end arrived, or `None` after the last. The buffer does not shrink, so `memory`
     /// keeps the most that it has held.
     pub async fn next(&mut self, memory: &Reservation) -> Result<Option<(Bytes, Instant)>, Failure> {
@@ -209,6 +221,24 @@ impl Messages {
         work.await
     }
 
+    /// Lets flow control stop the client until it has `caught_up` with its answers. The connection is still read, as it
+    /// brings the leave to send those. So a stream of small frames cannot be stopped, and is ended while that breaks no call.
+    pub async fn hold_back(
+        &mut self,
+        memory: &Reservation,
+        caught_up: impl Future + Unpin,
+    ) -> Result<(), Failure> {
+        let caught_up = match select(caught_up, pin!(self.read_beyond(0, memory))).await {
+            Either::Left(_) => return Ok(()),
+            Either::Right((outcome, caught_up)) => outcome.map(|()| caught_up)?,
+        };
+        if self.body.is_some() && self.frame_bytes.get() < Some(SMALL_FRAME_BYTES) {
+            return Err(Code::Overloaded.because("this session leaves too many answers unread"));
+        }
+        caught_up.await;
+        Ok(())
+    }
+
     /// Reads away what the client sends until it has seen the last answer. Small frames that nobody reads would cost it
     /// its connection first.
     pub async fn discard(self) {
@@ -234,6 +264,7 @@ impl Messages {
         };
         memory.grow_to(self.buffer.len() + piece.len())?;
         self.buffer.extend_from_slice(&piece);
+        self.frame_bytes.add(piece.len() as f64);
         let now = self.connection.last_arrival();
         match self.arrivals.back_mut() {
             Some((time, bytes)) if now < *time + ARRIVAL_PRECISION => *bytes += piece.len(),

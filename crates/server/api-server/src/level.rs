@@ -1,12 +1,19 @@
 //! What a gateway knows of the venue's feature level. It never falls, so only a level that seems too low is checked.
 
 use std::{
-    sync::atomic::{AtomicU16, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU16, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Seq, Status, Transaction};
-use keelhaul_protocol::{api::Failure, results::Read, timing::FAILOVER_MAX};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    results::Read,
+    timing::{API_RESPONSE_TIMEOUT, FAILOVER_MAX},
+};
 use parking_lot::Mutex;
 
 use crate::service::Service;
@@ -18,11 +25,26 @@ pub struct KnownLevel {
     in_force: AtomicU16,
     /// When a request that raises it last passed through this gateway.
     raised_at: Mutex<Option<Instant>>,
+    /// Each such request that is still being checked holds a clone.
+    being_checked: Arc<()>,
 }
 
 impl KnownLevel {
     pub fn expect_a_rise(&self) {
         *self.raised_at.lock() = Some(Instant::now());
+    }
+
+    /// A rise counts as on its way for as long as the result is kept.
+    pub fn while_a_rise_is_checked(&self) -> Arc<()> {
+        self.being_checked.clone()
+    }
+
+    /// How long ago the latest rise came by, if it may still be unanswered.
+    fn age_of_rise(&self) -> Option<Duration> {
+        if Arc::strong_count(&self.being_checked) > 1 {
+            return Some(Duration::ZERO);
+        }
+        self.raised_at.lock().map(|at| at.elapsed()).filter(|&age| age < API_RESPONSE_TIMEOUT)
     }
 
     pub fn has_reached(&self, level: FeatureLevel) -> bool {
@@ -53,11 +75,19 @@ pub async fn lacking_through(
 
 /// Whether a level is in force. If a request that raises it is on its way, as at the head of a file, that is waited for.
 pub async fn is_in_force(service: &Service, level: FeatureLevel) -> Result<bool, Failure> {
-    while lacking_through(service, level, None).await?.is_some() {
-        if service.level().raised_at.lock().is_none_or(|at| at.elapsed() > FAILOVER_MAX) {
-            return Ok(false);
+    let began = Instant::now();
+    loop {
+        // It is looked at first too, as the rise may be answered while an older read is on its way back.
+        let before = service.level().age_of_rise();
+        if lacking_through(service, level, None).await?.is_none() {
+            return Ok(true);
+        }
+        let Some(age) = service.level().age_of_rise().or(before) else { return Ok(false) };
+        if age.max(began.elapsed()) > FAILOVER_MAX {
+            return Err(Code::Unavailable.because(format_args!(
+                "a request that raises the feature level to {level} may still be on its way"
+            )));
         }
         tokio::time::sleep(POLL_PERIOD).await;
     }
-    Ok(true)
 }

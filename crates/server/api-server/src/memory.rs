@@ -51,12 +51,17 @@ impl Memory {
         reservation.add(bytes).map(|()| reservation)
     }
 
+    /// Whether it has less room left than its other calls may need in ordinary times.
+    pub fn is_nearly_spent(&self) -> bool {
+        let borrowed = (self.held.load(Relaxed) + OWN_BYTES / 2).saturating_sub(OWN_BYTES);
+        may_borrow(borrowed, || self.pool.load(Relaxed) + borrowed.min(OWN_BYTES / 2) as isize)
+    }
+
     /// Counts more, and says whether there was room for it.
     fn take(&self, bytes: usize) -> bool {
         let borrowed = (self.held.fetch_add(bytes, Relaxed) + bytes).saturating_sub(OWN_BYTES);
         let more = borrowed.min(bytes) as isize;
-        let left = || POOL_BYTES as isize - (self.pool.fetch_add(more, Relaxed) + more);
-        borrowed == 0 || borrowed as isize <= 2 * left()
+        may_borrow(borrowed, || self.pool.fetch_add(more, Relaxed) + more)
     }
 
     fn give_back(&self, bytes: usize) {
@@ -64,6 +69,11 @@ impl Memory {
             self.pool.fetch_sub(excess.min(bytes) as isize, Relaxed);
         }
     }
+}
+
+/// Whether a broker may have borrowed so much, if all have then borrowed `total`.
+fn may_borrow(bytes: usize, total: impl FnOnce() -> isize) -> bool {
+    bytes == 0 || bytes as isize <= 2 * (POOL_BYTES as isize - total())
 }
 
 /// Memory that counts against a broker until this is dropped.

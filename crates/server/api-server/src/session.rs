@@ -1,13 +1,16 @@
 //! A gRPC session: many submissions in each message, admitted in order and answered as they finish.
 //!
-//! Each submission holds some of its broker's memory until its answer is taken by the transport. A session takes no
-//! more once that memory is spent, its key has ended, or the gateway is stopping.
-//! It then answers what it has taken, and ends with the cause.
+//! Each submission holds some of its broker's memory until its answer is taken by the transport. While that is nearly spent,
+//! a session is read no further until its client has read the answers that wait. It is not held back sooner, since a client
+//! may send much before it reads anything.
+//!
+//! A session takes no more once that memory is spent, its key has ended, or the gateway is stopping. It then answers what
+//! it has taken, and ends with the cause.
 
 use std::{
     pin::pin,
     sync::Arc,
-    task::Poll,
+    task::{Poll, ready},
     time::{Duration, Instant},
 };
 
@@ -29,7 +32,7 @@ use tokio::{
 
 use crate::{
     caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
-    grpc::Messages,
+    grpc::{ARRIVAL_PRECISION, Messages},
     handlers::submit::{self, Submitted},
     inbox::Recipient,
     memory::Reservation,
@@ -44,6 +47,8 @@ const ANSWERS_BYTES: usize = 256 << 10;
 /// A few bytes make a submission, so a session also takes a turn after so many of those, which cost about this much.
 const SUBMISSIONS_PER_TURN: u64 = 64;
 const TURN_COST: Duration = Duration::from_micros(SUBMISSIONS_PER_TURN);
+/// A session looks at its broker's memory after so many messages, submissions and transactions, which take under 1 MiB.
+const ITEMS_PER_CHECK: usize = 1_024;
 
 /// What must be remembered of a submission or a ping to answer it.
 pub struct SessionTicket {
@@ -65,6 +70,8 @@ enum Outcome {
     Reply(Reply, bool),
     /// An answer that took more than that: one with legs or a warning, or that of a dry run.
     Made(Box<SubmitReply>),
+    /// No answer, but a mark that is dropped once the transport has taken all before it.
+    Mark(oneshot::Sender<()>),
 }
 
 impl SessionTicket {
@@ -82,6 +89,12 @@ struct Session {
     caller: Arc<Caller>,
     is_venues: bool,
     outbox: mpsc::UnboundedSender<Finished>,
+}
+
+struct Pace {
+    unchecked_items: usize,
+    /// A wait for the client does not count towards the deadlines of the submissions that had arrived by its end.
+    resumed_at: Instant,
 }
 
 /// Serves a session, until the client has stopped sending and has all its answers.
@@ -108,8 +121,13 @@ pub fn open(
         messages.discard().await;
     });
     let answers = stream::poll_fn(move |context| {
-        let first = finished.poll_recv(context);
-        first.map(|first| Some(Ok(gather(first?, &mut finished))))
+        while let Some(first) = ready!(finished.poll_recv(context)) {
+            let message = gather(first, &mut finished);
+            if message != Answers::default() {
+                return Poll::Ready(Some(Ok(message)));
+            }
+        }
+        Poll::Ready(None)
     });
     Ok(answers.chain(stream::once(end).filter_map(async |end| end.ok()?.err().map(Err))))
 }
@@ -124,6 +142,7 @@ impl Session {
 
     async fn take_all(&self, messages: &mut Messages) -> Result<(), Failure> {
         let (Caller { service, connection, quota, memory, .. }, mut count) = (&*self.caller, 0);
+        let mut pace = Pace { unchecked_items: 0, resumed_at: self.caller.arrived_at };
         while let Some((bytes, arrived_at)) = messages.next(memory).await? {
             service.ensure_running()?;
             let decoded = quota.memory.reserve_with(0, self.is_venues)?;
@@ -138,7 +157,29 @@ impl Session {
                         .read_during(memory, pin!(connection.take_turn(Traffic::Calls, TURN_COST).map(Ok)))
                         .await?;
                 }
-                messages.read_during(memory, pin!(self.take(submission, arrived_at))).await?;
+                let taking = pin!(self.take(submission, arrived_at.max(pace.resumed_at)));
+                pace.unchecked_items += messages.read_during(memory, taking).await?;
+                self.keep_pace(&mut pace, messages).await?;
+            }
+            self.keep_pace(&mut pace, messages).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the client to read its answers, if they could spend its broker's memory.
+    async fn keep_pace(&self, pace: &mut Pace, messages: &mut Messages) -> Result<(), Failure> {
+        let Caller { quota, memory, .. } = &*self.caller;
+        pace.unchecked_items += 1;
+        if pace.unchecked_items < ITEMS_PER_CHECK {
+            return Ok(());
+        }
+        pace.unchecked_items = 0;
+        if quota.memory.is_nearly_spent() {
+            let ((mark, is_reached), began_at) = (oneshot::channel(), Instant::now());
+            self.ticket(0)?.finish(Ok(Outcome::Mark(mark)));
+            messages.hold_back(memory, is_reached).await?;
+            if began_at.elapsed() > ARRIVAL_PRECISION {
+                pace.resumed_at = Instant::now();
             }
         }
         Ok(())
@@ -156,11 +197,12 @@ impl Session {
         Some(grant.and_then(|grant| WriteAccess::new(proof, grant)))
     }
 
+    /// Says how many transactions it has taken.
     async fn take(
         &self,
         Submission { id, key, request }: Submission,
         arrived_at: Instant,
-    ) -> Result<(), Failure> {
+    ) -> Result<usize, Failure> {
         let mut ticket = self.ticket(id)?;
         let Some(access) = self.access(&key) else {
             // The submissions behind it must not wait, so it is refused even if the key turns out to be good.
@@ -169,7 +211,7 @@ impl Session {
                 let late = || Code::Unavailable.because("this gateway has only now heard of this key");
                 ticket.finish(Err(service.admit_when_sure(&key).await.err().unwrap_or_else(late)));
             });
-            return Ok(());
+            return Ok(0);
         };
         let checked = async {
             let request =
@@ -180,7 +222,9 @@ impl Session {
             }
             Ok(request)
         };
-        match checked.await {
+        let checked = checked.await;
+        let count = checked.as_ref().map_or(0, |request| request.submission.transactions.len());
+        match checked {
             Ok(request) if request.is_plain() => match request.reserve(&ticket.memory) {
                 Ok(()) => {
                     ticket.packed = request.packed;
@@ -208,7 +252,7 @@ impl Session {
             }
             Err(failure) => ticket.finish(Err(failure)),
         }
-        Ok(())
+        Ok(count)
     }
 
     fn ticket(&self, id: u64) -> Result<SessionTicket, Failure> {
@@ -234,6 +278,10 @@ fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answ
                 continue;
             }
             Ok(Outcome::Reply(..)) => unreachable!("a session only submits and pings"),
+            Ok(Outcome::Mark(mark)) => {
+                drop(mark);
+                continue;
+            }
             Ok(Outcome::Made(reply)) => answer::Result::Reply(*reply),
             Err(failure) => answer::Result::Error(failure.into()),
         };

@@ -93,6 +93,7 @@ impl Lineage {
         let Some(earlier) = self.unfinished.clone() else { return kept };
         if earlier.certain_through < earlier.kept_through {
             kept.certain_through = kept.certain_through.min(earlier.certain_through);
+            kept.may_keep_struck |= earlier.may_keep_struck;
         }
         kept.bridged
             .retain(|own| !earlier.bridged.iter().any(|it| it.first <= own.first && own.last <= it.last));

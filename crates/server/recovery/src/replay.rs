@@ -549,6 +549,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;
+        self.kept.may_keep_struck = self.is_open_to_strike && self.kept.certain_through < last.0;
         if let Some(doubt) = &survey.doubt {
             let wrong = doubt.fault(&sealed)?.map(|(_, wrong)| wrong);
             self.kept.correction = Some(Corrected { wrong, ..self.corrected });

@@ -37,8 +37,10 @@ pub struct Report {
 pub struct Kept {
     /// The last transaction.
     pub kept_through: u64,
-    /// The last that is known to have been committed. Any later ones are the end of the best of most sequencers' logs.
+    /// The last that is known to have been committed under its number. Any later ones may have been overruled or struck.
     pub certain_through: u64,
+    /// Whether a request after that could have been struck by a ruling that is lost with the log's end.
+    pub may_keep_struck: bool,
     /// Whether most sequencers' logs end there too, and the operator has said that they are current. If not, later
     /// transactions may have been acknowledged.
     pub is_end_known: bool,
@@ -302,11 +304,24 @@ impl fmt::Display for Kept {
         if certain_through < kept_through {
             writeln!(
                 formatter,
-                "Transactions {} to {kept_through} are kept since they may have been acknowledged. If a folder is an old \
-                 copy, they may have been overruled instead, and a first `--confirm` with `--folders old` leaves them out. \
-                 Brokers whose keys are voided are told to reconcile them too.",
+                "Transactions {} to {kept_through} are kept since they may have been acknowledged. Brokers whose keys are \
+                 voided are told to reconcile them too.",
                 certain_through + 1
             )?;
+            if self.has_most_logs {
+                writeln!(
+                    formatter,
+                    "If a folder is an old copy, the last of them may have been overruled instead, and a first `--confirm` \
+                     with `--folders old` leaves those out."
+                )?;
+            }
+            if self.may_keep_struck {
+                writeln!(
+                    formatter,
+                    "If a rule was too slow just then, one of their requests may have been struck and refused instead, so \
+                     that the later ones had other numbers. Only the lost end of the log could show that."
+                )?;
+            }
         }
         let keys = match self.may_have_lost {
             Loss::Nothing => {

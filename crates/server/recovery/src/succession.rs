@@ -30,6 +30,8 @@ const WAIT_MIN: Duration = Duration::from_secs(60);
 
 const FORBIDDEN: &str = "the base ledger would not take this plan's succession: the ledgers must run 0.5 or later, \
                          with files from this plan.json";
+const RETIRED: &str = "this plan.json is from before a `keelhaul rotate`, which has replaced its signing key; use the newest \
+                       one, or if that is lost, replace this one's secrets first";
 
 /// The base ledger, asked as its operator, and the clock by which a recovery waits for it.
 pub trait BaseLedger: LedgerSource {
@@ -53,7 +55,8 @@ pub(crate) struct Predecessor {
     rival: Option<GenerationName>,
     /// Whether the chain's generation is the one whose sources are read.
     is_newest: bool,
-    may_append: bool,
+    /// Why this plan cannot succeed it.
+    obstacle: Option<&'static str>,
     /// The wrong batch, if the venue is halted and this recovery leaves it so.
     pub halted_at: Option<u64>,
     correction_count: usize,
@@ -64,7 +67,9 @@ impl Predecessor {
         let store = sources.store.for_reading(0);
         let leases = Leases::read(&store).context("cannot read the store")?;
         let read_at = sources.ledger.pause(Duration::ZERO);
-        let correction_count = sources.ledger.published_key()?.map_or(0, |key| key.corrections.len());
+        let key = sources.ledger.published_key()?;
+        let is_retired = key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
+        let correction_count = key.map_or(0, |key| key.corrections.len());
         let standing = sources.ledger.standing()?;
         let newest = standing.tip.generation;
         let mut known = store.names().context("cannot read the store")?;
@@ -83,7 +88,7 @@ impl Predecessor {
             names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
             rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
             is_newest: known.contains(&(generation, newest.0)),
-            may_append,
+            obstacle: is_retired.then_some(RETIRED).or((!may_append).then_some(FORBIDDEN)),
             halted_at,
             correction_count,
         })
@@ -103,7 +108,7 @@ impl Predecessor {
         report.kept.iter_mut().for_each(|kept| self.qualify(kept));
         report.halted_at = self.halted_at;
         report.warnings.extend(self.rival.map(describe_rival));
-        report.warnings.extend((!self.may_append).then(|| FORBIDDEN.to_owned()));
+        report.warnings.extend(self.obstacle.map(str::to_owned));
     }
 
     /// Fails if anything shows that it may still run. That takes until a running one would have renewed its lease.
@@ -131,8 +136,7 @@ impl Predecessor {
 
     /// A recovery that the ledger refuses would fail only after it had shut the venue out of its store.
     pub fn ensure_may_be_succeeded(&self) -> anyhow::Result<()> {
-        ensure!(self.may_append, FORBIDDEN);
-        Ok(())
+        self.obstacle.map_or(Ok(()), |obstacle| bail!(obstacle))
     }
 
     /// Once the store has been taken, gives a moment after which it has confirmed no lease.

@@ -111,7 +111,7 @@ pub enum Observation {
 
 /// The last sequence number at each stage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "docs/brokers/api.md defines the stages")]
+#[expect(missing_docs, reason = "docs/auditors/settlement.md defines the stages")]
 pub struct Stages {
     pub sequenced: Seq,
     pub executed: Seq,

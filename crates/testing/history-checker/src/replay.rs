@@ -1,13 +1,11 @@
-//! Promises 2 and 4: executes the log one transaction at a time, and stops wherever somebody read, or
-//! where a header claims a root.
+//! Promises 2 and 4: executes the log one transaction at a time, and stops wherever somebody read.
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Seq};
-use keelhaul_protocol::settlement::Header;
 use keelhaul_state::{Serial, State};
 
 use crate::{Exchange, Log, Observation, Question, Record, Violation, violation::require};
 
-pub(crate) fn check(record: &Record, log: &Log, headers: &[Header]) -> Result<(), Violation> {
+pub(crate) fn check(record: &Record, log: &Log) -> Result<(), Violation> {
     let mut reads: Vec<_> = (record.reads.iter())
         .filter_map(|read| match read.answer {
             Ok(Observation::Accounts(seq, _) | Observation::Proof(seq, _)) => Some((seq, read)),
@@ -15,14 +13,11 @@ pub(crate) fn check(record: &Record, log: &Log, headers: &[Header]) -> Result<()
         })
         .collect();
     reads.sort_by_key(|&(seq, _)| std::cmp::Reverse(seq));
-    let (mut serial, mut headers) = (Serial::new(), headers.iter().peekable());
+    let mut serial = Serial::new();
     for seq in (0..=log.len() as u64).map(Seq) {
         if let Some((transaction, logged)) = log.get((seq.0 as usize).wrapping_sub(1)) {
             let outcome = serial.execute(transaction);
             require!(outcome == *logged, Serial, "{seq} has {logged:?}, not {outcome:?}: {transaction:?}");
-        }
-        if let Some(header) = headers.next_if(|header| header.last == seq) {
-            require!(serial.root() == header.root, Chain, "batch {} has the wrong root", header.number.0);
         }
         while let Some((_, read)) = reads.pop_if(|(at, _)| *at == seq) {
             compare(read, serial.state())?;

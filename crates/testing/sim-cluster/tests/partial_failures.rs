@@ -100,6 +100,7 @@ fn the_other_sites_serve_through_the_loss_and_return_of_one_and_the_first_gets_t
                     assert!(service.longest_submit.max(service.longest_read) <= wait_max, "{what}");
                 }
             }
+            println!("site {lost} lost, {round_trip_ms} ms away: final after {:?}", effects.settled_after);
             assert!(effects.has_settled && effects.has_recovered, "{what}");
             assert_eq!(
                 effects.leaders,
@@ -170,19 +171,18 @@ fn a_far_site_that_is_listed_second_does_not_inherit_the_lead() {
 fn assert_settles(layout: FarSite) {
     for lost in (0..3).map(Site) {
         let effects = FarSite { has_rewrites: true, ..layout }.lose(lost);
+        println!("{layout:?}, without {lost:?}: final after {:?}", effects.settled_after);
         assert!(effects.has_settled, "nothing became final without {lost:?}: {effects:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "nothing became final")]
-fn known_issue_settlement_is_in_time_after_the_loss_of_a_site_though_the_ledger_rewrites() {
+fn settlement_is_in_time_after_the_loss_of_a_site_though_the_ledger_rewrites() {
     assert_settles(FAR_SITE);
 }
 
 #[test]
-#[should_panic(expected = "nothing became final")]
-fn known_issue_settlement_is_in_time_after_the_loss_of_a_site_though_one_is_on_another_continent() {
+fn settlement_is_in_time_after_the_loss_of_a_site_though_one_is_on_another_continent() {
     assert_settles(FarSite { round_trip: Duration::from_millis(150), ..FAR_SITE });
 }
 

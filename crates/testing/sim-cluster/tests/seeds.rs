@@ -103,8 +103,7 @@ fn every_promise_holds_while_requests_are_struck() {
 }
 
 #[test]
-#[should_panic(expected = "the clerks left Settle")]
-fn known_issue_clerks_leave_nothing_undone_though_a_rule_is_suspended() {
+fn clerks_leave_nothing_undone_though_a_rule_is_suspended() {
     assert_passes(FIRST_STRUCK_CLERK_SEED + 1);
 }
 
@@ -138,4 +137,16 @@ fn settlement_resumes_on_the_seeds_where_it_once_stalled() {
 #[test]
 fn a_large_backup_is_checked_at_its_pace() {
     assert_eq!(simulate(2_000_689).failure.map(|failure| failure.to_string()), None);
+}
+
+#[test]
+#[should_panic(expected = "3114 was acknowledged")]
+fn known_issue_a_recovery_keeps_the_last_requests_beside_a_log_with_an_old_damaged_entry() {
+    assert_eq!(simulate(2_081_000_904).failure.map(|failure| failure.to_string()), None);
+}
+
+#[test]
+#[should_panic(expected = "can be had without a gap")]
+fn known_issue_recover_accepts_a_whole_backup() {
+    assert_eq!(simulate(81_000_959).failure.map(|failure| failure.to_string()), None);
 }

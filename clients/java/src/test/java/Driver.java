@@ -66,7 +66,7 @@ public class Driver {
 
     static void obey(Client client, String[] words, Consumer<Object> say) throws KeelhaulException, InterruptedException {
         switch (words[1]) {
-            case "balance" -> say.accept(client.balances(Integer.valueOf(words[2])).getAccounts(0).getBalancesOrThrow(1));
+            case "balance" -> say.accept(client.balances(Integer.valueOf(words[2])).getAccounts(0).getBalancesOrDefault(1, 0));
             case "crowd" -> say.accept(crowd(client, Arrays.stream(words).skip(2).mapToInt(Integer::parseInt).toArray()));
             case "statement" -> {
                 var pages = new ArrayList<Statement>();

@@ -5,8 +5,13 @@ use std::{collections::BTreeMap, fmt::Display};
 use keelhaul_clearing::{
     AccountId, Accrual, Amount, AssetId, Coupon, Date, Operation, Payment, Schedule, Seq, Status, WHOLE_PPM,
 };
-use keelhaul_client::{Client, Part, rpc::AssetRecord};
+use keelhaul_client::{
+    Client, Part,
+    rpc::{AssetRecord, CouponHistory},
+};
 use serde::{Serialize, Serializer};
+
+use super::history::{self, Answer, Answers, Question};
 
 /// One query reads each of these bonds and its cash for each of their issuers.
 const QUERY_BONDS: usize = 200;
@@ -20,6 +25,9 @@ pub struct Plan {
     /// The oldest first, which is the order in which an issuer's cash goes to them.
     pub payments: Vec<Due>,
     pub short: Vec<Shortfall>,
+    /// The transaction up to which the history was read.
+    #[serde(skip)]
+    pub at: Seq,
 }
 
 /// What one bond owes.
@@ -36,12 +44,17 @@ pub struct Due {
     pub amount: Amount,
     #[serde(serialize_with = "as_text")]
     pub state: State,
+    #[serde(serialize_with = "as_text")]
+    pub question: Question,
+    /// The latest transactions that may have paid it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_declares: Vec<String>,
     /// The record date of some other event, which has to make way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub displaced: Option<String>,
     /// The record date that is still to be announced.
     #[serde(skip)]
-    marker: Option<Date>,
+    record_date: Option<Date>,
     #[serde(skip)]
     supply: u64,
 }
@@ -54,9 +67,19 @@ pub enum State {
     /// Its `declare` has this status, or would have.
     #[display("{}", _0.name())]
     Held(Status),
-    /// Its record date is a coupon's own, and has come. Either the date was moved past an undeclared coupon by other means, or
-    /// the venue has announced that date again, as for a call. Or it is the coupon's eve, and its record date is a later coupon's.
+    /// Somebody else's `declare` may have paid it. Or it is overdue, and this command has never dealt with the bond.
+    /// Or the operator has answered another question about it.
     InDoubt,
+    /// Another run has dealt with the bond since this one's plan.
+    Overtaken,
+    /// The operator says so.
+    Paid,
+}
+
+impl State {
+    pub fn is_done(self) -> bool {
+        matches!(self, Self::Declared | Self::Paid)
+    }
 }
 
 #[derive(Serialize)]
@@ -86,18 +109,30 @@ pub fn kind(payment: &Payment) -> &'static str {
 type Funds = BTreeMap<(AccountId, AssetId), u64>;
 
 impl Plan {
-    pub async fn make(client: &Client, today: Date, date: Date) -> anyhow::Result<Self> {
+    /// It takes out the answers that it uses.
+    pub async fn make(
+        client: &Client,
+        today: Date,
+        date: Date,
+        answers: &mut Answers,
+    ) -> anyhow::Result<Self> {
         // A venue that gets its first date owes nothing for the years since 1970.
         let after = if today == Date::default() { date } else { today };
-        let (mut payments, mut next, mut seq) = (Vec::new(), Some(0), Seq(0));
+        let (mut bonds, mut next, mut at) = (Vec::new(), Some(0), Seq(0));
         while let Some(from) = next {
             let page = client.assets_from(AssetId(from)).await?;
-            (next, seq) = (page.next, Seq(page.seq));
-            payments.extend(page.assets.into_iter().filter_map(|record| Due::of(record, after, date)));
+            (next, at) = (page.next, Seq(page.seq));
+            bonds.extend(page.assets.into_iter().filter_map(Bond::of));
         }
-        let funds = read_books(client, &mut payments, seq).await?;
+        let mut histories =
+            if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
+        let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
+            let history = histories.remove(&bond.asset).unwrap_or_default();
+            Due::of(bond, &history, after, date, answers)
+        }));
+        let funds = read_books(client, &mut payments, at).await?;
         payments.sort_by_key(|it| (it.payment.due, it.asset));
-        let mut plan = Self { today, date, payments, short: Vec::new() };
+        let mut plan = Self { today, date, payments, short: Vec::new(), at };
         plan.allot(&funds);
         Ok(plan)
     }
@@ -142,17 +177,33 @@ async fn read_books(client: &Client, payments: &mut [Due], seq: Seq) -> anyhow::
             funds.insert((due.issuer, due.cash), held(due.cash) - reserved);
             match due.payment.pot(Amount(due.supply.saturating_sub(held(due.asset)))) {
                 Some(pot) => due.amount = pot,
-                None => due.state = State::Held(Status::Overflow),
+                None if due.state == State::Ready => due.state = State::Held(Status::Overflow),
+                None => {}
             }
         }
     }
     Ok(funds)
 }
 
-impl Due {
-    /// It is `None` too for what is no bond, and before feature level 2.
-    fn of(record: AssetRecord, after: Date, through: Date) -> Option<Self> {
-        let date = |text: &Option<String>| text.as_ref()?.parse::<Date>().ok();
+/// What a bond's record says that bears on its payments.
+struct Bond {
+    asset: AssetId,
+    symbol: String,
+    issuer: AccountId,
+    cash: AssetId,
+    supply: u64,
+    schedule: Schedule,
+    record_date: Option<Date>,
+    is_paying: bool,
+}
+
+fn date(text: &Option<String>) -> Option<Date> {
+    text.as_ref()?.parse().ok()
+}
+
+impl Bond {
+    /// It is `None` for any other asset, and before feature level 2.
+    fn of(record: AssetRecord) -> Option<Self> {
         let coupon = Coupon {
             rate_bps: record.coupon_bps? as u16,
             frequency: record.frequency? as u8,
@@ -165,42 +216,88 @@ impl Due {
             coupon_hundredths: record.coupon_hundredths? as u8,
             first_coupon: date(&record.first_coupon),
         };
-        let (schedule, record_date) = (Schedule(coupon, accrual), date(&record.record_date));
-        let eve = |date: Date| Date(date.0 - 1);
-        // A `declare` on any later date would have replaced it for good.
-        let reached = record_date.filter(|&date| Date::default() < date && date <= after);
-        let is_coupon_date = |date| schedule.next_after(eve(date)) == Some(date);
-        let doubtful = reached.filter(|&date| is_coupon_date(date));
-        let mut payment = schedule.due(doubtful.map(eve).or(reached).unwrap_or(after), through)?;
-        // A `declare` by hand on the eve leaves this, and so does the announcement of a call.
-        let may_be_paid = eve(payment.due) == after
-            && record_date.is_some_and(|date| date > payment.due && is_coupon_date(date));
-        // The coupon's own date keeps it in doubt for later runs.
-        let marker = if may_be_paid { payment.due } else { eve(payment.due) };
-        let other = record_date.filter(|date| ![marker, payment.due].contains(date));
-        payment.next = payment.next.map(|next| other.filter(|&date| date > through).unwrap_or(next));
-        let is_paying = record.paying() || record.cycle() == "struck";
         Some(Self {
             asset: AssetId(record.asset),
             issuer: AccountId(record.issuer?),
             cash: AssetId(record.cash?),
-            payment,
-            amount: Amount(0),
-            state: match doubtful {
-                Some(_) => State::InDoubt,
-                None if may_be_paid => State::InDoubt,
-                None if is_paying => State::Held(Status::StillPaying),
-                None => State::Ready,
-            },
-            displaced: other.map(|date| date.to_string()),
-            marker: (payment.due > after && record_date != Some(marker)).then_some(marker),
             supply: record.supply,
+            schedule: Schedule(coupon, accrual),
+            record_date: date(&record.record_date),
+            is_paying: record.paying() || record.cycle() == "struck",
             symbol: record.symbol,
         })
     }
+}
+
+impl Due {
+    fn of(
+        bond: Bond,
+        history: &CouponHistory,
+        today: Date,
+        through: Date,
+        answers: &mut Answers,
+    ) -> Option<Self> {
+        let Bond { asset, symbol, issuer, cash, supply, schedule, record_date, is_paying } = bond;
+        let (settled, reached) = (date(&history.settled_through), record_date.filter(|&date| date <= today));
+        // Of a bond that is new to this command, only a record date that has come can show a payment that was missed.
+        let before_record_date = reached.and_then(|date| date.0.checked_sub(1)).map(Date);
+        let mut payment = schedule.due(settled.or(before_record_date).unwrap_or(today), through)?;
+        let is_overdue = payment.due <= today;
+
+        let last_declare = history.other_declares.last().map(|it| it.seq);
+        let question = Question { asset, seq: Seq(last_declare.or(history.settled_by).unwrap_or(0)) };
+        let given = answers.remove(&asset);
+        let answer = given.filter(|&(asked, _)| asked == question).map(|(_, answer)| answer);
+        let state = match answer {
+            None if given.is_some() => State::InDoubt,
+            Some(Answer::Paid) => State::Paid,
+            None if last_declare.is_some() || (is_overdue && settled.is_none()) => State::InDoubt,
+            None if is_overdue && reached.is_none() => State::Held(Status::NotDue),
+            _ if is_paying => State::Held(Status::StillPaying),
+            _ => State::Ready,
+        };
+        let to_announce = match is_overdue {
+            true => (answer == Some(Answer::Unpaid) && reached.is_none()).then_some(today),
+            // The first announcement shows in the history from when this command answers for the bond.
+            false => (record_date != Some(payment.due) || settled.is_none()).then_some(payment.due),
+        };
+        let other = record_date.filter(|&date| date != payment.due && Some(date) != payment.next);
+        payment.next = payment.next.map(|next| other.filter(|&date| date > through).unwrap_or(next));
+        Some(Self {
+            asset,
+            symbol,
+            issuer,
+            cash,
+            payment,
+            amount: Amount(0),
+            state,
+            question,
+            other_declares: history.other_declares.iter().map(|it| it.seq.to_string()).collect(),
+            displaced: other.map(|date| date.to_string()),
+            record_date: to_announce,
+            supply,
+        })
+    }
+
+    /// Takes in what others have done since the plan, of which no answer knew. That includes a run on another stream.
+    pub fn doubt(&mut self, later: &CouponHistory, is_own: impl Fn(Seq) -> bool) {
+        if later.settled_by.is_some_and(|seq| !is_own(Seq(seq))) {
+            self.state = State::Overtaken;
+        }
+        for declare in &later.other_declares {
+            (self.state, self.question.seq) = (State::InDoubt, Seq(declare.seq));
+            self.other_declares.push(declare.seq.to_string());
+        }
+    }
 
     pub fn announcement(&self) -> Option<Operation> {
-        self.marker.map(|date| Operation::Announce { asset: self.asset, record_date: Some(date) })
+        self.record_date.map(|date| Operation::Announce { asset: self.asset, record_date: Some(date) })
+    }
+
+    /// To remove the record date settles the bond in the history, as a `declare` would.
+    pub fn receipt(&self) -> impl Iterator<Item = Operation> {
+        let dates = [None].into_iter().chain(self.payment.next.map(Some));
+        dates.map(|record_date| Operation::Announce { asset: self.asset, record_date })
     }
 
     pub fn declaration(&self) -> Operation {

@@ -1,11 +1,13 @@
 //! The plan and its outcome, for a person to read.
 
+use keelhaul_clearing::Status;
+
 use super::plan::{Due, Plan, State, kind};
 
 const ROWS_MAX: usize = 25;
 
 pub fn before(plan: &Plan) {
-    let Plan { today, date, payments, short } = plan;
+    let Plan { today, date, payments, short, .. } = plan;
     match date > today {
         true => say!("The business date moves from {today} to {date}."),
         false => say!("The business date is {date} already."),
@@ -35,8 +37,9 @@ pub fn before(plan: &Plan) {
 }
 
 pub fn after(plan: &Plan) {
-    let left = Vec::from_iter(plan.payments.iter().filter(|it| it.state != State::Declared));
-    say!("{} is open. Payments declared now: {}.", plan.date, plan.payments.len() - left.len());
+    let left = Vec::from_iter(plan.payments.iter().filter(|it| !it.state.is_done()));
+    let declared = plan.payments.iter().filter(|it| it.state == State::Declared).count();
+    say!("{} is open. Payments declared now: {declared}.", plan.date);
     if !left.is_empty() {
         say!(
             "Not declared: {}. docs/operators/opening-a-day.md says what to do about each state.",
@@ -64,6 +67,20 @@ fn print_payments(rows: &[&Due]) {
                 &it.amount,
                 &it.state,
             ])
+        }),
+    );
+    let asked = Vec::from_iter(
+        rows.iter().filter(|it| matches!(it.state, State::InDoubt | State::Held(Status::NotDue))),
+    );
+    print_table(
+        "Were these paid by hand? Answer each with --paid QUESTION or --unpaid QUESTION:",
+        asked.iter().map(|it| match it.other_declares.is_empty() {
+            true => format!("{:>24}  its date has passed", it.question.to_string()),
+            false => format!(
+                "{:>24}  declared in transaction {}",
+                it.question.to_string(),
+                it.other_declares.join(", ")
+            ),
         }),
     );
 }

@@ -4,7 +4,10 @@ use std::{
     io::{BufRead, BufReader},
     sync::mpsc::{self, TryRecvError},
     thread,
+    time::Duration,
 };
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
@@ -103,10 +106,17 @@ async fn a_file_waits_for_a_run_that_is_sending_and_goes_on_only_if_that_finishe
         let mut second = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         let mut said = BufReader::new(second.stderr.take().unwrap()).lines();
         assert!(said.next().unwrap().unwrap().starts_with("Waiting"));
+        // It may ask ten times. After thirty, it would take a first run that is only starved for one that has stopped.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        kill_process(Pid::from_child(&second), Signal::STOP).unwrap();
+        let has_waited = second.try_wait().unwrap().is_none();
         if is_killed {
             first.kill().unwrap();
         }
         drop(stop);
+        first.wait().unwrap();
+        assert!(has_waited);
+        kill_process(Pid::from_child(&second), Signal::CONT).unwrap();
         assert_eq!([first, second].map(|mut run| run.wait().unwrap().success()), [!is_killed; 2]);
     }
     assert_eq!(venue.paid().await, 1);

@@ -80,7 +80,7 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
 #[test]
 fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_backup_tables_or_ledger() {
     let (dir, mut text) = (TempDir::new().unwrap(), Vec::new());
-    // The file raises the level itself.
+    // The file raises the level in its first request, and the next ones do not wait for that.
     conflict::level_2(3, 20_000).iter().for_each(|it| files::write_transaction(&mut text, it).unwrap());
     fs::write(dir.path().join("all.jsonl"), text).unwrap();
     let cluster = start(&dir, without_clerks());

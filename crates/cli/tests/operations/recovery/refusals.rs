@@ -85,3 +85,29 @@ fn it_refuses_to_drop_a_last_entry_that_most_logs_hold_though_a_gap_keeps_it_fro
     pieces.into_keys().take(20).try_for_each(fs::remove_file).unwrap();
     assert!(venue.recovery_fails().contains("shows that the log was committed"));
 }
+
+#[test]
+fn it_refuses_a_plan_whose_signing_key_was_replaced_until_that_has_new_secrets_itself() {
+    let venue = Venue::new();
+    let rotate = || (0..3).for_each(|_| keelhaul_node::rotate(venue.dir.path(), false, None, drop).unwrap());
+    let settle = || {
+        let cluster = venue.start();
+        let connection = Connection::new(&cluster.manifest());
+        let last = venue.submit(&connection, 100);
+        until("all is final", || connection.status().r#final() == last);
+        last
+    };
+    settle();
+    let old_plan = fs::read(venue.path("plan.json")).unwrap();
+    rotate();
+    let last = settle();
+    fs::write(venue.path("plan.json"), old_plan).unwrap();
+
+    let before = contents(venue.dir.path());
+    assert!(recover(&venue.dir, "")["warnings"][0].as_str().unwrap().contains("rotate"));
+    assert!(failure(&mut recover_command(&venue.dir, " --confirm --take-over")).contains("rotate"));
+    assert!(contents(venue.dir.path()) == before);
+    rotate();
+    assert_eq!(kept(&venue.recover()), last);
+    venue.check(last);
+}

@@ -6,6 +6,21 @@ use serde::{Deserialize, Serialize};
 /// The most items in an archive's answer. They take about 3 MB.
 pub const PAGE_ITEMS_MAX: u32 = 1 << 18;
 
+/// What `open-day` sends is known by this name, with which each of the venue's streams that it uses ends.
+pub const OPEN_DAY_STREAM: &str = "keelhaul-open-day";
+/// How many of an asset's other declares are named.
+pub const OTHER_DECLARES_MAX: usize = 16;
+
+/// What the history says of an asset's coupons.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CouponHistory {
+    /// The transaction, and its business date, up to which `open-day` owes nothing. It is that command's last `declare` or
+    /// removal of the record date, or else its first `announce`.
+    pub settled: Option<(Seq, Date)>,
+    /// The latest declares by anybody else since that `declare` or removal, or else ever, in order.
+    pub other_declares: Vec<Seq>,
+}
+
 /// A place in the order of accounts, and then of assets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PositionKey(pub u64);
@@ -61,6 +76,8 @@ pub enum MomentQuery {
     Accounts(PageQuery),
     /// The balances above 0, of one `asset` or of all, and perhaps the marks of the page's assets.
     Positions { page: PageQuery, asset: Option<AssetId>, with_marks: bool },
+    /// The coupons of up to `limit` assets `from` one on, by the transactions after `since` and up to `at`.
+    Coupons { from: AssetId, since: Seq, at: Seq, limit: u32 },
 }
 
 impl MomentQuery {
@@ -68,6 +85,7 @@ impl MomentQuery {
     pub fn reach(&self) -> Seq {
         match *self {
             Self::Close { through, .. } => through,
+            Self::Coupons { at, .. } => at,
             Self::Accounts(page) | Self::Positions { page, .. } => page.at,
         }
     }
@@ -89,4 +107,5 @@ pub enum MomentResult {
     Close(Option<Seq>),
     Accounts(Packed<(AccountId, BrokerId)>, Option<NextPage>),
     Positions(Packed<(AccountId, AssetId, Amount)>, Packed<(AssetId, Price)>, Option<NextPage>),
+    Coupons(Vec<(AssetId, CouponHistory)>, Option<AssetId>),
 }

@@ -299,6 +299,21 @@ fn the_ledgers_own_copy_is_still_checked_when_it_is_published() {
 }
 
 #[test]
+fn a_false_body_far_behind_the_checkpoint_is_read_again_without_giving_that_up() {
+    let history = history(8);
+    let mut stage = refereed(&history);
+    anchor(&mut stage.chain(), &history.headers[..9]);
+    stage.run_for(SLOT * 4);
+    anchor_with(&mut stage.chain(), &history.headers[9..], |payload| {
+        payload.body = Bytes::from_static(b"\x08junk");
+    });
+    assert!(stage.run_until(SLOT * 3, |stage| {
+        assert!(report(stage).metric("verified_batch") > 1);
+        stage.chain().verdict(BatchNumber(1)).unwrap().is_some_and(|verdict| verdict.halt.is_some())
+    }));
+}
+
+#[test]
 fn a_format_that_the_referee_does_not_know_is_an_alarm_and_no_verdict() {
     let mut stage = with_published_block(&[keelhaul_codec::VERSION + 1, 0, 0]);
     assert_eq!([1, 2].map(|batch| challenge(&mut stage, batch).wrong), [None; 2]);

@@ -32,7 +32,7 @@ fn append(chain: &mut Chain, key: &SigningKey, generation: GenerationName, paylo
     }
 }
 
-fn signed_chain(payloads: &[Payload]) -> Chain {
+pub fn signed_chain(payloads: &[Payload]) -> Chain {
     let mut chain = Chain::default();
     post(&mut chain, Author::Archive, Notice::Key { key: archives_key().public(), has_unsigned_past: false });
     append(&mut chain, &archives_key(), GenerationName::default(), payloads);
@@ -147,7 +147,7 @@ fn a_key_that_is_replaced_counts_only_for_what_was_on_its_way() {
     let (right, new_key, first) =
         (entries_of(&honest()), SigningKey::replacement(&[7; 32]), GenerationName::default());
     let chain = &mut signed_chain(&right[..1]);
-    let replacement = chain.published_key().unwrap().unwrap().replacement(new_key.public());
+    let replacement = chain.published_key().unwrap().unwrap().replacement(&new_key).unwrap();
     post(chain, Author::Venue, replacement.clone());
     append(chain, &new_key, first, &right[1..2]);
     post(chain, Author::Archive, replacement);

@@ -131,10 +131,10 @@ pub fn start_referee(stage: &mut Stage) {
     );
 }
 
-#[test]
-fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
+/// Each way to falsify the third batch of the honest history.
+pub fn forgeries() -> Vec<(&'static str, Vec<Payload>, Defect)> {
     let zero_price = Operation::SetPrice { asset: AssetId(1), price: Price(0) };
-    let cases = [
+    vec![
         ("a forged root", with_third_header(|header| header.root[0] ^= 1), Defect::Root),
         ("forged results", with_third_header(|header| header.results_hash[0] ^= 1), Defect::Results),
         ("another start", with_third_header(|header| header.previous_root[0] ^= 1), Defect::PreviousRoot),
@@ -160,9 +160,13 @@ fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
             Defect::Duplicate(BatchNumber(2)),
         ),
         ("a fork", with_entries(|entries| entries[2].headers[0].parent[0] ^= 1), Defect::Parent),
-    ];
+    ]
+}
+
+#[test]
+fn every_forgery_is_caught_at_its_batch_and_a_challenge_of_it_is_upheld() {
     let store = store_of(&honest(), 1..=3);
-    for (case, entries, defect) in cases {
+    for (case, entries, defect) in forgeries() {
         let mut chain = chain_of(entries.iter().map(Payload::encode));
         let invalid = InvalidBatch { batch: BatchNumber(3), defect };
         match audit(&mut chain) {

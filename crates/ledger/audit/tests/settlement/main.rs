@@ -7,6 +7,7 @@ mod forgeries;
 mod mirrors;
 mod reading;
 mod referee;
+mod second_pass;
 mod signed;
 mod snapshots;
 mod stage;

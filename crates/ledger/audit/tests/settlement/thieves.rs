@@ -210,6 +210,22 @@ fn only_the_first_key_counts() {
 }
 
 #[test]
+fn neither_an_old_plan_nor_an_archives_old_file_brings_a_replaced_key_back() {
+    let keys = [archives_key(), SigningKey::replacement(&[2; 32]), SigningKey::replacement(&[3; 32])];
+    for old in &keys[..2] {
+        let mut ledger = AsOperator::new();
+        keys.iter().for_each(|key| ledger.publish_key(key, false).unwrap());
+        assert!(ledger.publish_key(old, false).is_err());
+
+        let mut stage = Stage::new(1, Rc::new(History::new(traffic(16, 20), [20])));
+        *stage.chain() = ledger.0;
+        stage.start_archive_with(0, old.clone());
+        stage.run_for(SLOT * 2);
+        assert_eq!(stage.chain().published_key().unwrap().unwrap().key, keys[2].public());
+    }
+}
+
+#[test]
 fn a_false_root_that_is_signed_is_wrong_and_the_referee_says_so_unasked() {
     let (mut ledger, mut history) = (AsOperator::new(), History::new(traffic(16, 20), [20]));
     history.headers[0].root[0] ^= 1;

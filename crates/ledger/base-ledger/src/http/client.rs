@@ -15,7 +15,7 @@ use reqwest::{
     blocking::{self, RequestBuilder},
 };
 
-use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
+use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH, RewriteBody};
 use crate::find_stamp;
 
 /// A replica that sends nothing for this long is given up. A live one answers sooner, if only with an error.
@@ -71,7 +71,7 @@ impl Client {
     }
 
     /// Sends a request until a replica answers. If an answer was lost on the way, an append comes back as
-    /// stale although it is in the head, and a rewrite happens twice.
+    /// stale although it is in the head, and a rewrite happens twice unless it is a `RewriteOnce`.
     pub fn ask(&self, request: Request) -> io::Result<Response> {
         let deadline = Instant::now() + self.timeout;
         let mut failure = "no URL was given".to_owned();
@@ -121,6 +121,9 @@ impl Client {
             Request::Notes { from, limit } => get(NOTES_PATH).query(&Page { from, limit, pending: false }),
             Request::Append(append) => post(APPEND_PATH).json(&append),
             Request::Rewrite(rewrite) => post(REWRITE_PATH).json(&rewrite),
+            Request::RewriteOnce { rewrite, rewrites } => {
+                post(REWRITE_PATH).json(&RewriteBody { rewrite, rewrites: Some(rewrites) })
+            }
             Request::Post { body, stamp } => post(NOTES_PATH).json(&Post { body, stamp }),
             Request::Memo(_) | Request::Memos { .. } => return Err(io::ErrorKind::Unsupported.into()),
         })

@@ -5,7 +5,7 @@ mod server;
 
 use bytes::Bytes;
 pub use client::{Client, connect, fetch};
-use keelhaul_protocol::ledger::PAGE_NOTES_MAX;
+use keelhaul_protocol::ledger::{PAGE_NOTES_MAX, Rewrite};
 use serde::{Deserialize, Serialize};
 pub use server::{router, shows_token};
 
@@ -24,6 +24,14 @@ struct Page {
     #[default(PAGE_NOTES_MAX)]
     limit: u32,
     pending: bool,
+}
+
+/// The body that asks for a rewrite.
+#[derive(Serialize, Deserialize)]
+struct RewriteBody {
+    #[serde(flatten)]
+    rewrite: Rewrite,
+    rewrites: Option<u64>,
 }
 
 /// The body that posts a note.

@@ -14,13 +14,13 @@ use axum::{
 };
 use keelhaul_protocol::{
     Hash,
-    ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Response, Rewrite},
+    ledger::{Append, Author, ENTRY_BYTES_MAX, Height, Rejection, Reply, Request, Response},
 };
 use keelhaul_runtime::Handle;
 use serde::Serialize;
 use tokio::sync::{Semaphore, oneshot, watch};
 
-use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH};
+use super::{APPEND_PATH, ENTRIES_PATH, HEAD_PATH, NOTES_PATH, Page, Post, REWRITE_PATH, RewriteBody};
 use crate::Ledger;
 
 /// Every request is answered within this.
@@ -90,9 +90,12 @@ async fn append(server: Shared, headers: HeaderMap, append: Result<Json<Append>,
 async fn rewrite(
     server: Shared,
     headers: HeaderMap,
-    rewrite: Result<Json<Rewrite>, JsonRejection>,
+    body: Result<Json<RewriteBody>, JsonRejection>,
 ) -> Handled {
-    server.serve(server.author(&headers), Request::Rewrite(rewrite?.0)).await
+    let RewriteBody { rewrite, rewrites } = body?.0;
+    let request =
+        rewrites.map_or(Request::Rewrite(rewrite), |rewrites| Request::RewriteOnce { rewrite, rewrites });
+    server.serve(server.author(&headers), request).await
 }
 
 impl Server {
@@ -109,7 +112,7 @@ impl Server {
             status: StatusCode::SERVICE_UNAVAILABLE,
             code: "unavailable",
             message:
-                "the ledger's leader did not answer, and a write may or may not have happened: try again"
+                "the ledger's leader did not answer, and a write may or may not have happened: read the head"
                     .into(),
         })?;
         let error =
@@ -168,6 +171,7 @@ impl From<Rejection> for Failure {
             Rejection::Stale => (StatusCode::CONFLICT, "stale"),
             Rejection::QueueFull => (StatusCode::TOO_MANY_REQUESTS, "queue_full"),
             Rejection::BadDepth => (StatusCode::BAD_REQUEST, "bad_depth"),
+            Rejection::NotActivated => (StatusCode::BAD_REQUEST, "malformed"),
             Rejection::NeedsWork(_) => (StatusCode::TOO_MANY_REQUESTS, "needs_work"),
         };
         Self { status, code, message: rejection.to_string() }

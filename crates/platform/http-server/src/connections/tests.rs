@@ -206,3 +206,27 @@ fn what_a_closed_connection_lets_go_of_hides_no_growth_of_the_others() {
     assert!(closed.is_closed() && growing.is_closed());
     assert_eq!(port.table.anonymous.held_bytes.load(Relaxed), 0);
 }
+
+#[test]
+fn the_connections_of_a_revoked_key_give_up_their_places_and_memory_before_the_venues_own() {
+    let mut port = Port::new();
+    let connect = |port: &Port, key_holds| {
+        let connection = port.connect(1, None);
+        assert!(port.table.promote(&connection, Owner::Venue, port.now));
+        connection.give_priority_while(move || key_holds);
+        connection
+    };
+    let mut own = vec![connect(&port, true)];
+    for _ in 0..17 {
+        let stolen = connect(&port, false);
+        stolen.0.open_requests.store(1, Relaxed);
+        stolen.hold(100);
+    }
+    port.now += REQUEST_DEADLINE;
+    for broker in 1..4 {
+        own.extend([connect(&port, true), port.connect(2, Some(broker))]);
+    }
+    assert!(own.iter().all(is_kept));
+    own[0].hold(1_500);
+    assert!(own.iter().all(is_kept));
+}

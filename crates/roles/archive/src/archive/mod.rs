@@ -31,6 +31,7 @@ use crate::{
     scrub::Scrub,
     server::{DeltaCache, Responder, Server},
     settings::Settings,
+    site_watch::SiteWatch,
     storage::Storage,
 };
 
@@ -52,6 +53,7 @@ pub struct Archive {
     peers: Peers,
     block_fetcher: BlockFetcher,
     root_collector: RootCollector,
+    site_watch: SiteWatch,
     server: Server,
     delta_cache: DeltaCache,
     compactor: Compactor,
@@ -102,6 +104,7 @@ impl Archive {
             peers: Peers::default(),
             block_fetcher: BlockFetcher::new(id, topology),
             root_collector: RootCollector::new(topology),
+            site_watch: SiteWatch::default(),
             server: Server::default(),
             delta_cache: DeltaCache::default(),
             backup: Backup::new(id, &store, topology.slot),
@@ -189,6 +192,7 @@ impl Archive {
                 self.storage.batches.hear_contested(status.contested);
                 self.peers.hear(from, *status, io.now());
             }
+            ArchiveMessage::AwaitBackup(index) => self.backup.uploader.wanted = Some(index),
             ArchiveMessage::GetBlocks { .. }
             | ArchiveMessage::GetDeltas { .. }
             | ArchiveMessage::GetCheckpoint { .. }
@@ -246,6 +250,8 @@ impl Archive {
         }
         if self.heartbeat.due(now) {
             self.peers.forget_silent(now);
+            let lost = self.site_watch.beat(self.id, &self.topology);
+            self.storage.batches.note_lost_sites(lost, &self.topology);
             let audience = [Role::Gateway, Role::Resolver, Role::Archive];
             let audience =
                 self.topology.nodes.iter().filter(|&&node| node != self.id && audience.contains(&node.role));
@@ -327,9 +333,12 @@ impl Archive {
     }
 
     /// Works towards the backup's holding all that this archive does, and says when to look again.
-    fn back_up(&mut self, now: Time) -> Result<Time, Fatal> {
+    fn back_up(&mut self, now: Time, io: &mut dyn Io) -> Result<Time, Fatal> {
         let reviewed = self.backup.review(&self.storage, &mut self.files, &self.peers, now);
         self.tolerate(reviewed)?;
+        if self.backup.uploader.take_wanted() {
+            io.send_each(self.topology.of(Role::Gateway), ArchiveMessage::Status(self.status().into()));
+        }
         if self.needs_snapshot(now) {
             self.backup.hasten_snapshot(self.storage.checkpoints.newest.position.index);
         }
@@ -415,6 +424,7 @@ fn packed_bytes(Block { command, outcomes, writes, .. }: &Block) -> u64 {
 
 impl Node for Archive {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        self.site_watch.hear(from, &self.topology);
         match message {
             // An archive that starts after the level was raised may never be sent the block that raised it.
             Message::Results(ResultMessage::Progress(progress)) => {
@@ -457,7 +467,7 @@ impl Node for Archive {
             self.run_timers(io)?,
             self.compact(now)?,
             self.keep_history(io)?,
-            self.back_up(now)?,
+            self.back_up(now, io)?,
         ];
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }

@@ -27,6 +27,8 @@ const PERIOD_MIN: Duration = Duration::from_millis(20);
 /// Archive *n* steps in when the backup has stood still for *n* times this many periods. An idle archive looks at the
 /// store once in this many, and less often after a while.
 const STALL_PERIODS: u32 = 3;
+/// Any broker can make a gateway wait for the backup. So only this many pieces go early for that, and then one a period.
+const EARLY_PIECES_BURST: u32 = 10_000;
 
 pub(crate) struct Uploader {
     id: NodeId,
@@ -43,6 +45,10 @@ pub(crate) struct Uploader {
     started_at: Time,
     /// The latest version of the keys, and an entry of the log by which it was reached.
     keys_changed: (u64, LogIndex),
+    /// The entry for which a gateway last said that it waits.
+    pub wanted: Option<LogIndex>,
+    /// When the token bucket for early pieces is full again.
+    early_pieces_full_at: Time,
     idle: IdleBackoff<(u64, u64)>,
     retry_at: Time,
     backoff: Backoff,
@@ -64,6 +70,8 @@ impl Uploader {
             advanced_at: Time::ZERO,
             started_at: Time::ZERO,
             keys_changed: Default::default(),
+            wanted: None,
+            early_pieces_full_at: Time::ZERO,
             idle: IdleBackoff::default(),
             retry_at: Time::ZERO,
             backoff: Backoff::new(period / 4, period * 4),
@@ -75,6 +83,12 @@ impl Uploader {
     /// The end for the other archives, which leave the work to this one only while the store serves it.
     pub fn announced_end(&self) -> Option<BackupEnd> {
         self.end.filter(|_| self.failure.is_none())
+    }
+
+    /// Whether the backup has reached what a gateway waits for, since this was last asked.
+    pub fn take_wanted(&mut self) -> bool {
+        let end = self.announced_end();
+        self.wanted.take_if(|wanted| end.is_some_and(|end| end.position.index >= *wanted)).is_some()
     }
 
     /// The furthest that the backup has been seen to reach, unless the store is now empty or another's.
@@ -179,7 +193,18 @@ impl Uploader {
             || self.keys_changed.1 > end.position.index
             || until.history >= (end.next.0, end.next.1 + PIECE_BYTES)
             || now >= self.started_at + self.period;
-        (is_due && (has_stalled || self.rank(peers) == 0)).then(|| Addition {
+        let is_early = !is_due
+            && self.wanted.is_some_and(|it| end.position.index < it && it <= storage.position().index)
+            // A job sees only what is written, and one that adds nothing is followed by a rest.
+            && !files.block_writer.has_unwritten(tail.history().file, tail.history().end)
+            && self.early_pieces_full_at < now + self.period * EARLY_PIECES_BURST;
+        if !((is_due || is_early) && (has_stalled || self.rank(peers) == 0)) {
+            return None;
+        }
+        if is_early {
+            self.early_pieces_full_at = self.early_pieces_full_at.max(now) + self.period;
+        }
+        Some(Addition {
             files: files.share(),
             segment: storage.segment(|segment_end| segment_end.index <= end.next.0).without_indexes(),
             until,

@@ -1,10 +1,10 @@
 //! Making the answer to one request.
 
-use keelhaul_clearing::{Seq, Shard};
+use keelhaul_clearing::{FeatureLevel, Seq, Shard, Write};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
-    archive::{ArchiveMessage, Delta, Lookup, LookupResult},
+    archive::{ArchiveMessage, CheckpointPage, Delta, Lookup, LookupResult, Position},
     checkpoint::{CheckpointId, Page},
     log::{LogIndex, Reference},
     results::Precedent,
@@ -141,12 +141,19 @@ impl Responder<'_> {
         number: u32,
         now: Time,
     ) -> Answer<ArchiveMessage> {
-        let checkpoints = &mut self.storage.checkpoints;
+        let (checkpoints, is_switched) =
+            (&mut self.storage.checkpoints, !self.storage.registry.formats().is_old());
         let page = match index.and_then(|index| checkpoints.pin(index, shard, Measure::AsWrites, now)) {
             Some(pages) => Some(pages.read_as_writes(number, self.files)?),
-            None if !self.storage.registry.formats().is_old() && number > 0 => {
-                return self.page(reader, shard, None, now);
-            }
+            None if is_switched && number > 0 => return self.page(reader, shard, None, now),
+            // A resolver of 0.4 would panic at the registry's new pages. With the level alone it stops, and says why.
+            None if is_switched && reader.role == Role::Resolver => Some(CheckpointPage {
+                position: Position::default(),
+                page: 0,
+                last: true,
+                writes: [Write::FeatureLevel(FeatureLevel::SECOND)].iter().collect(),
+                registry: Vec::new(),
+            }),
             None => {
                 let pages = checkpoints.pin(checkpoints.newest.position.index, shard, Measure::AsWrites, now);
                 pages

@@ -5,13 +5,13 @@
 //! or after a restart from the file of headers, in which each batch has a slot of the same size.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     io::{self, BufWriter, Write},
 };
 
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
-    Hash, NodeId, Time,
+    Hash, NodeId, Site, Time, Topology,
     archive::{ArchiveFile, ShardRoots},
     chain::ChainHash,
     chain::another_history,
@@ -176,6 +176,13 @@ impl Batches {
     pub fn hear(&mut self, from: NodeId, roots: ShardRoots) -> Option<NodeId> {
         self.count_at = Time::ZERO;
         self.votes.hear(from, roots, self.rooted())
+    }
+
+    /// Has no batch wait for the executors of these sites.
+    pub fn note_lost_sites(&mut self, lost: BTreeSet<Site>, topology: &Topology) {
+        if self.votes.note_lost_sites(lost, topology) {
+            self.count_at = Time::ZERO;
+        }
     }
 
     /// The newest contested batch, unless it is finished.

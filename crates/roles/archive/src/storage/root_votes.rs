@@ -3,17 +3,21 @@
 //! An archive cannot check a hash, and a false one would be anchored and halt the venue. But a shard usually has two
 //! copies, so each executor's word is only a *vote*. A part's root counts once at least two executors, and most of those
 //! that voted, agree on it. One vote is enough when no second is to be had: after a wait, or at once if that
-//! executor was alone last time too. An executor's later vote replaces its earlier one.
+//! executor was alone last time too, or if the other copies are lost with their site. An executor's later vote replaces its earlier one.
 //!
 //! Votes are lost in a restart, and the executor that was right may not vote again in time. So that a batch was
 //! *contested* is kept on disk, and told to the other archives. A lone vote does not finish such a batch, unless it is
 //! that of the only executor that the topology has for the part.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use keelhaul_clearing::PARTITIONS;
 use keelhaul_protocol::{
-    Hash, NodeId, Role, Shard, Time, Topology, archive::ShardRoots, chain::ChainHash, settlement::BatchNumber,
+    Hash, NodeId, Role, Shard, Site, Time, Topology, archive::ShardRoots, chain::ChainHash,
+    settlement::BatchNumber,
 };
 
 /// How long after its seal a batch waits for second votes. A proof waits as long, once, when an executor dies.
@@ -42,6 +46,9 @@ pub(crate) struct RootVotes {
     sole_voters: BTreeMap<u16, NodeId>,
     /// The parts that the topology gives to one executor alone.
     sole_holders: BTreeMap<u16, NodeId>,
+    /// While any site is lost, the parts that one executor alone holds in the others.
+    sole_survivors: BTreeMap<u16, NodeId>,
+    lost_sites: BTreeSet<Site>,
     /// The newest batch on which two executors are known to have differed before it was finished. Those before it
     /// are treated likewise.
     pub contested: BatchNumber,
@@ -52,15 +59,19 @@ pub(crate) struct RootVotes {
 impl RootVotes {
     /// Notes the parts that the topology gives to one executor alone, so that no second vote is awaited for them.
     pub fn note_sole_voters(&mut self, topology: &Topology) {
-        for part in 0..=CATALOG {
-            let holds = |executor: &NodeId| {
-                part == CATALOG || executor.index % topology.shards == part % topology.shards
-            };
-            if let [sole] = topology.of(Role::Executor).filter(holds).collect::<Vec<_>>()[..] {
-                self.sole_voters.insert(part, sole);
-                self.sole_holders.insert(part, sole);
-            }
+        self.sole_holders = sole_holders(topology, &BTreeSet::new());
+        self.sole_voters.extend(&self.sole_holders);
+    }
+
+    /// Notes which sites are lost now, and says whether that is news.
+    pub fn note_lost_sites(&mut self, lost: BTreeSet<Site>, topology: &Topology) -> bool {
+        let is_news = lost != self.lost_sites;
+        if is_news {
+            self.sole_survivors =
+                if lost.is_empty() { BTreeMap::new() } else { sole_holders(topology, &lost) };
+            self.lost_sites = lost;
         }
+        is_news
     }
 
     /// Takes a vote, and names an executor that it contradicts. `rooted` is the last batch that is finished.
@@ -99,7 +110,9 @@ impl RootVotes {
         let roots = self.count(batch, |part, voter| {
             sole_voters.insert(part, voter);
             let may_be_alone = batch > self.contested || self.sole_holders.get(&part) == Some(&voter);
-            may_be_alone && (has_waited || self.sole_voters.get(&part) == Some(&voter))
+            let is_alone =
+                [&self.sole_voters, &self.sole_survivors].iter().any(|it| it.get(&part) == Some(&voter));
+            may_be_alone && (has_waited || is_alone)
         })?;
         self.sole_voters = sole_voters;
         Some(roots)
@@ -150,6 +163,19 @@ impl RootVotes {
     }
 }
 
+/// The parts that only one executor holds, apart from those in the `lost` sites.
+fn sole_holders(topology: &Topology, lost: &BTreeSet<Site>) -> BTreeMap<u16, NodeId> {
+    let left =
+        Vec::from_iter(topology.of(Role::Executor).filter(|&it| !lost.contains(&topology.site_of(it))));
+    let sole_holder = |part| {
+        let mut holders =
+            left.iter().filter(|it| part == CATALOG || it.index % topology.shards == part % topology.shards);
+        let &first = holders.next()?;
+        holders.next().is_none().then_some((part, first))
+    };
+    (0..=CATALOG).filter_map(sole_holder).collect()
+}
+
 /// What a vote says of a part, if its shard has that.
 fn root_of(roots: &ShardRoots, part: u16) -> Option<Roots> {
     let Shard { index, count } = roots.shard;
@@ -161,5 +187,22 @@ fn root_of(roots: &ShardRoots, part: u16) -> Option<Roots> {
             Some([*roots.partitions.get(place)?, rows.copied().unwrap_or(NO_ROWS)])
         }
         _ => None,
+    }
+}
+
+#[test]
+fn a_lone_vote_counts_at_once_only_while_every_other_copy_is_in_a_lost_site_and_none_has_contested_it() {
+    let nodes = Vec::from_iter((0..3).map(|index| NodeId { role: Role::Executor, index }));
+    let sites = nodes.iter().map(|&node| (node, Site(node.index))).collect();
+    let topology = Topology { nodes, sites, shards: 1, ..Topology::default() };
+    let (batch, log_hash) = (BatchNumber(1), ChainHash::default());
+    for (lost, contested, counts) in [(1..3, 0, true), (1..3, 1, false), (1..2, 0, false), (0..0, 0, false)] {
+        let mut votes = RootVotes { contested: BatchNumber(contested), ..RootVotes::default() };
+        votes.note_lost_sites((1..3).map(Site).collect(), &topology);
+        votes.note_lost_sites(lost.map(Site).collect(), &topology);
+        let partitions = vec![[1; 32]; PARTITIONS.into()];
+        let roots = ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog: [1; 32] };
+        votes.hear(topology.nodes[0], roots, BatchNumber(0));
+        assert_eq!(votes.decide(batch, log_hash, Time::ZERO, Time::ZERO).is_some(), counts);
     }
 }

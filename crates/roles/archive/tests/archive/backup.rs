@@ -233,3 +233,26 @@ fn archives_that_all_lose_their_disks_need_only_the_last_blocks_from_a_resolver(
         "snapshots replace them"
     );
 }
+
+/// A broker that sends its lost ids again one at a time waits for this before each `expired`.
+#[test]
+fn a_gateway_that_awaits_the_backup_hears_of_it_without_waiting_for_a_period_or_a_heartbeat() {
+    let (mut rig, gateway) = (Rig::new(8, 1000, Settings::small()), node(Role::Gateway, 0));
+    rig.topology.nodes.push(gateway);
+    ARCHIVES.map(archive).into_iter().chain([gateway]).for_each(|id| rig.start(id));
+    rig.play(100);
+    rig.world.run_for(A_WHILE);
+    let deadline = rig.world.now() + 100 * Duration::from_millis(50);
+    for _ in 0..100 {
+        rig.play(1);
+        let wanted = rig.position().index;
+        for index in ARCHIVES {
+            rig.world.send(gateway, archive(index), ArchiveMessage::AwaitBackup(wanted).into());
+        }
+        let tells = |message: &ArchiveMessage| matches!(message, ArchiveMessage::Status(it) if it.backup.is_some_and(|end| end.position.index >= wanted));
+        while !rig.world.node::<Probe>(gateway).unwrap().answers.iter().any(tells) {
+            assert!(rig.world.now() < deadline, "{wanted:?}");
+            rig.world.run_for(Duration::from_millis(1));
+        }
+    }
+}

@@ -183,7 +183,7 @@ impl Rig {
                 self.world
                     .start(id, Archive::new(id, &self.topology, self.settings, disk, destination).unwrap());
             }
-            Role::Sequencer | Role::Poster => {
+            Role::Sequencer | Role::Poster | Role::Gateway => {
                 self.world.start(id, Probe { stage: self.stage.clone(), ..Probe::default() })
             }
             _ => {

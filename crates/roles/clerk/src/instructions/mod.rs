@@ -3,8 +3,12 @@
 mod gridlock;
 mod queue;
 mod rule_shares;
+mod suspensions;
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use keelhaul_clearing::{Amount, AssetId, Instruction, Item, Record, Row, RuleId, Status};
 use keelhaul_protocol::{Io, Time, clerical::Fact};
@@ -15,9 +19,10 @@ use self::{
     gridlock::{Lessons, Search},
     queue::{Entry, Parked, Queue, Stage},
     rule_shares::RuleShares,
+    suspensions::Suspension,
 };
 use crate::{
-    draft::{Allowance, Draft, Settlement},
+    draft::{Draft, Settlement},
     facts::{Cell, Change, Facts},
     probe::Trial,
 };
@@ -64,6 +69,7 @@ pub(crate) struct Instructions {
     /// The doubtful ones take turns in a circle.
     next_doubtful: Age,
     shares: RuleShares,
+    suspensions: BTreeMap<RuleId, Suspension>,
     /// The calls that were made since they were last charged.
     calls: Vec<AssetId>,
     steps: usize,
@@ -101,6 +107,7 @@ impl Instructions {
 
     pub fn has_work(&mut self, facts: &Facts, now: Time) -> bool {
         self.queue.end_timers(now);
+        self.end_suspensions(now);
         let Queue { ready, gains, changes, doubtful, .. } = &self.queue;
         let lengths =
             [ready.len(), gains.len(), changes.len(), doubtful.len(), self.reading.len(), self.stirred.len()];
@@ -132,7 +139,7 @@ impl Instructions {
     }
 
     /// Adds a turn's worth to the draft. Says whether it stopped only because the turn was over.
-    pub fn fill(&mut self, draft: &mut Draft, allowance: Allowance, facts: &mut Facts, io: &dyn Io) -> bool {
+    pub fn fill(&mut self, draft: &mut Draft, allowance: Duration, facts: &mut Facts, io: &dyn Io) -> bool {
         let now = io.now();
         self.steps = 0;
         if !self.crowded.is_empty() && now >= self.crowd_at {
@@ -217,11 +224,11 @@ impl Instructions {
         facts: &mut Facts,
         io: &dyn Io,
     ) {
-        let (asset, began) = (self.queue.entries[&age].instruction().deal.asset, io.now());
+        let began = io.now();
         if self.queue.entries[&age].stage != Stage::Open {
             return;
-        } else if let Some(&until) = self.shares.refused_until.get(&asset).filter(|&&until| began < until) {
-            return self.queue.set_stage(age, Stage::Shelved, Some(until));
+        } else if self.park_if_suspended(age, facts) {
+            return self.pass_on_gains(age, facts);
         }
         if self.attempt(age, search_steps == QUICK_SEARCH, draft, facts) {
             let (owed, before, searched_from) =
@@ -255,6 +262,7 @@ impl Instructions {
             let (quantity, least) = (entry.instruction().deal.quantity.0, entry.least());
             if entry.stage == Stage::Open
                 && !self.queue.parked.contains_key(&age)
+                && !self.park_if_suspended(age, facts)
                 && let (_, Trial { result: Ok(nets), .. }) = self.trial(&[(age, quantity)], facts)
             {
                 self.queue.park(
@@ -285,14 +293,20 @@ impl Instructions {
         causes.sort_unstable();
         causes.dedup();
         let (is_uncovered, nets) = (result.is_ok(), result.unwrap_or_default());
-        // It may have been offered what a younger one can use.
-        for fact in basic_facts(&self.queue.entries[&age], facts).filter(|_| was_woken) {
+        if was_woken {
+            self.pass_on_gains(age, facts);
+        }
+        self.queue.park(age, Parked { nets, causes, is_patient: !calls.is_empty(), quantity, least }, facts);
+        is_uncovered
+    }
+
+    /// One that cannot settle may have been offered what a younger one can use.
+    fn pass_on_gains(&mut self, age: Age, facts: &Facts) {
+        for fact in basic_facts(&self.queue.entries[&age], facts) {
             if matches!(fact, Fact::Balance(account, asset) if facts.available((account, asset)) > 0) {
                 self.queue.note_gain(fact);
             }
         }
-        self.queue.park(age, Parked { nets, causes, is_patient: !calls.is_empty(), quantity, least }, facts);
-        is_uncovered
     }
 
     /// Looks for a way to settle a parked instruction with others, or in part.
@@ -389,11 +403,6 @@ impl Instructions {
             };
             self.queue.set_stage(age, stage, time.map(|time| now + time));
         }
-    }
-
-    /// Sets aside the instructions in assets whose rules no gateway takes calls to.
-    pub fn shelve(&mut self, assets: &[AssetId], now: Time) {
-        self.shares.refused_until.extend(assets.iter().map(|&asset| (asset, now + SHELF_TIME_MAX)));
     }
 
     pub fn check_invariants(&self) {

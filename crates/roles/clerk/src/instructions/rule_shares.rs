@@ -14,8 +14,6 @@ const DEBT_MAX: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct RuleShares {
     paid_up_at: BTreeMap<AssetId, Time>,
-    /// Until then no gateway is expected to take a call to the asset's rule.
-    pub refused_until: BTreeMap<AssetId, Time>,
 }
 
 impl RuleShares {

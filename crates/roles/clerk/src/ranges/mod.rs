@@ -16,11 +16,7 @@ use keelhaul_protocol::{
 };
 
 use self::sweep::Sweep;
-use crate::{
-    draft::{Allowance, Draft},
-    facts::Facts,
-    probe::Probe,
-};
+use crate::{draft::Draft, facts::Facts, probe::Probe};
 
 const ALL_ACCOUNTS: RangeInclusive<AccountId> = AccountId(0)..=AccountId(u32::MAX);
 /// Each page's request lists them.
@@ -239,7 +235,7 @@ impl Ranges {
     }
 
     /// The sweeps take turns in adding to the draft.
-    pub fn fill(&mut self, draft: &mut Draft, allowance: Allowance) {
+    pub fn fill(&mut self, draft: &mut Draft, allowance: Duration) {
         while self.sweeps.values().any(|sweep| !sweep.ranges.is_empty()) {
             for sweep in self.sweeps.values_mut().rev() {
                 if !draft.has_room(allowance) {

@@ -11,11 +11,13 @@ use super::{
 use crate::{gateway::ClerkCall, job::Job};
 
 impl<Ticket> Admission<Ticket> {
-    /// `None` if any is to a rule that is suspended.
-    pub(super) fn size_of_calls(&self, call: &ClerkCall, now: Time) -> Option<Size> {
+    /// `None` if any is to a rule that is suspended, which the call then names.
+    pub(super) fn size_of_calls(&self, call: &mut ClerkCall, now: Time) -> Option<Size> {
         let mut size = Size::EMPTY_REQUEST;
         call.calls.iter().for_each(|&asset| size += self.rules.call_of(asset));
-        call.calls.iter().all(|&asset| self.rules.suspension_of(asset, now).is_none()).then_some(size)
+        call.suspended =
+            call.calls.iter().filter_map(|&asset| self.rules.suspension_of(asset, now)).collect();
+        call.suspended.is_empty().then_some(size)
     }
 
     #[expect(clippy::result_large_err, reason = "either way it holds the job")]

@@ -13,6 +13,7 @@
 mod brake;
 mod broker;
 mod clerks;
+mod coming_rules;
 mod meter;
 mod metrics;
 mod overload;
@@ -49,7 +50,7 @@ use self::{
     vetting::Unvetted,
     window::{Sample, Window},
 };
-pub(crate) use self::{broker::Reservation, shares::Backlog};
+pub(crate) use self::{broker::Reservation, coming_rules::rules_set_by, shares::Backlog};
 use crate::{call::Submission, gateway::Caller, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
@@ -142,9 +143,9 @@ impl<Ticket> Admission<Ticket> {
     }
 
     /// Takes in a submission. Unless it is decided at once, [`Self::next`] hands it back.
-    pub fn push(&mut self, job: Job<Ticket>, now: Time) -> Option<Decision<Ticket>> {
+    pub fn push(&mut self, mut job: Job<Ticket>, now: Time) -> Option<Decision<Ticket>> {
         self.window.note_if_idle(now);
-        if let Caller::Clerk(call) = &job.ticket {
+        if let Caller::Clerk(call) = &mut job.ticket {
             let size = self.size_of_calls(call, now);
             return Some(self.decide_for_clerk(job, size, now));
         }
@@ -212,6 +213,11 @@ impl<Ticket> Admission<Ticket> {
             self.enforce_deadlines(oldest_in_flight, now);
         }
         self.next_in_turn(now).or_else(|| self.refused.pop_front().map(Err))
+    }
+
+    /// For how long the request that was last answered was in flight.
+    pub fn latest_wait(&self) -> Duration {
+        self.window.latest_wait
     }
 
     /// When [`Self::next`] may have more, if nothing else happens.

@@ -12,6 +12,7 @@ use std::{
 use keelhaul_clearing::{AssetId, Operation, RuleId, SETTLE_COST_MAX, Seq, Transaction};
 use keelhaul_protocol::{
     Time,
+    log::LogIndex,
     results::{
         Progress,
         rule_list::{RuleCursor, RulePage},
@@ -20,7 +21,10 @@ use keelhaul_protocol::{
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
-use super::window::{STALL_MIN, scaled};
+use super::{
+    coming_rules::{ComingRules, Setting},
+    window::{STALL_MIN, scaled},
+};
 
 /// The price of the checks and legs of one movement, with its way through the log and onto the disks.
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
@@ -92,8 +96,11 @@ pub(crate) struct AssetRules {
     /// Changes whenever a request may have another size than before.
     pub(super) version: u32,
 
-    /// `None` if the venue vouches for every rule, or can strike their calls.
-    pub vetted: Option<BTreeSet<u32>>,
+    /// Whether the resolvers strike slow calls, which they do from the switch of formats on.
+    pub can_be_struck: bool,
+    /// `None` if the venue vouches for every rule.
+    vetted: Option<BTreeSet<u32>>,
+    coming: ComingRules,
     /// How far it has read their list, and the transaction after which it last did.
     pub cursor: Option<RuleCursor>,
     pub read_after: Seq,
@@ -155,6 +162,17 @@ impl AssetRules {
         self.version = self.version.wrapping_add(has_changed.into());
     }
 
+    /// Takes in that some assets are about to get these rules.
+    pub fn expect(&mut self, settings: &[Setting], now: Time) {
+        self.coming.add(settings, now);
+        self.version = self.version.wrapping_add(1);
+    }
+
+    /// Stops expecting the rules that the list would have by now.
+    pub fn review(&mut self, committed: LogIndex, progress: &Progress, now: Time) {
+        self.coming.review(committed, (self.digest == progress.rules_digest).then_some(progress.index), now);
+    }
+
     /// Takes in for how much longer some rules are suspended.
     pub fn suspend(&mut self, rules: &[(RuleId, Duration)], now: Time) {
         self.suspended_until.retain(|_, until| now < *until);
@@ -164,14 +182,14 @@ impl AssetRules {
         }
     }
 
-    /// For how much longer an asset's rule is suspended, if it is.
+    /// An asset's rule if that is suspended, and for how much longer.
     #[inline]
-    pub(super) fn suspension_of(&self, asset: AssetId, now: Time) -> Option<Duration> {
+    pub(super) fn suspension_of(&self, asset: AssetId, now: Time) -> Option<(RuleId, Duration)> {
         if self.suspended_until.is_empty() {
             return None;
         }
         let (rule, _) = self.calls.by_asset.get(&asset)?;
-        self.suspended_until.get(rule)?.checked_sub(now)
+        Some((*rule, self.suspended_until.get(rule)?.checked_sub(now)?))
     }
 
     /// Only the state says which asset an instruction or a reservation is in, so each counts as a call to the worst rule.
@@ -192,13 +210,17 @@ impl AssetRules {
         size
     }
 
-    /// The size of one call to an asset's rule.
+    /// The size of one call to an asset's rule, or to the worst that it may be about to get.
     #[inline]
     pub(super) fn call_of(&self, asset: AssetId) -> Size {
-        let Some(&(rule, cost_max)) = self.calls.by_asset.get(&asset) else { return Size::default() };
-        let worst = worst_case_time(cost_max);
-        let is_vetted = self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
-        Size { movements: 0, calls: 1, worst, risk: if is_vetted { Duration::ZERO } else { worst } }
+        let rules = self.calls.by_asset.get(&asset).copied().into_iter().chain(self.coming.of(asset));
+        rules.fold(Size::default(), |size, (rule, cost_max)| {
+            let worst = worst_case_time(cost_max);
+            let is_vetted =
+                self.can_be_struck || self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
+            let risk = if is_vetted { size.risk } else { size.risk.max(worst) };
+            Size { movements: 0, calls: 1, worst: size.worst.max(worst), risk }
+        })
     }
 }
 

@@ -1,7 +1,8 @@
 //! Bounds the harm of calls to rules that take far longer than their price said.
 //!
 //! The resolvers strike such calls, and name the broker or the rule. A rule that is named is suspended, and the calls of a broker
-//! that is named count at their worst. A request may also make only so many calls.
+//! that is named count at their worst. But a strike can fail, and a venue from 0.4 has none before its switch of
+//! formats. So a broker may also have only so many calls in flight. See journal/stalls-that-no-strike-ends.md.
 
 use std::time::Duration;
 
@@ -20,9 +21,12 @@ use super::{
 };
 use crate::call::Submission;
 
-/// A price is only an average, so this bounds the calls of one request.
+/// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
+/// If calls can be struck, a broker that uses half of its bound earns room for two more with each quick one, up to
+/// so many. The whole then holds a quarter of 300,000 calls a second for as long as results are in time.
+const EARNED_CALLS_MAX: u32 = 7 * REQUEST_CALLS_MAX;
 /// The longest that the calls in flight can take, of a broker that has stalled the log, or to unvetted rules.
 pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
 const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
@@ -33,7 +37,7 @@ pub(super) struct Record {
     /// By when its calls in flight should be answered. It is kept only until they have been measured.
     pub calls_due: Time,
     measured_at: Time,
-
+    earned_calls: u32,
     /// Until then its requests are limited by their price, as one of them has held up the log.
     limited_until: Time,
     /// Until then its calls are counted at their worst, whatever they have lately taken, as it has stalled the log.
@@ -69,7 +73,7 @@ impl<Ticket> Admission<Ticket> {
             if !demands.fit() {
                 return Err(too_large(fits));
             }
-            if let Some(wait) =
+            if let Some((_, wait)) =
                 called_assets(&transaction).find_map(|asset| self.rules.suspension_of(asset, now))
             {
                 return Err(too_slow(
@@ -141,6 +145,13 @@ impl<Ticket> Admission<Ticket> {
             || (id != BrokerId::VENUE && !record.allows(sent.worst + next.worst, next, sent.calls == 0, now))
     }
 
+    /// Whether a broker's next request would give it more calls in flight than it may have, however quick they seem.
+    pub(super) fn is_over_call_bound(&self, id: BrokerId, next: Size) -> bool {
+        let broker = &self.brokers[id];
+        id != BrokerId::VENUE
+            && broker.sent.calls + next.calls > REQUEST_CALLS_MAX + broker.record.earned_calls
+    }
+
     /// Takes in what a request's calls were said to take, and for how much of that the log can have been `held_up`.
     pub(super) fn measure_calls(
         &mut self,
@@ -159,6 +170,11 @@ impl<Ticket> Admission<Ticket> {
             broker.call_times.add(size.calls, rule_time, broker.queued.calls + broker.sent.calls);
             broker.record.measured_at = now;
             self.call_times.add(size.calls, rule_time, 0);
+            let (earned, wanted) =
+                (&mut broker.record.earned_calls, broker.queued.calls + broker.sent.calls + size.calls);
+            if self.rules.can_be_struck && held_up <= RISK_MAX && 2 * wanted > REQUEST_CALLS_MAX + *earned {
+                *earned = (*earned + 2 * size.calls).min(EARNED_CALLS_MAX);
+            }
         }
         if held_up > HOLDUP_MIN {
             self.on_holdup(Holdup { broker: id, time: held_up, ago: Duration::ZERO }, now);

@@ -161,9 +161,15 @@ impl<Ticket> Admission<Ticket> {
         let (class, [_, half, outside]) = (self.class_of(id, next, now), window.in_flight);
         let has_waited =
             |time| class == Class::Ordinary && !self.is_overload_suspected && now >= since + time;
+        if self.is_over_call_bound(id, size) {
+            // Others would only lengthen the log's queue by overtaking, and leave a slow spell's waiting to this broker.
+            let keeps_turn = has_waited(QUEUE_DEADLINE) && window.is_queued(now);
+            return Err(if keeps_turn { Obstacle::FullWindow } else { Obstacle::OwnResult });
+        }
         // The window may be too small for a cluster that has moved away. But a slow rule may be the cause of a stall,
-        // and must not be given more calls, nor must a guess be trusted.
+        // and must not be given more calls, nor must a guess be trusted. And what is still put back for its excess may be a flood.
         if has_waited(QUEUE_DEADLINE)
+            && broker.entry.is_some_and(|entry| now >= entry.due)
             && (size.calls == 0 || !(is_guess || window.is_stalled(now)))
             && outside + price <= window.done_in(window.span())
         {

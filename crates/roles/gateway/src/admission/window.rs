@@ -36,8 +36,9 @@ pub(super) fn scaled(time: Duration, factor: f64) -> Duration {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Place {
     Anywhere,
-    /// Throttled brokers together may hold only half of the window, and none of its last fifth. They then keep the
-    /// log's queue short enough to leave room for the others, at every gateway.
+    /// Throttled brokers go only while little over half of the window is taken, by anybody. They then keep the log's queue
+    /// short enough to leave room for the others. Were others' requests not counted, the gateway with the most of those would
+    /// bear a longer queue than the rest, and so slowly take the whole cluster from them.
     Half,
     /// What is overdue goes outside the window, and so may one request that does not fit. They take no room from others.
     Outside,
@@ -106,7 +107,7 @@ pub(super) struct Window {
     /// What results take while the venue is calm, and the least that any has taken.
     usual_wait: Duration,
     least_wait: Option<Duration>,
-    latest_wait: Duration,
+    pub latest_wait: Duration,
     /// When a result last came, or none was awaited.
     progress_at: Time,
     /// The longest stall that had ended by then, as far as it may not have been worked off.
@@ -139,7 +140,7 @@ impl Window {
 
     /// The wait that we will bear.
     pub fn span(&self) -> Duration {
-        self.margin + 2 * self.usual_wait.max(self.least_wait.unwrap_or_default()).min(STALL_MIN)
+        self.margin + 2 * self.usual_wait.max(self.round_trip())
     }
 
     /// A request that takes longer than this has held up the log.
@@ -185,14 +186,26 @@ impl Window {
         let [anywhere, half, _] = self.in_flight;
         let size = self.work_in(self.span());
         if place == Place::Half {
-            return Some((size * 4 / 5).checked_sub(anywhere + half)?.min((size / 2).checked_sub(half)?));
+            return (size * 5 / 9).checked_sub(anywhere + half);
         }
         // A cluster that answers at once has room to spare, and one round trip is enough to show it.
         size.max(scaled(self.span(), self.latest_rate)).checked_sub(anywhere + half)
     }
 
+    /// Whether results come, but only after a wait in the log.
+    pub fn is_queued(&self, now: Time) -> bool {
+        self.latest_wait > self.span() / 2 && !self.is_stalled(now)
+    }
+
+    /// The least that a result has taken, as far as that may be usual.
+    fn round_trip(&self) -> Duration {
+        self.least_wait.unwrap_or_default().min(STALL_MIN)
+    }
+
+    /// Results from a far log bunch up, with up to a round trip between the bunches. To leave those silences out of the
+    /// rate would widen the window.
     pub fn is_stalled(&self, now: Time) -> bool {
-        now.saturating_sub(self.progress_at) >= STALL_MIN
+        now.saturating_sub(self.progress_at) >= STALL_MIN.max(2 * self.round_trip())
     }
 
     /// For how long the cluster has lately stood still.

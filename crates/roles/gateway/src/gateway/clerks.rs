@@ -1,6 +1,8 @@
 //! The clerks' requests, which come over the links between nodes, and then go the way of any other.
 
-use keelhaul_clearing::{AssetId, BrokerId};
+use std::{collections::BTreeMap, time::Duration};
+
+use keelhaul_clearing::{AssetId, BrokerId, RuleId};
 use keelhaul_protocol::{
     Io, NodeId,
     api::{Code, Failure},
@@ -15,6 +17,8 @@ use crate::call::{Call, Reply, Submission};
 pub(crate) enum Caller<Ticket> {
     Host(Ticket),
     Clerk(Box<ClerkCall>),
+    /// It was told that its time had ended, while its request stayed in a bundle.
+    Answered,
 }
 
 pub(crate) struct ClerkCall {
@@ -22,6 +26,8 @@ pub(crate) struct ClerkCall {
     id: u64,
     /// The asset of each call to a rule. Only the state could say that otherwise.
     pub calls: Vec<AssetId>,
+    /// Those rules that admission found to be suspended, and for how much longer.
+    pub suspended: BTreeMap<RuleId, Duration>,
 }
 
 impl<Ticket> Gateway<Ticket> {
@@ -30,7 +36,7 @@ impl<Ticket> Gateway<Ticket> {
         let reference = Some(Reference::Stream(clerical::stream(), first));
         let submission =
             Submission { broker: BrokerId::VENUE, key, reference, transactions, wants_legs: false };
-        let caller = Caller::Clerk(Box::new(ClerkCall { clerk, id, calls }));
+        let caller = Caller::Clerk(Box::new(ClerkCall { clerk, id, calls, suspended: BTreeMap::new() }));
         self.take_call(caller, Call::Submit(submission), Default::default(), io);
     }
 
@@ -43,9 +49,15 @@ impl<Ticket> Gateway<Ticket> {
                 self.replies.push((ticket, answer));
             }
             Caller::Clerk(call) => {
-                self.receipts
-                    .push((call.clerk, ClerkMessage::Receipt { id: call.id, receipt: receipt(answer) }));
+                let receipt = match answer {
+                    Err(_) if !call.suspended.is_empty() => {
+                        Receipt::Suspended(call.suspended.into_iter().collect())
+                    }
+                    answer => receipt(answer),
+                };
+                self.receipts.push((call.clerk, ClerkMessage::Receipt { id: call.id, receipt }));
             }
+            Caller::Answered => {}
         }
     }
 }
@@ -60,7 +72,6 @@ fn receipt(answer: Result<Reply, Failure>) -> Receipt {
         Err(failure) => match failure.code {
             Code::OutOfOrder | Code::StreamConflict | Code::AlreadyApplied => Receipt::Overtaken,
             Code::Overloaded => Receipt::Busy,
-            Code::TooLarge => Receipt::TooCostly,
             _ => Receipt::Failed(failure.to_string()),
         },
     }

@@ -21,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, VenueClock,
     api::{Code, Failure},
@@ -35,7 +36,7 @@ use keelhaul_protocol::{
 
 pub(crate) use self::clerks::{Caller, ClerkCall};
 use crate::{
-    admission::Admission,
+    admission::{Admission, rules_set_by},
     call::{Call, Provenance, Reply, Results},
     cluster_view::ClusterView,
     duplicates::{DuplicateLookups, Permit, Search},
@@ -94,7 +95,7 @@ pub struct Gateway<Ticket = u64> {
     stages: StageTimer,
     duplicate_lookups: DuplicateLookups,
     recalls: BTreeMap<StreamId, recalls::Held<Ticket>>,
-    /// The jobs whose ids have expired, oldest first, each with the entry that the store must first hold.
+    /// The jobs that were struck or whose ids have expired, oldest first, each with the entry that the store must first hold.
     expiries: VecDeque<(LogIndex, Job<Ticket>)>,
     is_ready: bool,
     /// When a resolver last answered a read, and whether that was lately.
@@ -237,11 +238,26 @@ impl<Ticket> Gateway<Ticket> {
     fn review(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.admission.review(self.cluster.backlog(), now);
-        if self.cluster.is_switched() {
-            self.admission.rules.vetted = None;
+        self.admission.rules.can_be_struck |= self.cluster.is_switched();
+        if self.cluster.has_log(now) {
+            self.admission.rules.review(self.cluster.committed(), &self.cluster.progress, now);
         }
-
         self.announce_keys(now, io);
+    }
+
+    /// Has every gateway count an asset's movements as calls, from before its new rule is in the log.
+    fn announce_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
+        let Some(submission) =
+            job.submission().filter(|it| it.broker == BrokerId::VENUE && !self.cluster.is_switched())
+        else {
+            return;
+        };
+        let settings = rules_set_by(&submission.transactions);
+        if !settings.is_empty() {
+            self.admission.rules.expect(&settings, now);
+            let others = self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id);
+            io.send_each(others, Message::ComingRules(settings));
+        }
     }
 
     fn announce_keys(&mut self, now: Time, io: &mut dyn Io) {
@@ -326,6 +342,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
             Message::KeysVersion(version) => self.on_keys_version(from, version, now),
+            Message::ComingRules(settings) => self.admission.rules.expect(&settings, now),
             Message::Clerk(message) => self.on_clerk(from, message, io),
             Message::Results(ResultMessage::SuspendedRules(rules)) => {
                 self.admission.rules.suspend(&rules, now)
@@ -360,7 +377,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         if self.review_timer.due(now) {
             self.review(io);
         }
-        self.advance_expiries(now);
+        self.advance_expiries(now, io);
         self.advance_recalls(io);
         self.advance_admission(io);
         let cluster_due = self.cluster.sequencers.ping(io).min(observer_due);

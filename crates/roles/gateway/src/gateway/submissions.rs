@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
-    Io, Time,
-    api::{Code, Failure, Share},
+    Io, Role, Time,
+    api::{Code, Failure},
+    archive::ArchiveMessage,
     results::{BundleResult, Disposition, reasons_of},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 
-use super::{Continuation, Gateway, ROUND_TRIP_MAX};
+use super::{Caller, Continuation, Gateway, ROUND_TRIP_MAX};
 use crate::{
     admission::{Decision, QUEUE_TIMEOUT, is_urgent},
     call::{Provenance, Reply, numbered},
@@ -65,6 +66,7 @@ impl<Ticket> Gateway<Ticket> {
             return self.refuse_unless_duplicate(job, failure, io);
         }
         if is_submission {
+            self.announce_rules(&job, now, io);
             if let Some(decision) = self.admission.push(job, now) {
                 self.carry_out(decision, now, io);
             }
@@ -99,12 +101,13 @@ impl<Ticket> Gateway<Ticket> {
         }
     }
 
-    /// Whether a job was so long in its socket that it may not outlast a slow cluster. One whose time ends in flight ends the
-    /// channel, which leaves all the others in doubt too.
+    /// Whether a job was so long in its socket that it may not outlast a slow cluster. One whose time ends in flight is in doubt.
     fn would_run_out(&self, job: &Job<Ticket>, now: Time) -> bool {
         const SLOWDOWN_MAX: u32 = 8;
+        // Just after a batch of results, all that is in flight is young. With nothing in flight, this job must find out.
+        let flight_time = self.proposer.flight_time(now).map(|age| age.max(self.admission.latest_wait()));
         job.waited > ROUND_TRIP_MAX
-            && now + SLOWDOWN_MAX * self.proposer.flight_time(now) > job.timed_from() + GATEWAY_CALL_TIMEOUT
+            && now + SLOWDOWN_MAX * flight_time.unwrap_or_default() > job.timed_from() + GATEWAY_CALL_TIMEOUT
             && !job.is_urgent()
     }
 
@@ -135,7 +138,11 @@ impl<Ticket> Gateway<Ticket> {
         } else {
             GATEWAY_CALL_TIMEOUT
         };
-        if self.proposer.oldest_arrival().is_some_and(|arrived_at| now >= arrived_at + timeout) {
+        let is_overdue = |oldest: Option<Time>| oldest.is_some_and(|since| now >= since + timeout);
+        if !can_only_look_up && is_overdue(self.proposer.oldest_arrival()) {
+            self.give_up_late_calls(now - timeout);
+        }
+        if is_overdue(self.proposer.oldest_arrival()) {
             self.abandon_channel(io);
         }
         let outage = self.cluster.outage(now);
@@ -161,16 +168,24 @@ impl<Ticket> Gateway<Ticket> {
         bundle_at.into_iter().chain(retry_at).fold(now + TICK, Time::min)
     }
 
+    /// A call that spent its time in its socket says nothing against the channel, whose other calls may yet get their results.
+    fn give_up_late_calls(&mut self, timed_by: Time) {
+        if self.proposer.jobs().any(|job| job.arrived_at <= timed_by) {
+            return;
+        }
+        let mut failures = Vec::new();
+        self.proposer.answer_overdue(timed_by, |job| {
+            let failure = job.unless_in_doubt(unanswered(&job.task));
+            failures.push((std::mem::replace(&mut job.ticket, Caller::Answered), failure));
+        });
+        failures.into_iter().for_each(|(caller, failure)| self.fail(caller, failure));
+    }
+
     fn abandon_channel(&mut self, io: &mut dyn Io) {
         self.cluster.await_resolvers();
         for mut job in self.proposer.abandon() {
             self.admission.finish(&mut job, None, io.now());
-            let failure = match job.task {
-                Task::Barrier(_) | Task::Expiry(_) => {
-                    Code::Unavailable.because("the cluster did not answer in time")
-                }
-                _ => outcome_unknown(),
-            };
+            let failure = unanswered(&job.task);
             self.refuse_unless_duplicate(job, failure, io);
         }
     }
@@ -185,14 +200,11 @@ impl<Ticket> Gateway<Ticket> {
         self.cluster.note_executed(answer.seq);
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
         let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
+        let awaiting_backup = self.expiries.len();
         for mut job in jobs {
             let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
             match job.task {
-                Task::Expiry(_) => {
-                    let place =
-                        self.expiries.partition_point(|(_, other)| other.arrived_at <= job.arrived_at);
-                    self.expiries.insert(place, (answer.index, job));
-                }
+                Task::Expiry(_) => self.await_backup(answer.index, job),
                 Task::Barrier(None) => self.reply(job.ticket, Reply::Reached(answer.seq, answer.index)),
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
@@ -212,13 +224,16 @@ impl<Ticket> Gateway<Ticket> {
                         continue;
                     }
                     if disposition == Disposition::Struck {
-                        self.refuse_unless_duplicate(job, struck(), io);
+                        self.await_backup(answer.index, job);
                         continue;
                     }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
                     self.finish_job(job, disposition, answer, timing, &mut outcomes);
                 }
             }
+        }
+        if self.expiries.len() > awaiting_backup && self.cluster.is_switched() {
+            io.send_each(self.cluster.topology.of(Role::Archive), ArchiveMessage::AwaitBackup(answer.index));
         }
     }
 
@@ -279,8 +294,12 @@ impl<Ticket> Gateway<Ticket> {
     }
 }
 
-fn struck() -> Failure {
-    Code::Overloaded.because("this request was struck from the log and not applied, as this broker's calls to rules, or a rule that it calls, held up the others").over_share(Share::Execution, None)
+/// What is said of a task that was sent, and is given up.
+fn unanswered(task: &Task) -> Failure {
+    match task {
+        Task::Barrier(_) | Task::Expiry(_) => Code::Unavailable.because("the cluster did not answer in time"),
+        _ => outcome_unknown(),
+    }
 }
 
 fn halted() -> Failure {

@@ -176,3 +176,13 @@ fn an_id_is_called_expired_only_once_the_store_has_that() {
         assert_eq!(submit(scene, ID, &[10]), Err(code));
     }
 }
+
+#[test]
+fn a_struck_request_is_refused_only_once_the_store_has_the_strike() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().strikes = true;
+    for (is_store_away, code) in [(true, Code::OutcomeUnknown), (false, Code::Overloaded)] {
+        scene.model.borrow_mut().is_store_away = is_store_away;
+        assert_eq!(submit(scene, ID, &[10]), Err(code));
+    }
+}

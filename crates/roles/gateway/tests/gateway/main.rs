@@ -93,6 +93,11 @@ impl Scene {
         scene
     }
 
+    fn set_formats(&mut self, formats: keelhaul_protocol::Formats) {
+        self.topology.formats = formats;
+        self.world.reconfigure(&self.topology);
+    }
+
     fn start_gateway(&mut self, index: u16) {
         let keys =
             [(KeyProof::of("first").key_id(), keelhaul_protocol::keys::KeyGrant::full(BrokerId(7)))].into();

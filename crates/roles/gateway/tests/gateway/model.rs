@@ -44,6 +44,8 @@ pub struct Model {
     pub time: Timestamp,
     pub backlog_bytes: u64,
     pub is_store_away: bool,
+    /// Whether each bundle's first request is struck.
+    pub strikes: bool,
     pub limits: Option<keelhaul_protocol::archive::Limits>,
     /// How many balances each transaction adds to the state.
     pub new_entries_each: i32,
@@ -105,7 +107,11 @@ impl Model {
     }
 
     pub fn append(&mut self, command: &Command) {
-        let index = self.registry.position().index.next();
+        let (index, mut command) = (self.registry.position().index.next(), command.clone());
+        if self.strikes {
+            command.strike(0);
+        }
+        let command = &command;
         let (Admitted::Bundle(dispositions, _), Command::Bundle(bundle)) =
             (self.registry.admit(index, Default::default(), command).unwrap(), command)
         else {
@@ -202,6 +208,11 @@ impl Model {
             hottest: Vec::new(),
             holdups: self.holdups.clone(),
         }
+    }
+
+    /// How many transactions wait in the log.
+    pub fn unanswered(&self) -> usize {
+        self.queue.iter().map(|(_, answer)| answer.outcomes.len()).sum()
     }
 
     fn rules_digest(&self) -> u64 {

@@ -319,9 +319,14 @@ fn what_follows_a_refused_request_in_its_stream_is_refused_at_once() {
 
 #[test]
 fn a_flooding_broker_does_not_starve_the_rest() {
+    [1, 7, 10, 15].into_iter().for_each(flood_from_the_start);
+}
+
+fn flood_from_the_start(seed: u64) {
     let flood = Load { brokers: 0..1, size: 1_000, ..market(400_000) };
     let others = Load { brokers: 1..BROKERS, ..market(20_000) };
-    let [flood, others] = offer(&mut Scene::new(1, 80_000, Settings::default()), [flood, others], |_, _| {});
+    let [flood, others] =
+        offer(&mut Scene::new(seed, 80_000, Settings::default()), [flood, others], |_, _| {});
     println!("the flooder: {flood:?}\nthe others: {others:?}");
     assert!(others.within_200_ms >= 20_000 * SECONDS * 85 / 100 && others.refused == 0, "{others:?}");
     assert!(flood.refused > 0 && flood.within_200_ms > 0, "{flood:?}");
@@ -344,10 +349,19 @@ fn an_overloaded_cluster_stays_busy_even_if_the_log_is_far_away() {
     overload_from_afar(1);
 }
 
+/// With these seeds the results came in bunches, or one gateway slowly took the whole cluster.
 #[test]
-#[should_panic(expected = "too little was in time")]
-fn known_issue_it_is_in_time_from_afar_with_any_seed() {
-    (2..200).for_each(overload_from_afar);
+fn an_overload_far_from_the_log_is_refused_and_not_late() {
+    [16, 19, 20, 24, 32].into_iter().for_each(overload_from_afar);
+}
+
+#[test]
+#[ignore = "it takes minutes"]
+fn an_overload_far_from_the_log_and_a_flood_from_the_start_are_borne_with_any_seed() {
+    for seed in 2..200 {
+        overload_from_afar(seed);
+        flood_from_the_start(seed);
+    }
 }
 
 fn overload_from_afar(seed: u64) {

@@ -1,18 +1,18 @@
 //! A broker whose calls to a rule stop the venue for far longer than a gateway waits.
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, RuleId, Transaction};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
-    NodeId, Role,
+    Formats, Message, NodeId, Role,
     api::{Code, Share},
     keys::KeyProof,
-    results::{Holdup, ResultMessage},
+    results::{Holdup, Read, ResultMessage},
 };
 use keelhaul_sim_world::Delivery;
 
 use crate::{
     GATEWAYS, Scene, gateway,
-    load::{CASH, submit, transfers},
+    load::{CASH, Load, market, offer, submit, transfers},
     model::{BOND, CAPPED_EXOTIC},
     ms,
 };
@@ -23,7 +23,11 @@ const PLAIN_BOND: AssetId = AssetId(5);
 
 /// Broker 1 has earned a low price at every gateway.
 fn trusting_scene(distance_ms: u64) -> Scene {
-    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    trusting_scene_with(distance_ms, Settings::default())
+}
+
+fn trusting_scene_with(distance_ms: u64, settings: Settings) -> Scene {
+    let mut scene = Scene::new(1, 1_500_000, settings);
     scene.world.set_filter(move |_, to, _| {
         if to.role == Role::Sequencer { Delivery::Delay(ms(distance_ms)) } else { Delivery::Pass }
     });
@@ -42,6 +46,20 @@ fn give_rule(scene: &mut Scene) {
     scene.model.borrow_mut().new_rules.push((PLAIN_BOND, RuleId(1), 10_000_000));
 }
 
+fn set_rule(asset: AssetId) -> Call {
+    set_rule_to(asset, RuleId(1))
+}
+
+fn set_rule_to(asset: AssetId, rule: RuleId) -> Call {
+    set_rule_costing(asset, rule, 10_000_000)
+}
+
+fn set_rule_costing(asset: AssetId, rule: RuleId, cost_max: u32) -> Call {
+    let (param, charge_max) = (Amount(0), Amount(0));
+    let operation = Operation::SetRule { asset, rule, param, cost_max, charge_max };
+    submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
+}
+
 /// Broker 1's group of so many legs, which together take this long.
 fn group(legs: u64, rule_us: u64) -> Call {
     let legs = transfers(BOND, rule_us, legs).iter().flat_map(|it| it.movements().to_vec()).collect();
@@ -51,6 +69,206 @@ fn group(legs: u64, rule_us: u64) -> Call {
 fn freeze() -> Call {
     let operation = Operation::SetFrozen { account: AccountId(1), frozen: true };
     submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
+}
+
+#[test]
+fn a_broker_gets_only_one_full_request_into_the_log_until_it_is_executed() {
+    for (distance_ms, asset, size) in [(0, BOND, 2_048), (0, CAPPED_EXOTIC, 64), (20, BOND, 2_048)] {
+        let mut scene = trusting_scene(distance_ms);
+        for _ in 0..15 {
+            (0..8_192 / size).for_each(|_| scene.call(0, 0, submit(1, transfers(asset, SLOW_US, size))));
+            scene.world.run_for(ms(1_000));
+        }
+        assert_eq!(slow_calls_in_log(&scene), 2_048, "in requests of {size}");
+    }
+}
+
+#[test]
+fn calls_in_flight_are_bounded_at_a_gateway_that_does_not_yet_know_the_rules() {
+    let mut scene = trusting_scene(0);
+    scene.start_gateway(0);
+    (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, 2_048))));
+    scene.world.run_for(ms(2_000));
+    assert_eq!(slow_calls_in_log(&scene), 2_048);
+}
+
+#[test]
+fn calls_in_flight_are_bounded_if_they_waited_while_their_asset_was_given_a_rule() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().pause(ms(40));
+    (0..12).for_each(|_| scene.call(0, 0, submit(2, transfers(CASH, 1, 8_000))));
+    scene.call(0, 1, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
+    (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 2_048))));
+    give_rule(&mut scene);
+    let (_, largest) =
+        (0..5_000).flat_map(|_| scene.step()).filter(|(ticket, _)| *ticket == 1).last().unwrap();
+    assert_eq!(slow_calls_in_log(&scene), 2_048);
+    assert_eq!(largest.unwrap_err().fits, Some(2_048));
+}
+
+/// Broker 1 strikes at gateway 0, as soon as the venue has its result from this one.
+fn strike_after_first_rule(scene: &mut Scene, venues_gateway: u16) {
+    scene.ask(venues_gateway, set_rule(PLAIN_BOND)).unwrap();
+    give_rule(scene);
+    strike(scene);
+}
+
+fn strike(scene: &mut Scene) {
+    scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
+    (0..8).for_each(|_| scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 2_048))));
+    scene.world.run_for(ms(2_000));
+    assert_eq!(slow_calls_in_log(scene), 2_048, "calls were not counted");
+}
+
+#[test]
+fn calls_to_a_first_rule_are_bounded_before_the_resolvers_tell_of_it() {
+    (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
+}
+
+#[test]
+fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().pause(ms(10_000));
+    assert_eq!(scene.ask(1, set_rule(PLAIN_BOND)).unwrap_err().code, Code::OutcomeUnknown);
+    scene.world.run_for(ms(2_000));
+    strike(&mut scene);
+}
+
+#[test]
+fn calls_to_a_first_rule_are_bounded_if_a_gateway_is_slow_to_get_the_rules() {
+    let mut scene = trusting_scene(0);
+    scene.world.set_filter(|_, _, message| match message {
+        Message::Results(ResultMessage::Read { read: Read::Rules | Read::RulePage(_), .. }) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    give_rule(&mut scene);
+    scene.world.run_for(ms(6_000));
+    strike(&mut scene);
+}
+
+#[test]
+fn calls_to_a_first_rule_are_bounded_if_the_gateway_starts_while_the_set_rule_waits_in_the_log() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().pause(ms(300));
+    scene.call(1, 1, set_rule(PLAIN_BOND));
+    scene.world.run_for(ms(50));
+    scene.start_gateway(0);
+    scene.world.run_for(ms(200));
+    scene.call(0, 0, submit(1, transfers(PLAIN_BOND, SLOW_US, 8_000)));
+    while !scene.step().iter().any(|(ticket, _)| *ticket == 1) {}
+    give_rule(&mut scene);
+    strike(&mut scene);
+}
+
+#[test]
+fn calls_to_a_first_rule_are_bounded_if_the_venues_gateway_has_not_heard_that_the_asset_lost_its_last_rule() {
+    let mut scene = trusting_scene(0);
+    give_rule(&mut scene);
+    scene.world.run_for(ms(100));
+    scene.world.set_filter(|_, to, message| match message {
+        Message::Results(ResultMessage::Progress(_)) if to == gateway(1) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    scene.model.borrow_mut().new_rules.clear();
+    scene.world.run_for(ms(50));
+    strike_after_first_rule(&mut scene, 1);
+}
+
+#[test]
+fn calls_to_an_unvetted_rule_count_at_their_worst_from_before_it_is_set() {
+    for asset in [PLAIN_BOND, BOND] {
+        let mut scene =
+            trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+        scene.ask(1, set_rule_to(asset, RuleId(2))).unwrap();
+        for size in [2_048, 2, 2] {
+            scene.call(0, 0, submit(1, transfers(asset, SLOW_US, size)));
+        }
+        scene.world.run_for(ms(10));
+        assert_eq!(slow_calls_in_log(&scene), 2);
+    }
+}
+
+/// The later one may fail, be a repeat of an old one, or reach the log first.
+#[test]
+fn calls_to_a_coming_unvetted_rule_count_at_their_worst_if_a_set_rule_with_a_vetted_one_follows() {
+    let mut scene =
+        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+    for rule in [RuleId(2), RuleId(1)] {
+        scene.ask(1, set_rule_to(BOND, rule)).unwrap();
+    }
+    for size in [2_048, 2, 2] {
+        scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, size)));
+    }
+    scene.world.run_for(ms(10));
+    assert_eq!(slow_calls_in_log(&scene), 2);
+}
+
+#[test]
+fn a_cheap_unvetted_rule_does_not_hide_a_costly_vetted_one_from_the_bound_of_a_named_broker() {
+    let mut scene =
+        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+    scene.model.borrow_mut().holdups = vec![Holdup { broker: BrokerId(1), time: ms(10_000), ago: ms(0) }];
+    scene.world.run_for(ms(200));
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    scene.ask(1, set_rule_costing(PLAIN_BOND, RuleId(2), 1_000)).unwrap();
+    let refusal = scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 20))).expect_err("all were taken");
+    assert_eq!(refusal.fits, Some(2));
+}
+
+#[test]
+fn a_set_rule_without_effect_limits_its_asset_only_for_a_time_and_only_if_it_is_the_venues() {
+    let mut scene =
+        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
+    let is_limited = |scene: &mut Scene| scene.ask(0, submit(1, transfers(BOND, 1, 100))).is_err();
+    let Call::Submit(venues) = set_rule_to(BOND, RuleId(2)) else { unreachable!() };
+    scene.ask(0, submit(2, venues.transactions.clone())).unwrap();
+    assert!(!is_limited(&mut scene));
+    scene.ask(1, Call::Submit(venues)).unwrap();
+    assert!(is_limited(&mut scene));
+    // Nor do others keep it up, as when the venue changes a rule's parameter every second.
+    for _ in 0..5 {
+        scene.ask(1, set_rule(BOND)).unwrap();
+        scene.world.run_for(ms(1_000));
+    }
+    assert!(!is_limited(&mut scene));
+}
+
+#[test]
+#[should_panic(expected = "calls were not counted")]
+fn known_issue_calls_to_a_first_rule_are_bounded_at_a_gateway_that_does_not_hear_the_others() {
+    let mut scene = trusting_scene(0);
+    scene.world.set_filter(|from, to, _| if from.role == to.role { Delivery::Drop } else { Delivery::Pass });
+    strike_after_first_rule(&mut scene, 1);
+}
+
+#[test]
+fn a_set_rule_that_comes_to_nothing_limits_only_its_asset_and_only_for_seconds() {
+    let mut scene = trusting_scene(0);
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    scene.ask(0, submit(1, transfers(CASH, 1, 8_000))).unwrap();
+    scene.world.run_for(ms(5_000));
+    scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 8_000))).unwrap();
+}
+
+/// The model's resolvers strike nothing, as when one of them has just failed.
+#[test]
+fn only_a_broker_that_has_needed_more_in_a_venue_that_can_strike_gets_more_calls_into_the_log() {
+    for (formats, rate, expected) in
+        [(Formats::V0_5, 1_000, 2_048), (Formats::V0_5, 250_000, 16_384), (Formats::V0_4, 40_000, 2_048)]
+    {
+        let mut scene = trusting_scene(40);
+        scene.set_formats(formats);
+        let load = |rate, during_ms| Load { brokers: 1..2, asset: BOND, during_ms, ..market(rate) };
+        let flood = Load { rule_us: SLOW_US, size: 64, ..load(400_000, 2_100..2_200) };
+        let mut most = 0;
+        offer(&mut scene, [load(rate, 0..2_000), flood], |scene, now_ms| {
+            if now_ms > 2_000 {
+                most = most.max(scene.model.borrow().unanswered());
+            }
+        });
+        assert_eq!(most, expected, "{formats:?}, after {rate} a second");
+    }
 }
 
 #[test]

@@ -18,12 +18,12 @@ use keelhaul_store::if_intact;
 use super::{
     Manifest, Span,
     brokers::Brokers,
-    catalog::commit,
+    coupons::Coupons,
     holdings::Holdings,
     lines::Lines,
     marks::Marks,
     references::References,
-    sorted::{Cursor, SortedWriter, Table, key_of},
+    sorted::{Scan, SortedWriter, Table, key_of},
     totals::Totals,
 };
 use crate::{
@@ -34,14 +34,13 @@ use crate::{
 };
 
 const KEY_MIN: Key = (i64::MIN, i64::MIN);
-const KEY_MAX: Key = (i64::MAX, i64::MAX);
 
 pub(crate) fn span_of(runs: &[Arc<Manifest>]) -> Span {
     Span { first: runs[0].span.first, last: runs[runs.len() - 1].span.last }
 }
 
-/// Merges consecutive runs, and commits the result.
-pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::Result<()> {
+/// Merges consecutive runs into one, which is stored but not yet committed.
+pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::Result<Manifest> {
     let mut merged = Manifest { span: span_of(&runs), level: runs[0].level + 1, ..Manifest::default() };
     for run in &runs {
         merged.last_entry = run.last_entry;
@@ -55,9 +54,9 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         merge_table::<References, _>(&files, &runs, Vec::new()).await?,
         merge_table::<Brokers, _>(&files, &runs, Vec::new()).await?,
     ];
+    let mut tables = [None, None, None, None];
     // If any has marks the formats are switched, and the older ones get theirs now.
     if runs.iter().any(|run| run.has(Marks::NUMBER)) {
-        let mut tables = [None, None, None];
         if let Some(unindexed) = if_intact(unindexed_marks(&files, &runs))? {
             tables[0] = Some(merge_table::<Marks, _>(&files, &runs, unindexed).await?);
         }
@@ -67,9 +66,12 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         if merged.level >= Sizes::of(&files.store).totals_level {
             tables[2] = Some(write_totals(&files, &merged).await?);
         }
-        merged.optional_parts = tables;
     }
-    commit(&files.store, &[merged])
+    if runs.iter().any(|run| run.has(Coupons::NUMBER)) {
+        tables[3] = Some(merge_table::<Coupons, _>(&files, &runs, Vec::new()).await?);
+    }
+    merged.optional_parts = tables;
+    Ok(merged)
 }
 
 /// For each run, its marks if it has no table of them.
@@ -113,8 +115,7 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
     let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs));
     // Each input has its present row group, and the place of its next row in that.
     let mut at_hand = at_hand.into_iter();
-    let open =
-        |run: &Arc<_>| Ok((Cursor::seek::<T>(files, run, KEY_MIN)?, at_hand.next().unwrap_or_default(), 0));
+    let open = |run: &Arc<_>| Ok((Scan::of::<T>(files, run)?, at_hand.next().unwrap_or_default(), 0));
     let mut inputs = runs.iter().map(open).collect::<io::Result<Vec<_>>>()?;
     // The inputs that have rows left, by the key of their next.
     let first_key =
@@ -123,7 +124,7 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
         (0..runs.len()).map(|input| Reverse((first_key(&inputs[input].1), input))).collect();
     while let Some(mut head) = heads.peek_mut() {
         let Reverse((key, input)) = &mut *head;
-        let (cursor, group, place) = &mut inputs[*input];
+        let (scan, group, place) = &mut inputs[*input];
         if *place < group.len() {
             let row = group.numbers_at(*place);
             if !T::is_preamble(&row) {
@@ -132,7 +133,7 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
             *place += 1;
         }
         if *place == group.len() {
-            let Some(next) = cursor.next_group(KEY_MAX)? else {
+            let Some(next) = scan.next_group()? else {
                 PeekMut::pop(head);
                 continue;
             };

@@ -1,5 +1,5 @@
 //! The index: all history sorted by account, for statements; by reference, for lookups; by broker, for feeds; and by
-//! asset, for holders and marks.
+//! asset, for holders, marks and coupons.
 //!
 //! It is a log-structured merge tree in the store. Each range that is stored adds one *sorted run*, and whenever
 //! enough runs of one level have gathered they are merged into one of the next. So the number of runs grows with
@@ -10,6 +10,7 @@
 
 pub(crate) mod brokers;
 pub(crate) mod catalog;
+pub(crate) mod coupons;
 pub(crate) mod holdings;
 mod layers;
 pub(crate) mod lines;
@@ -29,7 +30,7 @@ use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
-const TABLES: [&str; 6] = ["lines", "references", "brokers", "marks", "holdings", "totals"];
+const TABLES: [&str; 7] = ["lines", "references", "brokers", "marks", "holdings", "totals", "coupons"];
 /// Every run has the first so many.
 const REQUIRED_TABLES: usize = 3;
 
@@ -56,7 +57,7 @@ impl Span {
         Some(Self { first: numbers.next()??, last: numbers.next()?? })
     }
 
-    fn contains(self, other: Self) -> bool {
+    pub fn contains(self, other: Self) -> bool {
         self.first <= other.first && other.last <= self.last
     }
 }

@@ -1,6 +1,6 @@
 //! A run's table of rows in order of key: written as a stream, and read from any key on, in bounded memory.
 
-use std::io;
+use std::{collections::VecDeque, io};
 
 use bytes::Bytes;
 use keelhaul_store::VenueStore;
@@ -219,5 +219,28 @@ impl<const WIDTH: usize> Cursor<WIDTH> {
         let Some((file, _, group)) = self.place.as_mut().filter(|_| is_wanted) else { return Ok(None) };
         *group += 1;
         file.read_rows(*group - 1, only).map(Some)
+    }
+}
+
+/// Reads a whole table, many row groups to a call, since a call to a distant store costs far more than its bytes do.
+pub(crate) struct Scan<const WIDTH: usize> {
+    cursor: Cursor<WIDTH>,
+    /// The cursor's next row groups, which are all of one part.
+    fetched: VecDeque<Bytes>,
+}
+
+impl<const WIDTH: usize> Scan<WIDTH> {
+    pub fn of<T: Table<WIDTH>>(files: &ParquetFiles, run: &Manifest) -> io::Result<Self> {
+        Ok(Self { cursor: Cursor::seek::<T>(files, run, (i64::MIN, i64::MIN))?, fetched: VecDeque::new() })
+    }
+
+    pub fn next_group(&mut self) -> io::Result<Option<Rows<WIDTH, 0>>> {
+        self.cursor.next_key()?;
+        let Some((file, _, group)) = &mut self.cursor.place else { return Ok(None) };
+        if self.fetched.is_empty() {
+            self.fetched = file.fetch_from(*group)?;
+        }
+        *group += 1;
+        self.fetched.pop_front().map(|bytes| file.rows_in(*group - 1, bytes)).transpose()
     }
 }

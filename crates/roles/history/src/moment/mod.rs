@@ -4,6 +4,7 @@
 //! pages, and any archive can give the next. docs/internals/moments.md has the design.
 
 mod accounts;
+mod coupons;
 mod marks;
 mod positions;
 mod selection;
@@ -34,6 +35,7 @@ pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<Momen
             let next_day = view.first_from(Date(date.0.saturating_add(1))).filter(|&first| first <= through);
             MomentResult::Close(next_day.map(|first| Seq(first.0 - 1)))
         }
+        MomentQuery::Coupons { from, since, at, limit } => coupons::page(view, from, since, at, limit)?,
         MomentQuery::Accounts(page) => {
             let carriers = carriers(view, page.at);
             let (accounts, from) = accounts::page(view, &carriers, page)?;

@@ -1,7 +1,7 @@
 //! Reading single row groups from files in the store.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, VecDeque},
     hash::Hash,
     io,
     num::NonZero,
@@ -40,6 +40,8 @@ const DIRECTORIES_KEPT: NonZero<usize> = NonZero::new(2048).unwrap();
 /// again. One takes about 70 KB.
 const GROUPS_KEPT: NonZero<usize> = NonZero::new(256).unwrap();
 const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
+/// How much of a file a scan fetches at once. A merge has that much in memory for each of its inputs.
+const SCAN_BYTES: u64 = 2 << 20;
 /// A read that takes longer than this has most likely waited for a network or a disk.
 const QUICK_READ: Duration = Duration::from_millis(3);
 
@@ -267,13 +269,7 @@ impl FileReader {
         is_wanted: impl Fn(&Column) -> bool,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
         let group = &self.directory.groups[number];
-        let load = || {
-            let bytes = self.files.store.get_range(&self.key, group.range())?;
-            if blake3::hash(&bytes) != group.hash || group.column_bytes.len() != self.columns.len() {
-                return Err(damaged(&self.key, format_args!("the hash of row group {number} is wrong")));
-            }
-            Ok(bytes)
-        };
+        let load = || self.verified(number, self.files.store.get_range(&self.key, group.range())?);
         // A row group of transactions that install rules can be a thousand times as large as others.
         let bytes = match group.range().end - group.offset {
             ..=KEPT_GROUP_BYTES_MAX => cached(&self.files.groups, (self.key.clone(), group.offset), load),
@@ -281,6 +277,34 @@ impl FileReader {
         };
         let bytes = bytes.inspect_err(|error| self.files.note_failure(&self.key, error))?;
         self.decode(group, bytes, only, &is_wanted).map_err(|error| damaged(&self.key, error))
+    }
+
+    /// The bytes of one row group and of some that follow it, in one call to the store.
+    pub fn fetch_from(&self, first: usize) -> io::Result<VecDeque<Bytes>> {
+        let groups = &self.directory.groups[first..];
+        let start = groups[0].offset;
+        let groups = &groups[..groups.partition_point(|group| group.offset - start < SCAN_BYTES)];
+        let fetch = || -> io::Result<_> {
+            let mut bytes =
+                self.files.store.get_range(&self.key, start..groups[groups.len() - 1].range().end)?;
+            let sizes = groups.iter().map(|group| (group.range().end - group.offset) as usize);
+            (first..).zip(sizes).map(|(number, size)| self.verified(number, bytes.split_to(size))).collect()
+        };
+        fetch().inspect_err(|error| self.files.note_failure(&self.key, error))
+    }
+
+    /// The rows of a row group that was [fetched](Self::fetch_from).
+    pub fn rows_in<const NUMBERS: usize>(&self, number: usize, bytes: Bytes) -> io::Result<Rows<NUMBERS, 0>> {
+        let group = &self.directory.groups[number];
+        self.decode(group, bytes, None, &|_| true).map_err(|error| damaged(&self.key, error))
+    }
+
+    fn verified(&self, number: usize, bytes: Bytes) -> io::Result<Bytes> {
+        let group = &self.directory.groups[number];
+        if blake3::hash(&bytes) != group.hash || group.column_bytes.len() != self.columns.len() {
+            return Err(damaged(&self.key, format_args!("the hash of row group {number} is wrong")));
+        }
+        Ok(bytes)
     }
 
     fn decode<const NUMBERS: usize, const TEXTS: usize>(

@@ -29,12 +29,21 @@ pub struct Book {
 impl Book {
     /// Cuts the transactions into bundles and requests of random sizes.
     pub fn new(transactions: Vec<Transaction>, rng: &mut impl Rng) -> Self {
+        Self::on_streams(transactions, |number| format!("desk/{number}"), rng)
+    }
+
+    /// The same, with other names for its twelve streams.
+    pub fn on_streams(
+        transactions: Vec<Transaction>,
+        name_of: fn(i32) -> String,
+        rng: &mut impl Rng,
+    ) -> Self {
         let (mut book, mut serial) = (Self::default(), Serial::new());
         let (mut rest, mut time) = (&transactions[..], Timestamp(1_800_000_000_000));
         while !rest.is_empty() {
             let count = rng.random_range(1..60).min(rest.len());
             time.0 += rng.random_range(0..3);
-            book.add_bundle(&mut serial, rest.split_off(..count).unwrap(), time, rng);
+            book.add_bundle(&mut serial, rest.split_off(..count).unwrap(), time, name_of, rng);
         }
         Self { transactions, ..book }
     }
@@ -44,13 +53,14 @@ impl Book {
         serial: &mut Serial,
         transactions: &[Transaction],
         time: Timestamp,
+        name_of: fn(i32) -> String,
         rng: &mut impl Rng,
     ) {
         let (first, date) = (Seq(self.end().0 + 1), serial.state().date());
         let (mut requests, mut outcomes, mut details) =
             (Packer::default(), Packer::default(), Packer::default());
         for request in transactions.chunks(rng.random_range(1..20)) {
-            let name = format!("desk/{}", rng.random_range(0..12));
+            let name = name_of(rng.random_range(0..12));
             let stream =
                 rng.random_bool(0.8).then(|| StreamId { broker: BrokerId(rng.random_range(0..3)), name });
             let next = |stream: &StreamId| self.streams.get(stream).map_or(0, Vec::len) as u64 + 1;

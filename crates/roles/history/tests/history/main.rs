@@ -1,7 +1,9 @@
 //! Historians against one-at-a-time execution, with a store that fails and historians that crash.
 
 mod book;
+mod coupons;
 mod damage;
+mod merging;
 mod moments;
 mod rig;
 mod salvage;

@@ -184,6 +184,16 @@ impl Dispatcher {
         hedge_at.min(cut_at)
     }
 
+    /// Whether the next traces have been awaited for a while, and no executor is known to be making them.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.flights.front().is_some_and(|it| it.attempts.is_empty() && now >= it.known_since + PATIENCE / 2)
+    }
+
+    /// Whether the oldest chunk, or the gap before it, has been left to others for as long as any may.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.flights.front().is_some_and(|flight| now >= flight.known_since + PATIENCE)
+    }
+
     /// When to send work that may be running already, if that would otherwise be `due`.
     ///
     /// With no executor idle it would only take other work's place. And while the other resolver's claims keep coming,

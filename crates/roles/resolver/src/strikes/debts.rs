@@ -71,6 +71,18 @@ struct Broker {
 }
 
 impl Broker {
+    /// With no debt, and with its latest calls among the usual ones. Those that were struck count too, or a request that
+    /// is only costlier than usual would be struck however often it was sent.
+    fn cleared(&self) -> Self {
+        let mean =
+            |usual: f32, cost: f32| (usual * CALLS_REMEMBERED + cost) / (CALLS_REMEMBERED + self.calls);
+        Self {
+            usual_cost: mean(self.usual_cost, self.cost),
+            usual_rerun_cost: mean(self.usual_rerun_cost, self.rerun_cost),
+            ..Self::default()
+        }
+    }
+
     /// The seconds of its debt that would be the same on any machine.
     fn surprise(&self, overlap: f32) -> f32 {
         let excess = |cost: f32, usual: f32| cost * UNIT_SECONDS - self.calls * usual * UNIT_ALLOWANCE;
@@ -188,15 +200,8 @@ impl Debts {
         }
         let broker = &mut self.brokers[place];
         if broker.debt.through < index {
-            let mean =
-                |usual: f32, cost: f32| (usual * CALLS_REMEMBERED + cost) / (CALLS_REMEMBERED + broker.calls);
-            *broker = Broker {
-                debt: Debt { through: taken, seconds: 0.0 },
-                since: self.now,
-                usual_cost: mean(broker.usual_cost, broker.cost),
-                usual_rerun_cost: mean(broker.usual_rerun_cost, broker.rerun_cost),
-                ..Broker::default()
-            };
+            *broker =
+                Broker { debt: Debt { through: taken, seconds: 0.0 }, since: self.now, ..broker.cleared() };
         }
         broker
     }
@@ -245,8 +250,7 @@ impl Debts {
             match suspect {
                 Suspect::Broker(id) => {
                     let broker = &mut self.brokers[usize::from(id.0)];
-                    let Broker { usual_cost, usual_rerun_cost, .. } = *broker;
-                    *broker = Broker { usual_cost, usual_rerun_cost, ..Broker::default() };
+                    *broker = broker.cleared();
                 }
                 Suspect::Rule(rule) => _ = self.rules.remove(&rule),
             }

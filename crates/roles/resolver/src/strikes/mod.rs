@@ -109,6 +109,11 @@ impl Strikes {
         }
     }
 
+    /// It heard nobody during a long step or a pause, which must not cost the others their seats and let slow calls stand.
+    pub fn on_own_absence(&mut self, now: Time) {
+        self.present_until.values_mut().for_each(|until| *until = (*until).max(now + SILENCE_MAX / 4));
+    }
+
     fn is_present(&self, life: Life, now: Time) -> bool {
         self.present_until.get(&life.resolver).is_some_and(|&until| now < until)
     }
@@ -117,14 +122,15 @@ impl Strikes {
         io.has_stopped(life.resolver) && !self.is_present(life, now + SILENCE_MAX - RESOLVER_PEER_TIMEOUT)
     }
 
-    /// To object is to stand still, so unless the others object too, it is done only half of the time.
+    /// To object is to stand still, so unless the others object too, it is done ever more seldom. One that comes
+    /// back objects by itself, and is then joined at once.
     fn is_worth_objecting(&mut self, now: Time, io: &dyn Io) -> bool {
         if self.debts.suspects.is_empty() || !self.roster.is_seated() {
             self.suspected_at = None;
             return false;
         }
         let waited = now - *self.suspected_at.get_or_insert(now);
-        let is_turn = (waited.as_secs() / PATIENCE.as_secs()).is_multiple_of(2);
+        let is_turn = (waited.as_secs() / PATIENCE.as_secs() + 2).is_power_of_two();
         self.roster.others().all(|life| {
             self.roster.objection_of(life).is_some_and(|&(_, heard_at)| now < heard_at + PATIENCE)
                 || (is_turn && !self.has_stopped(life, now, io))
@@ -287,9 +293,9 @@ impl Resolver {
         self.strikes.send_at = now + RESOLVER_HEARTBEAT_PERIOD;
         let (Strikes { roster, debts, .. }, seen) = (&self.strikes, self.pipeline.taken());
         let (life, suspects) = (roster.own, debts.suspects.clone());
-        let others = roster.others().map(|life| life.resolver);
+        let audience = roster.others().map(|life| life.resolver).chain(self.subscription.sequencers());
         if let Some(from) = roster.promise.filter(|_| objects) {
-            io.send_each(others, LogMessage::Objection(Objection { life, from, seen, suspects }));
+            io.send_each(audience, LogMessage::Objection(Objection { life, from, seen, suspects }));
         }
         if let Some((seen, ruling)) = self.due_ruling(objects, now, io) {
             io.send_each(self.subscription.sequencers(), LogMessage::ProposeRuling(seen, ruling));

@@ -241,6 +241,32 @@ fn a_resolver_that_has_withdrawn_objects_again_while_the_calls_stay_slow() {
 }
 
 #[test]
+fn a_resolver_seldom_stands_still_for_one_that_stays_silent_but_joins_it_at_once() {
+    let (mut venue, from) = Venue::objecting();
+    let (strikes, began) = (&mut venue.resolver.strikes, venue.outside.now());
+    let after = |seconds| began + Duration::from_secs(seconds);
+    let idle_seconds = (0..300).filter(|&it| strikes.is_worth_objecting(after(it), &venue.outside)).count();
+    assert!((6..30).contains(&idle_seconds), "{idle_seconds}");
+    assert!(!strikes.is_worth_objecting(after(300), &venue.outside));
+    strikes.on_objection(Objection { life: PEER, from, seen: from.index, suspects: Vec::new() }, after(300));
+    assert!(strikes.is_worth_objecting(after(300), &venue.outside));
+}
+
+#[test]
+fn a_resolver_does_not_take_its_own_pause_for_the_others_silence() {
+    let mut venue = Venue::new();
+    let mut is_peer_dropped_after = |time| {
+        *venue.outside.now.get_mut() += time;
+        venue.resolver.advance(&mut venue.outside).unwrap();
+        let is_roster =
+            |it: &Message| matches!(it, Message::Log(LogMessage::ProposeRuling(_, Ruling::Roster(_))));
+        venue.outside.sent.iter().any(is_roster)
+    };
+    assert!(!is_peer_dropped_after(2 * SILENCE_MAX));
+    assert!((0..10).any(|_| is_peer_dropped_after(SILENCE_MAX / 10)));
+}
+
+#[test]
 fn a_new_life_answers_nothing_until_it_has_a_seat() {
     let mut venue = Venue::new();
     venue.resolver.strikes.begin_life(venue.resolver.pipeline.finished(), Duration::MAX);

@@ -14,6 +14,7 @@ mod marks;
 mod new_rules;
 mod reruns;
 mod rig;
+mod strikes;
 
 use std::time::Duration;
 

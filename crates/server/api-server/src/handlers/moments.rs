@@ -1,4 +1,4 @@
-//! The book as of one moment: positions, an asset's holders, and accounts. The archives answer, so no payment waits.
+//! The book as of one moment: positions, an asset's holders, accounts and coupons. The archives answer, so no payment waits.
 
 use std::{fmt, str::FromStr};
 
@@ -220,6 +220,30 @@ pub async fn accounts(caller: &Caller, request: rpc::AccountsRequest) -> Result<
             .iter()
             .map(|(account, broker)| rpc::CarriedAccount { account: account.0, broker: broker.0.into() });
         Ok(rpc::AccountsReply { at, accounts: shown.collect(), next, done_bps })
+    })
+    .await
+}
+
+pub async fn coupons(caller: &Caller, request: rpc::CouponsRequest) -> Result<rpc::CouponsReply, Failure> {
+    caller.require_venue()?;
+    let paging = Paging { at: request.at, date: None, after: None, limit: None, generation: None };
+    let reading = Reading::begin(caller, paging, LIMIT_MAX).await?;
+    let (at, limit) = (reading.cursor.at, reading.limit);
+    caller.expect_items(limit as usize)?;
+    let query = MomentQuery::Coupons { from: AssetId(request.from), since: Seq(request.since), at, limit };
+    let (histories, next) = reading.ask(query).await?.unwrap_coupons();
+    build(caller, histories.len(), move || {
+        let shown = histories.into_iter().map(|(asset, history)| rpc::CouponHistory {
+            asset: asset.0,
+            settled_through: history.settled.map(|(_, date)| date.to_string()),
+            settled_by: history.settled.map(|(seq, _)| seq.0),
+            other_declares: history
+                .other_declares
+                .iter()
+                .map(|seq| rpc::OtherDeclare { seq: seq.0 })
+                .collect(),
+        });
+        Ok(rpc::CouponsReply { at: at.0, assets: shown.collect(), next: next.map(|asset| asset.0) })
     })
     .await
 }

@@ -20,7 +20,7 @@ use keelhaul_protocol::{
     results::reasons_of,
 };
 
-use super::{dry_run::dry_run, legs::LegsWanted};
+use super::{dry_run::dry_run, legs::LegsWanted, reads::standing};
 use crate::{
     broker_quota::Work,
     caller::{Caller, WriteAccess},
@@ -49,7 +49,9 @@ pub struct CheckedRequest {
 impl CheckedRequest {
     /// Checks that every node is ready for it, and that its operations' feature level is in force.
     pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
-        let mut may_have_old_nodes = false;
+        let raises = self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run;
+        let (rise, mut may_have_old_nodes) =
+            (raises.then(|| service.level().while_a_rise_is_checked()), false);
         if self.level > FeatureLevel::FIRST {
             let overview = Box::pin(service.overview()).await?;
             overview.ensure_ready_for(self.level)?;
@@ -57,9 +59,11 @@ impl CheckedRequest {
         }
         let needed = self.demands.level_needed(may_have_old_nodes);
         if !service.level().has_reached(needed) {
+            // It must not wait for itself.
+            drop(rise);
             Box::pin(self.ensure_in_force(service, needed)).await?;
         }
-        if self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run {
+        if raises {
             service.level().expect_a_rise();
         }
         Ok(self)
@@ -67,8 +71,17 @@ impl CheckedRequest {
 
     async fn ensure_in_force(&self, service: &Service, needed: FeatureLevel) -> Result<(), Failure> {
         let service = service.with_permit(self.submission.broker, Work::ReadingLatest(1)).await?;
+        // An earlier number of its stream may raise the level, through any gateway. So the stream is read before the level.
+        let mut missing = None;
+        if let Some((stream, first)) = self.submission.stream() {
+            missing = Some(standing(&service, stream, None).await?.0).filter(|&next| next < first);
+        }
         if level::is_in_force(&service, needed).await? {
             return Ok(());
+        } else if let Some(next) = missing {
+            return Err(Code::OutOfOrder
+                .because(format_args!("the stream expects number {next}"))
+                .with_next(next));
         }
         let mut transactions = self.submission.transactions.iter().enumerate();
         transactions.try_for_each(|(index, it)| {

@@ -17,6 +17,7 @@ use serde::{
 use crate::{
     body::{self, RequestBody},
     caller::Caller,
+    deadline::Deadline,
     error_response::ErrorResponse,
 };
 
@@ -46,13 +47,14 @@ pub async fn body_of<T: DeserializeOwned + Send + 'static>(
     caller: &Caller,
     request: &mut Request<impl RequestBody>,
 ) -> Result<T, Failure> {
-    let bytes = match body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.memory).await {
-        Ok(bytes) => bytes,
-        Err(failure) => {
+    let reading = async {
+        let bytes = body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.memory).await;
+        if bytes.is_err() {
             body::discard(request.body_mut()).await;
-            return Err(failure);
         }
+        bytes
     };
+    let bytes = Deadline::of_body(caller.arrived_at).keep(reading).await?;
     if request.uri().query().is_some_and(|query| !query.trim_matches('&').is_empty()) {
         return Err(Code::Malformed.because("this call takes no query parameter"));
     }

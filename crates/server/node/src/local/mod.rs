@@ -1,4 +1,4 @@
-//! A whole cluster on this machine, each node its own process. `keelhaul up`, `demo` and `chaos` are built
+//! A whole cluster on this machine, each node its own process. `keelhaul up` and `demo` are built
 //! on it, and so are the tests.
 //!
 //! Beside its [`Plan`], the cluster's folder has `data/NAME/`, `logs/NAME.log` and `run/NAME.lock`.

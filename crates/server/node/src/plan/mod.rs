@@ -537,7 +537,11 @@ impl Plan {
         ] {
             pem.iter().try_for_each(|pem| write_private(&self.dir.join(name), pem))?;
         }
-        write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
+        let text = match self.formats() {
+            Formats::V0_4 => manifest.to_json_for_0_4()?,
+            Formats::V0_5 => serde_json::to_string_pretty(manifest)?,
+        };
+        write_private(&self.manifest_path(), &text)
     }
 }
 

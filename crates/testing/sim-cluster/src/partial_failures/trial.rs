@@ -36,6 +36,8 @@ pub struct Effects {
     pub service: BTreeMap<NodeId, Service>,
     /// Whether transactions that were made during the cut became final during it.
     pub has_settled: bool,
+    /// How long after the cut the first of them did, if it did by the end of the trial.
+    pub settled_after: Option<Duration>,
     /// Whether they were at least published.
     pub has_published: bool,
     /// The nodes that were not ready at the end of the cut, and why.
@@ -61,7 +63,8 @@ pub(super) struct Trial {
     cut_at: Option<Time>,
     acknowledged: Seq,
     published: Seq,
-    finalized: Seq,
+    /// When each end of the final chain was first seen.
+    finalized: BTreeMap<Seq, Time>,
     service: BTreeMap<NodeId, Service>,
 }
 
@@ -89,7 +92,7 @@ impl Trial {
             cut_at: None,
             acknowledged: Seq(0),
             published: Seq(0),
-            finalized: Seq(0),
+            finalized: BTreeMap::new(),
             service: BTreeMap::new(),
         };
         assert!(trial.run_until_healthy(), "the cluster did not start");
@@ -102,12 +105,13 @@ impl Trial {
         let leader_before = self.leader();
         let (acknowledged_before, term_before) = (self.acknowledged, self.term());
         cut(&mut self.cluster);
-        self.cut_at = Some(self.cluster.world.now());
+        let cut_at = *self.cut_at.insert(self.cluster.world.now());
         self.run_load(CUT_TIME);
         let leader_during = self.leader();
         let terms = self.term() - term_before;
         let has_published = self.published > acknowledged_before;
-        let has_settled = self.finalized > acknowledged_before;
+        let later = Seq(acknowledged_before.0 + 1)..;
+        let has_settled = self.finalized.range(later.clone()).next().is_some();
         let reason = |id| (id, self.cluster.report(id).not_ready.unwrap_or_default());
         let not_ready = self.cluster.unhealthy().into_iter().map(reason).collect();
 
@@ -121,6 +125,7 @@ impl Trial {
         Effects {
             service: self.service,
             has_settled,
+            settled_after: self.finalized.range(later).map(|(_, &at)| at - cut_at).min(),
             has_published,
             not_ready,
             has_recovered,
@@ -207,7 +212,7 @@ impl Trial {
                     (_, Ok(Reply::Overview(overview))) => {
                         self.published =
                             self.published.max(overview.settled.as_ref().map_or(Seq(0), |it| it.certified));
-                        self.finalized = self.finalized.max(overview.settled.unwrap_or_default().finalized)
+                        self.finalized.entry(overview.settled.unwrap_or_default().finalized).or_insert(now);
                     }
                     (_, Ok(_)) => service.longest_read = service.longest_read.max(now - sent_at),
                     (Call::Submit(_), Err(failure)) => {

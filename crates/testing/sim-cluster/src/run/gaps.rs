@@ -150,6 +150,29 @@ fn a_recovery_that_ends_with_a_full_file_keeps_whole_requests() -> Result<(), Vi
 }
 
 #[test]
+fn resending_an_id_of_a_gap_makes_no_fresh_one_expire_in_the_next_recovery() -> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    let now = run.cluster.world.wall_clock().0;
+    let [old, fresh, lost] = [now - 100_000, now + 5_000, now + 9_000].map(|time| Submission {
+        reference: Some(Reference::Id(BrokerId::VENUE, RequestId::new(time, 0))),
+        ..run.requests(0..1).remove(0)
+    });
+    assert!(run.send(std::slice::from_ref(&lost))[0].is_ok());
+    run.await_finality()?;
+    run.strike(Loss::Everything)?;
+    for folder in ["backup", "snapshots", "transactions", "legs", "index"] {
+        run.delete(&run.objects(folder));
+    }
+    run.recover()?;
+    assert_eq!(run.send(&[old, lost]), [Err(Code::Expired), Err(Code::Unavailable)]);
+    run.strike(Loss::Everything)?;
+    run.recover()?;
+    assert!(run.cluster.world.wall_clock().0 < now + 60_000, "the id is still fresh");
+    assert_eq!(run.send(&[fresh]).remove(0).err(), None);
+    Ok(())
+}
+
+#[test]
 fn a_repeat_gets_its_results_or_none_whichever_row_group_was_damaged() -> Result<(), Violation> {
     let (mut replayed, mut unavailable) = (0, 0);
     for tenths in [1, 3, 5] {

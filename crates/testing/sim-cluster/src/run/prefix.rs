@@ -91,3 +91,49 @@ fn beside_old_copies_an_overruled_end_is_never_vouched_for_and_is_left_out_on_th
     }
     Ok(())
 }
+
+/// One sequencer's log is read at many moments, and what would be kept of it is held to what the venue went on to do.
+#[test]
+fn a_request_that_is_struck_after_the_surviving_log_ends_is_never_vouched_for() -> Result<(), Violation> {
+    let mut run = Run::forgetful_but(|scenario| {
+        (scenario.traffic, scenario.has_strikes, scenario.request_gap) =
+            ("conflict", true, Duration::from_millis(10));
+        (scenario.resolver.strike_after_us, scenario.resolver.speculation_cost_min) = (60, u64::MAX);
+        // Nothing is pruned, so the log alone has the whole history.
+        scenario.sequencer.segment_bytes = 4 << 20;
+    })?;
+    run.stop_roles(|role| role == Role::Poster)?;
+    let (old_copy, survivor, mut rehearsals) = (run.stock(), run.cluster.of(Role::Sequencer)[0], Vec::new());
+    keelhaul_engine::simulate_slow_calls(true);
+    run.is_trading = true;
+    for _ in 0..200 {
+        run.pass(POLL_PERIOD)?;
+        let store = run.cluster.store.clone();
+        run.restock(&old_copy);
+        rehearsals.push(run.rehearse(&[survivor]).kept.unwrap());
+        run.cluster.store = store;
+    }
+    run.nemesis.release();
+    run.heal()?;
+    let end = run.await_finality()?;
+    let mut serial = Serial::new();
+    let root_of = |serial: &mut Serial| serial.root().map(|byte| format!("{byte:02x}")).concat();
+    let mut roots = vec![root_of(&mut serial)];
+    for (transaction, _) in run.cluster.export(end)? {
+        serial.execute(&transaction);
+        roots.push(root_of(&mut serial));
+    }
+    let (mut true_count, mut false_count) = (0, 0);
+    for kept in rehearsals {
+        let is_true = roots.get(kept.kept_through as usize) == Some(&kept.root);
+        assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
+        assert_eq!(kept.may_keep_struck, kept.to_string().contains("struck"));
+        assert!(is_true || kept.may_keep_struck, "{kept:?}");
+        assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
+        true_count += u32::from(is_true && kept.may_keep_struck);
+        false_count += u32::from(!is_true);
+    }
+    println!("of the uncertain ends, {true_count} were true and {false_count} false");
+    assert!(true_count > 0 && false_count > 0, "an uncertain end can be either");
+    Ok(())
+}

@@ -18,6 +18,10 @@ pub(super) type Objects = BTreeMap<String, Vec<u8>>;
 impl Run {
     /// A venue without faults, whose archives prune all that they may.
     pub(super) fn forgetful() -> Result<Self, Violation> {
+        Self::forgetful_but(|_| {})
+    }
+
+    pub(super) fn forgetful_but(change: impl FnOnce(&mut Scenario)) -> Result<Self, Violation> {
         let mut run = Self::new(0);
         let scenario = &mut run.cluster.scenario;
         (scenario.topology.slot, scenario.request_gap) =
@@ -25,6 +29,7 @@ impl Run {
         (scenario.traffic, scenario.gateway.backlog_budget_bytes) = ("plain", 1 << 30);
         (scenario.archive.history_bytes, scenario.archive.history_ms, scenario.archive.history_batches) =
             (0, 0, 0);
+        change(scenario);
         run.clients =
             Clients::new(SeededRng::seed_from_u64(0), scenario.traffic(0), keelhaul_sequencing::STREAMS_KEPT);
         run.store_faults.end(&run.cluster.store);

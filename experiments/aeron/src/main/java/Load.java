@@ -4,37 +4,65 @@ import io.aeron.driver.MediaDriver;
 import io.aeron.driver.ThreadingMode;
 import io.aeron.logbuffer.Header;
 import io.aeron.samples.cluster.ClusterConfig;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Open-loop load, timed as `keelhaul bench` times it: a wait counts from when the transfer was due, and what has come
- * due is sent once a tick.
+ * due is sent once a tick. The transfers come on standard input, as ../tigerbeetle/transfers.c prints them.
  *
  * <p>Arguments: the members' hosts, this machine's, transfers a second, seconds, and the tick in milliseconds.
  */
 public final class Load implements EgressListener {
     /** These seconds let the JIT compilers finish, and are not reported. */
-    private static final int WARM_UP_S = 10;
+    private static final int WARM_UP_S = 4;
+    /** A transfer that gets no answer counts as this wait. */
+    private static final float MISS_MS = 10_000;
+    private static final String[] FIELDS = {"\"from\":", "\"to\":", "\"amount\":"};
     private static final int REQUEST_TRANSFERS_MAX = 1000;
 
     private final int rate;
     private final float[] waitsMs;
+    /** The fields of each transfer. The warm-up uses them too. */
+    private final int[] transfers;
     private long startNs;
     private int sent;
     private int answered;
 
-    private Load(int rate, int seconds) {
+    private Load(int rate, int seconds) throws IOException {
         this.rate = rate;
         waitsMs = new float[rate * (WARM_UP_S + seconds)];
-        Arrays.fill(waitsMs, Float.POSITIVE_INFINITY);
+        Arrays.fill(waitsMs, MISS_MS);
+        transfers = new int[rate * seconds * FIELDS.length];
+        BufferedReader input = new BufferedReader(new InputStreamReader(System.in));
+        for (int filled = 0; filled < transfers.length; ) {
+            String line = input.readLine();
+            if (line == null) {
+                throw new IOException("the input has too few transfers");
+            }
+            if (line.contains("\"transfer\"")) {
+                for (String field : FIELDS) {
+                    transfers[filled++] = numberAt(line, line.indexOf(field) + field.length());
+                }
+            }
+        }
     }
 
-    public static void main(String[] args) {
+    private static int numberAt(String line, int start) {
+        int end = start;
+        while (Character.isDigit(line.charAt(end))) {
+            end++;
+        }
+        return Integer.parseInt(line, start, end, 10);
+    }
+
+    public static void main(String[] args) throws IOException {
         Load load = new Load(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
         String members = ClusterConfig.ingressEndpoints(
                 List.of(args[0].split(",")), Member.BASE_PORT, ClusterConfig.CLIENT_FACING_PORT_OFFSET);
@@ -76,10 +104,10 @@ public final class Load implements EgressListener {
         request.putLong(0, sent);
         int at = Long.BYTES;
         for (int number = sent; number < end; number++, at += Member.TRANSFER_BYTES) {
-            SplittableRandom random = new SplittableRandom(number);
-            request.putInt(at, random.nextInt(Member.ACCOUNTS));
-            request.putInt(at + 4, random.nextInt(Member.ACCOUNTS));
-            request.putLong(at + 8, random.nextInt(1_000_000));
+            int first = number * FIELDS.length % transfers.length;
+            request.putInt(at, transfers[first]);
+            request.putInt(at + 4, transfers[first + 1]);
+            request.putLong(at + 8, transfers[first + 2]);
         }
         return at;
     }
@@ -112,6 +140,7 @@ public final class Load implements EgressListener {
         Arrays.sort(waits);
         int count = waits.length;
         System.out.printf(
-                "%np50 %.1f ms, p99 %.1f, longest %.0f%n", waits[count / 2], waits[count / 100 * 99], waits[count - 1]);
+                "%n{\"p50_ms\":%s,\"p99_ms\":%s,\"max_ms\":%s,\"unknown\":%s}%n",
+                waits[count / 2], waits[count / 100 * 99], waits[count - 1], waitsMs.length - answered);
     }
 }

@@ -28,13 +28,13 @@ public final class Member implements ClusteredService {
     /** A request is its first transfer's number, and then for each transfer two accounts and an amount. */
     static final int TRANSFER_BYTES = 16;
 
-    private final long[] balances = new long[ACCOUNTS];
+    private final long[] balances = new long[ACCOUNTS + 1];
     private final ExpandableArrayBuffer reply = new ExpandableArrayBuffer();
     private long nextNumber;
 
     public static void main(String[] args) throws InterruptedException {
         Member ledger = new Member();
-        Arrays.fill(ledger.balances, 100_000_000);
+        Arrays.fill(ledger.balances, 100_000_000_000L);
         List<String> hosts = List.of(args[1].split(","));
         ClusterConfig config =
                 ClusterConfig.create(0, Integer.parseInt(args[0]), hosts, hosts, BASE_PORT, new File(args[2]), ledger);

@@ -71,10 +71,14 @@ impl Stage {
 
     /// Starts an archive that signs and remembers nothing, in place of any that had its number.
     pub fn start_archive(&mut self, index: u16) {
+        self.start_archive_with(index, archives_key());
+    }
+
+    pub fn start_archive_with(&mut self, index: u16, key: SigningKey) {
         let id = node(Role::Archive, index);
         let archive = StandIn { shared: self.shared.clone(), history: self.history.clone() };
         let has_unsigned_past = self.topology.formats.is_old();
-        let signer = Signer { key: archives_key(), has_unsigned_past, compression: self.compression() };
+        let signer = Signer { key, has_unsigned_past, compression: self.compression() };
         self.world.start(id, Signing::new(archive, |_| Formats::V0_5, id, &self.topology, signer));
     }
 

@@ -2,10 +2,11 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
-use keelhaul_clearing::{Amount, Outcome, Packed, View, json};
+use keelhaul_clearing::{Amount, Outcome, Packed, RuleId, View, json};
 use keelhaul_gateway::Submission;
 use keelhaul_protocol::{
     Message, api::Code, clerical, clerical::ClerkMessage, keys::KeyProof, log::Reference,
+    results::ResultMessage,
 };
 use keelhaul_sim_world::Delivery;
 
@@ -89,6 +90,28 @@ impl Venue {
     fn send(&mut self, lines: impl IntoIterator<Item = String>) {
         let statuses = self.submit(venue_key(), None, parse(lines)).unwrap();
         assert!(statuses.iter().all(|&status| status == Status::Ok), "{statuses:?}");
+    }
+
+    fn install(&mut self, rule: u32, text: &str) {
+        let module = Box::new(keelhaul_rules::Module::new(wat::parse_str(text).unwrap().into()));
+        let operation = Operation::InstallRule { rule: RuleId(rule), module };
+        self.submit(
+            venue_key(),
+            None,
+            [Transaction { by: BrokerId::VENUE, operation }].into_iter().collect(),
+        )
+        .unwrap();
+    }
+
+    /// Tells the gateways what a resolver would after a strike.
+    fn suspend(&mut self, rule: u32, time: Duration) {
+        let cluster = &mut self.0.cluster;
+        for gateway in cluster.of(Role::Gateway) {
+            let (resolver, news) =
+                (cluster.of(Role::Resolver)[0], ResultMessage::SuspendedRules(vec![(RuleId(rule), time)]));
+            cluster.world.send(resolver, gateway, news.into());
+        }
+        self.0.pass(SECOND / 2).unwrap();
     }
 
     fn log(&mut self) -> Vec<(Transaction, Outcome)> {
@@ -237,20 +260,43 @@ fn nothing_is_attempted_that_a_rule_denies_until_what_the_rule_read_has_changed(
         (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
         (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
             (i64.sub (i64.const 0) (i64.extend_i32_u (i64.eqz (call $balance (i64.const 77) (i64.const 1)))))))"#;
-    let module =
-        Box::new(keelhaul_rules::Module::new(wat::parse_str(only_if_account_77_has_cash).unwrap().into()));
-    let install = Operation::InstallRule { rule: keelhaul_clearing::RuleId(1), module };
-    venue
-        .submit(
-            venue_key(),
-            None,
-            [Transaction { by: BrokerId::VENUE, operation: install }].into_iter().collect(),
-        )
-        .unwrap();
+    venue.install(1, only_if_account_77_has_cash);
     venue.send([issue(FUND, 1, 100), op("set_rule", "asset=2 rule=1 charge_max=0")]);
     let instructions = (1..=40).map(|number| instruct(1, 2, 1, 0, &format!("ref={number}")));
     assert_eq!(venue.holdings_after(instructions), [100, 0]);
     assert_eq!(venue.holdings_after([issue(CASH, 77, 1)]), [60, 40]);
+    venue.finish();
+}
+
+#[test]
+fn only_a_suspended_rules_instructions_wait_and_a_clerk_says_so_until_it_is_replaced_or_free() {
+    let mut venue = Venue::new(0);
+    for rule in 1..=3 {
+        venue.install(rule, r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) i64.const 0))"#);
+    }
+    let set_rule =
+        |asset: u32, rule: u32| op("set_rule", format_args!("asset={asset} rule={rule} charge_max=0"));
+    let sound =
+        |seller, buyer, cash| instruct(seller, buyer, 1, cash, "").replace(r#""asset":2"#, r#""asset":3"#);
+    let listing =
+        op("list_asset", format_args!(r#"asset=3 symbol="G" kind="fund" cash=1 issuer={ISSUER} price=1"#));
+    venue.send([listing, issue(FUND, 1, 9), issue(3, 2, 9), set_rule(FUND, 1), set_rule(3, 2)]);
+    let are_ready = |venue: &Venue| CLERKS.iter().all(|&clerk| venue.0.cluster.report(clerk).is_ready());
+
+    venue.suspend(1, 600 * SECOND);
+    assert_eq!(venue.holdings_after([instruct(1, 2, 1, 5, ""), sound(2, 1, 5)]), [9, 0]);
+    assert_eq!(venue.holdings_after([sound(2, 3, 0)]), [9, 0]);
+    assert_eq!(replay(&venue.log()).balance(AccountId(3), AssetId(3)), Amount(1));
+    venue.0.pass(10 * SECOND).unwrap();
+    let reports = format!("{:?}", CLERKS.map(|clerk| venue.0.cluster.report(clerk)));
+    assert!(!are_ready(&venue) && reports.contains("rule 1 is suspended"), "{reports}");
+    assert_eq!(venue.holdings_after([set_rule(FUND, 3)]), [8, 1]);
+    assert!(are_ready(&venue));
+
+    venue.suspend(3, 2 * SECOND);
+    assert_eq!(venue.holdings_after([instruct(1, 2, 1, 0, "")]), [8, 1]);
+    venue.0.pass(SECOND / 2).unwrap();
+    assert_eq!(venue.holdings_after([issue(CASH, 77, 1)]), [7, 2]);
     venue.finish();
 }
 

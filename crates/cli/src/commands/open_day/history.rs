@@ -1,0 +1,48 @@
+//! What the venue's history says of each bond, and the operator's answers where that leaves a doubt.
+
+use std::{collections::HashMap, pin::pin, str::FromStr};
+
+use futures_util::TryStreamExt;
+use keelhaul_clearing::{AssetId, Seq};
+use keelhaul_client::{
+    Client,
+    rpc::{CouponHistory, CouponsRequest},
+};
+
+/// By the transactions after `since` and up to `at`.
+pub async fn read(client: &Client, since: Seq, at: Seq) -> anyhow::Result<HashMap<AssetId, CouponHistory>> {
+    let mut pages = pin!(client.coupons(CouponsRequest { from: 0, since: since.0, at: Some(at.0) }));
+    let mut all = HashMap::new();
+    while let Some(page) = pages.try_next().await? {
+        all.extend(page.assets.into_iter().map(|it| (AssetId(it.asset), it)));
+    }
+    Ok(all)
+}
+
+/// Whether a bond's payment is paid. It names the last transaction that bears on that, so no answer outlives the next one.
+#[derive(Clone, Copy, PartialEq, derive_more::Display)]
+#[display("{asset}/{seq}")]
+pub struct Question {
+    pub asset: AssetId,
+    pub seq: Seq,
+}
+
+impl FromStr for Question {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse =
+            |(asset, seq): (&str, &str)| Some(Self { asset: asset.parse().ok()?, seq: seq.parse().ok()? });
+        text.split_once('/')
+            .and_then(parse)
+            .ok_or("give a payment's question as the command shows it, such as 7/1041")
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Answer {
+    Paid,
+    Unpaid,
+}
+
+pub type Answers = HashMap<AssetId, (Question, Answer)>;
