@@ -25,6 +25,12 @@ class Settings(unittest.TestCase):
         for text in ("0.001", "-1", "1,50", "NaN", "Infinity", "1e999999999", ""):
             self.assertRaises(ValueError, minor_units, text, 2)
         self.assertRaises(TypeError, minor_units, 0.29, 2)
+        self.assertRaises(TypeError, minor_units, "0.29", 2.0)
+
+    def test_money_does_not_wrap_around_in_the_type_of_its_decimals(self) -> None:
+        for kind in ("uint8", "int32", "int64"):
+            [decimals] = numpy.array([2], dtype=kind)
+            self.assertEqual(minor_units("50000000.00", decimals), 5_000_000_000)
 
     def test_only_https_to_a_host_that_is_not_excepted_goes_through_the_proxy(self) -> None:
         with patch.dict(os.environ, {"HTTPS_PROXY": "proxy.test:3128", "NO_PROXY": "in.test, 10.0.0.0/8"}, clear=True):

@@ -20,7 +20,7 @@ def minor_units(amount: Decimal | str | int, decimals: int) -> int:
         exact = Decimal(amount if isinstance(amount, Decimal | str) else operator.index(amount))
     except ArithmeticError:
         raise ValueError(f"{amount!r} is not a number such as 1234.50") from None
-    units = _whole(exact, decimals)
+    units = _whole(exact, operator.index(decimals))
     if units is None or units < 0:
         raise ValueError(f"{amount} is negative, too large, or has more than {decimals} decimals")
     return units
