@@ -287,3 +287,29 @@ async fn a_recent_repeat_needs_no_archive_and_an_old_id_is_then_unavailable() {
     let old = json!({"id": id_at(-600), "txs": txs}).to_string();
     assert_refused(there.call_once(Method::POST, "/v1/transactions", old).await, 503, "unavailable");
 }
+
+#[tokio::test]
+async fn a_call_of_several_requests_refuses_an_idempotency_key() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 0);
+    let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let (mut each, mut session) = (
+        broker.grpc(rpc::SubmitEachRequest::default()),
+        broker.grpc(futures_util::stream::empty::<rpc::Submissions>()),
+    );
+    for metadata in [each.metadata_mut(), session.metadata_mut()] {
+        metadata.insert("idempotency-key", id_at(0).parse().unwrap());
+    }
+    for status in [client.submit_each(each).await.unwrap_err(), client.session(session).await.unwrap_err()] {
+        assert_eq!(failure_of(&status).unwrap().code, Code::Malformed);
+    }
+}
+
+#[tokio::test]
+async fn an_applied_id_with_no_transactions_is_a_conflict() {
+    let venue = Venue::funded().await;
+    let (broker, id) = (venue.broker(1, 0), id_at(0));
+    assert_eq!(broker.submit_with_id(&id, json!([])).await.unwrap()["results"], json!([]));
+    broker.submit_with_id(&id, json!([transfer(10, 11, 1)])).await.unwrap();
+    assert_refused(broker.submit_with_id(&id, json!([])).await, 409, "id_conflict");
+}

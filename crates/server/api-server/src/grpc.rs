@@ -80,6 +80,9 @@ pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<S
 pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Response, Failure> {
     let ((head, mut body), memory) = (request.into_parts(), &caller.memory);
     let method = &head.uri.path()[PREFIX.len()..];
+    if [SESSION, "SubmitEach"].contains(&method) {
+        handlers::submit::ensure_no_idempotency_key(&head.headers)?;
+    }
     if method == SESSION {
         let answers = session::open(caller, Messages::new(body, caller.connection.clone()))?;
         return Ok(respond_each(answers, caller.clone()));

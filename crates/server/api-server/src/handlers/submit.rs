@@ -20,7 +20,7 @@ use keelhaul_protocol::{
     results::reasons_of,
 };
 
-use super::{dry_run::dry_run, legs::LegsWanted, reads::standing};
+use super::{dry_run::dry_run, legs::LegsWanted, log, reads::standing, status::executed};
 use crate::{
     broker_quota::Work,
     caller::{Caller, WriteAccess},
@@ -91,7 +91,8 @@ impl CheckedRequest {
 
     /// Whether the gateway's reply is all that its answer needs.
     pub fn is_plain(&self) -> bool {
-        !self.is_dry_run && !self.submission.wants_legs && self.warning.is_none()
+        let Submission { wants_legs, transactions, .. } = &self.submission;
+        !self.is_dry_run && !wants_legs && self.warning.is_none() && !transactions.is_empty()
     }
 
     /// By when it must be answered.
@@ -124,6 +125,16 @@ pub fn id_of(mut id: Option<String>, headers: &HeaderMap) -> Result<Option<Strin
         }
     }
     Ok(id)
+}
+
+/// A call of several requests cannot honour one key, and to ignore it would apply a repeat again.
+pub fn ensure_no_idempotency_key(headers: &HeaderMap) -> Result<(), Failure> {
+    if headers.contains_key("idempotency-key") {
+        return Err(
+            Code::Malformed.because("this call takes no `Idempotency-Key`: give each request an `id`")
+        );
+    }
+    Ok(())
 }
 
 /// Checks a request by its contents and its broker alone, so a refusal holds for every copy.
@@ -362,6 +373,11 @@ pub async fn submit(
         if is_dry_run {
             return Ok((dry_run(service, submission, memory).await?, None));
         }
+        if let Some(Reference::Id(broker, id) | Reference::Piece(broker, id, _)) = submission.reference
+            && submission.transactions.is_empty()
+        {
+            ensure_unused(service, broker, id).await?;
+        }
         let legs = submission.wants_legs.then(|| LegsWanted::new(service, submission.broker));
         match (send(submission).answer().await?, legs) {
             ((reply, timing), Some(legs)) => legs.add_to(reply, memory).await.map(|reply| (reply, timing)),
@@ -370,6 +386,17 @@ pub async fn submit(
     };
     let (reply, timing) = Box::pin(with_more).await?;
     Ok(Submitted::Answered(Box::new((SubmitReply { warning, ..reply }, timing))))
+}
+
+/// An empty request never reaches the log, where any other is compared with what its id has applied.
+async fn ensure_unused(service: &Service, broker: BrokerId, id: RequestId) -> Result<(), Failure> {
+    let service = service.with_permit(broker, Work::Lookup).await?;
+    match log::find(&service, &Reference::Id(broker, id), executed(&service, Seq(0)).await?).await? {
+        Some(_) => {
+            Err(Code::IdConflict.because("this id was applied with transactions, and this request has none"))
+        }
+        None => Ok(()),
+    }
 }
 
 /// A submission that came as one gRPC call.

@@ -87,9 +87,7 @@ struct SubmitEachBody {
     responses((status = OK, body = rpc::SubmitEachReply)))]
 pub async fn submit_each(mut request: Request) -> Answer<rpc::SubmitEachReply> {
     let (caller, SubmitEachBody { requests }) = input::body(&mut request).await?;
-    if submit::id_of(None, request.headers())?.is_some() {
-        return Err(input::malformed("this call takes no `Idempotency-Key`: give each request an `id`"));
-    }
+    submit::ensure_no_idempotency_key(request.headers())?;
     drop(request);
     caller.write_access()?;
     let checked = requests.0.into_iter().map(|body| body?.check(&caller)).collect();
