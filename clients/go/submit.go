@@ -50,8 +50,13 @@ func (c *Client) Submit(ctx context.Context, request Request) (*pb.SubmitReply, 
 }
 
 // Resend is Submit for a request that may have been sent before. It is applied only once, and the error is
-// [ErrRefused] only if no earlier copy can have been applied either.
+// [ErrRefused] only if no earlier copy can have been applied either. If Submit made the id, take it from [Error.ID].
 func (c *Client) Resend(ctx context.Context, request Request) (*pb.SubmitReply, error) {
+	// Without its id or its transactions this is another request, whose refusal would say nothing of the first.
+	if _, err := uuid.Parse(request.ID); err != nil || len(request.Txs) == 0 {
+		doubt := unknown("a resend needs the request's transactions, and the ID that its error carries")
+		return nil, verdict(doubt, true, request.ID, nil)
+	}
 	return c.submit(ctx, request, true)
 }
 

@@ -70,7 +70,8 @@ class Relay(ThreadingHTTPServer):
     """Passes requests on to a gateway, once it has met the next ones with the fates in `script`.
 
     A fate is `lose_answer`, `hold` (no answer, and the request waits in `held`), `pass`, `meet` (it passes once a
-    second has come), or an error code to refuse with. `too_large` says that two transactions fit.
+    second has come), `meet_and_lag` (the same, as from a distant gateway), or an error code to refuse with.
+    `too_large` says that two transactions fit, and `already_applied` that two numbers are used.
     """
 
     def __init__(self, gateway: str, key: str) -> None:
@@ -104,16 +105,19 @@ class RelayHandler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         body = self.server.last_body = self.rfile.read(int(self.headers["Content-Length"]))
         fate = self.server.script.pop(0) if self.server.script else None
-        if fate == "meet":
+        if fate in ("meet", "meet_and_lag"):
             self.server.meeting.wait()
-        if fate in (None, "pass", "meet"):
+        if fate == "meet_and_lag":
+            time.sleep(0.3)
+        if fate in (None, "pass", "meet", "meet_and_lag"):
             self.answer(*self.server.deliver(body, self.path))
         elif fate == "lose_answer":
             self.server.deliver(body, self.path)
         elif fate == "hold":
             self.server.held.append(body)
         else:
-            error = {"code": fate, "message": "scripted", **({"fits": 2} if fate == "too_large" else {})}
+            more = {"too_large": {"fits": 2}, "already_applied": {"next": 3}}.get(str(fate), {})
+            error = {"code": fate, "message": "scripted", **more}
             self.answer(400, json.dumps({"error": error}).encode())
 
     def answer(self, status: int, body: bytes) -> None:

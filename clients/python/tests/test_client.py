@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from aiohttp import ClientTimeout
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
-from keelhaul import Client, OutcomeUnknown, Refused, Result, Stream, tx
+from keelhaul import AlreadyApplied, Client, OutcomeUnknown, Refused, Replayed, Result, Stream, tx
 
 # (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (loop (br_if 0 (i32.const 0))) (i64.const 0))
 LOOPING_RULE = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoNAQsAA0BBAA0AC0IACw=="
@@ -96,7 +96,7 @@ class Calls(ClusterTest):
         txs = [tx.transfer(26, 27, asset=1, amount=500)]
         first, second = (self.relayed()[0].stream(self.id()) for _ in range(2))
         [paid] = first.submit(txs)
-        self.assertRaisesRegex(Refused, "stream_conflict", second.submit, txs)
+        self.assertRaisesRegex(Replayed, "stream_conflict", second.submit, txs)
         [repeated] = self.client().stream(self.id(), next=1).submit(txs)
         self.assertEqual((repeated, repeated.replayed), (paid, True))
         self.assertEqual(self.client().query([27], latest=True)[27, 1], FUNDS + 500)
@@ -106,11 +106,31 @@ class Calls(ClusterTest):
         with Client([relay.url] * 2, relay.key, timeout=TIMEOUT_SECONDS) as twice:
             first, second = twice.stream(self.id()), twice.stream(self.id())
             relay.script = ["meet"] * 4
-            # The relay is no silent gateway, however busy the machine.
-            with patch("keelhaul.gateways.SIBLING_PATIENCE", TIMEOUT_SECONDS):
-                [paid] = first.submit(txs)
-                self.assertFalse(paid.replayed)
-                self.assertRaisesRegex(Refused, "stream_conflict", second.submit, txs)
+            [paid] = first.submit(txs)
+            self.assertFalse(paid.replayed)
+            self.assertRaisesRegex(Replayed, "stream_conflict", second.submit, txs)
+            relay.script = ["meet", "meet_and_lag"]
+            self.assertRaisesRegex(Replayed, "stream_conflict", second.submit, txs)
+
+    def test_a_second_sender_is_refused_only_if_nothing_of_its_request_is_applied(self) -> None:
+        txs = [tx.set_authority(account, broker=2, allowed=False) for account in (26, 27)]
+        first, second = (self.relayed()[0].stream(self.id()) for _ in range(2))
+        [original] = first.submit(txs[:1])
+        self.assertRaisesRegex(Refused, "stream_conflict", second.submit, txs[::-1])
+        self.assertEqual(self.client().stream(self.id()).next, 2)
+        with self.assertRaises(Replayed) as caught:
+            second.submit(txs)
+        added = self.client().stream_entry(self.id(), 2)
+        self.assertEqual([result.seq for result in caught.exception.results], [original.seq, added.seq])
+
+    def test_a_request_is_already_applied_only_if_all_its_numbers_are_used(self) -> None:
+        txs = [tx.set_authority(26, broker=2, allowed=False)] * 5
+        self.client().stream(self.id()).submit(txs[:2])
+        client, _ = self.relayed("already_applied", "already_applied")
+        self.assertRaises(AlreadyApplied, client.stream(self.id(), next=1).submit, txs[:2])
+        stream = client.stream(self.id(), next=1)
+        self.assertRaises(OutcomeUnknown, stream.submit, txs)
+        self.assertEqual((len(stream.resend()), stream.next), (5, 6))
 
     def test_threads_and_forked_processes_share_a_client_and_each_pays(self) -> None:
         client, txs = self.client(), [tx.transfer(28, 29, asset=1, amount=1)]

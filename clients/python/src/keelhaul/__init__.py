@@ -9,7 +9,7 @@ from . import tx
 from .answers import Account, Asset, Authority, Balances, Entry, Leg, Line, Node, Result, Statement, Status
 from .blocking import Client, Stream
 from .client import AsyncClient
-from .errors import AlreadyApplied, Error, OutcomeUnknown, PartlyApplied, Refused
+from .errors import AlreadyApplied, Error, OutcomeUnknown, PartlyApplied, Refused, Replayed
 from .ids import new_id
 from .moments import Accounts, Position, Positions
 from .open_items import Instruction, Order, Reservation, Side
@@ -38,6 +38,7 @@ __all__ = [
     "Position",
     "Positions",
     "Refused",
+    "Replayed",
     "Reservation",
     "Result",
     "Side",

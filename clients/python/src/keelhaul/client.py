@@ -52,7 +52,7 @@ class AsyncClient(BaseClient):
 
         It raises `Refused` only if no earlier copy can have been applied either.
         """
-        return await ids.submit(self._gateways, str(id), list(txs), legs, was_sent=True)
+        return await ids.resend(self._gateways, str(id), list(txs), legs)
 
     async def dry_run(self, txs: Iterable[Transaction]) -> list[Result]:
         """The results that these transactions would have had just now, each with a `seq` of 0. Nothing is sequenced."""

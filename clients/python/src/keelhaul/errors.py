@@ -11,6 +11,8 @@ OVERLOAD = frozenset({"overloaded", "settlement_backlog", "storage_full"})
 PASSING = OVERLOAD | {"unavailable"}
 # Refusals that hold for every copy of a request, and not only for the one that was refused.
 FINAL = frozenset({"expired", "id_conflict", "stream_conflict"})
+# A request's contents alone can cause these. No other code is `final`, even if a gateway of 0.5.0 says so.
+MAY_BE_FINAL = frozenset({"malformed", "too_large", "forbidden"})
 LASTING = FINAL | set(
     "malformed too_large unauthenticated forbidden not_found pruned out_of_order halted recovered".split()
 )
@@ -62,6 +64,16 @@ class PartlyApplied(Error):
     results: list[Result]
 
 
+class Replayed(Error):
+    """A stream's numbers had been used for these very transactions, or for the first of them, by another's copy.
+
+    The transactions that have `results` are applied once, and any after those were not sent. If that copy was a second
+    sender's, they were taken for that sender's. If it was a proxy's repeat of this call, they are this caller's.
+    """
+
+    results: list[Result]
+
+
 class AlreadyApplied(Error):
     """A stream's numbers were used for these transactions long ago, so their results are not returned.
 
@@ -91,7 +103,7 @@ def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     failure.fits, failure.share = error.get("fits"), error.get("share")
     if code == "recovered":
         failure.generation, failure.kept_through = error["generation"], int(error["kept_through"])
-    failure.is_final |= error.get("final", False)
+    failure.is_final |= code in MAY_BE_FINAL and error.get("final", False)
     # The header is the same advice, rounded up to whole seconds.
     failure.retry_after = error["retry_after_ms"] / 1000 if "retry_after_ms" in error else float(retry_after_header)
     return failure

@@ -25,8 +25,6 @@ from .values import encode
 
 # All times are in seconds. A request is late after twice the usual wait, but within these bounds.
 LATE_MIN, LATE_MAX = 0.01, 1.0
-# Copies of one request get their results together, so one that is this much later is at a gateway that has failed.
-SIBLING_PATIENCE = 0.025
 # The pause after a refusal, unless the venue asks for a longer one. It doubles.
 PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
 # A gateway answers within 5 s, and its feed says something every second.
@@ -162,11 +160,11 @@ def _share(reply: Any, number: int) -> Any:
         return errors.unknown(f"the answer cannot be read: {cause!r}")
 
 
-async def _original(request: Request, answer: Any, inbox: Inbox, alarms: Alarms, siblings: int) -> Any:
+async def _original(request: Request, answer: Any, inbox: Inbox, alarms: Alarms, siblings: int, end: float) -> Any:
     """If an answer is a replay, gives that of the copy which was applied, should that be one of those under way."""
     request.replays = int(answer.get("replayed", False))
     for _ in range(siblings):
-        if not answer.get("replayed") or not (outcome := await inbox.next(alarms, time.monotonic() + SIBLING_PATIENCE)):
+        if not answer.get("replayed") or not (outcome := await inbox.next(alarms, end)):
             break
         if not isinstance(outcome[1], Error):
             answer = outcome[1]
@@ -246,7 +244,7 @@ class Gateways:
                     if request.is_submission:
                         self._usual_wait += (time.monotonic() - began - self._usual_wait) / 8
                     if request.is_on_stream:
-                        return await _original(request, answer, inbox, connections.alarms, len(sent_at))
+                        return await _original(request, answer, inbox, connections.alarms, len(sent_at), deadline)
                     return answer
                 unreached.discard(gateway)
                 if answer.message.startswith(CANNOT_CONNECT):

@@ -58,6 +58,19 @@ async def submit(gateways: Gateways, id: str, txs: list[Transaction], legs: bool
             in_doubt, deadline = was_sent, time.monotonic() + gateways.timeout
 
 
+async def resend(gateways: Gateways, id: str, txs: list[Transaction], legs: bool) -> list[Result]:
+    """Without its id or its transactions this is another request, whose refusal would say nothing of the first."""
+    try:
+        usable = str(UUID(id))
+    except ValueError:
+        usable = None
+    if not usable or not txs:
+        doubt = errors.unknown("a resend needs the request's transactions, and the id that its error carries")
+        doubt.id = id
+        raise doubt
+    return await submit(gateways, usable, txs, legs, was_sent=True)
+
+
 def _verdict(failure: Error, request: Request, id: str, results: list[Result]) -> Error:
     if not isinstance(failure, Refused) or (request.in_doubt and not failure.is_final):
         doubt = errors.in_doubt(failure)

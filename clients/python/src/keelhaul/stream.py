@@ -9,7 +9,7 @@ from typing import Any
 
 from . import errors
 from .answers import Result
-from .errors import AlreadyApplied, Error, Refused
+from .errors import AlreadyApplied, Error, Refused, Replayed
 from .gateways import Gateways, Request
 from .tx import Transaction
 
@@ -64,7 +64,7 @@ class AsyncStream:
 
         `Refused` means that none was applied or ever will be, and the stream can go on, unless the code is
         `stream_conflict`: then somebody else writes to it. After `OutcomeUnknown`, an interruption or a cancellation,
-        call `resend` with the same transactions.
+        call `resend` with the same transactions. `Replayed` has results that somebody else's copy got first.
 
         If the venue finds the request too costly to take whole, it is sent in pieces, in order. A failure
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
@@ -124,10 +124,12 @@ class AsyncStream:
                 raise
             try:
                 results = await self._gateways.submit(request, time.monotonic() + self._gateways.timeout)
-                if request.replays == request.unrefused and not self._may_repeat:
-                    raise Refused("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
-            except AlreadyApplied:
-                self.next, self._open = self.next + len(submission.txs) - confirmed, None
+            except AlreadyApplied as failure:
+                end = self.next + len(submission.txs) - confirmed
+                if (failure.next or 0) < end:
+                    # Its last transactions are not applied, and may be sent only once the first have been compared.
+                    raise errors.in_doubt(failure) from failure
+                self.next, self._open = end, None
                 raise
             except Error as failure:
                 if failure.fits and failure.fits < len(piece):
@@ -138,6 +140,10 @@ class AsyncStream:
                     raise errors.in_doubt(failure) from failure
                 self._open = None
                 raise
+            if request.replays == request.unrefused and not self._may_repeat:
+                replayed = Replayed("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
+                replayed.results, self._open = submission.results + results, None
+                raise replayed
             # Numbers are used in order, so if these were new, no later one has been used.
             self._may_repeat = self._may_repeat and all(result.replayed for result in results)
             submission.results += results

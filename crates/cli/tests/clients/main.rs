@@ -16,6 +16,7 @@ mod scripted;
 mod silence;
 mod submit_skips;
 mod venue;
+mod verdicts;
 
 use std::time::Duration;
 

@@ -104,6 +104,11 @@ impl Code {
         )
     }
 
+    /// Whether a request's contents alone can cause it. No other code is `final`, even if a gateway of 0.5.0 says so.
+    pub fn may_be_final(self) -> bool {
+        matches!(self, Self::Malformed | Self::TooLarge | Self::Forbidden)
+    }
+
     /// A failure of this kind.
     pub fn because(self, message: impl fmt::Display) -> Failure {
         Failure {
@@ -206,10 +211,10 @@ impl Failure {
         }
     }
 
-    /// Adds that the request's contents alone are at fault.
+    /// Adds that the request's contents alone are at fault, unless it is a failure that passes by itself.
     #[must_use]
     pub fn for_good(self) -> Self {
-        Self { is_final: true, ..self }
+        Self { is_final: self.code.may_be_final(), ..self }
     }
 
     /// Adds the number to go on from.

@@ -216,8 +216,10 @@ impl Pipeline {
                 deadline: request.deadline,
                 is_piece: true,
             };
-            // A request that was rejected as out of order is simply sent again in its turn, which is what a piece needs.
-            let state = State::Rejected(Code::OutOfOrder.because("it was split"));
+            // A rejected request is simply sent again in its turn, which is what a piece needs. Being out of order would
+            // also prove that no earlier sender has used its numbers.
+            let code = if self.may_repeat { Code::OutcomeUnknown } else { Code::OutOfOrder };
+            let state = State::Rejected(code.because("it was split"));
             self.numbered.push_back(Numbered { request, first, state, in_doubt });
         }
         self.numbered.append(&mut behind);
@@ -304,6 +306,12 @@ impl Queue for Pipeline {
     fn answer(&mut self, first: u64, answered: u64, result: Result<Results, Failure>, now: Instant) {
         let Ok(place) = self.numbered.binary_search_by_key(&first, |entry| entry.first) else { return };
         let entry = &mut self.numbered[place];
+        let end = first.saturating_add(entry.request.transactions.len() as u64);
+        let result = result.map_err(|failure| match failure.code {
+            // Its last transactions are not applied, and can be only once the first have been compared.
+            Code::AlreadyApplied if failure.next.is_some_and(|next| next < end) => unknown(&failure),
+            _ => failure,
+        });
         match (result, &entry.state) {
             (Err(failure), &State::Sent { attempt, leads }) if failure.code != Code::AlreadyApplied => {
                 if attempt == answered {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use keelhaul_clearing::{Packed, Transaction};
-use keelhaul_public_types::api::{REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
+use keelhaul_public_types::api::{Progress, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
@@ -60,7 +60,14 @@ impl QueueHandle {
     ) {
         let (count, queue) = (transactions.len(), self.queue);
         if count == 0 {
-            return done(Ok(Results::default()));
+            return done(match id.filter(|it| it.was_sent) {
+                // No results would say that nothing was applied under the id.
+                Some(CallersId { id, .. }) => Err(Failure {
+                    progress: Some(Progress { id, confirmed: Vec::new(), refusal: None }.into()),
+                    ..Code::OutcomeUnknown.because("a resend needs the request's transactions")
+                }),
+                None => Ok(Results::default()),
+            });
         }
         let too_large = count > REQUEST_TRANSACTIONS_MAX || transactions.bytes().len() > REQUEST_BYTES_MAX;
         let shared = self.shared.clone();

@@ -230,3 +230,25 @@ fn after_a_crash_nothing_is_called_refused() {
         assert_eq!(failure.code, Code::OutcomeUnknown, "after {earlier}");
     }
 }
+
+/// What a stream that was opened after a crash says of four transactions, if their only answer is this.
+fn verdict_after_a_crash(answer: Failure) -> Code {
+    let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Retry).repeating(true), Instant::now());
+    let (tell, told) = std::sync::mpsc::channel();
+    pipeline.push(None, (0..4).map(marked).collect(), Box::new(move |it| tell.send(it).unwrap()), now);
+    pipeline.poll(now, &mut |_, _, _| 1);
+    pipeline.answer(1, 1, Err(answer), now);
+    pipeline.expire(now, None);
+    told.try_recv().unwrap().unwrap_err().code
+}
+
+#[test]
+fn a_repeated_request_that_times_out_just_as_it_is_split_is_not_refused() {
+    assert_eq!(verdict_after_a_crash(Code::TooLarge.because("").with_fits(2)), Code::OutcomeUnknown);
+}
+
+#[test]
+fn a_request_is_already_applied_only_if_all_its_numbers_are_used() {
+    let verdicts = [4, 5].map(|next| verdict_after_a_crash(Code::AlreadyApplied.because("").with_next(next)));
+    assert_eq!(verdicts, [Code::OutcomeUnknown, Code::AlreadyApplied]);
+}

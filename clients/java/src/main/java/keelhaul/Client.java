@@ -44,6 +44,10 @@ public final class Client implements AutoCloseable {
      * {@link Refused} only if no earlier copy can have been applied either.
      */
     public SubmitReply resend(Request request) throws Refused, OutcomeUnknown, PartlyApplied {
+        if (request.txs().isEmpty()) {
+            // This is another request, whose refusal would say nothing of the first.
+            throw new OutcomeUnknown(Failure.unknown("a resend needs the request's transactions"), request, List.of());
+        }
         return send(request, true);
     }
 

@@ -94,6 +94,8 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
 
     /** Whether it holds for every copy of the request, and not only for the one that was refused. */
     boolean isFinal() {
-        return blamesContents || code.equals("expired") || code.equals("id_conflict");
+        // A code that passes by itself never does, even if a gateway of 0.5.0 says so.
+        boolean mayBeFinal = code.equals("malformed") || code.equals("too_large") || code.equals("forbidden");
+        return blamesContents && mayBeFinal || code.equals("expired") || code.equals("id_conflict");
     }
 }

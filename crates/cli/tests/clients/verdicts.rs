@@ -1,0 +1,127 @@
+//! The one table of what a client may say of a request that was paid, given what it heard. All four are held to it.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use keelhaul_client::{Code, Failure};
+
+use crate::{
+    driver::{Driver, Language},
+    relay::Relay,
+    venue::{FUNDS, TIMEOUT, Venue, id_aged},
+};
+
+/// A copy was paid, and its answer lost. The next gets this code, with or without `final`, and any more get through.
+/// The client must then bring the results, or say that the outcome is unknown.
+const CASES: &[(Code, &[bool], Verdict)] = &[
+    (Code::Overloaded, &[false, true], Verdict::Results),
+    (Code::SettlementBacklog, &[false, true], Verdict::Results),
+    (Code::StorageFull, &[false, true], Verdict::Results),
+    (Code::Unavailable, &[false, true], Verdict::Results),
+    (Code::OutcomeUnknown, &[false, true], Verdict::Results),
+    (Code::Halted, &[false, true], Verdict::Unknown),
+    (Code::Unauthenticated, &[false, true], Verdict::Unknown),
+    (Code::NotFound, &[false, true], Verdict::Unknown),
+    (Code::Pruned, &[false, true], Verdict::Unknown),
+    (Code::Malformed, &[false], Verdict::Unknown),
+    (Code::TooLarge, &[false], Verdict::Unknown),
+    (Code::Forbidden, &[false], Verdict::Unknown),
+];
+
+/// These alone speak for every copy, so a gateway gives them only if none was paid.
+const REFUSALS: [(Code, bool); 5] = [
+    (Code::Malformed, true),
+    (Code::TooLarge, true),
+    (Code::Forbidden, true),
+    (Code::Expired, false),
+    (Code::IdConflict, false),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Verdict {
+    Results,
+    Unknown,
+    Refused,
+}
+
+fn verdict(answer: &str) -> Verdict {
+    match answer.split(' ').next() {
+        Some("ok" | "replayed") => Verdict::Results,
+        Some("unknown") => Verdict::Unknown,
+        Some("refused") => Verdict::Refused,
+        _ => panic!("`{answer}` is no verdict"),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_says_refused_only_if_no_copy_can_be_applied() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    let wrong = join_all((2..).zip(languages).map(async |(taker, &language)| {
+        let mut relay = Relay::start(&venue.manifest, 1).await;
+        let client = Driver::start(language, &relay.manifest, TIMEOUT, false);
+        client.ask("balance 1").await;
+        let cases = CASES.iter().flat_map(|&(code, marks, due)| marks.iter().map(move |&it| (code, it, due)));
+        let refusals = REFUSALS.map(|(code, is_final)| (code, is_final, Verdict::Refused));
+        let (mut paid, mut wrong) = (0, Vec::new());
+        let mut check = |case: &str, answer: String, due| {
+            if verdict(&answer) != due {
+                wrong.push(format!("{language:?}, {case}: `{answer}`"));
+            }
+        };
+        for (code, is_final, due) in cases.chain(refusals) {
+            let id = id_aged(Default::default());
+            // In the resend, the copy in doubt is not this call's own.
+            for verb in ["submit", "resend"] {
+                let mut answer = client.send(format!("{verb} {id} 1 {taker} 1"));
+                if verb == "submit" {
+                    let lost = relay.next().await.cut();
+                    if due != Verdict::Refused {
+                        lost.deliver().await;
+                        paid += 1;
+                    }
+                }
+                relay.next().await.refuse(Failure { is_final, ..code.because("scripted") });
+                let answer = tokio::select! { it = answer.next() => it, never = relay.pass_all() => never };
+                check(&format!("{verb} after {code:?}, final: {is_final}"), answer, due);
+            }
+        }
+
+        let mut incomplete = vec![format!("resend {} 1 {taker}", id_aged(Default::default()))];
+        // In the other languages an id has a type, and cannot be left out.
+        if matches!(language, Language::Python | Language::Go) {
+            incomplete.push(format!("resend - 1 {taker} 1"));
+        }
+        for resend in incomplete {
+            let answer = tokio::select! { it = client.ask(&resend) => it, never = relay.pass_all() => never };
+            check(&resend, answer, Verdict::Unknown);
+        }
+
+        // The balance covers all that came before this payment.
+        let last = client.ask(format!("submit - 1 {taker} 1"));
+        tokio::select! { it = last => it, never = relay.pass_all() => never };
+        assert_eq!(client.ask(format!("balance {taker}")).await, (FUNDS + paid + 1).to_string());
+
+        // A refusal that outlasts the timeout is no more final than a short one.
+        for &(code, ..) in CASES.iter().filter(|case| case.2 == Verdict::Results) {
+            let mut relay = Relay::start(&venue.manifest, 1).await;
+            let client = Driver::start(language, &relay.manifest, Duration::from_secs(2), false);
+            let refuse_all = async {
+                loop {
+                    relay.next().await.refuse(Failure { is_final: true, ..code.because("scripted") });
+                }
+            };
+            let resend = client.ask(format!("resend {} 1 {taker} 1", id_aged(Duration::ZERO)));
+            let answer = tokio::select! { it = resend => it, never = refuse_all => never };
+            check(&format!("resend that only gets {code:?}"), answer, Verdict::Unknown);
+        }
+        wrong
+    }))
+    .await;
+    assert_eq!(wrong.concat(), [""; 0]);
+}
+
+#[test]
+fn a_gateway_cannot_mark_as_final_what_may_pass() {
+    let marked = Vec::from_iter(Code::all().filter(|code| code.because("").for_good().is_final));
+    assert_eq!(marked, [Code::Malformed, Code::TooLarge, Code::Forbidden]);
+}
