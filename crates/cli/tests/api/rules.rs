@@ -80,13 +80,10 @@ async fn a_dry_run_gives_what_the_submission_then_does_and_changes_nothing() {
     // The rule is installed by the same request that calls it.
     let venues = [&opening[..], &set_up(), &[units(1), units(4)]].concat();
     for (caller, txs, before) in [(&operator, venues, "4"), (&broker, trials(), "12")] {
-        let dry_run = json!({"txs": txs, "dry_run": true, "legs": true});
-        // On busy cores even a small one can run out of its time.
-        let tried = until(async || match caller.post("/v1/transactions", dry_run.clone()).await {
-            Err(refused) if refused.0 == 413 => None,
-            answer => Some(answer.unwrap()),
-        });
-        let tried = tried.await;
+        let tried = caller
+            .post("/v1/transactions", json!({"txs": txs, "dry_run": true, "legs": true}))
+            .await
+            .unwrap();
         assert_eq!(operator.post("/v1/query", json!({"accounts": []})).await.unwrap()["seq"], before);
         let request = json!({"txs": txs, "stream": "real", "first": 1, "legs": true});
         let mut real = caller.post("/v1/transactions", request).await.unwrap()["results"].take();

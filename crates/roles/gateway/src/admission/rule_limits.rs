@@ -26,6 +26,7 @@ pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
 /// If calls can be struck, a broker that uses half of its bound earns room for two more with each quick one, up to
 /// so many. The whole then holds a quarter of 300,000 calls a second for as long as results are in time.
+/// A call is quick if the whole bound of such calls would take no longer than [`RISK_MAX`].
 const EARNED_CALLS_MAX: u32 = 7 * REQUEST_CALLS_MAX;
 /// The longest that the calls in flight can take, of a broker that has stalled the log, or to unvetted rules.
 pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
@@ -172,8 +173,10 @@ impl<Ticket> Admission<Ticket> {
             self.call_times.add(size.calls, rule_time, 0);
             let (earned, wanted) =
                 (&mut broker.record.earned_calls, broker.queued.calls + broker.sent.calls + size.calls);
-            if self.rules.can_be_struck && held_up <= RISK_MAX && 2 * wanted > REQUEST_CALLS_MAX + *earned {
-                *earned = (*earned + 2 * size.calls).min(EARNED_CALLS_MAX);
+            let raised = (*earned + 2 * size.calls).min(EARNED_CALLS_MAX);
+            let are_quick = held_up * (REQUEST_CALLS_MAX + raised) <= RISK_MAX * size.calls;
+            if self.rules.can_be_struck && are_quick && 2 * wanted > REQUEST_CALLS_MAX + *earned {
+                *earned = raised;
             }
         }
         if held_up > HOLDUP_MIN {

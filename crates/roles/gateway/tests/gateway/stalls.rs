@@ -271,6 +271,21 @@ fn only_a_broker_that_has_needed_more_in_a_venue_that_can_strike_gets_more_calls
     }
 }
 
+/// On a resolver with many cores, a small request of slow calls is soon over.
+#[test]
+fn slow_calls_earn_no_room_for_more_however_small_their_requests() {
+    for (size, rule_us) in [(256, 150), (256, 300), (256, 500), (256, 900), (16, 500), (16, SLOW_US)] {
+        let mut scene = trusting_scene(0);
+        scene.set_formats(Formats::V0_5);
+        (0..8_192 / size).for_each(|_| scene.call(0, 0, submit(1, transfers(BOND, rule_us, size))));
+        let unanswered = (0..2_000).map(|_| {
+            scene.step();
+            scene.model.borrow().unanswered()
+        });
+        assert_eq!(unanswered.max(), Some(2_048), "in requests of {size} calls of {rule_us} µs");
+    }
+}
+
 #[test]
 fn a_request_that_reaches_a_gateway_before_it_knows_the_rules_is_held_to_the_cap_on_calls() {
     let mut scene = trusting_scene(0);
