@@ -25,14 +25,17 @@ thread_local! {
     static SPARE_VALUES: Cell<Option<Box<Values>>> = const { Cell::new(None) };
 }
 
+/// Sets `spent` to what the call has paid for, however it ends.
 pub(crate) fn call(
     program: &Program,
     arguments: &Arguments,
     host: &mut dyn Host,
+    spent: &mut u64,
 ) -> Result<Returned, Failure> {
     // The start is paid for first, so that a call which cannot afford its memory does not make us build it.
     let cost_max = u64::from(arguments.cost_max);
-    let fuel = cost_max.checked_sub(program.start_cost()).ok_or(Failure::Cost)?;
+    let mut fuel = cost_max.checked_sub(program.start_cost()).ok_or(Failure::Cost)?;
+    *spent = program.start_cost();
     let mut instance = Instance {
         program,
         host,
@@ -45,9 +48,10 @@ pub(crate) fn call(
     let mut values = SPARE_VALUES.take().unwrap_or_else(|| {
         vec![0; size_of::<Values>() / size_of::<u64>()].try_into().expect("it has that length")
     });
-    let ending = run(&mut instance, &mut values, arguments, fuel);
+    let ending = run(&mut instance, &mut values, arguments, &mut fuel);
     SPARE_VALUES.set(Some(values));
-    ending.map(|(result, fuel_left)| Returned { result, cost: cost_max - fuel_left })
+    *spent = cost_max - fuel;
+    ending.map(|result| Returned { result, cost: cost_max - fuel })
 }
 
 /// What one call has besides its stack.
@@ -75,15 +79,17 @@ struct Machine<'a> {
     fuel: u64,
 }
 
-/// Gives what `check` returned, and the fuel that is left.
+/// Gives what `check` returned, and leaves the `fuel` that it did not need.
 fn run(
     instance: &mut Instance<'_>,
     values: &mut Values,
     arguments: &Arguments,
-    fuel: u64,
-) -> Result<(i64, u64), Failure> {
-    let mut machine = Machine { values, height: 0, base: 0, next_step: 0, frames: 0, fuel };
-    run_steps(&mut machine, instance, arguments).map_err(|failure| {
+    fuel: &mut u64,
+) -> Result<i64, Failure> {
+    let mut machine = Machine { values, height: 0, base: 0, next_step: 0, frames: 0, fuel: *fuel };
+    let ending = run_steps(&mut machine, instance, arguments);
+    *fuel = machine.fuel;
+    ending.map_err(|failure| {
         // Native code pays for a basic block on entry, and so may run out just before a trap. Both must give one cause.
         let rest = instance.program.steps[machine.next_step..].iter();
         let is_straight = |step: &&Step| {
@@ -102,7 +108,7 @@ fn run_steps(
     machine: &mut Machine<'_>,
     instance: &mut Instance<'_>,
     arguments: &Arguments,
-) -> Result<(i64, u64), Failure> {
+) -> Result<i64, Failure> {
     let program = instance.program;
     let (steps, labels) = (&program.steps[..], &program.labels[..]);
     for argument in arguments.in_order() {
@@ -118,7 +124,7 @@ fn run_steps(
                 machine.unwind(machine.base, results as usize);
                 machine.frames -= 1;
                 if machine.frames == 0 {
-                    return Ok((machine.pop() as i64, machine.fuel));
+                    return Ok(machine.pop() as i64);
                 }
                 (machine.next_step, machine.base) = instance.callers[machine.frames];
             }

@@ -40,5 +40,5 @@ pub fn explain(
     host: &mut dyn Host,
 ) -> Result<Result<Returned, Failure>, InvalidRule> {
     keelhaul_rules::validate(wasm)?;
-    Ok(interpreter::call(&lower::module(wasm), arguments, host))
+    Ok(interpreter::call(&lower::module(wasm), arguments, host, &mut 0))
 }

@@ -21,6 +21,7 @@ pub struct Runner {
     sandboxes: Sandboxes,
     evictions: u64,
     awaits_compiler: bool,
+    interpreted_cost: u64,
 }
 
 impl Runner {
@@ -42,9 +43,12 @@ impl Runner {
         let (rule, time_budget) =
             self.rules.entry(module.hash()).or_insert_with(|| (cache::get(module), TimeBudget::new()));
         rule.mark_used();
-        self.awaits_compiler = rule.code.get().is_none();
+        (self.awaits_compiler, self.interpreted_cost) = (rule.code.get().is_none(), 0);
         let Some(Some(code)) = rule.code.get().filter(|_| !time_budget.is_overrun()) else {
-            let run = Run::of(interpreter::call(&rule.program, arguments, host), arguments);
+            let run = Run::of(
+                interpreter::call(&rule.program, arguments, host, &mut self.interpreted_cost),
+                arguments,
+            );
             compiler::on_interpreted(rule, run.cost);
             return run;
         };
@@ -59,13 +63,21 @@ impl Runner {
             // The rule will ask the same again, and the host must hear each host call only once.
             let mut answers = answers.into_iter();
             let mut replay = |host_call| answers.next().or_else(|| host.answer(host_call));
-            Run::of(interpreter::call(&rule.program, arguments, &mut replay), arguments)
+            Run::of(
+                interpreter::call(&rule.program, arguments, &mut replay, &mut self.interpreted_cost),
+                arguments,
+            )
         })
     }
 
     /// Whether the last call was interpreted only because its rule had yet to be compiled.
     pub fn awaits_compiler(&self) -> bool {
         self.awaits_compiler
+    }
+
+    /// What the interpreter spent on the last call. Every trap is found there, so this is what a call cost before it trapped.
+    pub fn interpreted_cost(&self) -> u64 {
+        self.interpreted_cost
     }
 
     /// Waits until a rule is compiled, and says whether it runs as native code. Only measurements and tests need this.

@@ -4,8 +4,8 @@
 //! made in *passes*, one to a turn. Each begins at the first transaction on the state of that moment, takes the verdicts
 //! of earlier passes where they still hold, and runs a little more of the rules. The first to reach the end is the answer.
 //!
-//! Work is counted in units of a rule's cost. A dry run is cut short once it has taken both much time and much work.
-//! Time alone would blame it for a pause of the machine.
+//! Work is counted in units of a rule's cost. A dry run is cut short once it has taken both much processor time and much
+//! work. Time alone would blame it for a pause of the machine, so no clock has a say in its work.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,7 +15,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::{Io, api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, HostCall, ModuleHash, Run, Verdict, limits::COST_MAX};
+use keelhaul_rules::{Arguments, Failure, HostCall, ModuleHash, Run, Verdict, limits::COST_MAX};
 use keelhaul_state::State;
 
 use crate::overlay::{Changes, Overlay};
@@ -30,6 +30,8 @@ const DOUBLINGS_MAX: u32 = 3;
 /// For each account that a transaction names or goes through, and each byte of a rule that it installs.
 const ACCOUNT_WORK: u64 = 400;
 const MODULE_BYTE_WORK: u64 = 50;
+/// For catching a trap in native code.
+const FAILURE_WORK: u64 = 10_000;
 
 /// A call that an earlier pass made.
 struct Remembered {
@@ -100,17 +102,16 @@ impl<V: View> Rules<V> for MeteredRules<'_> {
         }
         let runner =
             if self.exact.rule(rule).is_some() { &mut *self.runner } else { &mut done.passing_runner };
-        let (began, mut answers) = (self.io.now(), Vec::new());
+        let (began, mut answers) = (self.io.processor_time(), Vec::new());
         let run = runner.run(rule.0, module, arguments, &mut |asked| {
             let given = answer(view, asked);
             answers.push((asked, given));
             Some(given)
         });
-        let time = self.io.now() - began;
-        done.time += time;
+        done.time += self.io.processor_time() - began;
         done.work += match run.verdict {
-            // A failed call counts as all of its `cost_max`, however soon it trapped. A unit takes about a nanosecond.
-            Verdict::Failed(_) => run.cost.min(time.as_nanos() as u64),
+            // Its cost is given as all of its `cost_max`, however soon it failed.
+            Verdict::Failed(failure) if failure != Failure::Cost => FAILURE_WORK + runner.interpreted_cost(),
             _ => run.cost,
         };
         done.calls.insert(place, Remembered { call, answers, verdict: run.verdict });
@@ -183,3 +184,6 @@ fn work_besides_rules(transaction: &Transaction) -> u64 {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

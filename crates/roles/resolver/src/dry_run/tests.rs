@@ -1,0 +1,68 @@
+use std::cell::Cell;
+
+use keelhaul_protocol::{Message, NodeId, Time};
+use keelhaul_state::Serial;
+
+use super::*;
+use crate::read_service::tests::parse;
+
+const TRAPS: u32 = 1;
+const NEVER_ENDS: u32 = 2;
+const TRAPS_LATE: u32 = 3;
+const RETURNS: u32 = 4;
+
+/// A machine that pauses whenever a clock is read. Like some virtual ones, it counts that as processor time.
+#[derive(Default)]
+struct Pausing(Cell<Time>);
+
+impl Io for Pausing {
+    fn now(&self) -> Time {
+        self.0.replace(self.0.get() + TIME_MAX)
+    }
+
+    fn send(&mut self, _: NodeId, _: Message) {}
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+/// How many calls with these quantities a dry run gets through.
+fn count_tried(quantities: &[u32]) -> usize {
+    let rule = format!(
+        r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $n i32)
+            (if (i64.eq (local.get 4) (i64.const {TRAPS})) (then (unreachable)))
+            (if (i64.eq (local.get 4) (i64.const {NEVER_ENDS})) (then (loop (br 0))))
+            (if (i64.eq (local.get 4) (i64.const {TRAPS_LATE})) (then
+                (loop (br_if 0 (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 1100000))))
+                (unreachable)))
+            (i64.const 0)))"#
+    );
+    let wasm = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, wat::parse_str(rule).unwrap());
+    let mut serial = Serial::new();
+    for line in [
+        r#"{"op":"open_accounts","first":1,"count":2,"broker":1}"#,
+        r#"{"op":"list_asset","asset":1,"symbol":"C","kind":"cash"}"#,
+        r#"{"op":"list_asset","asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":2,"price":1}"#,
+        r#"{"op":"issue","asset":2,"first":1,"amount":1000}"#,
+        &format!(r#"{{"op":"install_rule","rule":1,"wasm":"{wasm}"}}"#),
+        r#"{"op":"set_rule","asset":2,"rule":1}"#,
+    ] {
+        assert_eq!(serial.execute(&parse(line)).status, Status::Ok);
+    }
+    let call = |amount| parse(&format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#));
+    let calls = Vec::from_iter(quantities.iter().map(call));
+    let mut run = DryRun::new(BrokerId::VENUE, &calls.iter().collect(), false);
+    let (mut runner, io) = (Runner::new(), Pausing::default());
+    (0..100).find_map(|_| run.pass(serial.state(), &mut runner, &io)).unwrap().len()
+}
+
+#[test]
+fn a_pause_during_a_call_that_traps_does_not_cut_a_dry_run_short() {
+    assert_eq!(count_tried(&[TRAPS, NEVER_ENDS, RETURNS, TRAPS, TRAPS, RETURNS]), 6);
+}
+
+#[test]
+fn failed_calls_count_against_a_dry_run_by_what_they_have_spent() {
+    assert_eq!([NEVER_ENDS, TRAPS_LATE].map(|quantity| count_tried(&[quantity; 6])), [3, 3]);
+}
