@@ -13,12 +13,26 @@ const PAGE_LINES = 300;
 // For each account, the first transaction of the lines that were last shown. No later search need look before it.
 const starts = new Map();
 
+// A statement cannot span a time in which another broker carried the account. Then this gives a page from before that
+// time, and `returns` says where the account came back.
+async function pageOf(account, from, to, limit) {
+  const ask = (last) => call(`v1/accounts/${account}/statement?from=${from}&to=${last}&limit=${limit}`);
+  return ask(to).catch(async (error) => {
+    if (error.code !== "forbidden" || !error.next) throw error;
+    return { ...(await ask(error.next - 1)), returns: Number(error.next) };
+  });
+}
+
 // The API pages forwards only, so the latest lines are found by bisection. `before` holds the last lines before `low`,
 // and `after` all those after `high`.
 async function latestPage(account, end) {
   let [low, high, before, after] = [starts.get(account) ?? 1, end, [], []];
   for (let from = low; low <= high && after.length < LINES_SHOWN_MAX; from = Math.ceil((low + high) / 2)) {
-    const { lines, next } = await call(`v1/accounts/${account}/statement?from=${from}&to=${high}&limit=${PAGE_LINES}`);
+    const { lines, next, returns } = await pageOf(account, from, high, PAGE_LINES);
+    if (returns) {
+      starts.set(account, returns);
+      return latestPage(account, end);
+    }
     if (!next) [high, after] = [from - 1, [...lines, ...after]];
     else if (Number(next) > from && lines.length > 0) [low, before] = [Number(next), lines];
     else throw { code: "unavailable", message: "the archives are behind" };
@@ -35,13 +49,12 @@ function lineRow({ seq, time, kind, asset, amount, counterparty }) {
 }
 
 async function statement(account, end, from) {
-  const page = await (from === undefined
-    ? latestPage(account, end)
-    : call(`v1/accounts/${account}/statement?from=${from}&to=${end}&limit=${LINES_SHOWN_MAX}`));
+  const page = await (from === undefined ? latestPage(account, end) : pageOf(account, from, end, LINES_SHOWN_MAX));
   await learnSymbols(page.lines.map((line) => line.asset));
   const ways = [
     link(`account ${account} from 1`, "from the start"),
     ...(page.next ? [" · ", link(`account ${account} from ${page.next}`, "next lines")] : []),
+    ...(page.returns && !page.next ? [" · ", link(`account ${account} from ${page.returns}`, "since it came back from another broker")] : []),
     ...(from === undefined ? [] : [" · ", link(`account ${account}`, "latest")]),
   ];
   const headings = ["seq", "time (UTC)", "kind", "counterparty", "asset", "amount"];

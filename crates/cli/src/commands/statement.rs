@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use keelhaul_clearing::Date;
 use keelhaul_client::rpc::{Statement, StatementRequest};
+use keelhaul_protocol::api::{Code, Failure};
 
 use crate::{cluster::ClusterArgs, output::print};
 
@@ -24,7 +25,8 @@ pub struct Args {
     /// The last transaction [default: all that was acknowledged]
     #[arg(long, value_name = "SEQ")]
     to: Option<u64>,
-    /// Print the answer of `GET /v1/accounts/A/statement`, with all its pages joined into one
+    /// Print the answer of `GET /v1/accounts/A/statement`, with all its pages joined into one. If the account left
+    /// this broker and came back, there is one for each stretch
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -50,17 +52,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let assets = if args.json { Vec::new() } else { client.assets().await? };
         let symbols = assets.into_iter().map(|record| (record.asset, record.symbol)).collect();
         let (mut is_first, mut separator) = (true, "");
+        // Where the next statement begins, if the account leaves this broker and comes back.
+        let mut returns_at = None;
         loop {
-            let page = client.statement(request.clone()).await?;
+            let page = match client.statement(request.clone()).await {
+                Err(Failure { code: Code::Forbidden, next: Some(next), .. }) if returns_at.is_none() => {
+                    (request.to, returns_at) = (Some(next - 1), Some(next));
+                    continue;
+                }
+                page => page?,
+            };
             request.generation = None;
             print(&if args.json {
                 json(&page, is_first, &mut separator)?
             } else {
                 table(&page, is_first, &symbols)
             });
-            (request.from, is_first) = (page.next, false);
-            if page.next.is_none() {
-                return Ok(());
+            (request.from, is_first) = (page.next, page.next.is_none());
+            if is_first {
+                let Some(from) = returns_at.take() else { return Ok(()) };
+                (request.from, request.to, separator) = (Some(from), Some(to), "");
             }
         }
     })

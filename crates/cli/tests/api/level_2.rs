@@ -225,11 +225,10 @@ async fn entries_and_statements_belong_to_whoever_carried_the_account_at_the_tim
             json!([page["opening"], page["closing"], page["next"]]),
             json!([{"1": "999"}, {"1": "997"}, null])
         );
-        let page = statement(1, "").await.unwrap();
-        assert_eq!(
-            (column(&page["lines"], "amount"), number(&page["next"])),
-            (json!(["1000", "-1"]), first + 3)
-        );
+        let gap = assert_refused(statement(1, "").await, 403, "forbidden");
+        assert_eq!(gap["next"], first + 3);
+        let page = statement(1, &format!("to={}", first + 2)).await.unwrap();
+        assert_eq!((column(&page["lines"], "amount"), &page["next"]), (json!(["1000", "-1"]), &Value::Null));
         assert_eq!(
             column(&statement(1, &format!("from={}", first + 3)).await.unwrap()["lines"], "amount"),
             json!(["-4"])
@@ -243,6 +242,39 @@ async fn entries_and_statements_belong_to_whoever_carried_the_account_at_the_tim
         until(async || (number(&operator.get("/v1/status").await.unwrap()["stored"]) == last).then_some(()))
             .await;
     }
+}
+
+#[tokio::test]
+async fn every_statement_of_an_account_that_left_and_came_back_adds_up() {
+    let (venue, [operator, one, ..]) = depository().await;
+    let moved_to = |broker| json!({"op": "set_account", "account": 10, "broker": broker});
+    let day = |day| json!({"op": "set_date", "date": format!("2027-01-0{day}")});
+    let of_day = async |caller: &Caller, day| {
+        caller.get(&format!("/v1/accounts/10/statement?date=2027-01-0{day}")).await
+    };
+    // The 7th is a holiday.
+    operator.settles(json!([day(5), moved_to(2), day(6), transfer(30, 10, 50), day(8)])).await;
+    for day in 6..=9 {
+        assert_refused(of_day(&one, day).await, 403, "forbidden");
+    }
+    operator.settles(json!([moved_to(1), day(9), transfer(10, 11, 2)])).await;
+    for day in [4, 9] {
+        assert_eq!(of_day(&one, day).await.unwrap(), of_day(&operator, day).await.unwrap());
+    }
+    for day in [6, 7] {
+        assert_refused(of_day(&one, day).await, 403, "forbidden");
+    }
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(["statement", "10", "--as", "1", "--json", "--cluster"]).arg(venue.cluster.manifest_path());
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let printed =
+        serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>().map(Result::unwrap);
+    let figures = printed.map(|it| json!([it["opening"], column(&it["lines"], "amount"), it["closing"]]));
+    assert_eq!(
+        Value::from_iter(figures),
+        json!([[{}, ["1000"], {"1": "1000"}], [{"1": "1050"}, ["-2"], {"1": "1048"}]])
+    );
 }
 
 /// These tests settle by hand.

@@ -48,7 +48,13 @@ impl Moves {
         let first = (Seq(1), moves.first().map_or(carrier, |moved| moved.from));
         let starts = [first].into_iter().chain(moves.iter().map(|moved| (moved.seq, moved.to)));
         let ends = moves.iter().map(|moved| moved.seq).chain([Seq(u64::MAX)]);
-        starts.zip(ends).filter(|&((_, its), _)| its == broker).map(|((start, _), end)| start..=end).collect()
+        let mut tenures: Vec<RangeInclusive<Seq>> = Vec::new();
+        for ((start, _), end) in starts.zip(ends).filter(|&((_, its), _)| its == broker) {
+            // With no transaction between two stretches, the broker has missed nothing.
+            let adjoining = tenures.pop_if(|last| start.0 - 1 <= last.end().0);
+            tenures.push(adjoining.map_or(start, |last| *last.start())..=end);
+        }
+        tenures
     }
 }
 
@@ -68,4 +74,13 @@ fn an_account_that_leaves_a_broker_and_returns_is_its_own_in_two_stretches() {
     assert_eq!([4, 5, 8, 9].map(|seq| moves.broker(account, Seq(seq)).unwrap()), [one, two, two, one]);
     assert_eq!(moves.tenures(account, two, one), [Seq(1)..=Seq(5), Seq(9)..=Seq(u64::MAX)]);
     assert_eq!(moves.tenures(AccountId(8), two, one), []);
+}
+
+#[test]
+fn an_account_that_returns_with_the_next_transaction_was_its_brokers_throughout() {
+    let (account, [one, two]) = (AccountId(7), [BrokerId(1), BrokerId(2)]);
+    let all = [(5, one, two), (6, two, one)].map(|(seq, from, to)| Move { seq: Seq(seq), account, from, to });
+    let mut moves = Moves::default();
+    moves.extend(Seq(1)..=Seq(6), all.into_iter());
+    assert_eq!(moves.tenures(account, one, one), [Seq(1)..=Seq(u64::MAX)]);
 }

@@ -3,17 +3,18 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Date, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
-    history::{Line, STATEMENT_LINES_MAX, StatementQuery},
+    history::{Line, STATEMENT_LINES_MAX, StatementQuery, moment::MomentQuery},
     results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
 };
 
 use super::{reads::not_carried, status::executed};
 use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
+const ALL_TIME: RangeInclusive<Seq> = Seq(1)..=Seq(u64::MAX);
 const LINES_DEFAULT: u64 = 10_000;
 /// Listing the assets keeps a resolver as long as the largest query of an ordinary broker's does.
 const ASSETS_WORK: Work = Work::ReadingLatest(usize::MAX);
@@ -75,10 +76,59 @@ pub(super) async fn tenures(
 ) -> Result<Vec<RangeInclusive<Seq>>, Failure> {
     let (carrier, seq) = carrier(service, caller, account.0, Some(end)).await?;
     if caller.broker == BrokerId::VENUE {
-        return Ok(vec![Seq(1)..=Seq(u64::MAX)]);
+        return Ok(vec![ALL_TIME]);
     }
     fetch::learn_moves(service, seq).await?;
     Ok(service.directory().known().moves.tenures(account, carrier, caller.broker))
+}
+
+/// Narrows a statement to the time in which the caller carried the account. That must be one unbroken stretch, or its
+/// pages would not add up.
+async fn within_tenure(
+    service: &Service,
+    caller: &Caller,
+    query: StatementQuery,
+    end: Seq,
+) -> Result<StatementQuery, Failure> {
+    let StatementQuery { account, mut from, mut to, .. } = query;
+    let tenures = tenures(service, caller, account, end).await?;
+    if tenures.is_empty() {
+        return Err(not_carried(account.0));
+    }
+    if tenures == [ALL_TIME] {
+        return Ok(query);
+    }
+    if let Some(date) = query.date {
+        let close = async |date| {
+            let query = MomentQuery::Close { date, through: end };
+            let found = service.look_up(Lookup::Moment { reader: caller.broker, query }).await?;
+            Ok::<_, Failure>(found.unwrap_moment().unwrap_close().unwrap_or(end))
+        };
+        if date > Date::default() {
+            from = from.max(Seq(close(Date(date.0 - 1)).await?.0 + 1));
+        }
+        to = to.min(close(date).await?);
+    }
+    // An empty range still shows the balances after `to`.
+    let (first, last) = (from.min(to), to.max(Seq(1)));
+    let mut met = tenures.into_iter().filter(|it| first <= *it.end() && *it.start() <= last);
+    match (met.next(), met.next()) {
+        (Some(only), None) => {
+            Ok(StatementQuery { from: query.from.max(*only.start()), to: query.to.min(*only.end()), ..query })
+        }
+        (Some(earlier), Some(later)) => {
+            let (left, returned) = (*earlier.end(), *later.start());
+            let message = format!(
+                "this broker did not carry account {account} between transactions {left} and {returned}: ask for one \
+                 statement with `to` {left}, and another with `from` {returned}"
+            );
+            Err(Code::Forbidden.because(message).with_next(returned.0))
+        }
+        (None, _) => {
+            Err(Code::Forbidden
+                .because(format_args!("this broker did not carry account {account} at that time")))
+        }
+    }
 }
 
 pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
@@ -92,22 +142,10 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     // The past can be stated without a majority, but "everything acknowledged" cannot.
     let end = executed(&caller.service, wanted).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    // A page keeps within one stretch in which the caller carried the account.
-    let mut tenures =
-        tenures(service, caller, account, end).await?.into_iter().filter(|it| from <= *it.end());
-    let (began, ended) = tenures.next().ok_or_else(|| not_carried(account.0))?.into_inner();
-
+    let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
+    let query = within_tenure(service, caller, query, end).await?;
     caller.expect_items(limit as usize)?;
-    let query =
-        StatementQuery { account, from: from.max(began), to: wanted.min(end).min(ended), date, limit };
     let page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
-    if page.from < began {
-        return Err(Code::Forbidden.because(format_args!(
-            "this broker has carried account {account} only since transaction {began}"
-        )));
-    }
-    let resumes =
-        tenures.next().map(|it| *it.start()).filter(|&start| page.to == ended && start <= wanted.min(end));
     // An archive whose storing lags far behind may cover less than it was asked for.
     let stops_early = page.has_more || (date.is_none() && page.to < query.to);
     let line = |line: &Line| rpc::StatementLine {
@@ -126,7 +164,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
             opening: by_asset(&page.opening),
             lines: page.lines.iter().map(line).collect(),
             closing: by_asset(&page.closing),
-            next: stops_early.then_some(page.to.0 + 1).or(resumes.map(|seq| seq.0)),
+            next: stops_early.then_some(page.to.0 + 1),
         })
     })
     .await
