@@ -34,9 +34,14 @@ pub(crate) fn serial_pass(
     transactions: &[Transaction],
     switched_at: Option<Seq>,
 ) -> PassResult {
-    let is_undoable = state.catalog().rules_digest() != 0;
-    let mut exact =
-        Exact { state, journal, spent: 0, formats: Formats::V0_4, is_undoable, is_irreversible: false };
+    let mut exact = Exact {
+        state,
+        journal,
+        spent: 0,
+        formats: Formats::V0_4,
+        is_undoable: false,
+        is_irreversible: false,
+    };
     let (mut passed, mut prepared) =
         (PassResult { transactions: 0, needs_rule: false, irreversible: Seq(0) }, 0);
     for (place, transaction) in transactions.iter().enumerate() {
@@ -46,6 +51,7 @@ pub(crate) fn serial_pass(
         if place == prepared {
             prepared += exact.state.prepare(&transactions[place..]);
         }
+        exact.is_undoable = exact.state.catalog().rules_digest() != 0;
         let steps = transaction.operation.steps();
         verdicts.begin(Seq(first.0 + place as u64), steps);
         if switched_at.is_some_and(|at| at < verdicts.seq) {
@@ -68,7 +74,7 @@ pub(crate) fn serial_pass(
         }
         exact.spent += STEP_COST * u64::from(steps - 1);
         passed.transactions += 1;
-        if std::mem::take(&mut exact.is_irreversible) || !is_undoable {
+        if std::mem::take(&mut exact.is_irreversible) || !exact.is_undoable {
             passed.irreversible = verdicts.seq;
         }
     }

@@ -37,3 +37,26 @@ fn every_run_of_brokers_transactions_can_be_undone_and_then_executed_again() {
         assert!(undone > 1_000 && outcomes == Serial::new().execute_all(&log));
     }
 }
+
+#[test]
+fn what_follows_the_first_set_rule_in_the_same_step_can_be_undone() {
+    let wasm = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoaARgBAX8DQCAHQQFqIgdB8LLSAEkNAAtCAAs=";
+    let log = [
+        r#"{"op":"open_accounts","by":0,"first":1,"count":2,"broker":1}"#,
+        r#"{"op":"list_asset","by":0,"asset":1,"symbol":"C","kind":"cash"}"#,
+        r#"{"op":"list_asset","by":0,"asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":2,"price":1}"#,
+        r#"{"op":"issue","by":0,"asset":1,"first":1,"amount":100}"#,
+        &format!(r#"{{"op":"install_rule","by":0,"rule":1,"wasm":"{wasm}"}}"#),
+        r#"{"op":"set_rule","by":0,"asset":2,"rule":1}"#,
+        r#"{"op":"transfer","by":1,"from":1,"to":2,"asset":1,"amount":1}"#,
+        r#"{"op":"set_authority","by":1,"account":1,"broker":2,"allowed":true}"#,
+    ];
+    let log = log.map(|line| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap());
+    let mut engine = Engine::new(Workers::simulated(NonZero::<usize>::MIN, 0));
+    let (mut state, mut serial) = (State::genesis(Shard::WHOLE), Serial::new());
+    assert_eq!(engine.step(&mut state, Seq(1), &log, &[], Vec::new()).executed, log.len());
+    assert!(engine.can_undo_from(Seq(7)));
+    engine.undo(&mut state, 2);
+    serial.execute_all(&log[..6]);
+    assert!(state.writes().eq(serial.state().writes()));
+}
