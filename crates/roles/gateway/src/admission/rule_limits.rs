@@ -18,8 +18,9 @@ use tracing::warn;
 use super::{
     Admission, Reservation, THROTTLE_TIME,
     price::{Size, called_assets},
+    submission_of,
 };
-use crate::call::Submission;
+use crate::{call::Submission, job::Job};
 
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
@@ -30,6 +31,9 @@ const GROUP_CALLS_MAX: u32 = 16;
 const EARNED_CALLS_MAX: u32 = 7 * REQUEST_CALLS_MAX;
 /// The longest that the calls in flight can take, of a broker that has stalled the log, or to unvetted rules.
 pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
+/// For so long after one of its requests is struck, the venue may have one part in so many of the calls in flight that it had then.
+const VENUE_PENALTY: Duration = Duration::from_secs(100);
+const STRUCK_CALLS_DIVISOR: u32 = 4;
 const PENALTY_MAX: Duration = Duration::from_secs(24 * 3_600);
 
 /// What a gateway knows of one broker's calls.
@@ -45,9 +49,16 @@ pub(super) struct Record {
     distrusted_until: Time,
     /// It may still send one group at a time, as a group cannot be split. But not until then, if one has been slow.
     groups_barred_until: Time,
+    /// The venue is not throttled, so this is how its struck requests get through in pieces: a bound on calls, and its end.
+    bound_after_strike: (u32, Time),
 }
 
 impl Record {
+    fn calls_max_after_strike(&self, now: Time) -> Option<u32> {
+        let (calls, until) = self.bound_after_strike;
+        (now < until).then_some(calls)
+    }
+
     /// Whether calls that can take this long may be in flight, if `next` is among them, and perhaps `is_alone`.
     fn allows(&self, worst: Duration, next: Size, is_alone: bool, now: Time) -> bool {
         now >= self.distrusted_until
@@ -69,6 +80,10 @@ impl<Ticket> Admission<Ticket> {
         };
         let (mut size, mut demands) = (Size::EMPTY_REQUEST, Demands::default());
         let mut is_bulk = is_venues && submission.transactions.len() > 1;
+        let calls_max = broker
+            .record
+            .calls_max_after_strike(now)
+            .filter(|_| !submission.transactions.iter().any(|it| it.operation.is_venue_only()));
         for (fits, transaction) in (0..).zip(submission.transactions.iter()) {
             demands.add(&transaction);
             if !demands.fit() {
@@ -86,7 +101,9 @@ impl<Ticket> Admission<Ticket> {
             if is_venues {
                 is_bulk &= transaction.movements().is_empty();
                 size.risk = Duration::ZERO;
-
+                if fits > 0 && calls_max.is_some_and(|max| size.calls > max) {
+                    return Err(too_large(fits));
+                }
                 continue;
             }
             let is_too_slow = broker.call_times.price(size) > price_max;
@@ -143,6 +160,9 @@ impl<Ticket> Admission<Ticket> {
             false => sent.calls > 0 && sent.calls + next.calls > GROUP_CALLS_MAX && now > record.calls_due,
         };
         is_mispriced
+            || record
+                .calls_max_after_strike(now)
+                .is_some_and(|max| sent.calls > 0 && sent.calls + next.calls > max)
             || (id != BrokerId::VENUE && !record.allows(sent.worst + next.worst, next, sent.calls == 0, now))
     }
 
@@ -185,6 +205,21 @@ impl<Ticket> Admission<Ticket> {
         if held_up > RISK_MAX && size.calls <= GROUP_CALLS_MAX {
             let record = &mut self.brokers[id].record;
             record.groups_barred_until = record.distrusted_until;
+        }
+    }
+
+    /// Takes in that a job was struck, before it is [finished](Self::finish). The resolvers name a broker themselves.
+    pub fn on_struck(&mut self, job: &Job<Ticket>, now: Time) {
+        if submission_of(job).broker != BrokerId::VENUE {
+            return;
+        }
+        let venue = &mut self.brokers[BrokerId::VENUE];
+        // All that it has in flight are struck together, and must lower the bound only once.
+        if job.admitted_at + VENUE_PENALTY >= venue.record.bound_after_strike.1 {
+            let calls = (venue.sent.calls / STRUCK_CALLS_DIVISOR).max(GROUP_CALLS_MAX);
+            venue.record.bound_after_strike = (calls, now + VENUE_PENALTY);
+            // What waits must be sized again.
+            self.rules.version = self.rules.version.wrapping_add(1);
         }
     }
 

@@ -213,6 +213,9 @@ impl<Ticket> Gateway<Ticket> {
                 Task::Submit { .. } | Task::SetKey(..) | Task::FileRun(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");
                     let usage = usages.next().unwrap_or_default();
+                    if disposition == Disposition::Struck {
+                        self.admission.on_struck(&job, now);
+                    }
                     self.admission.finish(
                         &mut job,
                         matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),

@@ -409,3 +409,30 @@ fn a_broker_that_has_held_up_the_log_may_send_one_group_at_a_time_until_one_is_s
     let refusal = scene.ask(0, group(3, 1)).unwrap_err();
     assert_eq!((refusal.code, refusal.share), (Code::Overloaded, Some(Share::Execution)));
 }
+
+#[test]
+fn a_struck_request_of_the_venues_comes_back_in_ever_smaller_pieces_and_one_at_a_time() {
+    let mut scene = trusting_scene(0);
+    scene.set_formats(Formats::V0_5);
+    let calls = |count| submit(0, transfers(BOND, 100, count));
+    scene.model.borrow_mut().strikes = true;
+    for (count, fits) in [(4_000, 1_000), (1_000, 250)] {
+        assert_eq!(scene.ask(0, calls(count)).unwrap_err().share, Some(Share::Execution));
+        assert_eq!(scene.ask(0, calls(count)).unwrap_err().fits, Some(fits));
+    }
+    scene.model.borrow_mut().strikes = false;
+
+    (0..4).for_each(|_| scene.call(0, 0, calls(250)));
+    let mut replies = Vec::new();
+    for _ in 0..1_000 {
+        replies.extend(scene.step().into_iter().map(|(_, reply)| reply.unwrap()));
+        assert!(scene.model.borrow().unanswered() <= 250);
+    }
+    assert_eq!(replies.len(), 4);
+
+    scene.ask(0, submit(0, transfers(CASH, 1, 4_000))).expect("payments call no rule");
+    let with_price = Vec::from_iter(transfers(BOND, 1, 4_000).iter().chain([crate::marked(1)]));
+    scene.ask(0, submit(0, with_price.iter().collect())).expect("this cannot be struck");
+    scene.world.run_for(ms(100_000));
+    scene.ask(0, calls(1_000)).expect("the bound has ended");
+}
