@@ -3,11 +3,10 @@
 //! The caller drives the engine one [step](Engine::step) at a time, and handles its messages in between. It gets
 //! the results in *runs*, whose lengths it chooses: a resolver asks for one run for each entry of the log.
 
-use std::{cell::Cell, time::Duration};
+use std::time::Duration;
 
 use keelhaul_clearing::{Packed, Seq, Transaction, Write};
 use keelhaul_protocol::speculation::{Key, Trace};
-use keelhaul_rules::worst_case_time;
 use keelhaul_state::State;
 
 use crate::{
@@ -15,8 +14,9 @@ use crate::{
     journal::{Executed, Journal, Packers, Packing},
     lookahead::{self, Call, Walk},
     serial_pass::serial_pass,
+    timed_runner::{RuleRun, TimedRunner},
     traces::Traces,
-    verdicts::{BUDGET, PAUSE_COST, RuleCall, RuleRun, Source, TimedRunner, Verdicts},
+    verdicts::{BUDGET, PAUSE_COST, RuleCall, Source, Verdicts},
     workers::{Job, Workers},
 };
 
@@ -30,15 +30,6 @@ const LOOKAHEAD_MAX: usize = 512;
 
 /// Calls that take longer are about to be struck, and running several at once would only make a step longer.
 const LOOKAHEAD_CALL_TIME_MAX: Duration = Duration::from_millis(50);
-
-thread_local! {
-    static ARE_CALLS_SLOW: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Simulated workers have no clock, so their calls take no time. With this, those on this thread take as long as they can.
-pub fn simulate_slow_calls(are_slow: bool) {
-    ARE_CALLS_SLOW.set(are_slow);
-}
 
 /// Running totals of what the engine has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -112,9 +103,11 @@ pub struct Engine {
 impl Engine {
     /// An engine that has executed nothing.
     pub fn new(workers: Workers) -> Self {
+        let worker_state =
+            |_| WorkerState { runner: TimedRunner::new(workers.are_simulated()), ..WorkerState::default() };
         Self {
             traces: Traces::default(),
-            worker_states: (0..workers.count()).map(|_| WorkerState::default()).collect(),
+            worker_states: (0..workers.count()).map(worker_state).collect(),
             workers,
             switched_at: None,
             may_be_struck: false,
@@ -249,11 +242,6 @@ impl Engine {
         self.runs.clear();
         self.worker_states.iter_mut().for_each(|worker| self.runs.append(&mut worker.runner.runs));
         self.runs.sort_by_key(|run| run.seq);
-        if self.workers.are_simulated() {
-            self.runs
-                .iter_mut()
-                .for_each(|run| run.time = worst_case_time(run.cost as u32) * ARE_CALLS_SLOW.get().into());
-        }
         if !self.runs.is_empty() {
             self.are_calls_slow = self.runs.iter().all(|run| run.time > LOOKAHEAD_CALL_TIME_MAX);
         }

@@ -18,8 +18,9 @@ use keelhaul_state::State;
 
 use crate::{
     forecast::{Expected, Forecast, GUESS, Moment},
+    timed_runner::TimedRunner,
     traces::{Cursor, Traces},
-    verdicts::{BUDGET, PAUSE_COST, TimedRunner},
+    verdicts::{BUDGET, PAUSE_COST},
 };
 
 /// A call that has no valid trace.
@@ -115,7 +116,7 @@ fn charged_balances(state: &State, movement: &Movement) -> Option<[Key; 2]> {
 }
 
 impl Call {
-    /// Runs the rule on what the state is expected to be at its turn, and returns what that cost.
+    /// Runs the rule on what the state is expected to be at its turn, and returns the work that this took.
     pub fn run(&mut self, state: &State, forecast: &Forecast, runner: &mut TimedRunner) -> u64 {
         let view = forecast.at(state, self.moment);
         let mut read_set = ReadSet::new();
@@ -126,7 +127,7 @@ impl Call {
         };
         let Self { seq, rule, arguments, .. } = *self;
         let module = state.rule(rule).expect("an asset's rule is installed");
-        let run = runner.run(seq, rule, module, &arguments, &mut host);
+        let (run, work) = runner.run(seq, rule, module, &arguments, &mut host);
         let mut exact_reads = Vec::from_iter(read_set.iter().filter_map(|&(question, _)| match question {
             HostCall::Balance { account, asset } => Some((AccountId(account as u32), AssetId(asset as u32))),
             _ => None,
@@ -138,7 +139,7 @@ impl Call {
             let (module, Run { verdict, cost }) = (module.hash(), run);
             self.trace = Some(Trace { seq, rule, module, arguments, read_set, verdict, cost });
         }
-        run.cost
+        work
     }
 }
 

@@ -1,14 +1,12 @@
 //! Where a rule's verdict comes from: a valid trace if there is one, and otherwise running the rule.
 
-use std::time::{Duration, Instant};
-
 use keelhaul_clearing::{AssetId, RuleId, Rules, Seq, View, answer};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
-use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Host, HostCall, Module, Run, Verdict};
+use keelhaul_rules::{Arguments, HostCall, Run, Verdict};
 
 use crate::{
     conflict::Conflict,
+    timed_runner::TimedRunner,
     traces::{Cursor, Traces},
 };
 
@@ -18,8 +16,6 @@ pub(crate) const BUDGET: u64 = 4_000_000;
 /// A transaction whose calls have cost this much in one step runs no more of them. It is deferred, and goes on from their
 /// traces. So a step takes about as long as one call at worst, and not as sixteen.
 pub(crate) const PAUSE_COST: u64 = 2 * BUDGET;
-/// How many times as long a rule takes until it is compiled.
-const INTERPRETER_SLOWNESS: u32 = 20;
 /// What it costs to look at one account or to answer one question, counted in a rule's instructions.
 pub(crate) const LOOKUP_COST: u64 = 100;
 
@@ -42,47 +38,6 @@ pub struct RuleCall {
     pub source: Source,
 }
 
-/// One call that ran on this node, whether or not its verdict was then needed.
-#[derive(Clone, Copy, Debug)]
-pub struct RuleRun {
-    /// The transaction that made the call.
-    pub seq: Seq,
-    /// The rule.
-    pub rule: RuleId,
-    /// What it cost.
-    pub cost: u64,
-    /// How long it took, or would have if the compiler had been done with the rule. No result depends on it.
-    pub time: Duration,
-}
-
-/// A runner that times its calls.
-#[derive(Default)]
-pub(crate) struct TimedRunner {
-    runner: Runner,
-    pub runs: Vec<RuleRun>,
-}
-
-impl TimedRunner {
-    pub fn run(
-        &mut self,
-        seq: Seq,
-        rule: RuleId,
-        module: &Module,
-        arguments: &Arguments,
-        host: &mut dyn Host,
-    ) -> Run {
-        let began = Instant::now();
-        let run = self.runner.run(rule.0, module, arguments, host);
-        let time = if self.runner.awaits_compiler() {
-            began.elapsed() / INTERPRETER_SLOWNESS
-        } else {
-            began.elapsed()
-        };
-        self.runs.push(RuleRun { seq, rule, cost: run.cost, time });
-        run
-    }
-}
-
 /// Where a verdict came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -101,6 +56,7 @@ pub(crate) struct Verdicts<'a> {
     calls: &'a mut Vec<RuleCall>,
     /// What has run for the present transaction, if that may make several calls.
     unfinished: &'a mut Vec<Trace>,
+    unfinished_work: u64,
     has_several_calls: bool,
     /// What the pass may spend.
     pub budget: u64,
@@ -130,6 +86,7 @@ impl<'a> Verdicts<'a> {
             runner,
             calls,
             unfinished,
+            unfinished_work: 0,
             has_several_calls: false,
             budget,
             seq: Seq(0),
@@ -142,13 +99,13 @@ impl<'a> Verdicts<'a> {
     /// Moves on to a transaction that has so many members or items.
     #[inline]
     pub fn begin(&mut self, seq: Seq, steps: u32) {
-        (self.seq, self.has_several_calls) = (seq, steps > 1);
+        (self.seq, self.has_several_calls, self.unfinished_work) = (seq, steps > 1, 0);
         self.unfinished.clear();
     }
 
     /// Whether the present transaction may run no more calls in this step.
     pub fn is_paused(&self) -> bool {
-        self.unfinished.iter().map(|trace| trace.cost).sum::<u64>() > PAUSE_COST / BUDGET * self.budget
+        self.unfinished_work > PAUSE_COST / BUDGET * self.budget
     }
 }
 
@@ -167,13 +124,14 @@ impl<V: View> Rules<V> for Verdicts<'_> {
                     }
                     Some(answer)
                 };
-                let run @ Run { verdict, cost } = self.runner.run(seq, rule, module, arguments, &mut host);
+                let (Run { verdict, cost }, work) = self.runner.run(seq, rule, module, arguments, &mut host);
                 if self.has_several_calls {
                     let (module, arguments) = (module.hash(), *arguments);
                     self.unfinished.push(Trace { seq, rule, module, arguments, read_set, verdict, cost });
+                    self.unfinished_work += work;
                 }
-                self.spent += run.cost;
-                (run.verdict, run.cost)
+                self.spent += work;
+                (verdict, cost)
             }
             None => {
                 self.is_deferred = true;

@@ -4,7 +4,9 @@
 //! found on, and the resolver uses it only where the exact state has the same module and gives the same answers.
 
 use bytes::{Buf, BufMut, Bytes};
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Row, RuleId, Seq, Transaction};
+use keelhaul_clearing::{
+    Account, AccountId, Amount, AssetId, BrokerId, Packed, Row, RuleId, Seq, Transaction,
+};
 use keelhaul_rules::{Arguments, HostCall, ModuleHash, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -33,7 +35,20 @@ pub struct Trace {
     pub cost: u64,
 }
 
+/// For how long one transaction's calls kept an executor from other work, by its processors' clocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CallTime {
+    /// The transaction.
+    pub seq: Seq,
+    /// Its `by`. After a strike, another broker's may have the same number.
+    pub by: BrokerId,
+    /// The time.
+    pub us: u32,
+}
+
 /// Traces in sequence order. Each is its length in two bytes, and then its encoding.
+///
+/// An executor puts [`CallTime`]s before them, in the same way. Those are shorter than any trace, so a reader that does not know them skips them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackedTraces {
     last: Seq,
@@ -55,6 +70,28 @@ impl PackedTraces {
         })
     }
 
+    /// The same traces, with these times before them.
+    #[must_use]
+    pub fn with_times(self, times: &[CallTime]) -> Self {
+        if times.is_empty() {
+            return self;
+        }
+        let mut bytes = Vec::new();
+        times.iter().for_each(|time| put_entry(&mut bytes, time));
+        bytes.extend_from_slice(&self.bytes);
+        Self { bytes: bytes.into(), ..self }
+    }
+
+    /// Takes apart what [`Self::with_times`] has joined.
+    pub fn split_times(&self) -> (Self, Vec<CallTime>) {
+        let (mut bytes, mut times) = (self.bytes.clone(), Vec::new());
+        for encoding in self.encodings().take_while(|it| it.len() < size_of::<ModuleHash>()) {
+            bytes.advance(size_of::<u16>() + encoding.len());
+            times.extend(postcard::from_bytes::<CallTime>(encoding));
+        }
+        (Self { last: self.last, bytes }, times)
+    }
+
     /// Decodes them. An executor runs code that nobody trusts, so what it sends may be anything. A trace that cannot
     /// be read is as good as none: the resolver runs that rule itself.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
@@ -63,16 +100,19 @@ impl PackedTraces {
     }
 }
 
+fn put_entry(bytes: &mut Vec<u8>, entry: &impl Serialize) {
+    bytes.put_u16_le(0);
+    let start = bytes.len();
+    *bytes = postcard::to_extend(entry, std::mem::take(bytes)).expect("encoding into memory cannot fail");
+    let length = u16::try_from(bytes.len() - start).expect("a rule asks too few questions to fill 64 KiB");
+    bytes[start - size_of::<u16>()..start].copy_from_slice(&length.to_le_bytes());
+}
+
 impl<T: std::borrow::Borrow<Trace>> FromIterator<T> for PackedTraces {
     fn from_iter<I: IntoIterator<Item = T>>(traces: I) -> Self {
-        let (mut last, mut bytes, mut encoding) = (Seq(0), Vec::new(), Vec::new());
+        let (mut last, mut bytes) = (Seq(0), Vec::new());
         for trace in traces {
-            encoding.clear();
-            encoding =
-                postcard::to_extend(trace.borrow(), encoding).expect("encoding into memory cannot fail");
-            bytes
-                .put_u16_le(encoding.len().try_into().expect("a rule asks too few questions to fill 64 KiB"));
-            bytes.extend_from_slice(&encoding);
+            put_entry(&mut bytes, trace.borrow());
             last = trace.borrow().seq;
         }
         Self { last, bytes: bytes.into() }

@@ -25,6 +25,7 @@ mod runner;
 mod sandbox;
 mod space;
 mod step;
+mod timing;
 mod unpaid;
 mod watchdog;
 
@@ -32,6 +33,7 @@ pub use compiler::{is_compiling, prepare};
 pub use isolation::{COMPILER_ENVIRONMENT, compile_in_children, serve_compilation};
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};
 pub use runner::Runner;
+pub use timing::Timed;
 
 /// Makes one call in the interpreter, which can say why a call failed.
 pub fn explain(

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction, call_rules};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
-    speculation::{Cell, Chunk, ChunkHeader, Key, SpeculationMessage, Trace, Traces},
+    speculation::{CallTime, Cell, Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage, Trace, Traces},
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::HostCall;
@@ -32,11 +32,15 @@ const OVERRUN_MIN: Duration = Duration::from_millis(100);
 const OVERRUN_UNIT_NS: u64 = 2;
 /// A slice is longer when more threads must be woken for it, up to this many times.
 const SLICES_MAX: usize = 3;
+/// The resolvers are told the time of a transaction whose calls take this long. A broker cannot have enough quicker ones in flight for a stall.
+const REPORTED_TIME_MIN: Duration = Duration::from_micros(50);
 
 /// What all of an executor's chunk runs share.
 #[derive(Default)]
 pub(crate) struct RunContext {
     pub workers: Workers<Worker>,
+    /// Whether calls are timed. A simulation's are not.
+    pub has_clock: bool,
     pub access_patterns: AccessPatterns,
     pub next_fetch: u64,
     pub counts: Counts,
@@ -52,6 +56,7 @@ pub(crate) struct Worker {
     missed: Vec<Missed>,
     rule_cost: u64,
     second_runs: u32,
+    times: Vec<CallTime>,
 }
 
 /// A transaction that read what was not there, and must run again.
@@ -92,6 +97,7 @@ pub(crate) struct ChunkRun {
     fetches: BTreeMap<u64, Packed<Key>>,
     hedge_at: Time,
     traces: Vec<Trace>,
+    times: Vec<CallTime>,
     busy: Duration,
     repeated: u32,
 }
@@ -122,6 +128,7 @@ impl ChunkRun {
             fetches: BTreeMap::new(),
             hedge_at: Time::ZERO,
             traces: Vec::with_capacity(chunk.transactions.len()),
+            times: Vec::new(),
             busy: Duration::ZERO,
             repeated: 0,
         };
@@ -225,11 +232,14 @@ impl ChunkRun {
         context.workers.share(
             threads,
             &mut todo,
-            |worker, place| self.run_one(place, catalog, worker),
+            |worker, place| self.run_one(place, catalog, context.has_clock, worker),
             has_time,
         );
         context.counts.speculated += (todo.start - self.todo.start) as u64;
         (self.todo, self.busy) = (todo, self.busy + spent);
+        if context.has_clock {
+            self.gather_times(&mut context.workers.each[..threads], io.now() - began);
+        }
         for worker in &mut context.workers.each[..threads] {
             self.traces.append(&mut worker.traces);
             context.counts.rule_cost += std::mem::take(&mut worker.rule_cost);
@@ -248,7 +258,8 @@ impl ChunkRun {
         }
         let mut in_order = Vec::from_iter(&self.traces);
         in_order.sort_by_key(|trace| trace.seq);
-        let (traces, busy_us) = (in_order.into_iter().collect(), self.busy.as_micros() as u32);
+        let traces = PackedTraces::from_iter(in_order).with_times(&self.times);
+        let busy_us = self.busy.as_micros() as u32;
         let done = Traces { header: self.header, traces, busy_us, repeated: self.repeated };
         for &resolver in &self.audience {
             io.send(resolver, SpeculationMessage::Traces(done.clone()).into());
@@ -256,17 +267,34 @@ impl ChunkRun {
         true
     }
 
-    fn run_one(&self, place: usize, catalog: &Catalog, worker: &mut Worker) {
-        let Worker { runner, scratch, traces, missed, rule_cost, second_runs } = worker;
+    /// Calls that ran side by side share the time that has `elapsed`.
+    fn gather_times(&mut self, workers: &mut [Worker], elapsed: Duration) {
+        let total_us: f32 = workers.iter().flat_map(|worker| &worker.times).map(|time| time.us as f32).sum();
+        let share = (elapsed.as_micros() as f32 / total_us).min(1.0);
+        let times = workers.iter_mut().flat_map(|worker| worker.times.drain(..));
+        self.times.extend(times.map(|time| CallTime { us: (time.us as f32 * share) as u32, ..time }));
+    }
+
+    fn run_one(&self, place: usize, catalog: &Catalog, is_timed: bool, worker: &mut Worker) {
+        let Worker { runner, scratch, traces, missed, rule_cost, second_runs, times } = worker;
         let (&(seq, ref transaction), kept) = (&self.transactions[place], traces.len());
         let later = &self.predictions[self.predictions.partition_point(|&(it, ..)| it < seq)..];
         let own = later.iter().take_while(|&&(it, ..)| it == seq).map(|&(_, key, cell)| (key, cell));
         let mut view = SpeculativeView::new(catalog, &self.known, seq, own, scratch);
-        call_rules(
-            transaction,
-            &mut view,
-            &mut Tracer { runner, seq, doubts: &self.doubts, second_runs, traces },
-        );
+        let mut calls = |runner: &mut Runner| {
+            call_rules(
+                transaction,
+                &mut view,
+                &mut Tracer { runner, seq, doubts: &self.doubts, second_runs, traces },
+            );
+        };
+        if !is_timed {
+            calls(runner);
+        } else if let ((), timed) = runner.timed(calls)
+            && timed.own >= REPORTED_TIME_MIN
+        {
+            times.push(CallTime { seq, by: transaction.by, us: timed.own.as_micros() as u32 });
+        }
         *rule_cost += traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
         let misses = view.into_misses();
         if !misses.is_empty() && self.passes < PASSES_MAX {

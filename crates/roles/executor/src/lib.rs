@@ -84,11 +84,12 @@ impl Executor {
         self
     }
 
-    /// Has large chunks run on all the cores that this process may use, up to 8.
+    /// Has large chunks run on all the cores that this process may use, up to 8, and has their calls timed.
     pub fn with_rule_threads(mut self) -> std::io::Result<Self> {
         const CORES_MAX: NonZero<usize> = NonZero::new(8).unwrap();
         let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
         self.context.workers = Workers::new(cores.min(CORES_MAX))?;
+        self.context.has_clock = true;
         Ok(self)
     }
 

@@ -33,6 +33,8 @@ struct TestIo {
     chunks_done: Vec<Seq>,
     /// And of each that was claimed.
     claimed: Vec<Seq>,
+    /// The transactions whose times were sent.
+    timed: Vec<Seq>,
     /// The archives that were asked for a checkpoint.
     asked_for_checkpoint: Vec<NodeId>,
 }
@@ -45,6 +47,7 @@ impl Io for TestIo {
     fn send(&mut self, to: NodeId, message: Message) {
         if let Message::Speculation(SpeculationMessage::Traces(traces)) = &message {
             self.chunks_done.push(traces.header.first);
+            self.timed.extend(traces.traces.split_times().1.iter().map(|time| time.seq));
         }
         if let Message::Speculation(SpeculationMessage::Claim(header)) = &message {
             self.claimed.push(header.first);
@@ -287,4 +290,19 @@ fn a_chunk_is_claimed_unless_it_is_short_and_starts_at_once() {
         while executor.advance(&mut io).unwrap() == Time::ZERO {}
     }
     assert_eq!(io.claimed, [Seq(3), Seq(5)]);
+}
+
+#[test]
+fn the_resolvers_are_told_what_slow_calls_took() {
+    let (mut executor, mut io) = (executor().with_rule_threads().unwrap(), TestIo::default());
+    load(&mut executor, Shard::WHOLE, venue(), &mut io);
+    // It counts to 1,350,000.
+    let install = br#"{"op":"install_rule","by":0,"rule":99,
+        "wasm":"AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoaARgBAX8DQCAHQQFqIgdB8LLSAEkNAAtCAAs="}"#;
+    let install = keelhaul_clearing::json::parse(install, None).unwrap().operation;
+    let [_, call] = calls_to_a_rule();
+    let chunk = chunk(1, &[install, Operation::set_rule(BOND, RuleId(99), Amount(1)), call]);
+    executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk).into(), &mut io).unwrap();
+    while executor.advance(&mut io).unwrap() <= io.now() {}
+    assert_eq!(io.timed, [Seq(3)]);
 }

@@ -121,6 +121,10 @@ impl Resolver {
     /// Executes and finishes entries until `deadline`. True if it got anything done.
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
         let executors = self.dispatcher.executor_pool().usable();
+        let times = std::mem::take(&mut self.validator.usage.call_times);
+        if !times.is_empty() && self.pipeline.finished() >= self.strikes.roster.stood {
+            self.strikes.debts.count_executors_times(&times, executors, &self.pipeline, io.now());
+        }
         let mut worked = false;
         loop {
             // With no room for blocks nothing is executed, but entries are still taken in, so that keys can be revoked.
@@ -216,7 +220,7 @@ impl Resolver {
     fn on_heartbeat_timer(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
-        self.strikes.debts.review(io);
+        self.strikes.debts.review(now);
         let trimmed = self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, status)| status.durable),
             self.archive_watch.is_helped,

@@ -12,7 +12,7 @@ use keelhaul_clearing::{Outcome, Packed, Seq, Status};
 use keelhaul_engine::{RuleCall, Source};
 use keelhaul_protocol::{
     results::{Disposition, RequestUsage},
-    speculation::{PackedTraces, Traces},
+    speculation::{CallTime, PackedTraces, Traces},
 };
 use keelhaul_rules::worst_case_time;
 
@@ -73,11 +73,14 @@ pub(crate) struct UsageMeter {
     work: VecDeque<ChunkWork>,
     /// The transactions that have called a rule, in order, until their bundles are finished.
     spent: VecDeque<(Seq, Spent)>,
+    /// What executors have reported since the debts were last counted.
+    pub call_times: Vec<CallTime>,
 }
 
 impl UsageMeter {
     pub fn on_traces(&mut self, Traces { header, traces, busy_us, .. }: &Traces) {
-        let busy = Duration::from_micros((*busy_us).into());
+        let (busy, (traces, times)) = (Duration::from_micros((*busy_us).into()), traces.split_times());
+        self.call_times.extend(times);
         let is_blocking = busy > CHUNK_SLACK + Duration::from_nanos(header.cost);
         // Decoding is too costly to do for every chunk, and one that took the expected time had about the expected cost.
         let cost = if is_blocking { traces.iter().map(|trace| trace.cost).sum() } else { header.cost };
@@ -86,7 +89,7 @@ impl UsageMeter {
         self.chunks.insert(place, ChunkSpeed { seqs: header.first..=header.last, unit_seconds, is_blocking });
         self.chunks.truncate(CHUNKS_MAX);
         if busy >= WASTE_MIN * header.count {
-            let (seqs, traces) = (header.first..=header.last, traces.clone());
+            let seqs = header.first..=header.last;
             let place = self.work.partition_point(|chunk| *chunk.seqs.start() <= header.first);
             self.work.insert(place, ChunkWork { seqs, busy, traces, calls: OnceCell::new() });
             self.work.truncate(CHUNKS_MAX);

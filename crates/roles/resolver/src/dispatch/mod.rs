@@ -299,13 +299,13 @@ impl Dispatcher {
         self.on_claim(executor, *header, executed, now);
         let mut is_used = false;
         let busy = Duration::from_micros(returned.busy_us.into());
+        let (all, _) = returned.traces.split_times();
         for flight in self.flights.served_by(header, self.id).filter(|flight| flight.traces.is_none()) {
             if let Some(place) = flight.attempts.iter().position(|attempt| attempt.executor == executor) {
                 self.sender.pool.on_returned(flight.attempts.swap_remove(place), header.cost, busy, now);
             }
             let is_whole = flight.range() == (header.first..=header.last);
-            let traces =
-                if is_whole { returned.traces.clone() } else { clip(&returned.traces, flight.range()) };
+            let traces = if is_whole { all.clone() } else { clip(&all, flight.range()) };
             match &flight.unconfirmed {
                 _ if !self.settings.cross_check => flight.traces = Some(traces),
                 Some((author, earlier)) if *author != executor => {

@@ -6,8 +6,10 @@
 //! A debt need not be run up in full. If a broker's first calls cost far more than usual, or have begun to depend on each
 //! other, its calls that still wait are taken to do the same.
 //!
-//! Nobody must be blamed for a machine. So calls that ran here count by processor time, and those that ran on
-//! executors by their cost, or by the time that has passed if that is less.
+//! A broker can make its usual cost whatever it likes. So its *stall* is bounded too, which is all the time for which its
+//! calls have held up the log, here and on the executors. That has no allowance, and owes nothing to their cost.
+//!
+//! Nobody must be blamed for a machine. So calls count by processor time or by their cost, and never by more than the time that has passed.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,8 +18,8 @@ use keelhaul_engine::{Engine, RuleCall, Source};
 use keelhaul_protocol::{
     Io, Time,
     log::{LogIndex, rulings::Suspect},
+    speculation::CallTime,
 };
-use keelhaul_rules::worst_case_time;
 
 use crate::pipeline::Pipeline;
 
@@ -37,10 +39,8 @@ const SLOW_CALL_DIVISOR: f32 = 12.0;
 const DOUBTED_DIVISOR: f32 = 4.0;
 /// A debt is foreseen from one part in so many of the limit, which by default is 10 ms.
 const EVIDENCE_DIVISOR: f32 = 25.0;
-/// The processor's clock is a system call, and is not read for a shorter step.
-const TIMED_STEP_MIN: Duration = Duration::from_micros(500);
-/// Some kernels move that clock only so often.
-const PROCESSOR_TICK: Duration = Duration::from_millis(10);
+/// A stall may last so many times the limit, which by default makes 750 ms. A gateway lets in about a third of that.
+const STALL_FACTOR: f32 = 3.0;
 
 /// Calls that all waited in the log at once.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +56,7 @@ struct Broker {
     /// What its calls on executors would add, if those had one core each, and when the debt began.
     remote_seconds: f32,
     since: Time,
+    stall_seconds: f32,
     /// How many calls it has made since then, and their cost.
     calls: f32,
     cost: f32,
@@ -93,29 +94,11 @@ impl Broker {
     }
 }
 
-/// Tells how much of a step's time the thread really ran.
-#[derive(Default)]
-struct ProcessorClock {
-    read: Time,
-    /// Processor time that no step has been given.
-    spare: Duration,
-}
-
-impl ProcessorClock {
-    fn take(&mut self, most: Duration, io: &dyn Io) -> Duration {
-        let before = std::mem::replace(&mut self.read, io.processor_time());
-        let available = self.spare + self.read.saturating_sub(before);
-        self.spare = available.saturating_sub(most).min(PROCESSOR_TICK);
-        available.min(most)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Debts {
     limit_seconds: f32,
     brokers: Vec<Broker>,
     rules: BTreeMap<RuleId, Debt>,
-    clock: ProcessorClock,
     /// When the step ended that is being counted.
     now: Time,
     /// When any debt last came near the limit.
@@ -172,14 +155,14 @@ impl Debts {
             }
         }
 
-        let is_timed = !runs.is_empty() && elapsed >= TIMED_STEP_MIN;
-        let running = if is_timed { self.clock.take(elapsed, io).div_duration_f32(elapsed) } else { 1.0 };
+        // Calls that ran side by side share the step's time. And a resolver that is catching up holds nobody up.
+        let total: Duration = runs.iter().map(|run| run.time).sum();
+        let share = if engine.may_be_struck { elapsed.div_duration_f32(total).min(1.0) } else { 0.0 };
         for (id, index, runs) in by_request(runs, |run| run.seq, pipeline) {
             let allowance = CALL_ALLOWANCE + self.broker(id, index, taken).usual_cost * UNIT_ALLOWANCE;
             for run in runs {
-                // A virtual machine may count its own pause as processor time.
-                let possible = 2.0 * worst_case_time(run.cost as u32).as_secs_f32();
-                let seconds = (run.time.as_secs_f32() * running).min(possible);
+                let seconds = run.time.as_secs_f32();
+                self.lengthen_stall(id, seconds * share);
                 self.charge(id, seconds - allowance);
                 if seconds * SLOW_CALL_DIVISOR > self.limit_seconds {
                     self.rules.retain(|_, debt| debt.through >= index);
@@ -190,6 +173,37 @@ impl Debts {
                 }
             }
         }
+    }
+
+    /// Counts what executors have spent on transactions that are committed and still wait, whether or not it is of any use.
+    pub fn count_executors_times(
+        &mut self,
+        times: &[CallTime],
+        executors: usize,
+        pipeline: &Pipeline,
+        now: Time,
+    ) {
+        self.now = now;
+        let Some((front, ..)) = pipeline.numbered_from(Seq(pipeline.executed().0 + 1)).next() else { return };
+        let is_awaited = |time: &&CallTime| {
+            pipeline.executed() < time.seq
+                && time.seq <= pipeline.sequenced()
+                && pipeline.transaction(time.seq).by == time.by
+        };
+        let mut times = Vec::from_iter(times.iter().filter(is_awaited));
+        times.sort_by_key(|time| time.seq);
+        for (id, _, times) in by_request(&times, |time| time.seq, pipeline) {
+            let seconds: f32 = times.iter().map(|time| time.us as f32 * 1e-6).sum();
+            self.broker(id, front.index, pipeline.taken());
+            self.lengthen_stall(id, seconds / executors.max(1) as f32);
+        }
+    }
+
+    fn lengthen_stall(&mut self, id: BrokerId, seconds: f32) {
+        let Broker { stall_seconds, since, .. } = &mut self.brokers[usize::from(id.0)];
+        *stall_seconds += seconds;
+        let stall = stall_seconds.min((self.now - *since).as_secs_f32());
+        self.judge(Suspect::Broker(id), stall / STALL_FACTOR);
     }
 
     /// A broker that has a call in this entry, while those through `taken` wait.
@@ -258,9 +272,8 @@ impl Debts {
     }
 
     /// Should be called many times a second.
-    pub fn review(&mut self, io: &dyn Io) {
-        self.clock.take(Duration::ZERO, io);
-        self.doubted.retain(|_, until| io.now() < *until);
+    pub fn review(&mut self, now: Time) {
+        self.doubted.retain(|_, until| now < *until);
     }
 }
 

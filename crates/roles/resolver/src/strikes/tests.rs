@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     keys::{KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, LogEntry, Reference, SequencerStatus, StreamId},
     results::{Disposition, Read, ReadResult, Standing},
-    speculation::{Heartbeat, SpeculationMessage},
+    speculation::{CallTime, ChunkHeader, Heartbeat, PackedTraces, SpeculationMessage, Traces},
 };
 
 use super::*;
@@ -26,7 +26,7 @@ const SLOW_CALL: &str = r#"{"op":"transfer","by":1,"from":1,"to":2,"asset":2,"am
 #[derive(Default)]
 struct Outside {
     now: Cell<Time>,
-    /// If it is set, each look at the clock takes this long, in none of which the thread runs.
+    /// If it is set, each look at the clock takes this long.
     starvation: Option<Duration>,
     sent: Vec<Message>,
     draws: u64,
@@ -35,10 +35,6 @@ struct Outside {
 impl Io for Outside {
     fn now(&self) -> Time {
         self.now.replace(self.now.get() + self.starvation.unwrap_or_default())
-    }
-
-    fn processor_time(&self) -> Time {
-        Time::ZERO
     }
 
     fn send(&mut self, _: NodeId, message: Message) {
@@ -64,12 +60,16 @@ fn stream(broker: u16) -> StreamId {
 impl Venue {
     /// Both resolvers are on the roster, and seven transactions are done.
     fn new() -> Self {
+        Self::with(Settings::default())
+    }
+
+    fn with(settings: Settings) -> Self {
         keelhaul_engine::simulate_slow_calls(true);
         let keys = [(KeyProof::of("venue").key_id(), KeyGrant::full(BrokerId::VENUE))].into();
         let topology =
             Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER.resolver], ..Topology::default() };
         let workers = Workers::simulated(NonZero::<usize>::MIN, 1);
-        let mut resolver = Resolver::new(RESOLVER, &topology, Settings::default(), keys, workers);
+        let mut resolver = Resolver::new(RESOLVER, &topology, settings, keys, workers);
         resolver.readiness = Readiness::Current;
         let mut venue = Self { resolver, outside: Outside::default(), bundle_count: 0 };
         venue.tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()));
@@ -121,8 +121,12 @@ impl Venue {
     }
 
     fn submit(&mut self, broker: u16, lines: &[&str]) -> Place {
+        self.submit_from(broker, 1, lines)
+    }
+
+    fn submit_from(&mut self, broker: u16, first: u64, lines: &[&str]) -> Place {
         let parse = |line: &&str| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap();
-        let reference = Some(Reference::Stream(stream(broker), 1));
+        let reference = Some(Reference::Stream(stream(broker), first));
         let request =
             Request::Submit { reference, transactions: lines.iter().map(parse).collect(), recall: None };
         let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
@@ -323,6 +327,7 @@ fn dear_calls_are_objected_to_after_the_first_few_only_if_many_more_wait() {
     for (count, is_objected_to) in [(400, true), (8, false)] {
         let mut venue = Venue::new();
         // Time passes, but none is charged to any call.
+        keelhaul_engine::simulate_slow_calls(false);
         venue.outside.starvation = Some(Duration::from_millis(1));
         let place = venue.submit(1, &vec![SLOW_CALL; count]);
         assert_eq!(venue.resolver.strikes.roster.promise, is_objected_to.then_some(place));
@@ -330,9 +335,70 @@ fn dear_calls_are_objected_to_after_the_first_few_only_if_many_more_wait() {
 }
 
 #[test]
-fn time_in_which_the_thread_did_not_run_is_nobodys_debt() {
+fn time_in_which_no_call_ran_is_nobodys_debt() {
     let mut venue = Venue::new();
-    venue.outside.starvation = Some(Duration::from_millis(1));
+    keelhaul_engine::simulate_slow_calls(false);
+    venue.outside.starvation = Some(Duration::from_millis(5));
     venue.submit_slow();
-    assert_eq!(venue.dispositions(), [Disposition::Sequenced { first: Seq(8), count: 6 }]);
+    assert_eq!((venue.resolver.pipeline.executed(), venue.resolver.strikes.objection_count), (Seq(13), 0));
+}
+
+#[test]
+fn a_long_stall_is_objected_to_however_much_its_brokers_calls_usually_cost() {
+    for (count, is_objected_to) in [(200, true), (100, false)] {
+        let mut venue = Venue::with(Settings { speculation_cost_min: u64::MAX, ..Settings::default() });
+        // A quantity of 1 traps at once. Any other is counted to, and 60,000 is taken to last 5 ms.
+        let rule = r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
+            (if (i64.eq (local.get 4) (i64.const 1)) (then (unreachable)))
+            (loop (br_if 0 (i64.ne (local.tee 4 (i64.sub (local.get 4) (i64.const 1))) (i64.const 0))))
+            (i64.const 0)))"#;
+        let wasm = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, wat::parse_str(rule).unwrap());
+        let call =
+            |amount| format!(r#"{{"op":"transfer","by":1,"from":1,"to":2,"asset":2,"amount":{amount}}}"#);
+        venue.submit_from(
+            0,
+            8,
+            &[
+                r#"{"op":"issue","by":0,"asset":2,"first":1,"amount":100000000}"#,
+                &format!(r#"{{"op":"install_rule","by":0,"rule":2,"wasm":"{wasm}"}}"#),
+                r#"{"op":"set_rule","by":0,"asset":2,"rule":2}"#,
+            ],
+        );
+        keelhaul_engine::simulate_slow_calls(false);
+        for first in (1..2_000).step_by(50) {
+            venue.submit_from(1, first, &[call(1).as_str(); 50]);
+        }
+        assert_eq!(venue.resolver.pipeline.executed(), Seq(2_010));
+        keelhaul_engine::simulate_slow_calls(true);
+        venue.outside.starvation = Some(Duration::from_millis(60));
+        venue.submit_from(1, 2_001, &vec![call(60_000).as_str(); count]);
+        (0..3).for_each(|_| _ = venue.commit(Command::Seal));
+        assert_eq!(venue.resolver.strikes.objection_count > 0, is_objected_to);
+    }
+}
+
+#[test]
+fn calls_that_stall_the_executors_are_objected_to_unless_their_number_is_now_another_brokers() {
+    for (by, us, is_objected_to) in [(1, 10_000, true), (1, 5_000, false), (2, 10_000, false)] {
+        let mut venue = Venue::new();
+        // This keeps the request waiting, as its chunks would.
+        venue.resolver.strikes.roster.promise = Some(Place::first_in(venue.resolver.received().next()));
+        venue.submit(1, &[SLOW_CALL; 100]);
+        for seq in (8..108).map(Seq) {
+            let header = ChunkHeader {
+                resolver: RESOLVER,
+                number: seq.0,
+                first: seq,
+                last: seq,
+                count: 1,
+                cost: 1,
+                is_leading: true,
+            };
+            let traces = PackedTraces::default().with_times(&[CallTime { seq, by: BrokerId(by), us }]);
+            let traces = Traces { header, traces, busy_us: 100_000, repeated: 0 };
+            venue.tell(NodeId { role: Role::Executor, index: 0 }, SpeculationMessage::Traces(traces));
+        }
+        let suspects = &venue.resolver.strikes.debts.suspects;
+        assert_eq!(suspects, is_objected_to.then_some(Suspect::Broker(BrokerId(1))).as_slice());
+    }
 }
