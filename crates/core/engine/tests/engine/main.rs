@@ -2,6 +2,7 @@
 
 mod differential;
 mod forecast;
+mod speculator;
 mod swarm;
 mod undo;
 mod validation;
