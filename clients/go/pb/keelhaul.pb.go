@@ -2855,10 +2855,10 @@ func (x *StateReply) GetCursor() []byte {
 type FileRun struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// Digests of 16 bytes: of all its transactions, of its first, and of its path if it has one.
+	// Digests of 16 bytes: of all its transactions, of its first, and of its last if that is known.
 	Contents []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
 	First    []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
-	Path     []byte `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	Last     []byte `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
 	// The `by` of its first transaction.
 	FirstBy       uint32 `protobuf:"varint,5,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2916,9 +2916,9 @@ func (x *FileRun) GetFirst() []byte {
 	return nil
 }
 
-func (x *FileRun) GetPath() []byte {
+func (x *FileRun) GetLast() []byte {
 	if x != nil {
-		return x.Path
+		return x.Last
 	}
 	return nil
 }
@@ -3066,16 +3066,17 @@ func (*FileRunRecorded) Descriptor() ([]byte, []int) {
 	return file_keelhaul_proto_rawDescGZIP(), []int{40}
 }
 
-// A run of the same file, an unfinished one with its path or its first transaction, or a finished one with its first
+// A run of the same file, an unfinished one with its first or its last transaction, or a finished one with its first
 // transaction and its stream's name. Any on its own stream counts too. A broker's forgotten runs go by one name, of zeros.
 type EarlierRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whose stream it used.
 	Broker uint32 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
 	// Empty if it is the venue's, and the caller is a broker that asked about another name.
-	Stream   string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	SameFile bool   `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
-	Finished bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
+	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
+	// Among `doubts`, it says only that its file began or ended with the transaction that was asked about.
+	SameFile bool `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
+	Finished bool `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
 	// Only among `doubts`: the sequence number of its last applied line, which shows whether it is still sending.
 	LastSeq       uint64 `protobuf:"varint,5,opt,name=last_seq,json=lastSeq,proto3" json:"last_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3250,7 +3251,7 @@ type AppliedFilesRequest struct {
 	FirstBy uint32 `protobuf:"varint,1,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
 	// At most 1,024.
 	Files []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	// The digest of their first transaction.
+	// The digest of their first transaction. For the `doubts` it may be their last, with its own `first_by`.
 	First []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
 	// The brokers whose runs are wanted among the `doubts`.
 	DoubtedBrokers []uint32 `protobuf:"varint,4,rep,packed,name=doubted_brokers,json=doubtedBrokers,proto3" json:"doubted_brokers,omitempty"`
@@ -3395,7 +3396,7 @@ type AppliedFiles struct {
 	StreamLengths []uint64 `protobuf:"varint,2,rep,packed,name=stream_lengths,json=streamLengths,proto3" json:"stream_lengths,omitempty"`
 	// The business date.
 	Date string `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
-	// Runs that the names of contents cannot rule out: all unfinished ones, and finished ones whose contents are not known.
+	// Runs that the names of contents cannot rule out: all unfinished ones, and finished ones that began or ended so.
 	Doubts        []*EarlierRun `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4165,7 +4166,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1a\n" +
 	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\fR\x05first\x12\x12\n" +
-	"\x04path\x18\x04 \x01(\fR\x04path\x12\x19\n" +
+	"\x04last\x18\x04 \x01(\fR\x04last\x12\x19\n" +
 	"\bfirst_by\x18\x05 \x01(\rR\afirstBy\"\x93\x01\n" +
 	"\rFileRunChange\x12,\n" +
 	"\x05begin\x18\x01 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x05begin\x12.\n" +

@@ -25,7 +25,7 @@ const OPTIONAL_DECIMALS: &str =
 
 /// What only gRPC carries.
 const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
-    LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.path
+    LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.last
     PositionsReply.packed PositionsReply.packed_count AppliedFilesRequest.first";
 
 /// Left out when absent, as a transaction may not hold a null.

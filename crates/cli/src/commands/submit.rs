@@ -2,12 +2,14 @@
 //!
 //! A transaction's number in the stream is its place in the file, and the stream is named after the file's contents.
 //! So a second run goes on where the first stopped. It sends the applied transactions again first, which gives their
-//! results, and lets the venue compare them before anything new is sent.
+//! results, and lets the venue compare them before anything new is sent. Only one request is ever under way, so no line is
+//! applied unless all before it in the stream are this file's.
 
 mod applied_files;
 mod doubtful_runs;
 mod earlier_runs;
 mod input;
+mod levels;
 
 use std::{
     collections::VecDeque,
@@ -21,24 +23,27 @@ use earlier_runs::Run;
 use input::{Line, Snapshot, Survey};
 use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Status, Transaction, files};
 use keelhaul_client::{Client, Code, Stream};
-use keelhaul_protocol::file_runs::parse_name;
+use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, file_runs::parse_name};
 
 use crate::{
     cluster::ClusterArgs,
     output::{Output, ensure_apart, progress_bar},
 };
 
-const REQUESTS_IN_FLIGHT: usize = 6;
-/// Requests grow while they are answered within this time, and shrink when they take twice as long. So the
-/// cluster is kept busy, and never driven into refusing.
-const DELAY_TARGET: Duration = Duration::from_millis(60);
+/// One is under way, and the next is ready.
+const REQUESTS_QUEUED: usize = 2;
+/// Requests grow while they are answered within this time of being queued, and shrink when they take twice as long.
+const DELAY_TARGET: Duration = Duration::from_secs(1);
 const REQUEST_TRANSACTIONS_MIN: usize = 64;
-const REQUEST_TRANSACTIONS_MAX: usize = 2048;
+/// A pipe's lines wait until they fill a request.
+const PIPED_TRANSACTIONS_MAX: usize = 2048;
+/// A request ends with the line that takes it past this.
+const REQUEST_BYTES_TARGET: usize = 256 << 10;
 
 /// Submit a transactions file, in its order
 ///
 /// Each line is applied once, however often the command is interrupted and run again. A file that may or may not be
-/// an earlier one, as it has grown or comes again on a later business date, is refused until it has a name.
+/// an earlier one, as it begins or ends alike, or comes again on a later day, is refused until it has a name.
 #[derive(clap::Args)]
 pub struct Args {
     /// The transactions, as JSON Lines
@@ -66,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let mut lines = input::lines(pipe, &args.file, broker);
             let first = lines.next().transpose()?;
             let survey = Survey::of_beginning(first.as_ref())?;
-            let mut run = Run::choose(&args, &survey, &client, broker).await?;
+            let mut run = Run::choose(&args, &survey, &client, &status).await?;
             let unreported =
                 apply(&args, &client, &mut run, first.map(Ok).into_iter().chain(lines), None).await?;
             finish(&args, &run, unreported).await
@@ -77,12 +82,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let broker = BrokerId(status.broker.try_into()?);
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
-        let mut run = Run::choose(&args, &survey, &client, broker).await?;
+        levels::ensure_usable(&client, &status, &survey, &args.file).await?;
+        let mut run = Run::choose(&args, &survey, &client, &status).await?;
         if args.stream.is_none() {
             applied_files::ensure_can_be_found(&status, &run)?;
             applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, &args).await?;
         }
-        let ensure_current = || if args.stream.is_some() { Ok(()) } else { snapshot.ensure_current(&survey) };
+        let ensure_current = || snapshot.ensure_current(&survey, args.stream.is_some());
         ensure_current()?;
         let name = run.stream().to_owned();
         let unreported = apply(&args, &client, &mut run, snapshot.lines(broker)?, Some(survey.count)).await?;
@@ -119,11 +125,20 @@ async fn apply(
     let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse().peekable();
     let began = Instant::now();
     let output = args.results.as_deref().map(Output::create).transpose()?;
-    let (stream, progress) = (client.fresh_stream(&name, 1), progress_bar(total));
-    let mut sender =
-        Sender { stream, progress, output, may_skip: run.is_only_version, succeeded: 0, unreported: 0 };
+    let (stream, progress) = (client.serial_stream(&name, 1), progress_bar(total));
+    let mut sender = Sender {
+        stream,
+        progress,
+        output,
+        may_skip: run.is_only_version,
+        succeeded: 0,
+        unreported: 0,
+        added: 0,
+    };
+    let size_max = if total.is_some() { REQUEST_TRANSACTIONS_MAX } else { PIPED_TRANSACTIONS_MAX };
     let sent = async {
-        sender.send(lines.by_ref().take(applied as usize), |_, _| REQUEST_TRANSACTIONS_MAX).await?;
+        sender.send(lines.by_ref().take(applied as usize), |_, _| size_max).await?;
+        sender.added = 0;
         let count = sender.progress.position();
         ensure!(
             count == applied,
@@ -133,7 +148,7 @@ async fn apply(
         if lines.peek().is_some_and(Result::is_ok) {
             run.begin().await?;
         }
-        sender.send(lines, next_size).await
+        sender.send(lines, |size, delay| next_size(size, delay).min(size_max)).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
@@ -150,10 +165,17 @@ async fn apply(
         )
     })?;
     let seconds = began.elapsed().as_secs_f64();
-    let Sender { succeeded, unreported, .. } = sender;
-    if applied > 0 && applied == confirmed {
+    let Sender { succeeded, unreported, added, .. } = sender;
+    if confirmed == 0 {
+        say!("Applied nothing, as the file has no transactions.");
+    } else if applied == confirmed {
         say!(
             "Applied nothing now. All {applied} transactions had been applied before; {succeeded} were ok then."
+        );
+    } else if added == 0 {
+        say!(
+            "Another run sent this file at the same time, and this one may have applied nothing. All {confirmed} \
+             transactions are applied once; {succeeded} were ok."
         );
     } else {
         say!("Confirmed {confirmed} transactions in {seconds:.1} s; {succeeded} were ok.");
@@ -164,7 +186,7 @@ async fn apply(
     if unreported > 0 {
         say!("That count leaves out {unreported} earlier ones, whose results the venue cannot read.");
     }
-    if applied > 0 {
+    if added < confirmed {
         say!("To apply a file anew, give it a new name with --stream.");
     }
     Ok(unreported)
@@ -178,6 +200,8 @@ struct Sender<'a> {
     may_skip: bool,
     succeeded: usize,
     unreported: u64,
+    /// How many transactions were in requests that nobody else had sent first.
+    added: u64,
 }
 
 impl Sender<'_> {
@@ -185,11 +209,11 @@ impl Sender<'_> {
     async fn send(
         &mut self,
         mut lines: impl Iterator<Item = Line>,
-        next_size: fn(usize, Duration) -> usize,
+        next_size: impl Fn(usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
         let (mut in_flight, mut size) = (VecDeque::new(), REQUEST_TRANSACTIONS_MIN);
         loop {
-            while in_flight.len() < REQUESTS_IN_FLIGHT
+            while in_flight.len() < REQUESTS_QUEUED
                 && let Some((numbers, request)) = next_request(&mut lines, size)?
             {
                 in_flight.push_back((
@@ -208,7 +232,7 @@ impl Sender<'_> {
             }
             let results = results.map_err(|failure| {
                 let (first, last) = numbers.into_inner();
-                // The requests in flight beside a conflict fail with it, as their cause.
+                // A request that went in pieces has the conflict only as its cause.
                 if failure.to_string().contains(Code::StreamConflict.name()) {
                     return anyhow!(
                         "stream_conflict: this file differs from what was applied under its name, at line {first} or \
@@ -220,6 +244,7 @@ impl Sender<'_> {
             })?;
             size = next_size(size, sent_at.elapsed());
             self.progress.inc(results.len() as u64);
+            self.added += if results.replayed { 0 } else { count };
             self.succeeded += results.iter().filter(|(_, outcome)| outcome.status == Status::Ok).count();
             if let Some(output) = &mut self.output {
                 output.write_all(results, |out, (seq, outcome)| files::write_result(out, seq, outcome))?;
@@ -250,8 +275,9 @@ fn next_request(
         (last, transaction) = line?;
         first.get_or_insert(last);
         packer.push(&transaction);
-        // Only modules are large enough to make a request too large. A venue from 0.4 takes none that both sets a level and uses it.
+        // A module takes long to check. A venue from 0.4 takes no request that both sets a level and uses it.
         if matches!(transaction.operation, Operation::InstallRule { .. } | Operation::SetFeatureLevel { .. })
+            || packer.size_bytes() >= REQUEST_BYTES_TARGET
         {
             break;
         }

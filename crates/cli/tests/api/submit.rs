@@ -1,5 +1,6 @@
 //! `keelhaul submit`, interrupted and run again.
 
+mod drawn_files;
 mod finished_files;
 mod stopped_files;
 
@@ -7,7 +8,7 @@ use std::{fs, io::Write, process::Stdio};
 
 use keelhaul_clearing::{BrokerId, Packed, Transaction, files};
 use keelhaul_client::{Client, OnRefusal, Options, rpc};
-use keelhaul_protocol::file_runs::{digest, digest_of_first, stream_name};
+use keelhaul_protocol::file_runs::{digest, digest_of_line, stream_name};
 use keelhaul_sequencing::FILE_RUNS_MAX;
 use serde_json::{Value, json};
 
@@ -39,7 +40,7 @@ impl Venue {
         let run = rpc::FileRun {
             stream: stream_name(BrokerId(owner), &contents),
             contents: contents.to_vec().into(),
-            first: digest_of_first(lines.first()).to_vec().into(),
+            first: digest_of_line(lines.first()).to_vec().into(),
             first_by: lines[0].by.0.into(),
             ..Default::default()
         };
@@ -164,11 +165,12 @@ async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_tw
     assert_eq!(paid().await, 5);
 
     // Nothing is unfinished now, so these are new files.
-    venue.write("others", &[&one]);
+    venue.write("file", &[&payment(1, 3), &two, &payment(1, 3)]);
+    venue.write("others", &[&payment(1, 4)]);
     for run in ["file --as 1", "file", "others", "others --as 1"] {
         venue.run(&submit(run));
     }
-    assert_eq!(paid().await, 10);
+    assert_eq!(paid().await, 17);
 
     // The results do not fit in the pipe, so the command is held in the middle of the file.
     let lines = vec![payment(1, 5_000) + "\n"; 20_000].concat();
@@ -183,7 +185,7 @@ async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_tw
     assert!(!output.status.success() && said.contains("has changed"), "{said}");
     assert_eq!(offered(&venue.refusal(&submit("growing"))), offered(&said));
     venue.run(&submit(&format!("growing --stream {}", offered(&said))));
-    assert_eq!((venue.executed().await, paid().await), (before + 20_001, 11));
+    assert_eq!((venue.executed().await, paid().await), (before + 20_001, 18));
 }
 
 #[tokio::test]
@@ -245,8 +247,10 @@ async fn a_file_that_is_mended_on_another_machine_is_not_paid_twice() {
     venue.run(&submit("mended"));
     assert_eq!(venue.paid().await, 3);
 
-    // Every machine knows that it has finished, so a file that begins like it is a new one.
+    // Every machine knows that it has finished, so only a file like it still needs a name.
     venue.write("file", &[&payment(1, 1), &payment(1, 4)]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), name);
+    venue.write("file", &[&payment(1, 5)]);
     venue.run(&submit("file"));
     assert_eq!(venue.paid().await, 8);
 }
@@ -256,10 +260,10 @@ async fn a_run_that_is_given_up_holds_up_no_other_file() {
     let venue = Venue::funded().await;
     venue.write("file", &[&payment(1, 1), &payment(1, 8)]);
     let name = venue.submit_unfinished("file");
-    venue.write("file", &[&payment(1, 2)]);
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
     assert!(venue.refusal(&submit("file")).contains(&format!("--abandon {name}")));
     venue.run(&submit(&format!("file --abandon {name}")));
-    venue.write("file", &[&payment(1, 1), &payment(1, 4)]);
+    venue.write("file", &[&payment(1, 4)]);
     venue.run(&submit("file"));
     assert_eq!(venue.paid().await, 16);
 }
@@ -389,7 +393,7 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     let name = venue.submit_unfinished("mended");
     venue.write("mended", &[&one, &two]);
     venue.run(&submit(&format!("mended --stream {name}")));
-    venue.write("stopped", &[&four, &one]);
+    venue.write("stopped", &[&four, &four]);
     venue.submit_unfinished("stopped");
 
     let client =
@@ -408,7 +412,7 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     assert!(venue.refusal(&submit("mended")).contains("long ago"));
     venue.write("grown", &[&four, &eight]);
     let said = venue.refusal(&submit("grown --as 1"));
-    assert_eq!(venue.paid().await, 8);
+    assert_eq!(venue.paid().await, 11);
 
     // Any file may be a forgotten one that was mended. All are served once their sender has said what they are.
     venue.write("other", &[&eight]);
@@ -419,7 +423,7 @@ async fn files_whose_runs_had_to_make_room_are_not_paid_again() {
     {
         venue.run(&submit(&run));
     }
-    assert_eq!(venue.paid().await, 28);
+    assert_eq!(venue.paid().await, 31);
 }
 
 #[tokio::test]

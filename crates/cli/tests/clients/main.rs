@@ -14,6 +14,7 @@ mod relay;
 mod rust_driver;
 mod scripted;
 mod silence;
+mod submit_races;
 mod submit_skips;
 mod venue;
 mod verdicts;

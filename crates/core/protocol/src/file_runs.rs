@@ -23,8 +23,8 @@ pub fn digest(hash: blake3::Hash) -> Digest {
     *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-/// The digest of a file's first transaction, or of its having none.
-pub fn digest_of_first(transaction: Option<&Transaction>) -> Digest {
+/// The digest of a file's first or last transaction, or of its having none.
+pub fn digest_of_line(transaction: Option<&Transaction>) -> Digest {
     digest(blake3::hash(transaction.into_iter().collect::<Packed<Transaction>>().bytes()))
 }
 
@@ -80,8 +80,9 @@ pub struct FileRun {
     pub first: Digest,
     /// Whose its first is.
     pub first_by: BrokerId,
-    /// Of its path. A pipe has none.
-    pub path: Option<Digest>,
+    /// Of its last. A pipe that is sent as it comes has none, and up to 0.5.0 it was of the file's path.
+    #[serde(rename = "path")]
+    pub last: Option<Digest>,
 }
 
 /// What a run says of itself.

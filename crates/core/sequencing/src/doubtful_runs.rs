@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    file_runs::{Digest, EarlierRun, FileRun, digest_of_pipe, name_of_forgotten, parse_name},
+    file_runs::{Digest, EarlierRun, FileRun, name_of_forgotten, parse_name},
     log::StreamId,
     results::Standing,
 };
@@ -17,40 +17,41 @@ use crate::{
 };
 
 impl Registry {
-    /// Every unfinished run that may have lines of `reader`'s, and the finished ones that began with this line and that
-    /// [`Self::applied_files`] may miss, each with its stream's last transaction. The gateway shows a broker no name of the venue's.
-    pub fn doubtful_runs(
-        &self,
-        reader: BrokerId,
-        first_by: BrokerId,
-        first: Digest,
-    ) -> Vec<(EarlierRun, u64)> {
+    /// Every unfinished run that may have lines of `reader`'s, and every finished one that may have begun or ended with this
+    /// line, each with its stream's last transaction. Those with the line count as the same file. The gateway shows a broker no
+    /// name of the venue's.
+    pub fn doubtful_runs(&self, reader: BrokerId, by: BrokerId, line: Digest) -> Vec<(EarlierRun, u64)> {
         let is_venue = reader == BrokerId::VENUE;
-        let first_by = if is_venue { first_by } else { reader };
-        let owners = BTreeSet::from([first_by, BrokerId::VENUE]);
-        let is_own = |stream: &StreamId| is_venue || stream.broker == reader;
-        let can_be_compared = |run: &FileRun| {
-            is_own(&run.stream)
-                && run.contents != digest_of_pipe(&run.first)
-                && self.streams.kept.get(StreamKey::of(&run.stream)).is_some()
-        };
-        let is_doubtful = |Remembered { run, is_finished }: &&Remembered| {
-            let begins_alike = run.first == first && run.first_by == first_by;
-            !is_finished || begins_alike && owners.contains(&run.stream.broker) && !can_be_compared(run)
-        };
+        let by = if is_venue { by } else { reader };
+        let owners = BTreeSet::from([by, BrokerId::VENUE]);
+        // The last line of a file of the venue's may be anybody's, so no broker may test a guess of it.
+        let is_own = |owner| is_venue || owner == reader;
         let lists = self.file_runs.lists.iter().filter(|(owner, _)| is_venue || owners.contains(owner));
-        let known = lists.flat_map(|(_, runs)| runs.iter().filter(is_doubtful));
+        let known =
+            lists.flat_map(|(_, runs)| runs.iter()).filter_map(|&Remembered { ref run, is_finished }| {
+                let is_same_file = run.first == line && run.first_by == by
+                    || run.last == Some(line) && is_own(run.stream.broker);
+                let is_same_file = is_same_file && owners.contains(&run.stream.broker);
+                (is_same_file || !is_finished).then(|| EarlierRun {
+                    stream: run.stream.clone(),
+                    is_same_file,
+                    is_finished,
+                })
+            });
         let forgotten = owners.iter().filter_map(|&owner| {
+            let is_marked =
+                |broker| self.file_runs.forgotten.may_have(owner, Filter::Finished, broker, &line);
+            let is_same_file = is_marked(by) || is_own(owner) && is_marked(owner);
+            let is_finished = !self.file_runs.forgotten.has_unfinished(owner);
             let stream = StreamId { broker: owner, name: name_of_forgotten(owner) };
-            let has_unfinished = self.file_runs.forgotten.has_unfinished(owner);
-            (has_unfinished || self.may_have_forgotten(owner, reader, first_by, &first))
-                .then_some((stream, !has_unfinished))
+            (is_same_file || !is_finished || self.may_have_forgotten(owner, reader, by, &line))
+                .then_some(EarlierRun { stream, is_same_file, is_finished })
         });
-        let shown = |(stream, is_finished): (StreamId, bool)| {
-            let last = self.streams.kept.get(StreamKey::of(&stream)).map_or(0, |kept| kept.last_used.0);
-            (EarlierRun { stream, is_same_file: false, is_finished }, last)
+        let with_last_use = |run: EarlierRun| {
+            let last = self.streams.kept.get(StreamKey::of(&run.stream)).map_or(0, |kept| kept.last_used.0);
+            (run, last)
         };
-        known.map(|it| (it.run.stream.clone(), it.is_finished)).chain(forgotten).map(shown).collect()
+        known.chain(forgotten).map(with_last_use).collect()
     }
 
     /// Whether a file that began with this line may have finished on a stream of `owner`'s, and be known no more.

@@ -92,7 +92,7 @@ impl FileRuns {
     }
 
     /// Only the venue and the broker of a file's first line can have sent that line. But a file may get another first line,
-    /// so the venue is told of every unfinished run at its path. A broker is told nothing of the venue's files that begin
+    /// so the venue is told of every unfinished run that ends alike. A broker is told nothing of the venue's files that begin
     /// with another's.
     pub fn earlier(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
         let is_venue = reader == BrokerId::VENUE;
@@ -108,7 +108,10 @@ impl FileRuns {
             let is_alike = if *is_finished {
                 (is_same_first && is_same_name) || (is_same_file && parse_name(&run.stream.name).is_some())
             } else {
-                is_same_file || is_same_first || (file.path.is_some() && run.path == file.path)
+                is_same_file
+                    || is_same_first
+                    || is_same_name
+                    || (is_own && file.last.is_some() && run.last == file.last)
             };
             ((is_own || run.first_by == reader) && (is_alike || run.stream == file.stream)).then(|| {
                 let mut stream = run.stream.clone();
@@ -124,13 +127,13 @@ impl FileRuns {
     /// The same of one broker's forgotten runs, which all go by one name.
     fn among_forgotten(&self, owner: BrokerId, reader: BrokerId, file: &FileRun) -> Option<EarlierRun> {
         let is_own = [owner, BrokerId::VENUE].contains(&reader);
-        let (first_by, path_by) = if is_own { (file.first_by, owner) } else { (reader, reader) };
+        let first_by = if is_own { file.first_by } else { reader };
         let may_have = |filter, broker, digest| self.forgotten.may_have(owner, filter, broker, digest);
         // So a broker that fills this filter holds up only files that are all its own.
         let may_be_owners = |stream: &StreamId| [stream.broker, BrokerId::VENUE].contains(&owner);
         let is_same_file = may_be_owners(&file.stream) && may_have(Filter::Mended, first_by, &file.contents);
         let is_unfinished = may_have(Filter::Unfinished, first_by, &file.first)
-            || file.path.as_ref().is_some_and(|path| may_have(Filter::Unfinished, path_by, path));
+            || is_own && file.last.as_ref().is_some_and(|last| may_have(Filter::Unfinished, owner, last));
         (is_same_file || is_unfinished).then(|| {
             let name = if is_own { name_of_forgotten(owner) } else { String::new() };
             EarlierRun { stream: StreamId { broker: owner, name }, is_same_file, is_finished: !is_unfinished }
@@ -149,7 +152,7 @@ mod tests {
     fn file(owner: BrokerId, first: u128, contents: u128) -> FileRun {
         let (first, contents) = (first.to_be_bytes(), contents.to_be_bytes());
         let stream = StreamId { broker: owner, name: stream_name(owner, &contents) };
-        FileRun { stream, contents, first, first_by: ONE, path: None }
+        FileRun { stream, contents, first, first_by: ONE, last: None }
     }
 
     impl FileRuns {
@@ -217,19 +220,20 @@ mod tests {
         let (venue, two) = (BrokerId::VENUE, BrokerId(2));
         for owner in [ONE, venue] {
             let mut runs = FileRuns::default();
-            let at_path = |run| FileRun { path: Some([9; 16]), ..run };
-            runs.take(&RunChange::Begin(at_path(file(owner, 7, 1))));
+            let ending_alike = |run| FileRun { last: Some([9; 16]), ..run };
+            runs.take(&RunChange::Begin(ending_alike(file(owner, 7, 1))));
             (0..FILE_RUNS_MAX as u128)
                 .for_each(|day| runs.take(&RunChange::Begin(file(owner, 100 + day, 100 + day))));
             let mut runs = through_a_checkpoint(runs);
             let (stream, mended) = (
                 StreamId { broker: owner, name: name_of_forgotten(owner) },
-                [file(ONE, 7, 2), at_path(file(ONE, 8, 2))],
+                [file(ONE, 7, 2), ending_alike(file(ONE, 8, 2))],
             );
             let forgotten = [EarlierRun { stream: stream.clone(), is_same_file: false, is_finished: false }];
-            for mended in &mended {
+            // The last line of a file of the venue's may be anybody's, so no broker can test a guess of it.
+            for (mended, shown) in mended.iter().zip([1, usize::from(owner == ONE)]) {
                 assert_eq!(runs.earlier(venue, mended), forgotten);
-                assert_eq!([ONE, two].map(|reader| runs.earlier(reader, mended).len()), [1, 0]);
+                assert_eq!([ONE, two].map(|reader| runs.earlier(reader, mended).len()), [shown, 0]);
             }
             assert_eq!(runs.earlier(ONE, &file(ONE, 8, 2)), []);
             runs.take(&RunChange::End(stream, None));

@@ -14,11 +14,11 @@ pub(crate) enum Filter {
     /// The contents of files that went on under an earlier version's name. It is never emptied.
     #[default]
     Mended,
-    /// The first lines and the paths of runs that had not finished.
+    /// The first and last lines of runs that had not finished.
     Unfinished,
     /// Only a recovery by 0.4 made any such marks, and nothing reads them.
     Named,
-    /// The first lines of finished runs. It is never emptied.
+    /// The first and last lines of finished runs. It is never emptied.
     Finished,
     /// No filter, but a flag: a finished run has made room.
     HasMadeRoom,
@@ -35,7 +35,7 @@ pub(crate) type Place = (BrokerId, Filter, u16);
 pub(crate) struct ForgottenRuns(pub PagedMap<Place, u64>);
 
 impl ForgottenRuns {
-    /// Each mark names a broker that may learn of it: that of the first line, and for a path the stream's too.
+    /// Each mark names a broker that may learn of it: for the first line its own, and for the last the stream's.
     pub fn add(&mut self, run: &FileRun, is_finished: bool) {
         let owner = run.stream.broker;
         let mut mark = |filter, broker, digest: &Digest| self.mark(owner, filter, broker, digest);
@@ -44,15 +44,15 @@ impl ForgottenRuns {
         }
         if !is_finished {
             mark(Filter::Unfinished, run.first_by, &run.first);
-            for broker in [run.first_by, owner] {
-                run.path.iter().for_each(|path| mark(Filter::Unfinished, broker, path));
-            }
+            run.last.iter().for_each(|last| mark(Filter::Unfinished, owner, last));
         }
     }
 
     /// 0.4 cannot read such a mark, nor a flag.
     pub fn add_finished(&mut self, run: &FileRun) {
-        self.mark(run.stream.broker, Filter::Finished, run.first_by, &run.first);
+        let owner = run.stream.broker;
+        self.mark(owner, Filter::Finished, run.first_by, &run.first);
+        run.last.iter().for_each(|last| self.mark(owner, Filter::Finished, owner, last));
     }
 
     pub fn raise(&mut self, owner: BrokerId, flag: Filter) {

@@ -24,7 +24,7 @@ fn file(owner: BrokerId, day: u128, is_named: bool) -> FileRun {
         contents: digest,
         first: digest,
         first_by: ONE,
-        path: None,
+        last: None,
     }
 }
 

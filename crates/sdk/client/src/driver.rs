@@ -41,6 +41,8 @@ pub struct StreamStart {
     pub next: u64,
     /// Whether an earlier sender may have sent the numbers from there on.
     pub may_repeat: bool,
+    /// Whether each request, and each piece of one, waits for the results of the one before.
+    pub is_serial: bool,
 }
 
 /// What callers tell the driver.
@@ -163,7 +165,9 @@ impl Driver {
                     key,
                     requests: match &stream {
                         Some(start) => Box::new(
-                            Pipeline::new(start.next, options.on_refusal).repeating(start.may_repeat),
+                            Pipeline::new(start.next, options.on_refusal)
+                                .repeating(start.may_repeat)
+                                .serial(start.is_serial),
                         ),
                         None => Box::new(Unordered::new(options.on_refusal, options.timeout)),
                     },

@@ -190,12 +190,18 @@ impl Client {
     /// been applied, or may yet be, so this stream waits out refusals, and if it fails it is in doubt. Once all that was
     /// saved has its results, [`Self::fresh_stream`] can go on from there.
     pub fn stream(&self, name: &str, next: u64) -> Stream {
-        self.open(StreamStart { name: name.to_owned(), next, may_repeat: true })
+        self.open(StreamStart { name: name.to_owned(), next, may_repeat: true, is_serial: false })
     }
 
     /// As [`Self::stream`], where nothing has been sent from `next` on. So a refusal means that nothing was applied.
     pub fn fresh_stream(&self, name: &str, next: u64) -> Stream {
-        self.open(StreamStart { name: name.to_owned(), next, may_repeat: false })
+        self.open(StreamStart { name: name.to_owned(), next, may_repeat: false, is_serial: false })
+    }
+
+    /// As [`Self::fresh_stream`], on a stream that another sender may be using. Nothing is sent until all before it has its
+    /// results, since the venue would take a request behind one that conflicts, if its numbers happened to be next.
+    pub fn serial_stream(&self, name: &str, next: u64) -> Stream {
+        self.open(StreamStart { name: name.to_owned(), next, may_repeat: false, is_serial: true })
     }
 
     fn open(&self, start: StreamStart) -> Stream {

@@ -64,6 +64,8 @@ pub struct Pipeline {
     on_refusal: OnRefusal,
     /// An earlier sender may have sent the numbers that are next.
     may_repeat: bool,
+    /// Only the first of the numbered requests is ever sent.
+    is_serial: bool,
     numbered: VecDeque<Numbered>,
     waiting: VecDeque<Request>,
     next: u64,
@@ -108,6 +110,10 @@ impl Pipeline {
 
     pub fn repeating(self, may_repeat: bool) -> Self {
         Self { may_repeat, ..self }
+    }
+
+    pub fn serial(self, is_serial: bool) -> Self {
+        Self { is_serial, ..self }
     }
 
     /// Whether a request that is refused waits and goes again, whether or not it is in doubt.
@@ -279,7 +285,7 @@ impl Queue for Pipeline {
             self.numbered.partition_point(|entry| entry.first < self.resend_from)..self.numbered.len()
         {
             let entry = &mut self.numbered[place];
-            if place >= self.window {
+            if place >= self.window || self.is_serial && place > 0 {
                 return;
             }
             if matches!(entry.state, State::Rejected(_)) {
@@ -292,6 +298,7 @@ impl Queue for Pipeline {
         self.resend_from = u64::MAX;
         // Where refusals are reported, a waiting request goes only once, and adds no more than the caller offers.
         while (self.on_refusal == OnRefusal::Report || self.numbered.len() < self.window)
+            && (!self.is_serial || self.is_drained())
             && let Some(request) = self.waiting.pop_front()
         {
             let first = self.next;

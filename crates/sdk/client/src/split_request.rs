@@ -36,7 +36,9 @@ fn combine(answers: Vec<Result<Results, Failure>>) -> Result<Results, Failure> {
         Ok(_) => true,
         Err(failure) => matches!(failure.code, Code::OutcomeUnknown | Code::AlreadyApplied),
     };
-    let is_partial = answers.iter().any(may_be_applied);
+    let is_old =
+        |answer: &Result<Results, Failure>| answer.as_ref().is_err_and(|it| it.code == Code::AlreadyApplied);
+    let is_partial = answers.iter().any(may_be_applied) && !answers.iter().all(is_old);
     let mut results = Results::default();
     for answer in answers {
         match answer {

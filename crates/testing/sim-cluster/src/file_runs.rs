@@ -37,11 +37,11 @@ pub(crate) struct FileRuns {
     known: BTreeMap<CallId, bool>,
 }
 
-/// All the venue's files have one path, so that one read finds them.
+/// All the venue's files end alike, so that one read finds them.
 fn file(id: CallId) -> FileRun {
     let (broker, contents) = (BrokerId((id / 2 % 3) as u16), u128::from(id).to_be_bytes());
     let stream = StreamId { broker, name: stream_name(broker, &contents) };
-    FileRun { stream, contents, first: contents, first_by: broker, path: Some([0; 16]) }
+    FileRun { stream, contents, first: contents, first_by: broker, last: Some([0; 16]) }
 }
 
 impl FileRuns {

@@ -1,49 +1,102 @@
-//! Runs that may have sent lines of a file, though it has neither their path nor their contents.
+//! Whether a file without a name may begin as a new one.
 //!
-//! An unfinished run's file may be edited and saved anywhere, and nobody can list the lines that it still has on their
-//! way. So no file without a name goes past it: the file waits for the run to finish, or needs a name.
+//! It may not if any run's file began or ended with its first or last line, as an edit leaves one of those. Nor does it go past
+//! an unfinished run, since nobody can list the lines that this still has on their way.
 
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
-use keelhaul_client::rpc::{AppliedFiles, EarlierRun};
+use anyhow::{Context, bail, ensure};
+use keelhaul_clearing::BrokerId;
+use keelhaul_client::{
+    Client,
+    rpc::{AppliedFilesRequest, EarlierRun},
+};
+use keelhaul_protocol::file_runs::{digest_of_line, name_of_forgotten};
 
 use super::{
     applied_files::NEW_NAME,
     earlier_runs::{Run, forgotten, is_forgotten, other_key},
+    input::Survey,
 };
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 /// Runs that apply nothing through this many answers count as stopped. An outage gives none, and so does not count.
 const STANDSTILL_POLLS: u32 = 30;
 
-/// Asks until the runs that are under way now have finished or stopped. Those that begin later are left out, as this file
-/// was read before they sent anything.
-pub async fn after_running_ones(
-    ask: impl AsyncFn() -> anyhow::Result<AppliedFiles>,
-    timeout: Duration,
-) -> anyhow::Result<AppliedFiles> {
+/// The unfinished runs that could hold lines of the file's brokers, and all that are like it.
+async fn ask(client: &Client, survey: &Survey) -> anyhow::Result<Vec<EarlierRun>> {
+    let mut doubts = Vec::new();
+    for line in survey.last.iter().filter(|_| survey.last != survey.first).chain(&survey.first) {
+        let request = AppliedFilesRequest {
+            first_by: line.by.0.into(),
+            first: digest_of_line(Some(line)).to_vec().into(),
+            files: Vec::new(),
+            doubted_brokers: survey.brokers.iter().copied().chain([0]).collect(),
+        };
+        doubts.extend(client.applied_files(request).await.context("cannot ask about earlier files")?.doubts);
+    }
+    Ok(doubts)
+}
+
+async fn others(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {
+    let mut doubts = ask(run.client, run.survey).await?;
+    doubts.retain(|it| it.stream != run.stream() && !(it.finished && run.given_up.contains(&it.stream)));
+    // If a run of this very file has begun meanwhile, this one only goes on with it.
+    if !doubts.is_empty() && run.client.stream_next(run.stream()).await? > 1 {
+        doubts.clear();
+    }
+    Ok(doubts)
+}
+
+/// The names under which a run will show once it is given up. It may leave only marks among its broker's forgotten runs, and
+/// those can be put down to it if there are none like the file's yet.
+pub async fn names_once_given_up(
+    client: &Client,
+    survey: &Survey,
+    name: &str,
+) -> anyhow::Result<Vec<String>> {
+    let doubts = ask(client, survey).await?;
+    let alike = doubts.iter().filter(|it| it.same_file);
+    let marks =
+        alike.clone().filter(|it| it.stream == name).map(|it| name_of_forgotten(BrokerId(it.broker as u16)));
+    let is_unmarked = |name: &String| !alike.clone().any(|it| is_forgotten(it) && it.stream == *name);
+    Ok(marks.chain([name.to_owned()]).filter(is_unmarked).collect())
+}
+
+/// Whether a like file has begun. This decides, as it is asked once the run's own beginning is in the log.
+pub async fn has_rival(run: &Run<'_>) -> anyhow::Result<bool> {
+    Ok(others(run).await?.iter().any(|it| it.same_file))
+}
+
+/// Waits until the runs that are under way now have finished or stopped, and fails if any doubt is left. Of those that begin
+/// later only like ones count, as this file was read before they sent anything.
+pub async fn ensure_none_after_running_ones(run: &Run<'_>, timeout: Duration) -> anyhow::Result<()> {
     let is_running = |run: &EarlierRun| !run.finished && !is_forgotten(run);
-    let (mut found, deadline, mut unchanged) = (ask().await?, Instant::now() + timeout, 0);
-    let awaited = Vec::from_iter(found.doubts.iter().filter(|run| is_running(run)).cloned());
+    let (mut doubts, deadline, mut unchanged) = (others(run).await?, Instant::now() + timeout, 0);
+    let awaited = Vec::from_iter(doubts.iter().filter(|run| is_running(run)).cloned());
     if !awaited.is_empty() {
         remark!("Waiting for an earlier run to finish. A file with a --stream name need not wait.");
     }
-    while found.doubts.iter().any(is_running) && unchanged < STANDSTILL_POLLS && Instant::now() < deadline {
+    while doubts.iter().any(is_running) && unchanged < STANDSTILL_POLLS && Instant::now() < deadline {
         tokio::time::sleep(POLL_PAUSE).await;
-        let before = std::mem::replace(&mut found, ask().await?);
-        found.doubts.retain(|run| {
-            !is_running(run) || awaited.iter().any(|it| (it.broker, &it.stream) == (run.broker, &run.stream))
+        let before = std::mem::replace(&mut doubts, others(run).await?);
+        doubts.retain(|run| {
+            run.same_file
+                || !is_running(run)
+                || awaited.iter().any(|it| (it.broker, &it.stream) == (run.broker, &run.stream))
         });
-        unchanged = if found.doubts == before.doubts { unchanged + 1 } else { 0 };
+        unchanged = if doubts == before { unchanged + 1 } else { 0 };
     }
-    Ok(found)
+    ensure_none(run, &doubts)
 }
 
 /// Fails if there is any such run, and says how to go on.
-pub fn ensure_none(run: &Run<'_>, doubts: &[EarlierRun]) -> anyhow::Result<()> {
+fn ensure_none(run: &Run<'_>, doubts: &[EarlierRun]) -> anyhow::Result<()> {
     let is_others = |doubt: &EarlierRun| doubt.broker != run.whose(&doubt.stream);
-    let likeliest = doubts.iter().max_by_key(|it| (it.finished, is_forgotten(it), !is_others(it)));
+    let likeliest = doubts.iter().max_by_key(|it| {
+        let is_known_alike = it.same_file && !is_forgotten(it);
+        (is_known_alike, is_known_alike && it.last_seq > 0, !it.finished, is_forgotten(it), !is_others(it))
+    });
     let Some(doubt @ EarlierRun { broker, stream, finished, .. }) = likeliest else { return Ok(()) };
     let own_name = format!("{NEW_NAME}, such as {}", run.stream());
     if is_others(doubt) {
@@ -55,12 +108,13 @@ pub fn ensure_none(run: &Run<'_>, doubts: &[EarlierRun]) -> anyhow::Result<()> {
     }
     match (is_forgotten(doubt), finished) {
         (true, true) => bail!(
-            "this file may continue one that was applied long ago, and the venue no longer has that one's name. To apply only \
-             what is new, give --stream with the name that it had. {NEW_NAME}"
+            "this file may be an edit of one that was sent without a name, or long ago, as it may begin or end alike. If so, \
+             put only the lines that are not yet applied in a file, and give that a name. {own_name}"
         ),
         (true, false) => bail!(forgotten(doubt)),
         (false, true) => bail!(
-            "this file begins like one that was applied. To apply only what is new, give --stream {stream}. {NEW_NAME}"
+            "this file begins or ends like one that was applied. To apply only what was added to that, give --stream {stream}. \
+             {NEW_NAME}"
         ),
         (false, false) => bail!(
             "a run that did not finish may have sent lines of this file. To go on where it stopped, give --stream {stream}. \

@@ -3,23 +3,19 @@
 //! A file that is mended after its run has stopped has other contents, and so another stream. Each run therefore tells
 //! the venue when it begins and ends, and a file that is like an unfinished one is refused until the user says which it is.
 
-use std::{os::unix::ffi::OsStrExt, path::Path};
-
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::BrokerId;
 use keelhaul_client::{
     Client, Code, Failure,
-    rpc::{EarlierRun, FileRun, file_run_change::Change},
+    rpc::{EarlierRun, FileRun, StatusReply, file_run_change::Change},
 };
-use keelhaul_protocol::file_runs::{
-    digest, digest_of_first, name_of_forgotten, parse_lost, stream_name, stream_of,
-};
+use keelhaul_protocol::file_runs::{digest_of_line, name_of_forgotten, parse_lost, stream_name, stream_of};
 
-use super::{Args, input::Survey};
+use super::{Args, applied_files, doubtful_runs, input::Survey};
 
 /// One run of `submit`, among the others.
 pub struct Run<'a> {
-    client: &'a Client,
+    pub client: &'a Client,
     pub survey: &'a Survey,
     file: FileRun,
     /// The broker whose key sends it.
@@ -28,11 +24,15 @@ pub struct Run<'a> {
     pub applied: u64,
     /// Whether its stream is named after these contents, and no other version of the file has used it.
     pub is_only_version: bool,
-    /// Whether it has new lines for a stream whose run is unfinished.
-    is_resumed: bool,
+    /// Whether a run on its stream is unfinished.
+    is_unfinished: bool,
     has_begun: bool,
     /// Whether its stream is unused and has a name of the user's.
     claims_name: bool,
+    /// Whether its stream is unused, and the user has not said that the file is new.
+    claims_to_be_new: bool,
+    /// The streams whose finished runs do not count against it, as the user has just given those up.
+    pub given_up: Vec<String>,
     /// Whether the venue lacks or has to change its record of this file, even if no line is new.
     is_record_stale: bool,
     /// Whether no other run has sent anything on its stream.
@@ -45,14 +45,17 @@ impl<'a> Run<'a> {
         args: &Args,
         survey: &'a Survey,
         client: &'a Client,
-        broker: BrokerId,
+        status: &StatusReply,
     ) -> anyhow::Result<Self> {
-        let path = args.file.canonicalize().ok().filter(|path| path.is_file());
+        let (broker, mut given_up) = (BrokerId(status.broker.try_into()?), Vec::new());
         if let Some(name) = &args.abandon {
+            if applied_files::can_be_found(status) {
+                given_up = doubtful_runs::names_once_given_up(client, survey, name).await?;
+            }
             client.record_run(Change::Abandon(name.clone())).await?;
         }
         let own_name = stream_name(survey.owner, &survey.contents);
-        let mut file = describe(path.as_deref(), survey, args.stream.as_ref().unwrap_or(&own_name));
+        let mut file = describe(survey, args.stream.as_ref().unwrap_or(&own_name));
         let whose = |name: &str| u32::from(stream_of(broker, name.to_owned()).broker.0);
         let takes_all_lines = |holder: u32| holder == 0 || holder == u32::from(survey.owner.0);
         // A run that ends between the two questions is seen by the second.
@@ -76,7 +79,7 @@ impl<'a> Run<'a> {
             ensure!(takes_all_lines(*holder), only_for(*holder, stream));
             ensure!(
                 same_file,
-                "a run that did not finish has sent lines of a file that had this path or began as this one does. To go \
+                "a run that did not finish has sent lines of a file that began or ended as this one does. To go \
                  on where it stopped, give --stream {stream}. If this is another file, give it a new name with \
                  --stream, or give that run up with --abandon {stream}"
             );
@@ -88,8 +91,11 @@ impl<'a> Run<'a> {
         let is_only_version = file.stream == own_name && versions.clone().all(|run| run.same_file);
         let is_unfinished = versions.clone().any(|run| !run.finished);
         let is_first = applied == 0 && !is_unfinished;
-        let is_record_stale =
-            is_unfinished || (file.stream != own_name && !versions.any(|run| run.same_file));
+        // To record a version is to end those before it, whose later lines may still land unless this one takes their numbers.
+        let is_record_stale = match is_unfinished {
+            true => versions.any(|run| run.same_file && !run.finished),
+            false => file.stream != own_name && !versions.any(|run| run.same_file),
+        };
         Ok(Self {
             client,
             survey,
@@ -97,10 +103,12 @@ impl<'a> Run<'a> {
             broker,
             applied,
             is_only_version,
-            is_resumed: is_unfinished && applied < survey.count,
             has_begun: false,
             claims_name: args.stream.is_some() && applied == 0,
+            claims_to_be_new: args.stream.is_none() && applied == 0,
+            given_up,
             is_record_stale,
+            is_unfinished,
             is_first,
         })
     }
@@ -116,7 +124,7 @@ impl<'a> Run<'a> {
 
     /// Makes this version of an unfinished file known at once, which holds up nothing that the earlier one does not.
     pub async fn begin_if_resumed(&mut self) -> anyhow::Result<()> {
-        if self.is_resumed { self.begin().await } else { Ok(()) }
+        if self.is_unfinished && self.applied < self.survey.count { self.begin().await } else { Ok(()) }
     }
 
     /// It must come before the first new line. A run that only asks for results again writes nothing.
@@ -126,7 +134,14 @@ impl<'a> Run<'a> {
         }
         let failure = "cannot begin, and has sent none of the new lines";
         self.client.record_run(Change::Begin(self.file.clone())).await.context(failure)?;
-        // Of two keys that begin under one name at once, at least one now sees the other.
+        // Each run asks after its beginning is in the log. So of any two, the later sees the earlier.
+        if self.claims_to_be_new && doubtful_runs::has_rival(self).await.context(failure)? {
+            self.withdraw().await;
+            bail!(
+                "a file that begins or ends as this one does was submitted at the same moment, so this run has sent nothing. \
+                 Run it again once the other has ended"
+            );
+        }
         if self.claims_name {
             let runs = earlier_runs(self.client, &self.file, self.survey).await.context(failure)?;
             if let Some(rival) = runs
@@ -142,9 +157,14 @@ impl<'a> Run<'a> {
     /// Ends a run whose first request was refused for what it says. None of its lines can be on its way, so it need hold up
     /// no other file. If the venue does not hear this, it only asks for a name needlessly.
     pub async fn withdraw_after(&self, failure: &Failure) {
-        let is_refused = matches!(failure.code, Code::Malformed | Code::Forbidden | Code::TooLarge);
+        if matches!(failure.code, Code::Malformed | Code::Forbidden | Code::TooLarge) {
+            self.withdraw().await;
+        }
+    }
+
+    async fn withdraw(&self) {
         // A request may have been split, and only a later piece refused.
-        if self.is_first && is_refused && self.client.stream_next(self.stream()).await == Ok(1) {
+        if self.is_first && self.client.stream_next(self.stream()).await == Ok(1) {
             _ = self.client.record_run(Change::Finish(self.file.clone())).await;
         }
     }
@@ -156,6 +176,12 @@ impl<'a> Run<'a> {
         }
         if self.has_begun || self.is_record_stale {
             self.client.record_run(Change::Finish(self.file.clone())).await?;
+        } else if self.is_unfinished {
+            remark!(
+                "warning: another version of this file did not finish, and may still have lines on their way. Files without \
+                 a name are refused until it is run again, or given up with --abandon {}",
+                self.stream()
+            );
         }
         Ok(())
     }
@@ -172,15 +198,13 @@ pub fn is_forgotten(run: &EarlierRun) -> bool {
     run.stream == name_of_forgotten(BrokerId(run.broker as u16)) || parse_lost(&run.stream).is_some()
 }
 
-fn describe(path: Option<&Path>, survey: &Survey, stream: &str) -> FileRun {
+fn describe(survey: &Survey, stream: &str) -> FileRun {
     FileRun {
         stream: stream.to_owned(),
         contents: survey.contents.to_vec().into(),
-        first: digest_of_first(survey.first.as_ref()).to_vec().into(),
+        first: digest_of_line(survey.first.as_ref()).to_vec().into(),
         first_by: survey.first.as_ref().map_or(0, |first| first.by.0.into()),
-        path: path
-            .map(|path| digest(blake3::hash(path.as_os_str().as_bytes())).to_vec().into())
-            .unwrap_or_default(),
+        last: survey.last.as_ref().map(|last| digest_of_line(Some(last)).to_vec().into()).unwrap_or_default(),
     }
 }
 

@@ -9,10 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Packer, Transaction};
+use keelhaul_clearing::{BrokerId, Operation, Packer, Transaction};
 use keelhaul_client::rpc::FileVersion;
 use keelhaul_protocol::file_runs::{Digest, digest, digest_of_pipe, stream_name};
 
+use super::levels::Levels;
 use crate::output::read_lines;
 
 /// A transaction, and the number of its line.
@@ -31,6 +32,11 @@ pub struct Survey {
     /// A digest of the transactions. How they are spelled or spaced does not matter.
     pub contents: Digest,
     pub first: Option<Transaction>,
+    /// It is not known of a pipe that is sent as it comes.
+    pub last: Option<Transaction>,
+    /// The business dates that its lines set.
+    pub dates: BTreeSet<String>,
+    pub levels: Levels,
     /// The broker whose key could submit it all, or else the venue.
     pub owner: BrokerId,
     /// Every broker that has a line in it.
@@ -63,12 +69,13 @@ impl<'a> Snapshot<'a> {
         Ok(versions)
     }
 
-    /// Fails if the file now holds other transactions, as it would then be known by another name.
-    pub fn ensure_current(&self, survey: &Survey) -> anyhow::Result<()> {
+    /// Fails if the file now holds other transactions, so that what is applied is not what it says.
+    pub fn ensure_current(&self, survey: &Survey, may_grow: bool) -> anyhow::Result<()> {
         if stamp(self.path).is_none_or(|now| Some(now) == self.stamp) {
             return Ok(());
         }
-        let now = Survey::of(read_lines(open(self.path)?, self.path));
+        let compared = if may_grow { survey.count as usize } else { usize::MAX };
+        let now = Survey::of(read_lines(open(self.path)?, self.path).take(compared));
         ensure!(
             now.is_ok_and(|now| now.contents == survey.contents),
             "{} has changed since this command read it: is it still being written?",
@@ -90,8 +97,13 @@ impl Survey {
     ) -> anyhow::Result<Self> {
         let (mut count, mut first, mut owner, mut brokers) = (0, None, BrokerId::VENUE, BTreeSet::new());
         let (mut packer, mut hasher) = (Packer::default(), blake3::Hasher::new());
+        let (mut last, mut dates, mut levels) = (None, BTreeSet::new(), Levels::default());
         for line in lines {
-            let (_, transaction) = line?;
+            let (number, transaction) = line?;
+            levels.add(number, &transaction);
+            if let Operation::SetDate { date } = transaction.operation {
+                dates.insert(date.to_string());
+            }
             count += 1;
             brokers.insert(transaction.by.0.into());
             packer.push(&transaction);
@@ -103,8 +115,9 @@ impl Survey {
                 owner = BrokerId::VENUE;
             }
             visit(count, owner, &hasher);
+            last = Some(transaction);
         }
-        Ok(Self { count, contents: digest(hasher.finalize()), first, owner, brokers })
+        Ok(Self { count, contents: digest(hasher.finalize()), first, last, dates, levels, owner, brokers })
     }
 
     /// A broker's stream has only its own lines, so its runs hold up no file that has none of those.
@@ -115,7 +128,7 @@ impl Survey {
     /// For a pipe that is sent as it comes, and so is known only by its first line.
     pub fn of_beginning(first: Option<&(u64, Transaction)>) -> anyhow::Result<Self> {
         let survey = Self::of(first.cloned().map(Ok).into_iter())?;
-        Ok(Self { contents: digest_of_pipe(&survey.contents), ..survey })
+        Ok(Self { contents: digest_of_pipe(&survey.contents), last: None, ..survey })
     }
 }
 

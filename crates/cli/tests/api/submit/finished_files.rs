@@ -47,7 +47,7 @@ async fn a_finished_file_that_has_grown_needs_a_name_however_it_was_sent() {
     let venue = Venue::funded().await;
     let ways = [("", ""), (" --as 1", ""), ("", " --as 1"), (" --as 1 --stream monday", " --as 1")];
     for (first, (words, key)) in (1..).zip(ways) {
-        let (before, mut lines) = (venue.paid().await, vec![payment(1, first), payment(1, 10)]);
+        let (before, mut lines) = (venue.paid().await, vec![payment(1, first), payment(1, 10 + first)]);
         venue.write("file", &[&lines.join("\n")]);
         venue.run(&submit(&format!("file{words}")));
         // The second time, the finished file is no longer the one that its stream is named after.
@@ -58,7 +58,7 @@ async fn a_finished_file_that_has_grown_needs_a_name_however_it_was_sent() {
             assert!(said.contains(&format!("begins with all {} transactions", lines.len() - 1)), "{said}");
             venue.run(&submit(&format!("{path}{key} --stream {}", offered(&said))));
         }
-        assert_eq!(venue.paid().await - before, first + 50, "{words}");
+        assert_eq!(venue.paid().await - before, 2 * first + 50, "{words}");
     }
 }
 
@@ -138,4 +138,81 @@ async fn a_broker_does_not_pay_again_a_file_that_the_venue_finished_and_that_has
     venue.write("other", &[&payment(1, 4)]);
     venue.run(&submit("other --as 1"));
     assert_eq!(venue.paid().await, 5);
+}
+
+impl Venue {
+    fn write_payments(&self, amounts: &[u64]) {
+        self.write("file", &[&Vec::from_iter(amounts.iter().map(|&it| payment(1, it))).join("\n")]);
+    }
+}
+
+#[tokio::test]
+async fn an_edit_of_a_finished_file_needs_a_name_even_after_that_was_continued() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 4]);
+    venue.run(&submit("file"));
+    for edit in [&[1, 2, 9][..], &[1, 9, 4], &[9, 2, 4], &[1, 2], &[2, 4], &[1, 4], &[4, 2, 1]] {
+        venue.write_payments(edit);
+        for words in ["file", "file --as 1"] {
+            assert!(venue.refusal(&submit(words)).contains("a new name with --stream"), "{edit:?}");
+        }
+    }
+    venue.write_payments(&[1, 2, 4, 8]);
+    let name = offered(&venue.refusal(&submit("file"))).to_owned();
+    venue.run(&submit(&format!("file --stream {name}")));
+    venue.write_payments(&[1, 2, 4, 9]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), name);
+    assert_eq!(venue.paid().await, 15);
+}
+
+#[tokio::test]
+async fn a_file_that_equals_one_which_began_yesterday_and_finished_today_needs_a_name() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2]);
+    let name = venue.begin_only("file", 1).await;
+    venue.broker(1, 0).submit(&name, 1, json!([transfer(10, 11, 1)])).await.unwrap();
+    venue.set_date("2027-01-05").await;
+    venue.run(&submit(&format!("file --stream {name}")));
+    assert!(venue.refusal(&submit("file")).contains("and it is now 2027-01-05"));
+}
+
+#[tokio::test]
+async fn the_applied_part_of_a_stopped_file_does_not_finish_its_run() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 4]);
+    let name = venue.begin_only("file", 1).await;
+    venue.broker(1, 0).submit(&name, 1, json!([transfer(10, 11, 1)])).await.unwrap();
+    venue.write_payments(&[1]);
+    venue.run(&submit(&format!("file --stream {name}")));
+    venue.write_payments(&[2]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), name);
+}
+
+#[tokio::test]
+async fn nothing_is_sent_of_a_file_with_a_line_that_the_feature_level_rules_out() {
+    let venue = Venue::funded().await;
+    let (line, too_early) = (payment(1, 1), r#"{"op":"cut_off","by":0,"asset":1}"#);
+    for last in [too_early, r#"{"op":"set_feature_level","by":0,"level":99}"#] {
+        venue.write("file", &[&[&*line; 100][..], &[last]].concat());
+        let said = venue.refusal(&submit("file"));
+        assert_eq!((venue.paid().await, said.contains("line 101")), (0, true), "{said}");
+    }
+    venue.write("file", &[&line, r#"{"op":"set_feature_level","by":0,"level":2}"#, too_early]);
+    venue.run(&submit("file"));
+}
+
+#[tokio::test]
+async fn a_named_file_may_grow_as_it_runs_but_not_change() {
+    let venue = Venue::funded().await;
+    let lines = (payment(1, 5_000) + "\n").repeat(20_000);
+    for (text, is_taken) in [(lines.clone() + &payment(1, 1), true), (payment(1, 1) + "\n" + &lines, false)] {
+        venue.write("file", &[&lines]);
+        // The results do not fit in the pipe, so the command is held in the middle of the file.
+        let mut command = venue.command(&submit(&format!("file --stream {is_taken} --results /dev/stdout")));
+        let before = venue.executed().await;
+        let running = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        until(async || (venue.executed().await > before).then_some(())).await;
+        venue.write("file", &[&text]);
+        assert_eq!(running.wait_with_output().unwrap().status.success(), is_taken);
+    }
 }

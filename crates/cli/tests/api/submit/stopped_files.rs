@@ -43,6 +43,8 @@ async fn a_stopped_run_that_cannot_be_compared_holds_up_every_file_without_a_nam
     assert!(said.contains("broker 0's key") && !said.contains("secret-name"), "{said}");
     venue.run(&submit("file --stream secret-name"));
 
+    venue.write("file", &[&payment(1, 8), &payment(1, 6), &payment(1, 16)]);
+    venue.write("elsewhere", &[&payment(1, 6)]);
     let name = venue.begin_only("file", 1).await;
     assert_eq!(offered(&venue.refusal(&submit("elsewhere"))), name);
     venue.run(&submit("elsewhere --stream another"));

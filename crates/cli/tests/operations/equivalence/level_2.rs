@@ -54,19 +54,12 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
         fs::write(dir.path().join(name), text).unwrap();
     }
     let cluster = start(&dir, without_clerks());
-    let mut name = "";
-    for (words, place) in
-        [("submit early.jsonl --cluster cluster.json", "1 to 1"), ("replay early.jsonl", "line 1")]
-    {
+    for words in ["submit early.jsonl --cluster cluster.json", "replay early.jsonl"] {
         let message = failure(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir));
-        assert!(message.contains("`keelhaul activate 2`") && message.contains(place), "{message}");
-        // A second copy that is unanswered could land after the activation, so `submit` then asks for the next file's name.
-        if message.contains("outcome_unknown") {
-            name = " --stream rest";
-        }
+        assert!(message.contains("`keelhaul activate 2`") && message.contains("line 1"), "{message}");
     }
     keelhaul(&dir, "activate 2 --cluster cluster.json");
-    keelhaul(&dir, &format!("submit rest.jsonl --cluster cluster.json{name}"));
+    keelhaul(&dir, "submit rest.jsonl --cluster cluster.json");
     assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     for what in EXPORTS {
         assert!(

@@ -83,9 +83,9 @@ fn submit_again_after_losing(folders: &[&str]) {
         write(words.split(' ').next().unwrap(), places);
         keelhaul(&venue.dir, &submit(words));
     }
-    write("daily", &[9, 0]);
+    write("daily", &[9, 0, 10]);
     keelhaul(&venue.dir, &submit("daily"));
-    await_settlement(&Connection::new(&cluster.manifest()), 10);
+    await_settlement(&Connection::new(&cluster.manifest()), 11);
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn an_annex_shows_no_name_and_opens_only_whole_and_with_its_key() {
 fn a_broker_cannot_grow_the_next_annex_without_end_while_nobody_trades() {
     let run = |broker, number: u32| {
         let stream = StreamId { broker: BrokerId(broker), name: number.to_string() };
-        FileRun { stream, contents: [0; 16], first: [0; 16], first_by: BrokerId(broker), path: None }
+        FileRun { stream, contents: [0; 16], first: [0; 16], first_by: BrokerId(broker), last: None }
     };
     let begin = |broker, number| Request::FileRun(RunChange::Begin(run(broker, number)));
     let end = Request::FileRun(RunChange::End(run(1, 0).stream, Some([0; 16])));

@@ -128,7 +128,7 @@ impl Traffic {
                 })
             }
             1 => {
-                let run = FileRun { stream, contents: digest, first: digest, first_by: broker, path: None };
+                let run = FileRun { stream, contents: digest, first: digest, first_by: broker, last: None };
                 Request::FileRun(RunChange::Begin(run))
             }
             2 => Request::FileRun(RunChange::End(stream, (dice.below(4) > 0).then_some(digest))),

@@ -252,3 +252,23 @@ fn a_request_is_already_applied_only_if_all_its_numbers_are_used() {
     let verdicts = [4, 5].map(|next| verdict_after_a_crash(Code::AlreadyApplied.because("").with_next(next)));
     assert_eq!(verdicts, [Code::OutcomeUnknown, Code::AlreadyApplied]);
 }
+
+#[test]
+fn a_serial_stream_sends_no_request_or_piece_until_the_one_before_has_its_results() {
+    let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Retry).serial(true), Instant::now());
+    for count in [4, 1] {
+        pipeline.push(None, (0..count).map(marked).collect(), Box::new(drop), now);
+    }
+    let mut log = Vec::new();
+    for (id, due) in (1..).zip([1, 1, 3, 5]) {
+        let mut sent = Vec::new();
+        pipeline.poll(now, &mut |first, _, transactions| {
+            sent.push(Attempt { id, first, transactions: transactions.iter().collect() });
+            id
+        });
+        assert_eq!(Vec::from_iter(sent.iter().map(|it| it.first)), [due]);
+        let answer =
+            if id == 1 { Err(Code::TooLarge.because("").with_fits(2)) } else { serve(&mut log, &sent[0]) };
+        pipeline.answer(due, id, answer, now);
+    }
+}

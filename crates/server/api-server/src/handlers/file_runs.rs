@@ -87,7 +87,7 @@ fn checked(caller: &Caller, file: rpc::FileRun) -> Result<FileRun, Failure> {
         contents: digest(&file.contents)?,
         first: digest(&file.first)?,
         first_by: first_by(file.first_by)?,
-        path: (!file.path.is_empty()).then(|| digest(&file.path)).transpose()?,
+        last: (!file.last.is_empty()).then(|| digest(&file.last)).transpose()?,
     })
 }
 

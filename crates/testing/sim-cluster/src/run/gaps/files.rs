@@ -1,7 +1,7 @@
 //! A run of `keelhaul submit` that stops just before a disaster, and the mended file that follows the recovery.
 
 use keelhaul_protocol::{
-    file_runs::{FileRun, RunChange, digest_of_first, stream_name},
+    file_runs::{FileRun, RunChange, digest_of_line, stream_name},
     log::StreamId,
     results::{Read, ReadResult},
 };
@@ -12,10 +12,10 @@ use super::*;
 fn mend_after_losing(folders: &[&str]) -> Result<bool, Violation> {
     let mut run = quiet_venue()?;
     let request = run.requests(0..1).remove(0);
-    let first = digest_of_first(request.transactions.iter().next().as_ref());
+    let first = digest_of_line(request.transactions.iter().next().as_ref());
     let [stopped, mended] = [[1; 16], [2; 16]].map(|contents| {
         let stream = StreamId { broker: BrokerId::VENUE, name: stream_name(BrokerId::VENUE, &contents) };
-        FileRun { stream, contents, first, first_by: BrokerId::VENUE, path: None }
+        FileRun { stream, contents, first, first_by: BrokerId::VENUE, last: None }
     });
     let on = |file: &FileRun| {
         [Submission { reference: Some(Reference::Stream(file.stream.clone(), 1)), ..request.clone() }]
@@ -53,9 +53,9 @@ fn the_end_of_a_file_that_no_batch_follows_outlives_the_store_but_ends_no_later_
     for has_finished in [true, false] {
         let mut run = quiet_venue()?;
         let (request, contents) = (run.requests(0..1).remove(0), [1; 16]);
-        let first = digest_of_first(request.transactions.iter().next().as_ref());
+        let first = digest_of_line(request.transactions.iter().next().as_ref());
         let stream = StreamId { broker: BrokerId::VENUE, name: stream_name(BrokerId::VENUE, &contents) };
-        let file = FileRun { stream: stream.clone(), contents, first, first_by: BrokerId::VENUE, path: None };
+        let file = FileRun { stream: stream.clone(), contents, first, first_by: BrokerId::VENUE, last: None };
         let [begin, end] = [RunChange::Begin(file.clone()), RunChange::End(stream.clone(), Some(contents))]
             .map(|change| Call::FileRun(change, crate::cluster::venue_key()));
         if !has_finished {

@@ -73,7 +73,7 @@ impl Story {
                 })?;
             }
             3 => {
-                let file = FileRun { stream, contents: digest, first: digest, first_by: venue, path: None };
+                let file = FileRun { stream, contents: digest, first: digest, first_by: venue, last: None };
                 run.cluster.call_and_wait(Call::FileRun(RunChange::Begin(file), author))?;
             }
             4 => {

@@ -1,0 +1,54 @@
+//! `keelhaul submit`, when another run takes its stream's first numbers just before it.
+
+use std::{fs, time::Duration};
+
+use keelhaul_clearing::{BrokerId, Operation, Transaction, files};
+use keelhaul_client::{Client, OnRefusal, Options};
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::{relay::Relay, venue::Venue};
+
+/// The size of the command's first request.
+const RIVALS_LINES: usize = 64;
+
+fn line(days: u16) -> Transaction {
+    Transaction { by: BrokerId::VENUE, operation: Operation::SetDateLimit { days } }
+}
+
+/// Whether the command succeeded, what it said, and how many lines the stream then has.
+async fn submit_behind_a_rival(lines: &[Transaction]) -> (bool, String, usize) {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
+    let mut file = fs::File::create(dir.path().join("file")).unwrap();
+    lines.iter().try_for_each(|line| files::write_transaction(&mut file, line)).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    command.args(["submit", "file", "--stream", "day", "--cluster", "cluster.json"]).current_dir(&dir);
+    let overtake = async {
+        let first = relay.next().await;
+        client.fresh_stream("day", 1).submit(vec![line(1); RIVALS_LINES].iter().collect()).await.unwrap();
+        // Whatever was sent behind the first request lands before its sender hears of that one.
+        _ = tokio::time::timeout(Duration::from_millis(500), relay.pass_all()).await;
+        first.pass().await;
+        relay.pass_all().await
+    };
+    let output =
+        tokio::select! { output = command.output() => output.unwrap(), _ = overtake => unreachable!() };
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (output.status.success(), said, client.stream_next("day").await.unwrap() as usize - 1)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_line_is_applied_of_a_file_that_is_refused_for_differing_from_its_streams() {
+    let (is_ok, said, applied) = submit_behind_a_rival(&vec![line(2); 1_000]).await;
+    assert_eq!((is_ok, said.contains("stream_conflict"), applied), (false, true, RIVALS_LINES), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_whose_lines_another_applied_does_not_call_them_confirmed() {
+    let (is_ok, said, applied) = submit_behind_a_rival(&vec![line(1); RIVALS_LINES]).await;
+    assert_eq!((is_ok, said.contains("Confirmed"), applied), (true, false, RIVALS_LINES), "{said}");
+}

@@ -1,0 +1,15 @@
+# `submit` took today's file for a rerun of yesterday's, and exited with 0
+
+**Found by** the design of `submit`, and shown by an independent test that followed other tests' leads, by a model.
+
+**How it showed.** None of 150,000 lines was paid.
+
+**Cause.** It compared the date of the stream's last line, which was today's if the file had been finished late. If no date was ever set, it compared nothing.
+
+**Fix.** It goes by the first line, which must be of this business date and under 12 hours old. A file that sets today's date itself is today's.
+
+**Test.** `a_file_that_equals_one_which_began_yesterday_and_finished_today_needs_a_name`, and `yesterdays_file_is_no_rerun_though_the_business_date_stands_still`.
+
+**Cost.** A later rerun needs the name that its error offers. So does one whose first line the venue cannot look up.
+
+**What failed, and what is left.** The age is by the sender's clock. Within those 12 hours and one date, an equal file is still a rerun.

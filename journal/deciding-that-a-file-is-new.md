@@ -1,0 +1,42 @@
+# Deciding that a file is new
+
+**The problem.** For the third release running, `submit` paid lines twice because it took a version of a file for a new one. [The last attempt](when-submit-cannot-tell.md) still asked for a name only where it could
+show a relation, such as that one file begins with all of another, and it asked before the run had left any trace in the log.
+
+## The choice
+
+1. **Likeness is enough.** A file without a name is refused if its first or last line was the first or last of any run's file. Any one edit of a file of two lines or more leaves one of those.
+   That deleted the registry's judgement of which runs "can be compared", the exception for streams that have grown, and the use of a file's path.
+2. **The log's order decides.** A run records its beginning, and only then asks the question that counts. Of any two like runs the later sees the earlier, whatever either waited for. The question that comes before only spares the log a run that is sure to be refused.
+3. **One request is under way at a time.** The venue checks a request's numbers, and not what came before them. So a request behind a conflicting one can be taken.
+
+No format changed. The venue already kept every first line. The last takes the place of the path's digest, which we took for unused, since every unfinished run holds up all files without a name.
+A test of recovery showed one use: it stopped an edited file that came under a stopped run's name with the other key. The name alone now does that.
+A node of 0.5.0 marks no last lines, so until all are upgraded the answer may be the old one.
+
+## Options
+
+None of these was built.
+
+| option | why not |
+|---|---|
+| The registry refuses a `Begin` | Exactly one of two racing files would go on, where now both can be refused. But it needs a new request, since the registry cannot see whether the user gave the name, and so a new feature level. A venue would be unprotected until it activated that. |
+| Ignore like runs that are later in the registry's list | A rerun moves its record to the end. Its rival would then ignore a run that is already sending. |
+| Keep a MinHash sketch of each file | It would catch most edits of both ends. But two daily files that share standing payments would be refused by chance, and nobody could say beforehand which. |
+| Keep pipelining unless another version is unfinished | The run that began first sees no other, and is the one whose requests stray. |
+| Give each request the hash of all before it | It keeps the pipelining, but changes the log, the registry and the annex. |
+
+We meant to delete the search of a file's beginnings too. It stays, as nothing else finds a file that 0.4 finished, or can offer the name under which a grown file goes on.
+
+## What it costs
+
+A broker whose files all begin or end with the same line must name them. A new file takes up to four more reads. Each run leaves two marks in its broker's Bloom filter, which so fills twice as fast.
+
+A million lines of `workload plain` took 2.7, 2.5 and 2.7 s, against 2.0, 2.6 and 1.7 s before. That was on loopback, with development builds and the whole venue on four cores of a busy machine. A distant sender gets at most 8,000 lines a round trip.
+
+## What is left
+
+- A finished file that is changed at both ends is a new file, and so is a piece from its middle. A broker is not told the last line of a file on the venue's stream, as that may be another's.
+- A second, equal file on the same business date and within 12 hours is taken for a rerun. The two are the same bytes, and a rerun must succeed.
+- A shorter version that adds lines under a stopped run's name ends that run, though one request of it may still land. The rest of that file is caught only by its last line.
+- 0.4's `submit` asks none of this, and the venue cannot tell its `Begin` from one whose user gave the name.
