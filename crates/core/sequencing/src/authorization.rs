@@ -7,13 +7,13 @@
 
 use std::cell::RefCell;
 
-use keelhaul_clearing::{BrokerId, Demands, FeatureLevel, Packed, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_protocol::{
     Hash, Timestamp,
     api::REQUEST_TRANSACTIONS_MAX,
     clerical,
     keys::{self, Epoch, KeyGrant, KeyProof, Keyring},
-    log::{Bundle, KeyChange, Reference, Request, STREAM_NAME_BYTES_MAX},
+    log::{KeyChange, Reference, Request, STREAM_NAME_BYTES_MAX},
 };
 
 use rustc_hash::FxHashMap;
@@ -22,7 +22,7 @@ use crate::{KEYS_MAX, Registry};
 
 /// Who could have made a request, judged by its contents alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Submitter {
+pub(crate) enum Submitter {
     /// It is malformed.
     Nobody,
     /// This broker, or the venue. Only the venue can make one that names several brokers.
@@ -94,26 +94,7 @@ impl Authorizer {
         }
     }
 
-    /// Takes the proofs out of the bundle that `registry` will be given next, and puts [`Request::Unauthorized`] in
-    /// place of each request that its key does not allow. `submitters` has one for each request. Returns how many
-    /// were replaced.
-    pub fn authorize(&self, bundle: &mut Bundle, submitters: &[Submitter], registry: &Registry) -> usize {
-        assert_eq!(submitters.len(), bundle.requests.len(), "each request has been examined");
-        let mut proofs = std::mem::take(&mut bundle.key_proofs).into_iter();
-        let now = registry.key_time().max(bundle.time);
-        let mut replaced = 0;
-        for (request, &submitter) in bundle.requests.iter_mut().zip(submitters) {
-            let is_allowed =
-                proofs.next().is_some_and(|proof| self.allows(&proof, request, submitter, registry, now));
-            if !is_allowed {
-                *request = Request::Unauthorized;
-                replaced += 1;
-            }
-        }
-        replaced
-    }
-
-    fn allows(
+    pub(crate) fn allows(
         &self,
         proof: &KeyProof,
         request: &Request,
@@ -165,13 +146,5 @@ impl Authorizer {
             && change.grant == Some(grant)
             && keys::family(&change.author).contains(&change.key)
             && !self.hold.is_some_and(holds_it)
-    }
-}
-
-impl Registry {
-    /// Who could have made a request, given the feature `level` before its entry: nobody, if that does not allow it.
-    pub fn within_level(&self, submitter: Submitter, demands: &Demands, level: FeatureLevel) -> Submitter {
-        let is_allowed = demands.fit() && demands.level_needed(self.formats().is_old()) <= level;
-        if is_allowed { submitter } else { Submitter::Nobody }
     }
 }

@@ -4,6 +4,7 @@
 //! resolver and archive reaches the same decision without talking. Repeats are dropped twice over: a
 //! gateway's bundles by their number in its channel, and a broker's requests by their id or their number in its stream.
 
+mod admission;
 mod annex;
 mod applied_files;
 mod authorization;
@@ -40,8 +41,9 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use crate::admission::{Admission, Credentials, Examined};
 pub use crate::annex::{Annex, AnnexKey, BROKER_CHANGES_MAX};
-pub use crate::authorization::{Authorizer, Submitter};
+pub use crate::authorization::Authorizer;
 pub use crate::batch_ends::Sealed;
 pub use crate::file_runs::FILE_RUNS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};

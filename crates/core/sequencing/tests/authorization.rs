@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
     results::Disposition,
 };
-use keelhaul_sequencing::{Admitted, Authorizer, Bridge, Registry, Submitter};
+use keelhaul_sequencing::{Admission, Admitted, Authorizer, Bridge, Credentials, Examined, Registry};
 
 /// A venue that began with the keys "venue" and "seven", and whose clock shows `time`.
 #[derive(Default)]
@@ -27,17 +27,24 @@ impl Venue {
         let index = self.registry.position().index;
         let channel =
             Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-        let submitters = [Submitter::of(&request, drop)];
-        let mut bundle = Bundle {
+        let examined = Examined::of(&request, drop);
+        let bundle = Bundle {
             requests: vec![request],
             time: self.time,
             key_proofs,
             ..Bundle::new(channel, index.0, [])
         };
-        Authorizer::new(keys.into()).authorize(&mut bundle, &submitters, &self.registry);
-        assert_eq!(bundle.key_proofs, [], "a proof would reach the archives");
-        self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap()
-            != Admitted::Bundle(vec![Disposition::Unauthorized], Vec::new())
+        let (mut command, keys) = (Command::Bundle(bundle), Authorizer::new(keys.into()));
+        let mut credentials = Credentials::take(&mut command, vec![examined]);
+        let mut admission =
+            Admission { keys: &keys, registry: &mut self.registry, level: &mut Default::default() };
+        let admitted =
+            admission.admit(index.next(), Default::default(), &mut command, Some(&mut credentials)).unwrap();
+        assert!(
+            matches!(command, Command::Bundle(it) if it.key_proofs.is_empty()),
+            "a proof would reach the archives"
+        );
+        admitted != Admitted::Bundle(vec![Disposition::Unauthorized], Vec::new())
     }
 }
 

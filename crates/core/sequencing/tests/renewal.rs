@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     results::Disposition,
     settlement::GenerationName,
 };
-use keelhaul_sequencing::{Admitted, Authorizer, Registry, Submitter};
+use keelhaul_sequencing::{Admission, Admitted, Authorizer, Credentials, Examined, Registry};
 
 const SEVENS: KeyGrant = KeyGrant::full(BrokerId(7));
 const VENUES: KeyGrant = KeyGrant::full(BrokerId::VENUE);
@@ -41,14 +41,17 @@ impl Venue {
     }
 
     fn takes(&mut self, request: Request, key: &str) -> bool {
-        let (index, submitter) = (self.registry.position().index, Submitter::of(&request, drop));
+        let (index, examined) = (self.registry.position().index, Examined::of(&request, drop));
         let channel =
             Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
-        let mut bundle =
+        let bundle =
             Bundle { time: self.time, ..Bundle::new(channel, index.0, [(request, KeyProof::of(key))]) };
-        Authorizer::new(self.initial_keys()).authorize(&mut bundle, &[submitter], &self.registry);
+        let (mut command, keys) = (Command::Bundle(bundle), Authorizer::new(self.initial_keys()));
+        let mut credentials = Credentials::take(&mut command, vec![examined]);
+        let mut admission =
+            Admission { keys: &keys, registry: &mut self.registry, level: &mut Default::default() };
         let admitted =
-            self.registry.admit(index.next(), Default::default(), &Command::Bundle(bundle)).unwrap();
+            admission.admit(index.next(), Default::default(), &mut command, Some(&mut credentials)).unwrap();
         matches!(admitted, Admitted::Bundle(it, _) if matches!(it[0], Disposition::KeySet | Disposition::Sequenced { .. }))
     }
 

@@ -1,18 +1,21 @@
 //! A committed entry of the log, from when its transactions are numbered until it is finished.
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_engine::Executed;
 use keelhaul_protocol::{
     chain::{Fork, Link},
     log::{Command, LogIndex, Request, rulings::Place},
     results::Disposition,
 };
-use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_sequencing::{Admission, Admitted, Credentials};
 
 pub(crate) struct NumberedEntry {
     pub index: LogIndex,
     pub link: Link,
     pub command: Command,
+    /// It has none if it came in a block, whose requests are authorized for good.
+    pub credentials: Option<Credentials>,
+    pub level_before: FeatureLevel,
     pub admitted: Admitted,
     /// The last sequence number given out, this entry's included.
     pub last: Seq,
@@ -27,18 +30,23 @@ pub(crate) struct NumberedEntry {
 impl NumberedEntry {
     /// Gives the registry its next entry, which numbers the transactions that are new.
     pub fn admit(
-        registry: &mut Registry,
+        admission: &mut Admission,
         index: LogIndex,
         link: Link,
-        command: Command,
+        mut command: Command,
+        mut credentials: Option<Credentials>,
     ) -> Result<Self, Fork> {
-        let (before, is_before_switch) = (registry.position().seq, registry.formats().is_old());
-        let admitted = registry.admit(index, link, &command)?;
-        let last = registry.position().seq;
+        let (before, is_before_switch) =
+            (admission.registry.position().seq, admission.registry.formats().is_old());
+        let level_before = *admission.level;
+        let admitted = admission.admit(index, link, &mut command, credentials.as_mut())?;
+        let last = admission.registry.position().seq;
         Ok(Self {
             index,
             link,
             command,
+            credentials,
+            level_before,
             admitted,
             last,
             length: (last.0 - before.0) as usize,

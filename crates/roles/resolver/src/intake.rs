@@ -6,16 +6,15 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{Demands, FeatureLevel, Transaction};
+use keelhaul_clearing::{FeatureLevel, Transaction};
 use keelhaul_engine::{Job, STEP_MAX};
 use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     chain::{Fork, Link},
     keys::Keyring,
     log::{Command, LogEntry, LogIndex, Request},
-    timing::log_limited,
 };
-use keelhaul_sequencing::{Authorizer, Registry, Submitter};
+use keelhaul_sequencing::{Admission, Authorizer, Credentials, Examined, Registry};
 
 use crate::entry::NumberedEntry;
 
@@ -33,8 +32,7 @@ pub(crate) struct Intake {
     examined: Vec<Waiting>,
     /// The total weight of both lists.
     weight: usize,
-    authorizer: Authorizer,
-    pub requests_unauthorized: u64,
+    pub authorizer: Authorizer,
     /// Where the log turned out not to continue this resolver's history. Nothing beyond that is admitted.
     pub fork: Option<Fork>,
 }
@@ -45,9 +43,7 @@ struct Waiting {
     command: Command,
     /// How much work it is: 1 for each transaction, and [`REQUEST_WEIGHT`] for each request.
     weight: usize,
-    /// Once it is examined, who could have made each request.
-    submitters: Vec<Submitter>,
-    /// And its requests, as each job decoded them.
+    /// Once it is examined, its requests, as each job decoded them.
     decoded: Vec<Decoded>,
 }
 
@@ -55,7 +51,7 @@ struct Waiting {
 struct Decoded {
     transactions: Vec<Transaction>,
     /// How many of those each request has, and what it needs.
-    requests: Vec<(usize, Demands)>,
+    requests: Vec<(usize, Examined)>,
 }
 
 /// What a round of jobs admitted.
@@ -74,10 +70,9 @@ impl Intake {
     /// Takes entries that follow [`Self::last`].
     pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
         for (index, LogEntry { link, command }) in entries {
-            let (weight, count) = (weight(&command), command.requests().len());
-            let (submitters, decoded) = (vec![Submitter::Nobody; count], Vec::new());
+            let weight = weight(&command);
             self.weight += weight;
-            self.received.push_back(Waiting { index, link, command, weight, submitters, decoded });
+            self.received.push_back(Waiting { index, link, command, weight, decoded: Vec::new() });
         }
     }
 
@@ -106,21 +101,20 @@ impl Intake {
     ) -> Vec<Job<'a>> {
         let mut jobs = Vec::new();
         let examined = std::mem::take(&mut self.examined);
-        let (authorizer, unauthorized) = (&mut self.authorizer, &mut self.requests_unauthorized);
+        let keys = &mut self.authorizer;
         let (fork, weight) = (&mut self.fork, examined.iter().map(|entry| entry.weight).sum());
         self.weight -= weight;
         let admit = move || {
-            for Waiting { index, link, mut command, mut submitters, decoded, .. } in examined {
+            let mut admission = Admission { keys, registry, level };
+            for Waiting { index, link, mut command, decoded, .. } in examined {
+                let position = admission.registry.position();
                 // A block may have brought the entry meanwhile.
-                if index == registry.position().index.next() {
-                    let requests = decoded.iter().flat_map(|part| &part.requests);
-                    for (submitter, (_, demands)) in submitters.iter_mut().zip(requests) {
-                        *submitter = registry.within_level(*submitter, demands, *level);
-                    }
-                    *unauthorized += authorize(authorizer, &mut command, &submitters, registry);
-                    let link = link.unwrap_or(Link::unchanged(registry.position().hash));
-                    match NumberedEntry::admit(registry, index, link, command) {
-                        Ok(entry) => taken.push(entry, decoded, level),
+                if index == position.index.next() {
+                    let examined = decoded.iter().flat_map(|part| &part.requests).map(|request| request.1);
+                    let credentials = Credentials::take(&mut command, examined.collect());
+                    let link = link.unwrap_or(Link::unchanged(position.hash));
+                    match NumberedEntry::admit(&mut admission, index, link, command, Some(credentials)) {
+                        Ok(entry) => taken.push(entry, decoded),
                         Err(found) => *fork = Some(found),
                     }
                 }
@@ -134,22 +128,18 @@ impl Intake {
             round_weight += entry.weight;
             self.examined.push(entry);
         }
-        for Waiting { command, weight, submitters, decoded, .. } in &mut self.examined {
-            let (count, weight) = (submitters.len(), *weight);
+        for Waiting { command, weight, decoded, .. } in &mut self.examined {
+            let (count, weight) = (command.requests().len(), *weight);
             let length = (count * JOB_WEIGHT / weight).max(1);
             decoded.resize(count.div_ceil(length), Decoded::default());
-            let found = submitters.chunks_mut(length).zip(decoded);
-            for (requests, (submitters, decoded)) in command.requests().chunks(length).zip(found) {
+            for (requests, decoded) in command.requests().chunks(length).zip(decoded) {
                 jobs.push(Job::new(weight * requests.len() / count, move || {
                     decoded.transactions.reserve_exact(requests.iter().map(length_of).sum());
                     decoded.requests.reserve_exact(requests.len());
-                    for (request, submitter) in requests.iter().zip(submitters) {
-                        let (before, mut demands) = (decoded.transactions.len(), Demands::default());
-                        *submitter = Submitter::of(request, |transaction| {
-                            demands.add(&transaction);
-                            decoded.transactions.push(transaction);
-                        });
-                        decoded.requests.push((decoded.transactions.len() - before, demands));
+                    for request in requests {
+                        let before = decoded.transactions.len();
+                        let examined = Examined::of(request, |it| decoded.transactions.push(it));
+                        decoded.requests.push((decoded.transactions.len() - before, examined));
                     }
                 }));
             }
@@ -159,13 +149,12 @@ impl Intake {
 }
 
 impl Taken {
-    fn push(&mut self, entry: NumberedEntry, decoded: Vec<Decoded>, level: &mut FeatureLevel) {
+    fn push(&mut self, entry: NumberedEntry, decoded: Vec<Decoded>) {
         let mut are_sequenced = entry.admitted.are_sequenced();
         for Decoded { mut transactions, requests } in decoded {
             let (mut read, mut kept) = (0, 0);
-            for ((length, demands), is_sequenced) in requests.into_iter().zip(&mut are_sequenced) {
+            for ((length, _), is_sequenced) in requests.into_iter().zip(&mut are_sequenced) {
                 if is_sequenced {
-                    *level = demands.raised.max(*level);
                     if kept < read {
                         (0..length).for_each(|place| transactions.swap(kept + place, read + place));
                     }
@@ -179,21 +168,6 @@ impl Taken {
         drop(are_sequenced);
         self.entries.push(entry);
     }
-}
-
-/// Replaces every request that its key did not allow, and says how many those were.
-fn authorize(
-    authorizer: &Authorizer,
-    command: &mut Command,
-    submitters: &[Submitter],
-    registry: &Registry,
-) -> u64 {
-    let Command::Bundle(bundle) = command else { return 0 };
-    let (replaced, gateway) = (authorizer.authorize(bundle, submitters, registry), bundle.channel.gateway);
-    if replaced > 0 {
-        log_limited!(warn, %gateway, replaced, "left out requests that their keys did not allow, or that need a feature level which the venue has yet to activate: a key has just ended, or the gateway lies");
-    }
-    replaced as u64
 }
 
 fn weight(command: &Command) -> usize {

@@ -243,7 +243,7 @@ impl Resolver {
                 }
                 for block in blocks {
                     self.pipeline
-                        .push_block(Arc::unwrap_or_clone(block))
+                        .push_block(Arc::unwrap_or_clone(block), &self.intake.authorizer)
                         .map_err(|fork| fork.met_in(from))?;
                 }
             }
@@ -398,7 +398,7 @@ impl Node for Resolver {
             .counter(
                 "requests_unauthorized_total",
                 "Requests in the log that their keys did not allow.",
-                self.intake.requests_unauthorized,
+                self.pipeline.requests_unauthorized,
             )
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)

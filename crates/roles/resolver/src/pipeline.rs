@@ -7,6 +7,8 @@
 //! *packed*, and is *finished* when it leaves as a block.
 
 mod renumbering;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -19,8 +21,9 @@ use keelhaul_protocol::{
     history::Particulars,
     log::{Command, LogIndex, rulings::Ruling},
     results::BundleResult,
+    timing::log_limited,
 };
-use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_sequencing::{Admission, Admitted, Authorizer, Registry};
 use keelhaul_state::State;
 
 use self::renumbering::Past;
@@ -59,6 +62,7 @@ pub(crate) struct Pipeline {
     pub rulings: Vec<(LogIndex, Ruling)>,
     /// How many of the executed transactions no read may show, as their request could still be struck.
     pub hidden: u64,
+    pub requests_unauthorized: u64,
 }
 
 impl Pipeline {
@@ -72,6 +76,7 @@ impl Pipeline {
             past: Past::new(registry.clone()),
             rulings: Vec::new(),
             hidden: 0,
+            requests_unauthorized: 0,
             state,
             registry,
             entries: VecDeque::new(),
@@ -161,11 +166,12 @@ impl Pipeline {
     }
 
     /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
-    pub fn push_block(&mut self, block: Block) -> Result<(), Fork> {
+    pub fn push_block(&mut self, block: Block, keys: &Authorizer) -> Result<(), Fork> {
         if block.index == self.taken().next() {
-            let entry = NumberedEntry::admit(&mut self.registry, block.index, block.link, block.command)?;
+            let mut admission = Admission { keys, registry: &mut self.registry, level: &mut self.level };
+            let entry = NumberedEntry::admit(&mut admission, block.index, block.link, block.command, None)?;
             let sequenced = entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter());
-            self.transactions.extend(sequenced.inspect(|it| self.level = it.level_after(self.level)));
+            self.transactions.extend(sequenced);
             self.push_entry(entry);
         }
         let place = block.index.0.checked_sub(self.finished.next().0);
@@ -281,13 +287,19 @@ impl Pipeline {
             };
         let particulars = Particulars { date: self.date, details };
         self.date = new_date.unwrap_or(self.date);
-        let NumberedEntry { index, link, command, admitted, last, .. } = self.entries.pop_front()?;
+        let NumberedEntry { index, link, command, credentials, admitted, last, .. } =
+            self.entries.pop_front()?;
         self.finished = index;
         let block = Arc::new(Block { index, link, command, outcomes, particulars, writes });
         self.discarded.extend(self.past.push(&block, &self.registry));
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return Some((block, None));
         };
+        let (refused, gateway) = (credentials.map_or(0, |it| it.refused_count()), bundle.channel.gateway);
+        if refused > 0 {
+            self.requests_unauthorized += refused as u64;
+            log_limited!(warn, %gateway, refused, "left out requests that their keys did not allow, or that need a feature level which the venue has yet to activate: a key has just ended, or the gateway lies");
+        }
         let seq = |place| Seq(last.0 - block.outcomes.len() as u64 + 1 + u64::from(place));
         let details = block.particulars.details.iter();
         let reasons: Vec<_> =

@@ -11,11 +11,11 @@ use anyhow::ensure;
 use keelhaul_protocol::{
     Formats, Hash,
     keys::{Epoch, Keyring},
-    log::Bundle,
+    log::Command,
     recoveries::{FirstKey, Loss, Recoveries, Recovery},
     settlement::GenerationName,
 };
-use keelhaul_sequencing::{Authorizer, Registry, Submitter};
+use keelhaul_sequencing::{Authorizer, Registry};
 
 use crate::Kept;
 
@@ -70,21 +70,16 @@ impl OldKeys {
         }
     }
 
-    /// Holds a bundle from a sequencer's log to its keys, as the resolvers did.
-    pub fn authorize(
-        &self,
-        bundle: &mut Bundle,
-        submitters: &[Submitter],
-        registry: &Registry,
-    ) -> anyhow::Result<()> {
+    /// The keys to which the resolvers held an entry of a sequencer's log.
+    pub fn authorizer_for(&self, command: &Command) -> anyhow::Result<&Authorizer> {
+        let Command::Bundle(bundle) = command else { return Ok(&self.authorizer) };
         let epoch = self.recoveries.key_epoch();
         ensure!(
             !self.lacks_recovery || bundle.key_proofs.iter().all(|proof| proof.epoch() <= epoch),
             "the sequencers' logs hold requests with keys that a later recovery made; use that recovery's plan.json, or put \
              generations/ back in the store"
         );
-        self.authorizer.authorize(bundle, submitters, registry);
-        Ok(())
+        Ok(&self.authorizer)
     }
 
     /// Notes that the store lacks a revocation which the base ledger has, and so may lack others.

@@ -14,7 +14,7 @@ use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::{Amount, Outcome, Seq, Status};
 use keelhaul_image::Image;
 use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
-use keelhaul_sequencing::{Annex, AnnexKey, Registry, Submitter};
+use keelhaul_sequencing::{Admission, Admitted, Annex, AnnexKey, Credentials, Examined, Registry};
 use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
@@ -225,7 +225,8 @@ impl<'a, 'b> Replay<'a, 'b> {
     fn take_record(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
         if self.is_exact {
             self.survey.logs.follow(record.end.index, record.link())?;
-            let (sequenced, annex) = self.admit(record.link(), &record.command)?;
+            let admitted = self.registry.admit(self.reached.index.next(), record.link(), &record.command)?;
+            let (sequenced, annex) = self.as_recorded(&admitted);
             ensure!(
                 sequenced == record.sequenced && annex == record.annex,
                 "entry {} is not what the log makes of it",
@@ -243,20 +244,18 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     /// Takes an entry that only the sequencers have, as a resolver would.
     fn take_entry(&mut self, link: Link, mut command: Command, shows_more: bool) -> anyhow::Result<()> {
-        if let Command::Bundle(bundle) = &mut command {
-            let level = self.serial.state().catalog().feature_level();
-            let submitter = |request| {
-                let mut demands = keelhaul_clearing::Demands::default();
-                self.registry.within_level(Submitter::of(request, |it| demands.add(&it)), &demands, level)
-            };
-            let submitters: Vec<_> = bundle.requests.iter().map(submitter).collect();
-            self.survey.keys.authorize(bundle, &submitters, &self.registry)?;
-        }
+        let keys = self.survey.keys.authorizer_for(&command)?;
+        let examined = command.requests().iter().map(|request| Examined::of(request, drop)).collect();
+        let mut credentials = Credentials::take(&mut command, examined);
         let is_switched = !self.registry.formats().is_old();
         if is_switched {
             self.rulings.apply(self.reached, &mut command, &mut self.survey.logs)?;
         }
-        let (sequenced, annex) = self.admit(link, &command)?;
+        let level = &mut self.serial.state().catalog().feature_level();
+        let mut admission = Admission { keys, registry: &mut self.registry, level };
+        let admitted =
+            admission.admit(self.reached.index.next(), link, &mut command, Some(&mut credentials))?;
+        let (sequenced, annex) = self.as_recorded(&admitted);
         self.reached = self.registry.position();
         self.survey.logs.follow(self.reached.index, link)?;
         let (end, time, particulars) = (self.reached, self.registry.time(), Default::default());
@@ -313,9 +312,8 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     /// Says for each of an entry's requests whether it got sequence numbers, and gives the annex of any batch that it seals.
-    fn admit(&mut self, link: Link, command: &Command) -> anyhow::Result<(Vec<bool>, Bytes)> {
-        let admitted = self.registry.admit(self.reached.index.next(), link, command)?;
-        Ok((admitted.are_sequenced().collect(), HistoryRecord::annex_for(&admitted, &self.annex_key)))
+    fn as_recorded(&self, admitted: &Admitted) -> (Vec<bool>, Bytes) {
+        (admitted.are_sequenced().collect(), HistoryRecord::annex_for(admitted, &self.annex_key))
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {

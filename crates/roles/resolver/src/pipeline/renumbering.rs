@@ -1,4 +1,4 @@
-//! Taking struck requests out of the pipeline, and numbering the rest anew.
+//! Taking struck requests out of the pipeline, and admitting the rest anew.
 //!
 //! The registry runs ahead of execution and cannot go back. So a copy of it is put aside now and then, from which it
 //! is made again. Of the state, only the request that is under way ever needs to be undone.
@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     archive::Block,
     log::{LogIndex, Request, rulings::Place},
 };
-use keelhaul_sequencing::{Admitted, Registry};
+use keelhaul_sequencing::{Admission, Admitted, Authorizer, Registry};
 
 use super::Pipeline;
 use crate::{block_buffer::size_of_block, entry::NumberedEntry, transaction_queue::TransactionQueue};
@@ -99,7 +99,12 @@ impl Pipeline {
     }
 
     /// Strikes those of these requests that it holds, and says whether that changed any numbers.
-    pub fn strike(&mut self, places: impl IntoIterator<Item = Place>, engine: &mut Engine) -> bool {
+    pub fn strike(
+        &mut self,
+        places: impl IntoIterator<Item = Place>,
+        keys: &Authorizer,
+        engine: &mut Engine,
+    ) -> bool {
         let begun = self.begun();
         let done =
             self.numbered_from(Seq(0)).take_while(|&(.., last)| last <= self.executed).last().map(|it| it.0);
@@ -116,8 +121,12 @@ impl Pipeline {
         }
 
         (self.registry, self.transactions) = (self.past.replay(), TransactionQueue::default());
-        for NumberedEntry { index, link, command, fetched, .. } in std::mem::take(&mut self.entries) {
-            let entry = NumberedEntry::admit(&mut self.registry, index, link, command)
+        self.level = self.entries[0].level_before;
+        let mut admission = Admission { keys, registry: &mut self.registry, level: &mut self.level };
+        for NumberedEntry { index, link, command, credentials, fetched, .. } in
+            std::mem::take(&mut self.entries)
+        {
+            let entry = NumberedEntry::admit(&mut admission, index, link, command, credentials)
                 .expect("it was admitted before");
             for (first, transactions) in entry.admitted.sequenced(&entry.command) {
                 let executed = (self.executed.0 + 1).saturating_sub(first.0);

@@ -208,7 +208,7 @@ impl Resolver {
 
     /// Takes requests out of the pipeline, and forgets all that went by the old numbers.
     pub(crate) fn strike(&mut self, places: impl IntoIterator<Item = Place>) {
-        if self.pipeline.strike(places, &mut self.validator.engine) {
+        if self.pipeline.strike(places, &self.intake.authorizer, &mut self.validator.engine) {
             self.dispatcher.forget();
             self.validator.forget();
             self.read_service.forget_held();

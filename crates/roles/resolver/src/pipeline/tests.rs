@@ -1,0 +1,188 @@
+//! Every reader makes the same blocks of a log, however far it runs ahead of the strikes.
+
+use std::{collections::BTreeSet, num::NonZero};
+
+use keelhaul_protocol::{
+    Message, Node, NodeId, Role, Time, Topology,
+    archive::ArchiveMessage,
+    chain::Link,
+    keys::{KeyGrant, KeyProof, Keyring},
+    log::{
+        Bundle, Channel, KeyChange, LogEntry, LogMessage, Reference, Request, SequencerStatus, StreamId,
+        rulings::Place,
+    },
+};
+use keelhaul_sequencing::{Credentials, Examined};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::*;
+use crate::{Resolver, Settings, Workers, turn::Readiness};
+
+const RESOLVER: NodeId = NodeId { role: Role::Resolver, index: 0 };
+const PEER: NodeId = NodeId { index: 1, ..RESOLVER };
+const GATEWAY: NodeId = NodeId { role: Role::Gateway, index: 0 };
+const SEQUENCER: NodeId = NodeId { role: Role::Sequencer, index: 0 };
+const PAYMENT: &str = r#"{"op":"transfer","by":1,"from":1,"to":2,"asset":1,"amount":1}"#;
+const RAISE: &str = r#"{"op":"set_feature_level","by":0,"level":2}"#;
+const OF_LEVEL_2: &str = r#"{"op":"announce","by":1,"asset":1}"#;
+
+fn keys() -> Keyring {
+    [(KeyProof::of("venue").key_id(), KeyGrant::full(BrokerId::VENUE))].into()
+}
+
+/// Streams' numbers often collide, so that a strike decides which request gets them.
+fn draw_request(random: &mut StdRng) -> (Request, KeyProof) {
+    let [venue, broker] = ["venue", "broker"].map(KeyProof::of);
+    if random.random_ratio(1, 8) {
+        let grant = random.random_ratio(2, 3).then_some(KeyGrant::full(BrokerId(1)));
+        let (key, author) = (broker.key_id(), venue.key_id());
+        return (Request::SetKey(KeyChange { key, grant, author, initial_venue_keys: vec![author] }), venue);
+    }
+    let kinds: [(u16, &[&str]); 6] = [
+        (0, &[PAYMENT]),
+        (0, &[PAYMENT, PAYMENT]),
+        (0, &[RAISE]),
+        (0, &[RAISE, OF_LEVEL_2]),
+        (1, &[PAYMENT]),
+        (1, &[PAYMENT, OF_LEVEL_2]),
+    ];
+    let &(sender, lines) = kinds.choose(random).unwrap();
+    let stream = StreamId { broker: BrokerId(sender), name: "desk".into() };
+    let request = Request::Submit {
+        reference: Some(Reference::Stream(stream, random.random_range(1..=2))),
+        transactions: lines
+            .iter()
+            .map(|it| keelhaul_clearing::json::parse(it.as_bytes(), None).unwrap())
+            .collect(),
+        recall: None,
+    };
+    (request, if sender == 0 || random.random() { venue } else { broker })
+}
+
+fn draw_log(random: &mut StdRng) -> Vec<Command> {
+    let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
+    let (mut log, mut open) = (vec![Command::SwitchFormats], Vec::new());
+    for number in 0..8 {
+        let requests = Vec::from_iter((0..random.random_range(1..=3)).map(|_| draw_request(random)));
+        let index = LogIndex(log.len() as u64 + 1);
+        let strikable = (0..).zip(&requests).filter(|(_, (request, _))| request.can_be_struck());
+        open.extend(strikable.map(|(request, _)| Place { index, request }));
+        log.push(Command::Bundle(Bundle::new(channel, number, requests)));
+        match random.random_range(0..8) {
+            0..3 => {
+                let places = open.extract_if(.., |_| random.random()).collect();
+                log.push(Command::Ruling(Ruling::Strike(places, Vec::new())));
+            }
+            3 => {
+                open.clear();
+                log.push(Command::Ruling(Ruling::Stand(index)));
+            }
+            4 => log.push(Command::Seal),
+            _ => {}
+        }
+    }
+    log.push(Command::Ruling(Ruling::Roster(Vec::new())));
+    log
+}
+
+/// Reads the rulings first, as a recovery does, and so admits each entry once.
+fn with_hindsight(log: &[Command]) -> (Vec<Command>, Registry, FeatureLevel) {
+    let struck = BTreeSet::from_iter(log.iter().flat_map(|command| match command {
+        Command::Ruling(Ruling::Strike(places, _)) => places.clone(),
+        _ => Vec::new(),
+    }));
+    let (keys, mut registry, mut level) = (Authorizer::new(keys()), Registry::default(), FeatureLevel::FIRST);
+    let mut commands = log.to_vec();
+    for (index, command) in (1..).map(LogIndex).zip(&mut commands) {
+        let examined = command.requests().iter().map(|request| Examined::of(request, drop)).collect();
+        let mut credentials = Credentials::take(command, examined);
+        struck.iter().filter(|it| it.index == index).for_each(|it| _ = command.strike(it.request));
+        let link = Link::unchanged(registry.position().hash);
+        let mut admission = Admission { keys: &keys, registry: &mut registry, level: &mut level.clone() };
+        let admitted = admission.admit(index, link, command, Some(&mut credentials)).unwrap();
+        for transaction in admitted.sequenced(command).flat_map(|(_, it)| it.iter()) {
+            assert!(transaction.operation.level() <= level);
+            level = transaction.level_after(level);
+        }
+    }
+    (commands, registry, level)
+}
+
+/// Keeps the blocks that a resolver sends.
+#[derive(Default)]
+struct Outside(Vec<Arc<Block>>);
+
+impl Io for Outside {
+    fn now(&self) -> Time {
+        Time::ZERO
+    }
+
+    fn processor_time(&self) -> Time {
+        Time::ZERO
+    }
+
+    fn send(&mut self, _: NodeId, message: Message) {
+        if let Message::Archive(ArchiveMessage::Blocks(blocks)) = message {
+            self.0.extend(blocks);
+        }
+    }
+
+    fn random(&mut self) -> u64 {
+        1
+    }
+}
+
+/// A resolver reads the log in rounds of any size, and takes some rounds from the `blocks` instead, if there are any.
+fn read(
+    log: &[Command],
+    blocks: &[Arc<Block>],
+    round_max: usize,
+    random: &mut StdRng,
+) -> (Vec<Arc<Block>>, Resolver) {
+    let topology = Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER], ..Topology::default() };
+    let workers = Workers::simulated(NonZero::<usize>::MIN, 1);
+    let mut resolver = Resolver::new(RESOLVER, &topology, Settings::default(), keys(), workers);
+    resolver.readiness = Readiness::Current;
+    let mut outside = Outside::default();
+    let mut tell = |from, message: Message| {
+        resolver.receive(from, message, &mut outside).unwrap();
+        resolver.advance(&mut outside).unwrap();
+        resolver.check_invariants();
+    };
+    tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()).into());
+    let mut done = 0;
+    while done < log.len() {
+        let round = done..log.len().min(done + random.random_range(1..=round_max));
+        let first = LogIndex(done as u64 + 1);
+        done = round.end;
+        if !blocks.is_empty() && random.random() {
+            tell(PEER, ArchiveMessage::Blocks(blocks[round].to_vec()).into());
+        } else {
+            let entries = log[round].iter().map(|it| LogEntry { link: None, command: it.clone() }).collect();
+            tell(SEQUENCER, LogMessage::Entries { first, entries }.into());
+        }
+    }
+    tell(PEER, ArchiveMessage::GetBlocks { after: LogIndex(0) }.into());
+    (outside.0, resolver)
+}
+
+#[test]
+fn what_is_admitted_depends_on_the_log_alone() {
+    for seed in 0..500 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let log = draw_log(random);
+        let (commands, registry, level) = with_hindsight(&log);
+        let mut made = Vec::new();
+        for (round_max, copies) in [(1, false), (4, false), (1000, false), (1, true), (4, true)] {
+            let (blocks, resolver) = read(&log, if copies { &made } else { &[] }, round_max, random);
+            assert!(blocks.iter().map(|it| &it.command).eq(&commands), "seed {seed}, rounds of {round_max}");
+            assert!(resolver.pipeline.registry == registry, "seed {seed}, rounds of {round_max}");
+            assert_eq!(
+                [resolver.pipeline.level, resolver.pipeline.state.feature_level()],
+                [level; 2],
+                "seed {seed}"
+            );
+            made = blocks;
+        }
+    }
+}
