@@ -8,7 +8,7 @@
 
 **Fix.** The guide now allows a retry only if the first try got no connection, which is the default of nginx and HAProxy. No code changed.
 
-**Test.** None in the repository. The independent test's script passes with the proxy set as the guide now says.
+**Test.** `a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request` shows what is left, and is expected to fail. The independent test's script passes with the proxy set as the guide now says.
 
 **Cost.** An operator who turned such retries on must turn them off.
 

@@ -46,7 +46,7 @@ pub struct Call {
 
 /// A copy of a submission, whose sender waits for the test to decide its fate.
 pub struct HeldCopy {
-    call: Call,
+    pub call: Call,
     answer: oneshot::Sender<Response>,
 }
 

@@ -125,3 +125,17 @@ fn a_gateway_cannot_mark_as_final_what_may_pass() {
     let marked = Vec::from_iter(Code::all().filter(|code| code.because("").for_good().is_final));
     assert_eq!(marked, [Code::Malformed, Code::TooLarge, Code::Forbidden]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request() {
+    let venue = Venue::start(1, false);
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let client = Driver::start(Language::Rust, &relay.manifest, TIMEOUT, false);
+    let mut answer = client.send("submit - 1 2 1");
+    let copy = relay.next().await;
+    copy.call.deliver().await;
+    copy.refuse(Code::Overloaded.because("scripted"));
+    let answer = tokio::select! { it = answer.next() => it, never = relay.pass_all() => never };
+    assert_ne!(verdict(&answer), Verdict::Refused, "known issue: the client cannot know of the first copy");
+}

@@ -216,3 +216,29 @@ async fn a_named_file_may_grow_as_it_runs_but_not_change() {
         assert_eq!(running.wait_with_output().unwrap().status.success(), is_taken);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_finished_file_that_is_changed_at_both_ends_needs_a_name() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 4]);
+    venue.run(&submit("file"));
+    venue.write_payments(&[8, 2, 16]);
+    venue.command(&submit("file")).output().unwrap();
+    assert_eq!(venue.paid().await, 7, "known issue: its middle is paid again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_shorter_version_that_adds_a_line_does_not_finish_a_stopped_run() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 4]);
+    let name = venue.begin_only("file", 1).await;
+    venue.write_payments(&[1]);
+    venue.run(&submit(&format!("file --stream {name}")));
+    venue.write_payments(&[2]);
+    venue.command(&submit("file")).output().unwrap();
+    // This is what a gateway that was paused would pass on.
+    venue.broker(1, 0).submit(&name, 1, json!([1, 2, 4].map(|it| transfer(10, 11, it)))).await.unwrap();
+    assert_eq!(venue.paid().await, 7, "known issue: the middle line is paid twice");
+}
