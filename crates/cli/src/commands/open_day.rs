@@ -4,6 +4,7 @@
 //! else has declared anything since. If so, only the operator can say whether that was the coupon.
 
 mod history;
+mod holders;
 mod plan;
 mod report;
 mod stream;
@@ -108,6 +109,7 @@ async fn carry_out(client: &Client, plan: &mut Plan, stream: &DayStream) -> anyh
         "somebody else has moved the date or its limit"
     );
     if !plan.payments.is_empty() {
+        plan.hold_unsettled(client).await?;
         // Anybody's `declare` after this look takes the record date away, so that this run's fails.
         let now = Seq(client.query_at(&[], None).await?.seq);
         let since_the_plan = history::read(client, plan.at, now).await?;

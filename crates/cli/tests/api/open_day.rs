@@ -356,3 +356,32 @@ async fn a_run_that_is_overtaken_by_one_on_another_stream_repeats_no_coupon() {
     let code = run.release().wait().unwrap().code();
     assert_eq!((venue.pots(), code), (assets.map(|asset| (asset.into(), vec![COUPON])).collect(), Some(2)));
 }
+
+#[tokio::test]
+async fn a_late_coupon_is_not_declared_to_other_holders_than_those_of_the_close() {
+    let venue = Venue::on_a_friday().await;
+    let on_sunday = json!({"maturity": "2030-01-16"});
+    venue.apply(&[2, 3, 4].map(|asset| bond(asset, 11, on_sunday.clone())).concat()).await;
+    venue.apply(&[json!({"op": "sweep", "by": 1, "from": 11, "to": 10, "asset": 1, "keep": 0})]).await;
+    assert_eq!(venue.open_day("2028-01-17 --confirm").0, 2);
+    // The first has a new holder, the second the same supply in other hands, and the third only more with its issuer.
+    let retire = json!({"op": "retire", "asset": 3, "account": 20, "amount": 1});
+    venue.apply(&[issue(2, 21, 1), retire, issue(3, 21, 1), issue(4, 11, 1), issue(1, 11, 1 << 30)]).await;
+    let listed = json!([[2, COUPON, "in_doubt"], [3, COUPON, "in_doubt"], [4, COUPON, "declared"]]);
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (2, listed, json!([])));
+    let listed = json!([[2, COUPON, "in_doubt"], [3, COUPON, "in_doubt"]]);
+    assert_eq!(venue.open_day("2028-01-18 --confirm"), (2, listed, json!([])));
+    let paid = venue.questions("2028-01-18").join(",");
+    assert_eq!(venue.open_day(&format!("2028-01-18 --confirm --paid {paid}")).0, 0);
+    assert_eq!(venue.pots(), [(4, vec![COUPON])].into());
+}
+
+#[tokio::test]
+async fn a_bond_whose_supply_changes_while_the_day_opens_is_left_to_the_next_run() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&Vec::from_iter((2..27).flat_map(|asset| bond(asset, 10, json!({}))))).await;
+    let run = venue.hold_run("2028-01-17");
+    venue.apply(&[issue(2, 21, 1_000_000)]).await;
+    assert_eq!(run.release().wait().unwrap().code(), Some(2));
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([[2, 2 * COUPON, "declared"]]), json!([])));
+}

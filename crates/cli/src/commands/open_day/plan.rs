@@ -11,7 +11,10 @@ use keelhaul_client::{
 };
 use serde::{Serialize, Serializer};
 
-use super::history::{self, Answer, Answers, Question};
+use super::{
+    history::{self, Answer, Answers, Question},
+    holders,
+};
 
 /// One query reads each of these bonds and its cash for each of their issuers.
 const QUERY_BONDS: usize = 200;
@@ -49,6 +52,12 @@ pub struct Due {
     /// The latest transactions that may have paid it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub other_declares: Vec<String>,
+    /// Whether it is in doubt because others hold the bond than at the close before its date.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub holders_changed: bool,
+    /// Whether its date has passed, and the operator has not said to pay the present holders.
+    #[serde(skip)]
+    is_late_unasked: bool,
     /// The record date of some other event, which has to make way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub displaced: Option<String>,
@@ -68,7 +77,7 @@ pub enum State {
     #[display("{}", _0.name())]
     Held(Status),
     /// Somebody else's `declare` may have paid it. Or it is overdue, and this command has never dealt with the bond.
-    /// Or the operator has answered another question about it.
+    /// Or the operator has answered another question about it, or the holders have changed.
     InDoubt,
     /// Another run has dealt with the bond since this one's plan.
     Overtaken,
@@ -118,12 +127,7 @@ impl Plan {
     ) -> anyhow::Result<Self> {
         // A venue that gets its first date owes nothing for the years since 1970.
         let after = if today == Date::default() { date } else { today };
-        let (mut bonds, mut next, mut at) = (Vec::new(), Some(0), Seq(0));
-        while let Some(from) = next {
-            let page = client.assets_from(AssetId(from)).await?;
-            (next, at) = (page.next, Seq(page.seq));
-            bonds.extend(page.assets.into_iter().filter_map(Bond::of));
-        }
+        let (bonds, at) = read_bonds(client).await?;
         let mut histories =
             if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
         let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
@@ -134,7 +138,23 @@ impl Plan {
         payments.sort_by_key(|it| (it.payment.due, it.asset));
         let mut plan = Self { today, date, payments, short: Vec::new(), at };
         plan.allot(&funds);
+        for due in plan.payments.iter_mut().filter(|it| it.state == State::Ready && it.is_late_unasked) {
+            if holders::have_changed(client, due, at).await? {
+                (due.state, due.holders_changed) = (State::InDoubt, true);
+            }
+        }
         Ok(plan)
+    }
+
+    /// A cycle that was struck since the plan may be filled after the close. The next run compares the holders.
+    pub async fn hold_unsettled(&mut self, client: &Client) -> anyhow::Result<()> {
+        let bonds = BTreeMap::from_iter(read_bonds(client).await?.0.into_iter().map(|it| (it.asset, it)));
+        for due in self.payments.iter_mut().filter(|it| it.state == State::Ready) {
+            if bonds.get(&due.asset).is_none_or(|bond| bond.is_paying || bond.supply != due.supply) {
+                due.state = State::Held(Status::StillPaying);
+            }
+        }
+        Ok(())
     }
 
     fn allot(&mut self, funds: &Funds) {
@@ -155,6 +175,17 @@ impl Plan {
         });
         self.short = all.filter(|it| it.owed > it.available.into()).collect();
     }
+}
+
+/// Every bond, and the transaction as of which the last was read.
+async fn read_bonds(client: &Client) -> anyhow::Result<(Vec<Bond>, Seq)> {
+    let (mut bonds, mut next, mut at) = (Vec::new(), Some(0), Seq(0));
+    while let Some(from) = next {
+        let page = client.assets_from(AssetId(from)).await?;
+        (next, at) = (page.next, Seq(page.seq));
+        bonds.extend(page.assets.into_iter().filter_map(Bond::of));
+    }
+    Ok((bonds, at))
 }
 
 /// Works out each pot, which leaves out the issuer's own holding.
@@ -273,6 +304,8 @@ impl Due {
             state,
             question,
             other_declares: history.other_declares.iter().map(|it| it.seq.to_string()).collect(),
+            holders_changed: false,
+            is_late_unasked: is_overdue && answer.is_none(),
             displaced: other.map(|date| date.to_string()),
             record_date: to_announce,
             supply,
