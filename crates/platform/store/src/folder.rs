@@ -102,6 +102,13 @@ impl Folder {
                 Ok(found) if found.is_dir() && key.iter().count() < listing::PARTS_MAX => {
                     return self.gather(&key, objects);
                 }
+                Err(error)
+                    if entry.file_type()?.is_symlink()
+                        && may_be_folder(&key)
+                        && is_refused(&path, &error) =>
+                {
+                    return Err(closed_folder(&key, error));
+                }
                 // One bad file must not hide the others. Whoever reads it learns what is wrong.
                 Err(error) if is_unread(&path, &error) && !entry.file_type()?.is_dir() => 0,
                 other => return unless_missing(other.map(drop)),
@@ -111,6 +118,7 @@ impl Folder {
         };
         match fs::read_dir(self.0.join(folder)) {
             Ok(mut entries) => entries.try_for_each(take),
+            Err(error) if is_refused(&self.0.join(folder), &error) => Err(closed_folder(folder, error)),
             Err(error) => unless_missing(Err(error)),
         }
     }
@@ -135,6 +143,25 @@ fn fault_of_file(path: &Path, error: &io::Error) -> Option<Fault> {
         Errno::UCLEAN => Some(Fault::BadSector),
         _ => None,
     }
+}
+
+fn is_refused(path: &Path, error: &io::Error) -> bool {
+    // With a slash at its end, a path would not name the link itself.
+    fault_of_file(path.components().as_path(), error) == Some(Fault::Refused)
+}
+
+/// A link that cannot be followed does not show what it stands for. But the venue names each folder by one word or number.
+fn may_be_folder(key: &Path) -> bool {
+    key.file_name().is_some_and(|name| name.as_encoded_bytes().iter().all(u8::is_ascii_alphanumeric))
+}
+
+fn closed_folder(key: &Path, error: io::Error) -> io::Error {
+    let hint = if error.kind() == ErrorKind::NotFound {
+        "a link leads nowhere, as to a missing mount: "
+    } else {
+        ""
+    };
+    Fault::Refused.at(&key.to_string_lossy(), format_args!("{hint}{error}"))
 }
 
 fn is_unread(path: &Path, error: &io::Error) -> bool {

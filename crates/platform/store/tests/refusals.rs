@@ -114,10 +114,10 @@ fn a_command_outlasts_throttling_that_a_role_reports_and_neither_repeats_a_refus
 #[test]
 fn a_link_to_a_disk_that_is_not_mounted_is_listed_and_is_not_missing() {
     let folder = tempfile::tempdir().unwrap();
-    std::os::unix::fs::symlink(folder.path().join("mount/a"), folder.path().join("a")).unwrap();
+    std::os::unix::fs::symlink(folder.path().join("mount/a"), folder.path().join("a.parquet")).unwrap();
     let store = keelhaul_store::open(&Location::Folder(folder.path().to_owned())).unwrap();
     assert_eq!(store.list("").unwrap().len(), 1);
-    assert_eq!(Fault::of(&store.get("a").unwrap_err()), Some(Fault::Refused));
+    assert_eq!(Fault::of(&store.get("a.parquet").unwrap_err()), Some(Fault::Refused));
 }
 
 /// A store that drops the last byte of one read or write, and says nothing.
@@ -186,4 +186,16 @@ fn whichever_call_fails_or_is_garbled_what_is_set_aside_or_replaced_keeps_its_by
             }
         }
     }
+}
+
+#[test]
+fn a_folder_on_a_missing_mount_is_not_listed_as_empty() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let store = keelhaul_store::open(&Location::Folder(folder.path().into())).unwrap();
+    std::fs::create_dir(folder.path().join("backup")).unwrap();
+    std::os::unix::fs::symlink("unmounted", folder.path().join("backup/0")).unwrap();
+    for listed in ["", "backup", "backup/0", "backup/0/pieces"] {
+        assert_eq!(Fault::of(&store.list(listed).unwrap_err()), Some(Fault::Refused), "{listed}");
+    }
+    assert_eq!(store.list("backup/1").unwrap(), []);
 }

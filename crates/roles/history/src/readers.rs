@@ -106,8 +106,12 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
             let (moves, end) = view.moves(after, through);
             LookupResult::Moves(moves, end)
         }
+        // An answer without the annex would say that it is lost, and a mirror would keep the body alone.
+        Lookup::Annexes { last, .. } if last > view.catalog.stored() => {
+            return Err(io::Error::other(format!("the index has yet to reach transaction {last}")));
+        }
         Lookup::Annexes { from, first, last } => {
-            let annex = if last <= view.catalog.stored() { view.stored_annex(first, last)? } else { None };
+            let annex = view.stored_annex(first, last)?;
             LookupResult::Annexes(Vec::from_iter(annex.map(|annex| (from, annex))))
         }
         Lookup::Moment { query, .. } => LookupResult::Moment(moment::answer(view, query)?),

@@ -128,6 +128,7 @@ impl Tables {
         let skipped = self.firsts.partition_point(|first| first.0 <= after.0 + 1).saturating_sub(1);
         let mut next = if skipped == 0 { Some(Seq(1)) } else { None };
         let (files, firsts) = (&self.files, &self.firsts.split_off(skipped));
+        let mut unread = Vec::new();
         let check = |&first: &Seq| open_checked(files, first);
         for (&first, file) in firsts.iter().zip(in_parallel(&files.store, firsts, check)) {
             let is_unread = file.as_ref().is_err_and(|error| Fault::of(error) == Some(Fault::PassedOver));
@@ -140,8 +141,29 @@ impl Tables {
             self.holes.extend(next.filter(|&next| next < first));
             next = file.map(|file| Seq(first.0 + file.row_count()));
             self.holes.extend((next.is_none() && !is_unread).then_some(first));
+            unread.extend(is_unread.then_some(first));
+        }
+        if !unread.is_empty() {
+            self.holes.extend(self.missing_behind(&unread)?);
+            self.holes.sort_unstable();
         }
         Ok(&self.holes)
+    }
+
+    /// The files that are missing just after these, which could not be read and so do not show where they end. The index
+    /// and `legs/` each show where a file once began.
+    fn missing_behind(&self, unread: &[Seq]) -> io::Result<BTreeSet<Seq>> {
+        let is_behind = |first: &Seq| match self.firsts.binary_search(first) {
+            Ok(_) | Err(0) => false,
+            Err(place) => *first <= self.last_intact && unread.binary_search(&self.firsts[place - 1]).is_ok(),
+        };
+        let mut missing = BTreeSet::from_iter(self.indexed()?.1.into_iter().filter(is_behind));
+        for Object { key, .. } in self.files.store.list("legs")? {
+            if let Some(first) = first_of(&key).filter(is_behind) {
+                missing.extend(if_intact(self.files.check(&key))?.map(|_| first));
+            }
+        }
+        Ok(missing)
     }
 
     /// Whether a recovery can afford to read all the files, and to execute all their transactions.

@@ -37,7 +37,7 @@ pub struct Mirror {
     /// It gives an answer for a referee.
     reader: Worker<(NodeId, ArchiveMessage)>,
     scrubber: Scrubber,
-    /// A header of its own that is damaged or is not the venue's. It is dropped once nothing is being written.
+    /// A header of its own that is not the venue's. It is dropped once nothing is being written.
     cut_from: Option<BatchNumber>,
     /// The newest batch that an archive has shown, and whether that is held.
     newest: BatchNumber,
@@ -102,11 +102,33 @@ impl Mirror {
 
     /// Compares its header of a batch with the venue's, and gives its own up if they differ.
     fn has_header(&mut self, batch: BatchNumber, hash: Hash) -> io::Result<bool> {
-        let is_same = self.storage.header(batch)?.is_some_and(|own| own.hash() == hash);
-        if !is_same && (1..=self.storage.end.0).contains(&batch.0) {
-            self.drop_headers_from(batch);
+        let own = self.storage.header(batch)?.map(|own| own.hash());
+        match own {
+            Some(own) if own != hash => self.drop_headers_from(batch),
+            None if (1..=self.storage.end.0).contains(&batch.0) => self.lose_header(batch),
+            _ => {}
         }
-        Ok(is_same)
+        Ok(own == Some(hash))
+    }
+
+    /// The headers after a damaged one stay, since the archives may no longer have their bodies.
+    fn lose_header(&mut self, batch: BatchNumber) {
+        if self.storage.lost.insert(batch) {
+            log_limited!(error, batch = batch.0, "a header is damaged: fetching it again");
+            self.damage_count += 1;
+        }
+    }
+
+    /// Puts the venue's header in the place of a damaged one, once those on both sides fit it.
+    fn mend_header(&mut self, header: &Header) -> io::Result<()> {
+        let next = self.storage.header(BatchNumber(header.number.0 + 1))?;
+        match next.filter(|next| next.parent != header.hash()) {
+            Some(next) => self.drop_headers_from(next.number),
+            None if self.storage.header(header.number)?.is_none() => self.storage.mend_header(header)?,
+            // It is the body that is lost.
+            None => {}
+        }
+        Ok(())
     }
 
     fn receipt(&mut self, header: Option<&Header>) -> io::Result<Receipt> {
@@ -126,7 +148,7 @@ impl Mirror {
 
     /// Has the bodies fetched of those that continue its chain, and says whether they showed anything new.
     fn take_headers(&mut self, headers: &[Header]) -> io::Result<bool> {
-        let end = self.storage.end;
+        let end = self.storage.held();
         let Some(first) = headers.first().filter(|first| first.number.0 == end.0 + 1 && self.is_idle())
         else {
             return Ok(false);
@@ -135,6 +157,9 @@ impl Mirror {
         self.newest =
             BatchNumber(end.0 + headers.len() as u64 + u64::from(headers.len() == HEADERS_MAX as usize));
         if end.0 == 0 && first.parent == [0; 32] || self.has_header(end, first.parent)? {
+            if end < self.storage.end {
+                return self.mend_header(first).map(|()| true);
+            }
             let follows = |pair: &&[Header]| {
                 (pair[1].parent, pair[1].number.0) == (pair[0].hash(), pair[0].number.0 + 1)
             };
@@ -166,11 +191,7 @@ impl Mirror {
     /// Gives an idle writer its next job, or else the fetcher a body that was lost.
     fn start_work(&mut self) -> io::Result<()> {
         if let Some(batch) = self.cut_from.take() {
-            log_limited!(
-                warn,
-                batch = batch.0,
-                "a header is damaged, or the venue has replaced it: fetching it again"
-            );
+            log_limited!(warn, batch = batch.0, "the venue has replaced a header: fetching it again");
             self.fetcher.abandon();
             self.storage.cut_from(batch)?;
         }
@@ -181,10 +202,8 @@ impl Mirror {
                 Ok(batches.iter().map(|batch| batch.header.number).collect())
             });
         } else if let Some(&batch) = self.storage.lost.first().filter(|_| self.fetcher.is_idle()) {
-            match self.storage.header(batch)? {
-                Some(header) => self.fetcher.headers.push_back(header),
-                None => self.drop_headers_from(batch),
-            }
+            // If its header is lost, the fetcher stays idle, and so asks for that.
+            self.fetcher.headers.extend(self.storage.header(batch)?);
         }
         Ok(())
     }
@@ -224,7 +243,7 @@ impl Node for Mirror {
             io.send(referee, answer.into());
         }
         match self.scrubber.advance(&mut self.storage, io)? {
-            Some(Damage::Header(batch)) => self.drop_headers_from(batch),
+            Some(Damage::Header(batch)) => self.lose_header(batch),
             Some(Damage::Body(header)) => self.lose_body(header.number, &header.transactions_hash)?,
             None => {}
         }
@@ -233,8 +252,7 @@ impl Node for Mirror {
         }
         let (now, held) = (io.now(), self.storage.held());
         self.catch_up.review(now, |&goal| held >= goal.min(self.newest));
-        let wake =
-            self.fetcher.advance(self.is_idle().then_some(self.storage.end), io).min(self.scrubber.due());
+        let wake = self.fetcher.advance(self.is_idle().then_some(held), io).min(self.scrubber.due());
         Ok(if self.writer.is_busy() || self.reader.is_busy() { wake.min(now + POLL_PERIOD) } else { wake })
     }
 

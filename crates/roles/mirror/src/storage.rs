@@ -83,10 +83,17 @@ pub fn read_body_file(
 pub(crate) fn write(disk: &mut dyn Disk, batches: &[Batch]) -> io::Result<()> {
     let mut names = Vec::new();
     for Batch { header, annex, body } in batches {
-        let compressed = zstd::bulk::compress(body, COMPRESSION_LEVEL)?.into();
-        let contents = postcard::to_stdvec(&BodyFile { annex: annex.clone(), compressed });
-        let contents = contents.expect("encoding into memory cannot fail");
         let name = body_name(header.number, &header.transactions_hash);
+        // The venue may have lost an annex since it first gave it.
+        let earlier = if annex.is_empty() {
+            BodyFile::parse(&read_file(disk, &name).unwrap_or_default())
+        } else {
+            None
+        };
+        let annex = earlier.map_or_else(|| annex.clone(), |earlier| earlier.annex);
+        let compressed = zstd::bulk::compress(body, COMPRESSION_LEVEL)?.into();
+        let contents = postcard::to_stdvec(&BodyFile { annex, compressed });
+        let contents = contents.expect("encoding into memory cannot fail");
         if or_missing(disk.length(&name))? > 0 {
             // It may have been signed for under another header, so no crash may tear it.
             record::replace(disk, &name, &contents)?;
@@ -98,7 +105,11 @@ pub(crate) fn write(disk: &mut dyn Disk, batches: &[Batch]) -> io::Result<()> {
         }
     }
     names.iter().try_for_each(|name| disk.sync(name))?;
-    for Batch { header, .. } in batches {
+    write_headers(disk, batches.iter().map(|batch| &batch.header))
+}
+
+fn write_headers<'a>(disk: &mut dyn Disk, headers: impl IntoIterator<Item = &'a Header>) -> io::Result<()> {
+    for header in headers {
         let (mut padded, mut bytes) = ([0; HEADER_BYTES], Vec::new());
         postcard::to_slice(header, &mut padded).expect("no header is longer");
         record::append(&mut bytes, &padded);
@@ -112,7 +123,7 @@ pub struct Storage {
     pub(crate) disk: Box<dyn Disk>,
     /// The last batch that has a header.
     pub(crate) end: BatchNumber,
-    /// The batches up to there whose bodies are missing or damaged.
+    /// The batches up to there whose bodies or headers are missing or damaged.
     pub(crate) lost: BTreeSet<BatchNumber>,
 }
 
@@ -120,15 +131,21 @@ impl Storage {
     /// Reads every header, and looks for its body's name. It changes nothing.
     pub fn survey(disk: Box<dyn Disk>) -> io::Result<Self> {
         let names = disk.list()?;
-        let (mut storage, mut parent) = (Self { disk, end: BatchNumber(0), lost: BTreeSet::new() }, [0; 32]);
-        while let Some(header) = storage.read_header(BatchNumber(storage.end.0 + 1))?
-            && header.parent == parent
-        {
-            if names.binary_search(&body_name(header.number, &header.transactions_hash)).is_err() {
-                storage.lost.insert(header.number);
+        let (mut storage, mut parent) =
+            (Self { disk, end: BatchNumber(0), lost: BTreeSet::new() }, Some([0; 32]));
+        let length = or_missing(storage.disk.length(HEADERS))?;
+        for batch in (1..).map(BatchNumber).take_while(|&batch| header_offset(batch) < length) {
+            let header = storage.read_header(batch)?;
+            if header.zip(parent).is_some_and(|(header, parent)| header.parent != parent) {
+                break;
             }
-            (storage.end, parent) = (header.number, header.hash());
+            if header.is_none_or(|it| names.binary_search(&body_name(batch, &it.transactions_hash)).is_err())
+            {
+                storage.lost.insert(batch);
+            }
+            (storage.end, parent) = (header.map_or(storage.end, |_| batch), header.map(|it| it.hash()));
         }
+        storage.lost.split_off(&BatchNumber(storage.end.0 + 1));
         Ok(storage)
     }
 
@@ -144,7 +161,16 @@ impl Storage {
 
     fn read_header(&mut self, batch: BatchNumber) -> io::Result<Option<Header>> {
         let bytes = self.disk.read(HEADERS, header_offset(batch), record::HEADER_BYTES + HEADER_BYTES);
-        Ok(parse(&or_missing(bytes)?))
+        Ok(parse(&or_missing(bytes)?).filter(|header: &Header| header.number == batch))
+    }
+
+    /// Writes a header in the place of a damaged one. Its body, if it is here, was synced before that one was written.
+    pub(crate) fn mend_header(&mut self, header: &Header) -> io::Result<()> {
+        write_headers(&mut *self.disk, [header])?;
+        if or_missing(self.disk.length(&body_name(header.number, &header.transactions_hash)))? > 0 {
+            self.lost.remove(&header.number);
+        }
+        Ok(())
     }
 
     /// Drops the headers from one on, and syncs the others, which a process that was killed may not have done.

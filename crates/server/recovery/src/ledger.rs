@@ -1,7 +1,7 @@
 //! What a recovery must know of the base ledger.
 
 use bytes::Bytes;
-use keelhaul_audit::{DecodedFrame, Error, LedgerSource, Published};
+use keelhaul_audit::{DecodedFrame, LedgerSource, Published};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 
@@ -75,7 +75,7 @@ impl Bodies {
         sealed: BatchNumber,
         after: Seq,
         last: Seq,
-    ) -> Result<Packed<Transaction>, Error> {
+    ) -> anyhow::Result<Packed<Transaction>> {
         let goes_beyond =
             |frame: &DecodedFrame| frame.first.0 + frame.transactions.len() as u64 > after.0 + 1;
         let Some(frame) =
@@ -91,7 +91,7 @@ impl Bodies {
     }
 
     /// The annex of the batch after `sealed`, unless the ledger lacks it. It is empty if that batch has none.
-    pub fn annex(&mut self, survey: &mut Survey, sealed: BatchNumber) -> Result<Option<Bytes>, Error> {
+    pub fn annex(&mut self, survey: &mut Survey, sealed: BatchNumber) -> anyhow::Result<Option<Bytes>> {
         let frame = self.seek(survey, sealed, |frame| frame.header.number > sealed)?;
         Ok(frame.filter(|frame| frame.header.number.0 == sealed.0 + 1).map(|frame| frame.annex.clone()))
     }
@@ -102,7 +102,7 @@ impl Bodies {
         survey: &mut Survey,
         sealed: BatchNumber,
         is_wanted: impl Fn(&DecodedFrame) -> bool,
-    ) -> Result<Option<&DecodedFrame>, Error> {
+    ) -> anyhow::Result<Option<&DecodedFrame>> {
         if self.published.is_none() {
             self.published = Published::after(survey.ledger, sealed)?;
         }
@@ -111,8 +111,12 @@ impl Bodies {
             let Some(mut frame) = published.next_frame(survey.ledger)? else { return Ok(None) };
             if frame.transactions.is_empty()
                 && frame.header.number > sealed
-                && let Some((annex, transactions)) =
-                    mirrors::fetch(survey.mirrors, &keelhaul_history::annex_key(&survey.store), &frame.header)
+                && let Some((annex, transactions)) = mirrors::fetch(
+                    survey.mirrors,
+                    &keelhaul_history::annex_key(&survey.store),
+                    &frame.header,
+                    |time| _ = survey.ledger.pause(time),
+                )?
             {
                 (frame.first, frame.transactions, frame.annex) =
                     (frame.header.first, transactions.iter().collect(), annex);

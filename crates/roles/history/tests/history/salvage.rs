@@ -80,3 +80,23 @@ fn a_run_stays_if_it_also_has_an_older_hole_that_is_not_mended() {
         assert_eq!(firsts(&rig, "index/manifests").contains(&runs[0]), has_older_hole);
     }
 }
+
+#[test]
+fn a_hole_is_found_behind_a_file_that_cannot_be_read() {
+    for lost_witness in ["index", "legs"] {
+        let (rig, hole, _) = venue_with_a_hole_across_two_runs();
+        let before = firsts(&rig, "transactions").partition_point(|&first| first < hole) - 1;
+        rig.store.make_unreadable(&rig.store.list("transactions").unwrap()[before].key);
+        rig.store.list(lost_witness).unwrap().iter().for_each(|it| rig.store.delete(&it.key).unwrap());
+        let mut tables = Tables::open(&VenueStore::simulated(&rig.store).skipping()).unwrap();
+        assert_eq!(tables.check(Seq(0)).unwrap().first(), Some(&hole), "without {lost_witness}");
+    }
+}
+
+#[test]
+fn an_annex_that_the_index_has_yet_to_reach_is_not_denied() {
+    use keelhaul_protocol::{archive::Lookup, settlement::BatchNumber};
+
+    let mut rig = Rig::new(book(1, 100, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    assert!(rig.ask(0, &Lookup::Annexes { from: BatchNumber(1), first: Seq(1), last: Seq(9) }).is_none());
+}

@@ -18,6 +18,9 @@ use crate::{Config, Plan, process::data_dir};
 const DEPTH_MAX: usize = 8;
 /// The roles whose folders a recovery reads.
 const ROLES: [Role; 3] = [Role::Archive, Role::Sequencer, Role::Ledger];
+/// Where a store keeps its objects, of which there may be millions.
+const STORE_FOLDERS: [&str; 8] =
+    ["backup", "drafts", "index", "leases", "legs", "set-aside", "snapshots", "transactions"];
 
 #[derive(Default)]
 pub struct Survivors {
@@ -43,8 +46,8 @@ impl Survivors {
         for id in plan.nodes(Role::Mirror) {
             if survivors.mirrors.iter().all(|(known, _)| *known != id) {
                 match super::mirrors::connect(plan, id) {
-                    Ok(mirror) => survivors.mirrors.push((id, mirror)),
-                    Err(_) => survivors.others.note(
+                    Some(mirror) => survivors.mirrors.push((id, mirror)),
+                    None => survivors.others.note(
                         id,
                         Condition::Missing,
                         "its folder is not here, and it does not answer",
@@ -55,31 +58,47 @@ impl Survivors {
         Ok(survivors)
     }
 
+    /// No name makes it pass over a folder unless the report says so, but for those that a store fills with its objects.
     fn search(&mut self, inside: &Path, plan: &Plan) -> io::Result<()> {
-        let mut names: Vec<_> = fs::read_dir(plan.dir.join(inside))?
-            .map(|entry| Ok(entry?.file_name()))
-            .collect::<io::Result<_>>()?;
+        let mut names = Vec::new();
+        for entry in fs::read_dir(plan.dir.join(inside))? {
+            let entry = entry?;
+            names.extend((!entry.file_type()?.is_file()).then(|| entry.file_name()));
+        }
         names.sort();
-        for name in names.iter().map(|name| name.to_string_lossy()) {
-            let relative = inside.join(&*name);
+        if names.iter().any(|name| name == "leases") {
+            names.retain(|name| STORE_FOLDERS.iter().all(|folder| name != folder));
+        }
+        for name in names {
+            let (relative, name) = (inside.join(&name), name.to_string_lossy());
             let (path, shown) = (plan.dir.join(&relative), relative.to_string_lossy());
-            let is_records =
-                shown.strip_prefix(super::RECORDS_PREFIX).is_some_and(|number| number.parse::<u32>().is_ok());
-            if is_records || ["disk", "lost+found"].contains(&&*name) || path.join("leases").is_dir() {
-                continue;
-            }
             // To open `.` takes both the right to list a folder and the right to enter it.
             match fs::read_dir(path.join(".")) {
-                Ok(_) => {}
-                Err(error) if leads_to_no_folder(&error) => continue,
-                Err(error) => {
-                    self.others.note(&shown, Condition::Unreadable, error);
-                    continue;
+                Err(error) if error.kind() == ErrorKind::NotFound && path.is_symlink() => {
+                    self.others.note(&shown, Condition::Unreadable, "it is a link that leads nowhere");
                 }
-            }
-            self.consider(&path, &shown, name.trim_end_matches(".data").parse().ok(), plan)?;
-            if relative.components().count() < DEPTH_MAX {
-                self.search(&relative, plan)?;
+                Err(error) if leads_to_no_folder(&error) => {}
+                // Every file system has one, which only root may read.
+                Err(error) if name == "lost+found" => {
+                    self.leave_out(&shown, &format!("it was not searched: {error}"))
+                }
+                Err(error) => self.others.note(&shown, Condition::Unreadable, error),
+                Ok(_) if holds_records(&shown, plan) => {
+                    self.leave_out(
+                        &shown,
+                        "it was not searched, as it holds what an earlier recovery replaced",
+                    );
+                }
+                Ok(_) if relative.components().count() > DEPTH_MAX => {
+                    self.leave_out(
+                        &shown,
+                        &format!("it was not searched, as it is over {DEPTH_MAX} folders deep"),
+                    );
+                }
+                Ok(_) => {
+                    self.consider(&path, &shown, name.trim_end_matches(".data").parse().ok(), plan)?;
+                    self.search(&relative, plan)?;
+                }
             }
         }
         Ok(())
@@ -112,10 +131,9 @@ impl Survivors {
             }
             Some((node, _)) if node.role == Role::Mirror && has_disk => {
                 let disk = FileDisk::inspect(&path.join("disk"));
-                match disk.and_then(|disk| MirrorSource::of_folder(name.to_owned(), Box::new(disk))) {
-                    Ok(mirror) => self.mirrors.push((node, mirror)),
-                    Err(error) => self.others.note(name, Condition::Damaged, error),
-                }
+                let mirror = disk.and_then(|disk| MirrorSource::of_folder(name.to_owned(), Box::new(disk)));
+                self.mirrors
+                    .push((node, mirror.unwrap_or_else(|error| MirrorSource::unreadable(name, error))));
             }
             _ => {}
         }
@@ -136,6 +154,14 @@ pub fn heed_unreadable(others: &Report, report: &mut Report) {
             folder.name, folder.detail
         ));
     }
+}
+
+/// Whether a recovery made this folder. An operator's may have such a name too, as with a date.
+fn holds_records(name: &str, plan: &Plan) -> bool {
+    let generation = name.strip_prefix(super::RECORDS_PREFIX).and_then(|number| number.parse::<u32>().ok());
+    generation.is_some_and(|it| {
+        (1..=plan.generation).contains(&it) || plan.dir.join(name).join("report.json").exists()
+    })
 }
 
 fn leads_to_no_folder(error: &io::Error) -> bool {
@@ -181,4 +207,41 @@ pub fn move_away(path: &Path, kept: &Path, inside: Option<&Path>) -> io::Result<
     // The stamp goes last, or an interruption would leave a disk that passes for one of the new generation.
     entries.sort_by_key(|entry| entry.file_name() != "disk");
     entries.iter().try_for_each(|entry| fs::rename(entry.path(), kept.join(entry.file_name())))
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// What is found once a sequencer's folder has been put in a place, and `prepare` has had the venue's folder.
+    fn find_in(place: &str, prepare: fn(&Path) -> io::Result<()>) -> Survivors {
+        let dir = TempDir::new().unwrap();
+        fs::create_dir_all(dir.path().join(place).join("sequencer-0/disk")).unwrap();
+        prepare(dir.path()).unwrap();
+        Survivors::find(&Plan::open(dir.path()).unwrap()).unwrap()
+    }
+
+    fn condition_of(survivors: &Survivors, name: &str) -> Option<Condition> {
+        survivors.others.sources.iter().find(|it| it.name == name).map(|it| it.condition)
+    }
+
+    #[test]
+    fn a_rescued_folder_is_found_whatever_the_folders_above_it_are_called() {
+        for place in ["data/disk", "recovery-20270108", "mount/lost+found", "mount"] {
+            let found = find_in(place, |dir| fs::create_dir_all(dir.join("mount/leases")));
+            assert_eq!(found.folders.len(), 1, "{place}");
+        }
+    }
+
+    #[test]
+    fn a_folder_that_is_not_searched_is_in_the_report() {
+        let found = find_in("recovery-1", |dir| fs::write(dir.join("recovery-1/report.json"), "{}"));
+        assert_eq!((found.folders.len(), condition_of(&found, "recovery-1")), (0, Some(Condition::Unused)));
+        let deep = "1/2/3/4/5/6/7/8/9";
+        assert_eq!(condition_of(&find_in(deep, |_| Ok(())), deep), Some(Condition::Unused));
+        let found = find_in("data", |dir| std::os::unix::fs::symlink("unmounted", dir.join("rescued")));
+        assert_eq!(condition_of(&found, "rescued"), Some(Condition::Unreadable));
+    }
 }

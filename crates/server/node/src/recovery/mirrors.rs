@@ -11,15 +11,23 @@ use crate::{Plan, probe};
 /// Enough for the largest body on a slow line.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Fails unless the mirror answers.
-pub fn connect(plan: &Plan, id: NodeId) -> anyhow::Result<MirrorSource> {
+/// There is none if nothing listens at the mirror's port. One that listens and fails may yet have what is needed.
+pub fn connect(plan: &Plan, id: NodeId) -> Option<MirrorSource> {
     let (config, token) = (plan.config(id), plan.operator_token(id));
-    let Holding { held, .. } = serde_json::from_str(&probe::get(&config, HOLDING_PATH)?)?;
+    let holding = probe::get(&config, HOLDING_PATH).and_then(|text| Ok(serde_json::from_str(&text)?));
+    let held = match holding {
+        Ok(Holding { held, .. }) => Ok(held),
+        Err(error) => return probe::is_in_reach(&config).then(|| MirrorSource::unreadable(id, error)),
+    };
     let read = move |header: &Header| {
         let path = format!("{FILES_PATH}/{}?hash={}", header.number.0, hex::encode(header.transactions_hash));
-        probe::ask_for_bytes(&config, |client, url| {
+        let answer = probe::ask_for_bytes(&config, |client, url| {
             client.get(url + &path).bearer_auth(&token).timeout(BODY_TIMEOUT)
+        });
+        answer.or_else(|error| match error.downcast_ref().and_then(reqwest::Error::status) {
+            Some(reqwest::StatusCode::NOT_FOUND) => Ok(Vec::new()),
+            _ => Err(error),
         })
     };
-    Ok(MirrorSource { name: id.to_string(), held, read: Box::new(read) })
+    Some(MirrorSource { name: id.to_string(), held, read: Box::new(read) })
 }

@@ -100,3 +100,34 @@ fn a_mirror_follows_headers_that_are_replaced_and_keeps_the_bodies_that_it_had()
     assert!(venue.stage.world.report(node(Role::Mirror, 0)).unwrap().is_ready());
     assert!(old.headers.iter().all(|header| body_on(&venue.disks[0], header).is_some()));
 }
+
+#[test]
+fn a_damaged_header_costs_a_mirror_no_body() {
+    for restarts in [false, true] {
+        let mut venue = Venue::new(1, small_history(6), 3, Publish::Never);
+        venue.run_for(SLOT * 4);
+        // The archives can no longer give the first bodies.
+        Rc::make_mut(&mut venue.stage.history).transactions[..300].reverse();
+        venue.stage.switch();
+        venue.disks[0].flip_bit_in("headers", 200);
+        if restarts {
+            venue.start_mirror(0);
+        }
+        venue.run_for(SLOT * 2);
+        assert_eq!((venue.held(0), Storage::survey(venue.disks[0].share()).unwrap().held().0), (20, 20));
+    }
+}
+
+#[test]
+fn a_mirror_that_fetches_a_body_again_keeps_an_annex_that_the_archives_have_lost() {
+    let mut venue = Venue::new(1, small_history(6), 3, Publish::Never);
+    venue.run_for(SLOT * 4);
+    let annex = std::mem::take(&mut Rc::make_mut(&mut venue.stage.history).annexes[1]);
+    venue.stage.switch();
+    venue.disks[0].remove("headers").unwrap();
+    venue.start_mirror(0);
+    venue.run_for(SLOT * 2);
+    let header = venue.stage.history.headers[1];
+    let file = keelhaul_mirror::read_body_file(&mut venue.disks[0], header.number, &header.transactions_hash);
+    assert_eq!((venue.held(0), keelhaul_mirror::BodyFile::parse(&file.unwrap()).unwrap().annex), (20, annex));
+}
