@@ -148,6 +148,27 @@ fn older_keys_get_recovered_and_those_that_were_in_force_renew_through_two_recov
 }
 
 #[test]
+fn revoking_a_key_whose_renewal_was_lost_ends_the_older_key() {
+    let venue = Venue::new();
+    let api = Api::of(&venue);
+    let old = api.key(7);
+    api.trade_and_stop(&venue);
+    lose_every_disk(&venue);
+
+    let api = Api::of(&venue);
+    await_settlement(&api.connection, venue.submit(&api.connection, 10));
+    fs::rename(venue.path("store"), venue.path("away")).unwrap();
+    let renewed = api.renew(&old);
+    drop(api);
+    fs::rename(venue.path("away"), venue.path("store")).unwrap();
+    lose_every_disk(&venue);
+
+    let api = Api::of(&venue);
+    api.revoke(&renewed);
+    assert_eq!(api.renew(&old)["status"], 401);
+}
+
+#[test]
 fn a_recovery_with_the_whole_log_keeps_the_keys_unless_its_plan_lacks_their_secrets() {
     let venue = Venue::new();
     let api = Api::of(&venue);

@@ -159,7 +159,10 @@ pub async fn approve_keys(
 pub async fn revoke_key(caller: &Caller, request: rpc::RevokeKeyRequest) -> Result<rpc::Key, Failure> {
     caller.require_venue()?;
     let find = |keyring: Arc<Keyring>| {
-        Hash::from_hex(&request.id).ok().and_then(|hash| Some((hash, *keyring.get(&hash)?)))
+        let id = Hash::from_hex(&request.id).ok()?;
+        // A recovery may have lost the renewal that made this id, and the older key could then be renewed again.
+        let older = || keyring.family_of(&id).find(|(other, _)| Epoch::of_id(other) < Epoch::of_id(&id));
+        keyring.get(&id).map(|&grant| (id, grant)).or_else(|| older().map(|(&id, &grant)| (id, grant)))
     };
     // A read waits for execution, and the key may be the very one that holds that up.
     let found = match find(caller.service.keyring()) {
