@@ -26,10 +26,10 @@ SITES = """\
 """
 
 
-def init(venue, machines=SITES, settings=()):
+def init(venue, machines=SITES, settings=(), flags=()):
     """Makes or changes the venue's files. Its nodes keep their folders under the default names."""
     (venue.work / "machines.txt").write_text(machines)
-    shape = ["--base-port", venue.port, "--slot-ms", venue.slot_ms, "--store", f"file://{venue.store}"]
+    shape = ["--base-port", venue.port, "--slot-ms", venue.slot_ms, "--store", f"file://{venue.store}", *flags]
     done = venue.operate("init", venue.work / "machines.txt", *shape, *(f"--set={s}" for s in settings))
     if done.returncode == 0:
         venue.read_cluster_file()
@@ -203,7 +203,8 @@ def store_moved(venue, brokers, chance):
     old, venue.store = venue.store, venue.work / "moved"
     # The sequencers go on renewing their leases, so a draft may vanish while it is copied.
     shutil.copytree(old, venue.store, ignore=lambda folder, names: names if folder.endswith("drafts") else [])
-    require(init(venue, settings=PRUNING).returncode == 0, "init refused the copy")
+    require(init(venue, settings=PRUNING).returncode != 0, "init moved the store unasked")
+    require(init(venue, settings=PRUNING, flags=["--move-store"]).returncode == 0, "init refused the copy")
     venue.start()
     restart_in_turn(venue)
     shutil.rmtree(old)
@@ -215,7 +216,7 @@ def lose_the_store(venue, settings=()):
     venue.note("the store is lost", "lost store")
     venue.store.rename(venue.work / "lost")
     venue.store = venue.work / "second-store"
-    require(init(venue, settings=settings).returncode == 0, "init refused an empty store")
+    require(init(venue, settings=settings, flags=["--move-store"]).returncode == 0, "init refused an empty store")
 
 
 def store_lost_for_good(venue, brokers, chance):

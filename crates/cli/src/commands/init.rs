@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use keelhaul_node::{Options, PublicCertificate};
+use keelhaul_node::{Options, PublicCertificate, StoreChange};
 use keelhaul_protocol::Role;
 
 /// Writes configuration and certificates for a list of machines
@@ -40,6 +40,12 @@ pub struct Args {
     /// Where it keeps that certificate's key
     #[arg(long, value_name = "FILE", requires = "public_certificate")]
     public_key: Option<PathBuf>,
+    /// Move the venue to --store, and shut its nodes out of the old one. Stop the archives first
+    #[arg(long, requires = "store")]
+    move_store: bool,
+    /// For a drill: this plan and --store are copies, so leave the venue's own store alone
+    #[arg(long, requires = "store", conflicts_with = "move_store")]
+    store_is_copy: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -47,9 +53,14 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let files = args.public_certificate.zip(args.public_key);
     let public_certificate = files.map(|(chain_file, key_file)| PublicCertificate { chain_file, key_file });
+    let store_change =
+        args.move_store.then_some(StoreChange::Move).or(args.store_is_copy.then_some(StoreChange::Copy));
     let has_chosen_shards = args.options.shards.is_some();
-    let plan =
-        keelhaul_node::init(&args.machines, &args.dir, &Options { public_certificate, ..args.options })?;
+    let plan = keelhaul_node::init(
+        &args.machines,
+        &args.dir,
+        &Options { public_certificate, store_change, ..args.options },
+    )?;
     for node in plan.manifest().nodes {
         say!("{:<14}{}", node.name, node.url);
     }

@@ -18,7 +18,7 @@ pub use files::allow_many_open_files;
 pub use keelhaul_recovery::{Assurances, Stage};
 pub use keelhaul_runtime::{Cut, Faults, client_cryptography, cryptography};
 pub use local::{LocalCluster, hold_lock, interrupt_flag, reap};
-pub use plan::{Options, Plan, RotationStep, init, rotate};
+pub use plan::{Options, Plan, RotationStep, StoreChange, init, rotate};
 pub use process::{LogFormat, run, start_logging};
 pub use recovery::{recover, rehearse};
 pub use starting::{bootstrap, resume};

@@ -49,7 +49,7 @@ use keelhaul_store::VenueStore;
 pub use crate::{
     assurances::Assurances,
     keys::{KeyPlan, NewKeys},
-    lease::Leaseholder,
+    lease::{Leaseholder, Leases},
     logs::write_log,
     mirrors::{MirrorSource, ReadBodyFile},
     report::{Bridged, ChangedResult, Condition, Corrected, Kept, LeftOut, Report, Source, Stretch, Wrong},

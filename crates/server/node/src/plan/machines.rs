@@ -3,7 +3,11 @@
 //! Each line of the list is a host and the roles that it runs. `exec[01-64]` stands for 64 hosts, and
 //! `executor*4` for four executors on each. `site=east` says which site the hosts are in, and `auto` leaves their roles open.
 
-use std::{collections::BTreeMap, net::Ipv6Addr, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::{IpAddr, Ipv6Addr},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use keelhaul_protocol::{NodeId, Role};
@@ -39,8 +43,9 @@ impl MachineList {
 pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Plan> {
     let text = keelhaul_environment::read_text(machines)
         .with_context(|| format!("cannot read {}", machines.display()))?;
-    let mut list = parse(&text).with_context(|| format!("{} is wrong", machines.display()))?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
+    let hosts = plan.endpoints().into_values().map(|place| place.host).collect();
+    let mut list = parse(&text, hosts).with_context(|| format!("{} is wrong", machines.display()))?;
     ensure!(
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
@@ -95,9 +100,10 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         plan.check_sites()?;
     }
     // A venue's store that seems empty is more likely to be unmounted than to be lost.
-    if store_before != Some(plan.store()) {
-        plan.found_store()?;
-        plan.stores_to_leave.extend(store_before);
+    match store_before {
+        None => plan.found_store()?,
+        Some(before) if before == plan.store() => {}
+        Some(before) => plan.change_store(before, options.store_change)?,
     }
     plan.leave_stores()?;
     plan.write()?;
@@ -105,21 +111,38 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     Ok(plan)
 }
 
-fn parse(text: &str) -> anyhow::Result<MachineList> {
+/// A host keeps the spelling that it has among those that are `placed`, or else its first in the list.
+fn parse(text: &str, placed: BTreeSet<String>) -> anyhow::Result<MachineList> {
+    let mut spellings = BTreeMap::from_iter(placed.iter().map(|host| (canonical(host), host.clone())));
+    let mut spell = |host: String| match placed.contains(&host) {
+        true => host,
+        false => spellings.entry(canonical(&host)).or_insert(host).clone(),
+    };
     let mut list = MachineList::default();
     for (number, line) in (1..).zip(text.lines()) {
         let line = line.split('#').next().unwrap_or_default();
-        parse_line(line, &mut list).with_context(|| format!("line {number}"))?;
+        parse_line(line, &mut spell, &mut list).with_context(|| format!("line {number}"))?;
     }
     Ok(list)
 }
 
-fn parse_line(line: &str, MachineList { nodes, sites, free_hosts }: &mut MachineList) -> anyhow::Result<()> {
+fn canonical(host: &str) -> String {
+    match host.parse::<IpAddr>() {
+        Ok(address) => address.to_canonical().to_string(),
+        Err(_) => host.trim_end_matches('.').to_ascii_lowercase(),
+    }
+}
+
+fn parse_line(
+    line: &str,
+    spell: impl FnMut(String) -> String,
+    MachineList { nodes, sites, free_hosts }: &mut MachineList,
+) -> anyhow::Result<()> {
     let mut words =
         line.split(|it: char| it.is_whitespace() || it == ',').filter(|word| !word.is_empty()).peekable();
     let Some(pattern) = words.next() else { return Ok(()) };
     ensure!(words.peek().is_some(), "`{pattern}` needs at least one role after it");
-    let hosts = expand(pattern)?;
+    let hosts = Vec::from_iter(expand(pattern)?.into_iter().map(spell));
     for word in words {
         if let Some(site) = word.strip_prefix("site=") {
             hosts.iter().try_for_each(|host| sites.add(host, site))?;

@@ -10,6 +10,7 @@ mod placement;
 mod rotation;
 mod secrets;
 mod sites;
+mod store;
 #[cfg(test)]
 mod tests;
 
@@ -25,7 +26,6 @@ use keelhaul_manifest::{Manifest, NodeEntry};
 use keelhaul_protocol::{Formats, NodeId, Role, keys::KeyProof, mirror::Publish, recoveries::Recoveries};
 use keelhaul_replicated_log::REPLICAS_MAX;
 use keelhaul_runtime::Faults;
-use keelhaul_store::{Standing, VenueStore};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,6 +41,7 @@ use rotation::Rotation;
 pub use rotation::{RotationStep, rotate};
 use secrets::Secrets;
 pub(crate) use sites::VOTING_ROLES;
+pub use store::StoreChange;
 
 /// The format of a plan whose venue this release began or recovered. One that 0.4 began keeps the one before.
 const FORMAT: u32 = 5;
@@ -307,41 +308,6 @@ impl Plan {
     /// The nodes that have a role.
     pub(crate) fn nodes(&self, role: Role) -> impl Iterator<Item = NodeId> {
         self.members.keys().copied().filter(move |id| id.role == role)
-    }
-
-    /// Makes the venue's store, unless the plan is wrong or the store holds something else.
-    pub(crate) fn found_store(&self) -> anyhow::Result<()> {
-        let configs = self.checked_configs()?;
-        let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
-        let (location, owner) = (config.store_location()?, config.store_owner()?);
-        if self.is_new() {
-            self.save_as(DRAFT)?;
-        }
-        let failure = || format!("cannot make the venue's store at {location}");
-        let objects = keelhaul_store::make(&location).with_context(failure)?;
-        let store = VenueStore::new(objects, owner).at(&config.store).patient();
-        // A move back takes the store's mark away. Until the plan on disk names that store, it owes it another.
-        if !self.is_new() && store.standing().with_context(failure)? == Standing::Left {
-            let mut saved = Self::open(&self.dir)?;
-            saved.stores_to_leave.push(config.store.clone());
-            saved.save()?;
-        }
-        store.found().with_context(failure)
-    }
-
-    /// Marks the stores that the venue has moved from, once the plan on disk no longer names them. Such a store may be
-    /// lost, and so the reason for the move.
-    fn leave_stores(&mut self) -> anyhow::Result<()> {
-        if self.stores_to_leave.is_empty() {
-            return Ok(());
-        }
-        let configs = self.checked_configs()?;
-        let config = configs.iter().find(|it| it.store_key.is_some()).expect("there is an archive");
-        self.save()?;
-        for store in self.stores_to_leave.drain(..).filter(|store| *store != config.store) {
-            _ = Config { store, ..config.clone() }.open_store().map(|store| store.patient().leave());
-        }
-        Ok(())
     }
 
     fn checked_configs(&self) -> anyhow::Result<Vec<Config>> {

@@ -9,7 +9,7 @@ use anyhow::Context;
 use keelhaul_protocol::{Role, mirror::Publish};
 use keelhaul_store::Location;
 
-use super::{Plan, count};
+use super::{Plan, StoreChange, count};
 use crate::config::PublicCertificate;
 
 const DEFAULT_SLOT_MS: u64 = 12_000;
@@ -56,6 +56,9 @@ pub struct Options {
     /// Change one of a role's settings; may be repeated
     #[arg(long = "set", value_name = "ROLE.KEY=VALUE")]
     pub settings: Vec<String>,
+    /// For `init`: why `store` is not the plan's.
+    #[arg(skip)]
+    pub store_change: Option<StoreChange>,
     /// The operator's own certificate for the gateways.
     #[arg(skip)]
     pub public_certificate: Option<PublicCertificate>,
@@ -82,7 +85,12 @@ impl Plan {
             self.tls = true;
             self.provide_for_members(None)?;
         }
-        if let Some(store) = &options.store {
+        // Marks are made of the URL's text, so another spelling does not replace it.
+        if let Some(store) = options
+            .store
+            .as_ref()
+            .filter(|&store| self.store.is_none() || self.store().parse().as_ref() != Ok(store))
+        {
             self.store = Some(store.to_string());
         }
         options.settings.iter().try_for_each(|text| self.set(text).with_context(|| format!("--set {text}")))

@@ -24,6 +24,9 @@ impl Sites {
     /// Puts a host in a site.
     pub fn add(&mut self, host: &str, site: &str) -> anyhow::Result<()> {
         ensure!(!site.is_empty(), "write the site as in site=east");
+        let first_spelling =
+            self.names.iter().find(|name| name.to_lowercase() == site.to_lowercase()).cloned();
+        let site = first_spelling.as_deref().unwrap_or(site);
         let known = self.by_host.entry(host.to_owned()).or_insert_with(|| site.to_owned());
         ensure!(known == site, "{host} is in site {known} already");
         if !self.names.iter().any(|name| name == site) {

@@ -277,6 +277,7 @@ fn a_second_init_keeps_every_option_that_it_leaves_out() {
         slot_ms: Some(700),
         tls: true,
         store: None,
+        store_change: None,
         settings: vec!["sequencer.election_ms=500".into()],
         public_certificate: Some(PublicCertificate { chain_file: "a".into(), key_file: "b".into() }),
         counts: BTreeMap::new(),
@@ -455,14 +456,77 @@ fn a_sequencer_accepts_the_halt_key_of_a_referee_one_step_away_and_at_last_not_t
     assert!(!steps[3].1.has_signed(&steps[0].0));
 }
 
+fn moving() -> Options {
+    Options { store_change: Some(StoreChange::Move), ..Options::default() }
+}
+
+fn init_with_store(dir: &TempDir, name: &str, store_change: Option<StoreChange>) -> Result<Plan, String> {
+    let store = Some(keelhaul_store::Location::Folder(dir.path().join(name)));
+    let options = Options { store, store_change, ..Options::default() };
+    init(&dir.path().join("machines.txt"), dir.path(), &options).map_err(|error| error.to_string())
+}
+
+#[test]
+fn only_a_move_that_is_asked_for_shuts_the_nodes_out_of_their_store() {
+    let dir = TempDir::new().unwrap();
+    let live = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    assert_eq!(init_with_store(&dir, "store/", Some(StoreChange::Move)).unwrap().store(), live.store);
+    std::os::unix::fs::symlink("store", dir.path().join("alias")).unwrap();
+    for spelling in ["store/", "alias", "config/../store", "store"] {
+        init_with_store(&dir, spelling, None).unwrap();
+    }
+    fs::create_dir_all(dir.path().join("copy/owner")).unwrap();
+    assert!(init_with_store(&dir, "copy", Some(StoreChange::Copy)).is_err_and(|it| it.contains("is empty")));
+    for mark in fs::read_dir(dir.path().join("store/owner")).unwrap().map(Result::unwrap) {
+        fs::copy(mark.path(), dir.path().join("copy/owner").join(mark.file_name())).unwrap();
+    }
+    assert!(init_with_store(&dir, "copy", None).is_err_and(|error| error.contains("--move-store")));
+    let drill = read(&init_with_store(&dir, "copy", Some(StoreChange::Copy)).unwrap(), "archive-0");
+    for config in [live, drill] {
+        config.open_store().unwrap().backup().put("piece", "".into()).unwrap();
+    }
+}
+
+#[test]
+fn a_store_cannot_be_left_while_an_archive_renews_its_lease_there() {
+    let dir = TempDir::new().unwrap();
+    let store = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0").open_store().unwrap().private();
+    let renew = || store.put("leases/0/archive-0", rand::random::<u64>().to_string().into()).unwrap();
+    renew();
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(|| init_with_store(&dir, "other", Some(StoreChange::Move)));
+        while !mover.is_finished() {
+            renew();
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        assert!(mover.join().unwrap().is_err_and(|error| error.contains("archive-0 still uses")));
+    });
+    renew();
+}
+
+#[test]
+fn two_spellings_of_a_site_or_a_host_are_one() {
+    let roles = "gateway sequencer resolver executor archive poster ledger";
+    for (lines, refusal) in [
+        (["a site=east", "b site=East", "c site=west"], "losing site east"),
+        (["a site=east", "A. site=far", "c site=west"], "in site east already"),
+        (["fd00::1 site=east", "fd00:0::1 site=far", "c site=west"], "in site east already"),
+    ] {
+        let machines = lines.map(|line| format!("{line} {roles}\n")).concat();
+        assert!(try_init(&TempDir::new().unwrap(), &machines, &[]).is_err_and(|it| it.contains(refusal)));
+    }
+    let dir = TempDir::new().unwrap();
+    let [before, after] = ["a", "A"].map(|host| try_init(&dir, &format!("{host} {roles}"), &[]).unwrap());
+    assert_eq!(before.endpoints(), after.endpoints());
+}
+
 #[test]
 fn a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves_back() {
     let dir = TempDir::new().unwrap();
     let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
     let move_to = |name: &str| {
         let store = Some(keelhaul_store::Location::Folder(dir.path().join(name)));
-        let plan =
-            init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..Options::default() });
+        let plan = init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..moving() });
         read(&plan.unwrap(), "archive-0")
     };
     let backs_up = |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
@@ -496,8 +560,7 @@ fn a_move_of_the_store_that_stops_once_the_plan_is_written_has_shut_out_the_old_
     let dir = TempDir::new().unwrap();
     let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
     let store = Some(keelhaul_store::Location::Folder(dir.path().join("other")));
-    let (options, obstacle) =
-        (Options { store, ..Options::default() }, dir.path().join("config/archive-0.temporary"));
+    let (options, obstacle) = (Options { store, ..moving() }, dir.path().join("config/archive-0.temporary"));
     fs::create_dir(&obstacle).unwrap();
     assert!(init(&dir.path().join("machines.txt"), dir.path(), &options).is_err());
     fs::remove_dir(obstacle).unwrap();
@@ -510,9 +573,7 @@ fn a_move_of_the_store_that_fails_and_is_given_up_leaves_the_old_one_in_use() {
     for obstacle in ["plan.temporary", "config/archive-0.temporary"] {
         let dir = TempDir::new().unwrap();
         let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
-        let init = |store| {
-            init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..Options::default() })
-        };
+        let init = |store| init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..moving() });
         let backs_up =
             |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
         fs::create_dir(dir.path().join(obstacle)).unwrap();
@@ -522,7 +583,7 @@ fn a_move_of_the_store_that_fails_and_is_given_up_leaves_the_old_one_in_use() {
         let fresh = read(&init(None).unwrap(), "archive-0");
         assert!(backs_up(&fresh), "{obstacle}");
         assert_eq!(backs_up(&old), old.store == fresh.store);
-        try_init(&dir, MACHINES, &[]).unwrap();
+        init_with_store(&dir, "store", Some(StoreChange::Move)).unwrap();
         assert!(backs_up(&old), "{obstacle}");
     }
 }
@@ -533,7 +594,7 @@ fn a_move_back_that_fails_and_is_given_up_leaves_the_old_files_shut_out() {
     let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
     let init = |name: Option<&str>| {
         let store = name.map(|name| keelhaul_store::Location::Folder(dir.path().join(name)));
-        init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..Options::default() })
+        init(&dir.path().join("machines.txt"), dir.path(), &Options { store, ..moving() })
     };
     let backs_up = |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
     let new = read(&init(Some("other")).unwrap(), "archive-0");

@@ -23,7 +23,7 @@ use keelhaul_protocol::{
 use keelhaul_sequencer::Sequencer;
 use keelhaul_store::{Standing, VenueStore};
 
-pub(crate) use self::store_check::Leases;
+pub use self::store_check::Leases;
 use self::{
     ledger_check::{LedgerCheck, LedgerWord},
     store_check::StoreCheck,

@@ -141,6 +141,19 @@ impl Leases {
         objects.list(FOLDER)?.into_iter().filter_map(|it| read(it.key)).collect::<Result<_, _>>().map(Self)
     }
 
+    /// Only those of one role's nodes.
+    #[must_use]
+    pub fn of(mut self, role: keelhaul_protocol::Role) -> Self {
+        let node = |key: &str| key.rsplit('/').next()?.parse::<NodeId>().ok();
+        self.0.retain(|key, _| node(key).is_some_and(|node| node.role == role));
+        self
+    }
+
+    /// Whether no node has ever run.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// A node that has renewed its lease since an earlier reading.
     pub fn renewed_since(&self, earlier: &Self) -> Option<&str> {
         let (key, _) = self.0.iter().find(|(key, nonce)| earlier.0.get(*key) != Some(nonce))?;
