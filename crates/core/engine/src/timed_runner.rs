@@ -50,10 +50,10 @@ impl TimedRunner {
         host: &mut dyn Host,
     ) -> (Run, u64) {
         let mut call = |runner: &mut Runner| runner.run(rule.0, module, arguments, host);
-        let (run, Timed { elapsed, own }) = if self.is_simulated {
+        let (run, Timed { elapsed, own, .. }) = if self.is_simulated {
             let run = call(&mut self.runner);
             let own = worst_case_time(run.cost as u32) * ARE_CALLS_SLOW.get().into();
-            (run, Timed { elapsed: Duration::ZERO, own })
+            (run, Timed { elapsed: Duration::ZERO, running: own, own })
         } else {
             self.runner.timed(call)
         };

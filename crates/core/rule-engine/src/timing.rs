@@ -22,7 +22,9 @@ const PROCESSOR_TICK: Duration = Duration::from_millis(10);
 pub struct Timed {
     /// The time that passed.
     pub elapsed: Duration,
-    /// The part of it that is their own doing: the thread ran, and would have even if the compiler had been done with the rule.
+    /// The part of it in which the thread ran.
+    pub running: Duration,
+    /// The part of that which they would have taken even if the compiler had been done with the rule.
     pub own: Duration,
 }
 
@@ -68,7 +70,7 @@ impl Runner {
         let (result, elapsed) = (calls(self), began.elapsed());
         let running = CLOCK.with_borrow_mut(|clock| clock.end(began + elapsed, elapsed));
         let own = if self.awaits_compiler() { running / INTERPRETER_SLOWNESS } else { running };
-        (result, Timed { elapsed, own })
+        (result, Timed { elapsed, running, own })
     }
 }
 

@@ -3,9 +3,12 @@
 //! A dry run's results must all come from one state, but its rules may take far longer than payments can wait. So it is
 //! made in *passes*, one to a turn. Each begins at the first transaction on the state of that moment, takes the verdicts
 //! of earlier passes where they still hold, and runs a little more of the rules. The first to reach the end is the answer.
+//! A dear call goes on meanwhile, on the `sideline`.
 //!
 //! Work is counted in units of a rule's cost. A dry run is cut short once it has taken both much processor time and much
 //! work. Time alone would blame it for a pause of the machine, so no clock has a say in its work.
+
+mod sideline;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,9 +18,11 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::{Io, api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
 use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, Failure, HostCall, ModuleHash, Run, Verdict, limits::COST_MAX};
+use keelhaul_rules::{Arguments, Failure, HostCall, Module, ModuleHash, Run, Verdict, limits::COST_MAX};
 use keelhaul_state::State;
 
+use self::sideline::SideCall;
+pub(crate) use self::sideline::Sideline;
 use crate::overlay::{Changes, Overlay};
 
 /// The most that a dry run's rules may take in all its passes. The rest of each pass may take as much work again.
@@ -27,16 +32,41 @@ const WORK_MAX: u64 = 2 * COST_MAX as u64;
 const PASS_TIME: Duration = Duration::from_micros(500);
 /// That is doubled up to so many times, whenever a pass gets no further because the earlier verdicts have gone stale.
 const DOUBLINGS_MAX: u32 = 3;
+/// A call that costs more, and so may take over 12 ms, is begun again on the sideline.
+const IN_PLACE_COST_MAX: u32 = 1_000_000;
+/// The pass that begins it there waits this long, with the same doublings. An honest call then sees only one state.
+const FIRST_WAIT: Duration = Duration::from_millis(4);
 /// For each account that a transaction names or goes through, and each byte of a rule that it installs.
 const ACCOUNT_WORK: u64 = 400;
 const MODULE_BYTE_WORK: u64 = 50;
 /// For catching a trap in native code.
 const FAILURE_WORK: u64 = 10_000;
 
+type Call = (ModuleHash, Arguments);
+type Answers = Vec<(HostCall, i64)>;
+
+/// What came of a call, and what it took.
+struct Ending {
+    verdict: Verdict,
+    work: u64,
+    time: Duration,
+}
+
+impl Ending {
+    fn of(run: Run, runner: &Runner, time: Duration) -> Self {
+        let work = match run.verdict {
+            // Its cost is given as all of its `cost_max`, however soon it failed.
+            Verdict::Failed(failure) if failure != Failure::Cost => FAILURE_WORK + runner.interpreted_cost(),
+            _ => run.cost,
+        };
+        Self { verdict: run.verdict, work, time }
+    }
+}
+
 /// A call that an earlier pass made.
 struct Remembered {
-    call: (ModuleHash, Arguments),
-    answers: Vec<(HostCall, i64)>,
+    call: Call,
+    answers: Answers,
     verdict: Verdict,
 }
 
@@ -47,12 +77,21 @@ pub(crate) struct RuleWork {
     calls: BTreeMap<(usize, usize), Remembered>,
     /// For rules that only this dry run has installed. They must not crowd out those in use.
     passing_runner: Runner,
+    side_call: Option<(Call, SideCall)>,
     work: u64,
     time: Duration,
     doublings: u32,
+    /// Whether the present pass has ended only to wait for the sideline.
+    is_waiting: bool,
 }
 
 impl RuleWork {
+    fn await_side_call(&mut self, view: &impl View, time: Duration) -> Option<(Ending, Answers)> {
+        let ending = self.side_call.as_mut()?.1.wait(view, time);
+        self.is_waiting = ending.is_none();
+        Some((ending?, self.side_call.take()?.1.answers))
+    }
+
     fn is_spent(&self) -> bool {
         self.work > WORK_MAX && self.time > TIME_MAX
     }
@@ -62,6 +101,7 @@ impl RuleWork {
 pub(crate) struct MeteredRules<'a> {
     exact: &'a State,
     runner: &'a mut Runner,
+    sideline: Option<&'a Sideline>,
     done: &'a mut RuleWork,
     io: &'a dyn Io,
     /// The work and the time at which this pass ends.
@@ -74,7 +114,7 @@ impl<'a> MeteredRules<'a> {
     pub fn new(exact: &'a State, runner: &'a mut Runner, done: &'a mut RuleWork, io: &'a dyn Io) -> Self {
         let time = PASS_TIME * (1 << done.doublings);
         let end = (done.work + time.as_nanos() as u64, done.time + time);
-        Self { exact, runner, done, io, end, next_call: (0, 0), is_cut_short: false }
+        Self { exact, runner, sideline: None, done, io, end, next_call: (0, 0), is_cut_short: false }
     }
 
     /// The status that a transaction would have if it were next, unless this pass has no time left for its rule.
@@ -83,39 +123,63 @@ impl<'a> MeteredRules<'a> {
         let (outcome, _) = execute_in_detail(transaction, &mut view, self);
         (!self.is_cut_short).then_some(outcome.status)
     }
+
+    /// Makes a call, or goes on with it. `None` leaves it to a later pass.
+    fn make(
+        &mut self,
+        rule: RuleId,
+        module: &Module,
+        arguments: &Arguments,
+        view: &impl View,
+    ) -> Option<(Ending, Answers)> {
+        let (call, done) = ((module.hash(), *arguments), &mut *self.done);
+        if done.side_call.as_ref().is_some_and(|(under_way, _)| *under_way == call) {
+            return done.await_side_call(view, PASS_TIME);
+        }
+        if done.work >= self.end.0 || done.time >= self.end.1 || done.is_spent() {
+            return None;
+        }
+        let runner =
+            if self.exact.rule(rule).is_some() { &mut *self.runner } else { &mut done.passing_runner };
+        let sideline = self.sideline.filter(|_| arguments.cost_max > IN_PLACE_COST_MAX);
+        let cost_max = sideline.map_or(arguments.cost_max, |_| IN_PLACE_COST_MAX);
+        let (began, mut answers) = (self.io.processor_time(), Vec::new());
+        let run = runner.run(rule.0, module, &Arguments { cost_max, ..*arguments }, &mut |asked| {
+            let given = answer(view, asked);
+            answers.push((asked, given));
+            Some(given)
+        });
+        let Some(sideline) = sideline.filter(|_| run.verdict == Verdict::Failed(Failure::Cost)) else {
+            return Some((Ending::of(run, runner, self.io.processor_time() - began), answers));
+        };
+        let replaced = done.side_call.replace((call, sideline.begin(rule, module.clone(), *arguments)));
+        done.doublings += u32::from(replaced.is_some());
+        done.await_side_call(view, FIRST_WAIT * (1 << done.doublings.min(DOUBLINGS_MAX)))
+    }
 }
 
 impl<V: View> Rules<V> for MeteredRules<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
         let module = view.rule(rule).expect("an asset's rule is installed");
-        let (place, call, done) = (self.next_call, (module.hash(), *arguments), &mut *self.done);
+        let (place, call) = (self.next_call, (module.hash(), *arguments));
         self.next_call.1 += 1;
-        if let Some(known) = done.calls.get(&place)
-            && known.call == call
-            && known.answers.iter().all(|&(asked, given)| answer(view, asked) == given)
-        {
+        let holds = |known: &&Remembered| {
+            known.call == call && known.answers.iter().all(|&(asked, given)| answer(view, asked) == given)
+        };
+        if let Some(known) = self.done.calls.get(&place).filter(holds) {
             return known.verdict;
         }
-        self.is_cut_short |= done.work >= self.end.0 || done.time >= self.end.1 || done.is_spent();
-        if self.is_cut_short {
-            return Run::ABANDONED.verdict;
+        if !self.is_cut_short
+            && let Some((Ending { verdict, work, time }, answers)) = self.make(rule, module, arguments, view)
+        {
+            (self.done.work, self.done.time) = (self.done.work + work, self.done.time + time);
+            self.done.calls.insert(place, Remembered { call, answers, verdict });
+            if holds(&&self.done.calls[&place]) {
+                return verdict;
+            }
         }
-        let runner =
-            if self.exact.rule(rule).is_some() { &mut *self.runner } else { &mut done.passing_runner };
-        let (began, mut answers) = (self.io.processor_time(), Vec::new());
-        let run = runner.run(rule.0, module, arguments, &mut |asked| {
-            let given = answer(view, asked);
-            answers.push((asked, given));
-            Some(given)
-        });
-        done.time += self.io.processor_time() - began;
-        done.work += match run.verdict {
-            // Its cost is given as all of its `cost_max`, however soon it failed.
-            Verdict::Failed(failure) if failure != Failure::Cost => FAILURE_WORK + runner.interpreted_cost(),
-            _ => run.cost,
-        };
-        done.calls.insert(place, Remembered { call, answers, verdict: run.verdict });
-        run.verdict
+        self.is_cut_short = true;
+        Run::ABANDONED.verdict
     }
 }
 
@@ -144,9 +208,15 @@ impl DryRun {
     }
 
     /// Makes one pass. If no other is to follow, it gives what the first transactions would come to.
-    pub fn pass(&mut self, exact: &State, runner: &mut Runner, io: &dyn Io) -> Option<Vec<Rehearsed>> {
+    pub fn pass(
+        &mut self,
+        exact: &State,
+        runner: &mut Runner,
+        sideline: Option<&Sideline>,
+        io: &dyn Io,
+    ) -> Option<Vec<Rehearsed>> {
         let mut view = Overlay { exact, changes: Changes::default() };
-        let mut rules = MeteredRules::new(exact, runner, &mut self.rules, io);
+        let mut rules = MeteredRules { sideline, ..MeteredRules::new(exact, runner, &mut self.rules, io) };
         let mut found = Vec::new();
         for (place, transaction) in self.transactions.iter().enumerate() {
             if transaction.check_level(view.feature_level()).is_err() {
@@ -156,7 +226,8 @@ impl DryRun {
             let (outcome, detail) = execute_in_detail(transaction, &mut view, &mut rules);
             if rules.is_cut_short {
                 let reached = rules.next_call;
-                self.rules.doublings += u32::from(reached <= self.furthest);
+                let is_waiting = std::mem::take(&mut self.rules.is_waiting);
+                self.rules.doublings += u32::from(reached <= self.furthest && !is_waiting);
                 self.furthest = self.furthest.max(reached);
                 return (self.rules.is_spent() || self.rules.doublings > DOUBLINGS_MAX).then_some(found);
             }

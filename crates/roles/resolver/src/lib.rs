@@ -125,6 +125,7 @@ impl Resolver {
     ) -> Self {
         let archives = ReplicaClient::new(id, Role::Archive, topology);
         let state = State::genesis(Shard::WHOLE);
+        let has_threads = !workers.are_simulated();
         workers.size_min = settings.parallel_transactions_min;
         Self {
             id,
@@ -143,7 +144,7 @@ impl Resolver {
                 Engine::new(workers).with_budget(u64::from(settings.strike_after_us) * SLOWEST_COST_PER_US),
             ),
             gateway_service: GatewayService::default(),
-            read_service: ReadService::new(initial_keys),
+            read_service: ReadService::new(initial_keys).with_sideline(has_threads),
             entry_timer: EntryTimer::default(),
             holdups: Holdups::default(),
             strikes: Strikes::new(id, settings.strike_after()),

@@ -34,7 +34,10 @@ use self::{
     answers::{Means, READ_TIME},
     balances::Copying,
 };
-use super::{dry_run::DryRun, pipeline::Pipeline};
+use super::{
+    dry_run::{DryRun, Sideline},
+    pipeline::Pipeline,
+};
 
 /// In one turn, no more of the brokers' reads are begun once they have taken this long. The venue's get as much again.
 const SLICE_TIME: Duration = Duration::from_micros(400);
@@ -153,7 +156,7 @@ struct Slice<'a> {
 
 impl ReadService {
     pub fn new(initial_keys: Keyring) -> Self {
-        let means = Means { runner: Runner::default(), initial_keys };
+        let means = Means { runner: Runner::default(), sideline: None, initial_keys };
         Self {
             held: VecDeque::new(),
             readers: BTreeMap::new(),
@@ -222,6 +225,12 @@ impl ReadService {
         self.held.clear();
     }
 
+    /// Has the dear calls of dry runs made on a thread of their own, if one may be started.
+    pub fn with_sideline(mut self, may_start_thread: bool) -> Self {
+        self.means.sideline = may_start_thread.then(Sideline::default);
+        self
+    }
+
     fn long_query(&mut self) -> Option<&mut Copying> {
         match &mut self.readers.get_mut(&BrokerId::VENUE)?.under_way.as_mut()?.read {
             LongRead::Query(copying) => Some(copying),
@@ -282,7 +291,8 @@ impl BrokerReads {
             }
             LongRead::DryRun(run) => {
                 let began = slice.io.now();
-                let found = run.pass(&slice.pipeline.state, &mut slice.means.runner, slice.io);
+                let Means { runner, sideline, .. } = slice.means;
+                let found = run.pass(&slice.pipeline.state, runner, sideline.as_ref(), slice.io);
                 (found.map(ReadResult::DryRun), slice.io.now() - began, false)
             }
         };
@@ -410,7 +420,7 @@ fn is_long(reader: BrokerId, read: &Read) -> bool {
         Read::DryRun(transactions, _) => {
             transactions.len() > 1
                 || transactions.bytes().len() > MOVEMENT_BYTES_MAX
-                || !transactions.decodes_all(|it| it.movements().len() + it.items().len() <= 1)
+                || !transactions.decodes_all(|it| !it.operation.may_call_rules())
         }
         _ => false,
     }

@@ -10,6 +10,8 @@ const TRAPS: u32 = 1;
 const NEVER_ENDS: u32 = 2;
 const TRAPS_LATE: u32 = 3;
 const RETURNS: u32 = 4;
+/// It reads the receiver's balance, costs 7,700,000, and denies with a reason that shows that balance.
+const READS: u32 = 5;
 
 /// A machine that pauses whenever a clock is read. Like some virtual ones, it counts that as processor time.
 #[derive(Default)]
@@ -27,15 +29,19 @@ impl Io for Pausing {
     }
 }
 
-/// How many calls with these quantities a dry run gets through.
-fn count_tried(quantities: &[u32]) -> usize {
+fn venue() -> Serial {
     let rule = format!(
-        r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $n i32)
+        r#"(module (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
+            (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $n i32)
             (if (i64.eq (local.get 4) (i64.const {TRAPS})) (then (unreachable)))
             (if (i64.eq (local.get 4) (i64.const {NEVER_ENDS})) (then (loop (br 0))))
             (if (i64.eq (local.get 4) (i64.const {TRAPS_LATE})) (then
                 (loop (br_if 0 (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 1100000))))
                 (unreachable)))
+            (if (i64.eq (local.get 4) (i64.const {READS})) (then
+                (local.set 0 (i64.sub (i64.const -1) (call $balance (local.get 2) (local.get 3))))
+                (loop (br_if 0 (i32.lt_u (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const 1100000))))
+                (return (local.get 0))))
             (i64.const 0)))"#
     );
     let wasm = base64::Engine::encode(&base64::prelude::BASE64_STANDARD, wat::parse_str(rule).unwrap());
@@ -50,11 +56,21 @@ fn count_tried(quantities: &[u32]) -> usize {
     ] {
         assert_eq!(serial.execute(&parse(line)).status, Status::Ok);
     }
-    let call = |amount| parse(&format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#));
-    let calls = Vec::from_iter(quantities.iter().map(call));
-    let mut run = DryRun::new(BrokerId::VENUE, &calls.iter().collect(), false);
-    let (mut runner, io) = (Runner::new(), Pausing::default());
-    (0..100).find_map(|_| run.pass(serial.state(), &mut runner, &io)).unwrap().len()
+    serial
+}
+
+fn call(amount: u32) -> Transaction {
+    parse(&format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#))
+}
+
+fn dry_run(quantities: &[u32]) -> DryRun {
+    DryRun::new(BrokerId::VENUE, &quantities.iter().copied().map(call).collect(), false)
+}
+
+/// How many calls with these quantities a dry run gets through.
+fn count_tried(quantities: &[u32]) -> usize {
+    let (serial, mut run, mut runner, io) = (venue(), dry_run(quantities), Runner::new(), Pausing::default());
+    (0..100).find_map(|_| run.pass(serial.state(), &mut runner, None, &io)).unwrap().len()
 }
 
 #[test]
@@ -65,4 +81,37 @@ fn a_pause_during_a_call_that_traps_does_not_cut_a_dry_run_short() {
 #[test]
 fn failed_calls_count_against_a_dry_run_by_what_they_have_spent() {
     assert_eq!([NEVER_ENDS, TRAPS_LATE].map(|quantity| count_tried(&[quantity; 6])), [3, 3]);
+}
+
+#[test]
+fn passes_do_not_wait_for_a_dear_call_and_its_verdict_is_that_of_the_last_ones_state() {
+    let (mut serial, sideline, mut runner, io) =
+        (venue(), Sideline::default(), Runner::new(), Pausing::default());
+    // Nobody answers this call's question, so the next one takes as long as this test likes.
+    let arguments = Arguments {
+        op: 1,
+        from: 1,
+        to: 2,
+        asset: 2,
+        quantity: READS.into(),
+        price: 1,
+        param: 0,
+        cost_max: COST_MAX,
+    };
+    let obstacle = sideline.begin(RuleId(1), serial.state().rule(RuleId(1)).unwrap().clone(), arguments);
+    let (mut cheap, mut dear) = (dry_run(&[RETURNS]), dry_run(&[READS]));
+    assert!(cheap.pass(serial.state(), &mut runner, Some(&sideline), &io).is_some());
+    assert!((0..20).all(|_| dear.pass(serial.state(), &mut runner, Some(&sideline), &io).is_none()));
+    drop(obstacle);
+
+    let mut payment = Some(call(RETURNS));
+    let found = loop {
+        if let Some(found) = dear.pass(serial.state(), &mut runner, Some(&sideline), &io) {
+            break found;
+        }
+        let has_read = dear.rules.side_call.as_ref().is_some_and(|(_, it)| !it.answers.is_empty());
+        payment.take_if(|_| has_read).inspect(|it| _ = serial.execute(it));
+    };
+    let (outcome, detail) = serial.execute_in_detail(&call(READS));
+    assert_eq!((found[0].outcome, found[0].reason), (outcome, detail.unwrap().reason()));
 }

@@ -16,7 +16,7 @@ use keelhaul_state::{PREFETCH_BATCH, State};
 
 use super::{balances::Copying, extracts, item_scan};
 use crate::{
-    dry_run::{DryRun, MeteredRules, RuleWork},
+    dry_run::{DryRun, MeteredRules, RuleWork, Sideline},
     pipeline::Pipeline,
 };
 
@@ -32,6 +32,7 @@ const PAGE_RULES: usize = 16_384;
 pub(super) struct Means {
     /// For dry runs.
     pub runner: Runner,
+    pub sideline: Option<Sideline>,
     pub initial_keys: Keyring,
 }
 
@@ -40,7 +41,7 @@ pub(super) fn find(
     reader: BrokerId,
     read: Read,
     pipeline: &Pipeline,
-    Means { runner, initial_keys }: &mut Means,
+    Means { runner, initial_keys, .. }: &mut Means,
     io: &dyn Io,
 ) -> (ReadResult, Duration) {
     let Pipeline { state, registry, rule_list, .. } = pipeline;
@@ -121,7 +122,7 @@ pub(super) fn find(
         Read::DryRun(transactions, wants_legs) => timed(&mut || {
             let mut run = DryRun::new(reader, &transactions, wants_legs);
             loop {
-                if let Some(found) = run.pass(state, runner, io) {
+                if let Some(found) = run.pass(state, runner, None, io) {
                     return ReadResult::DryRun(found);
                 }
             }
