@@ -1,6 +1,6 @@
-# The bugs of 0.3
+# The bugs
 
-An outside check of 0.3 found most of these, and attempts to break their repairs found the rest. Each page says how one showed, what caused it, how it was mended,
+Outside checks of 0.3 and 0.5 found most of these, and attempts to break their repairs found the rest. Each page says how one showed, what caused it, how it was mended,
 which test shows it and what the repair cost. Some are mended only in part, or not at all: [the known issues](../../docs/known-issues.md) list those.
 [What the repairs cost](../what-the-repairs-cost.md) has the speed and the formats.
 
@@ -189,3 +189,50 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 - [Two dependencies had security advisories](dependencies-have-advisories.md)
 - [The simulation gave the backup's check less time than its pace needs](simulation-hurries-the-backups-check.md)
+
+## The bugs of 0.5
+
+- [An agent's own event wiped out a coupon](books-agents-own-event-wipes-out-a-coupon.md)
+- [A late coupon was paid to an account that held none of the bond at the close](books-coupon-goes-to-later-holders.md)
+- [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
+- [The statement of an account that changed brokers did not add up](books-statement-of-a-moved-account-is-wrong.md)
+- [A resend without its id was called refused, though the request was paid](clients-go-resend-refuses-a-paid-request.md)
+- [Python's `minor_units` gave a wrong amount if `decimals` was NumPy's](clients-python-minor-units-wraps-around.md)
+- [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
+- [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
+- [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
+- [`submit` refused a file, and applied hundreds of its lines](clients-submit-applies-lines-of-a-refused-file.md)
+- [`submit` paid most of a file, and then called a line malformed](clients-submit-applies-part-of-a-malformed-file.md)
+- [Two runs of equal files both said "Confirmed", and one had applied nothing](clients-submit-confirms-a-run-that-applied-nothing.md)
+- [A finished file was paid again as the beginning of a corrected one](clients-submit-pays-a-finished-beginning-again.md)
+- [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)
+- [Calls that a resolver abandoned while looking ahead stopped it for up to a minute](exec-abandoned-calls-are-free.md)
+- [A dry run of a slow rule stopped every broker's payments for over 200 ms](exec-dry-run-stops-a-resolver.md)
+- [A broker whose earlier calls had trapped could stop the venue for 20 s, and was not struck](exec-failed-calls-buy-a-long-stall.md)
+- [A slow request right behind the venue's first `set_rule` could not be struck](exec-first-rule-cannot-be-struck.md)
+- [An honest file sent with the venue's key was struck at every resend](exec-honest-file-is-struck-for-ever.md)
+- [A small dry run got `too_large` if the resolver lost its core during a call that trapped](exec-pause-cuts-a-dry-run-short.md)
+- [A few small requests put the referee minutes behind](exec-referee-runs-calls-that-were-never-made.md)
+- [A resolver that restarted after a strike gave an acknowledged number to another payment](exec-restart-after-a-strike-forks-the-resolvers.md)
+- [Slow calls in small requests raised their broker's bound on calls in flight](exec-slow-calls-earn-room.md)
+- [After a strike the venue was at level 2, yet refused every request of that level](exec-strike-loses-the-feature-level.md)
+- [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
+- [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)
+- [gRPC's `SubmitEach` ignored an idempotency key, and paid a repeat again](more-grpc-batch-ignores-idempotency-key.md)
+- [`recover` missed a lost file of the tables behind one that it could not read](more-k11-missing-file-behind-an-unreadable-one.md)
+- [A folder of the store on a missing mount was listed as empty](more-k11-missing-mount-is-an-empty-backup.md)
+- [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-k20-submit-skips-todays-equal-file.md)
+- [`submit` exited with 0 though its named file was rewritten meanwhile](more-named-file-may-change-as-it-runs.md)
+- [`open-day` paid again a coupon that had been declared by hand before its date](more-open-day-repeats-an-early-coupon.md)
+- [A proxy's retry turned a payment into a refusal](more-proxys-retry-turns-paid-into-refused.md)
+- [A stream said `AlreadyApplied` of a request of which most was never paid](more-python-calls-unpaid-pieces-applied.md)
+- [`recover` applied a request that had been refused, under an acknowledged payment's number](more-recover-applies-refused-requests.md)
+- [`recover` took a mirror's one failed answer for a missing body](more-recover-takes-a-busy-mirror-for-a-gap.md)
+- [Revoking a key whose renewal a recovery had lost left the older key renewable](more-revoking-a-lost-renewal-spares-the-old-key.md)
+- [Splitting a stopped file let lines in a paused gateway be paid twice](more-shortened-file-lets-lines-be-paid-twice.md)
+- [`init` took `east` and `East` for two sites](outside-init-takes-one-site-for-two.md)
+- [Setting up a drill shut the live venue out of its store](recover-drill-shuts-the-true-store.md)
+- [A mirror that refilled while the index was rebuilt kept its bodies without annexes](recover-mirror-refills-without-annexes.md)
+- [`recover` passed over a rescued disk because of its name, and dropped acknowledged payments](recover-skips-folders-by-their-name.md)
+- [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
+- [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
