@@ -222,6 +222,7 @@ If you read only a few, read these, in this order:
 
 - [The baseline](baseline.md)
 - [Where the time went](where-the-time-went.md)
+- [Deciding that a file is new](deciding-that-a-file-is-new.md)
 - [Making room on the resolver's thread](the-resolvers-thread.md)
 - [The first version's measurements](first-measurements.md)
 - [The first run of version 0.2 on the reference cluster](first-reference-run.md) (overtaken)

@@ -216,6 +216,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A resolver that restarted after a strike gave an acknowledged number to another payment](exec-restart-after-a-strike-forks-the-resolvers.md)
 - [Slow calls in small requests raised their broker's bound on calls in flight](exec-slow-calls-earn-room.md)
 - [After a strike the venue was at level 2, yet refused every request of that level](exec-strike-loses-the-feature-level.md)
+- [Many empty requests on a stream ended their session](gateway-empty-requests-end-a-session.md)
 - [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)
 - [gRPC's `SubmitEach` ignored an idempotency key, and paid a repeat again](more-grpc-batch-ignores-idempotency-key.md)

@@ -139,14 +139,14 @@ fn a_large_backup_is_checked_at_its_pace() {
     assert_eq!(simulate(2_000_689).failure.map(|failure| failure.to_string()), None);
 }
 
+/// The bug is open, but this seed no longer leads to it. tests/known-bugs has a damaged log's case.
 #[test]
-#[should_panic(expected = "3114 was acknowledged")]
-fn known_issue_a_recovery_keeps_the_last_requests_beside_a_log_with_an_old_damaged_entry() {
+fn the_seed_that_lost_requests_beside_a_damaged_log_passes() {
     assert_eq!(simulate(2_081_000_904).failure.map(|failure| failure.to_string()), None);
 }
 
+/// The cause is unknown, and this seed no longer leads to it.
 #[test]
-#[should_panic(expected = "can be had without a gap")]
-fn known_issue_recover_accepts_a_whole_backup() {
+fn the_seed_on_which_recover_refused_a_whole_backup_passes() {
     assert_eq!(simulate(81_000_959).failure.map(|failure| failure.to_string()), None);
 }

@@ -91,8 +91,10 @@ impl CheckedRequest {
 
     /// Whether the gateway's reply is all that its answer needs.
     pub fn is_plain(&self) -> bool {
-        let Submission { wants_legs, transactions, .. } = &self.submission;
-        !self.is_dry_run && !wants_legs && self.warning.is_none() && !transactions.is_empty()
+        let Submission { wants_legs, transactions, reference, .. } = &self.submission;
+        let needs_lookup =
+            transactions.is_empty() && matches!(reference, Some(Reference::Id(..) | Reference::Piece(..)));
+        !self.is_dry_run && !wants_legs && self.warning.is_none() && !needs_lookup
     }
 
     /// By when it must be answered.
