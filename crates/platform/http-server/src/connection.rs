@@ -4,7 +4,10 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, Mutex, OnceLock,
-        atomic::{AtomicBool, AtomicIsize, AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicIsize, AtomicU32, AtomicUsize,
+            Ordering::{Acquire, Relaxed},
+        },
     },
     task::Waker,
     time::{Duration, Instant},
@@ -54,6 +57,8 @@ pub(crate) struct Record {
     pub last_arrival: Mutex<Instant>,
     /// Whether it waits to be read, or has yet to be looked at.
     pub has_unread: AtomicBool,
+    /// Whether its task is at work. A call that it has just read is neither unread nor open.
+    pub is_running: AtomicBool,
     pub request_count: AtomicU32,
     pub open_requests: AtomicUsize,
     pauses: AtomicUsize,
@@ -78,6 +83,7 @@ impl Connection {
             priority: None.into(),
             last_arrival: Instant::now().into(),
             has_unread: true.into(),
+            is_running: false.into(),
             request_count: 0.into(),
             open_requests: 0.into(),
             pauses: 0.into(),
@@ -235,9 +241,14 @@ impl Connection {
         self.wake();
     }
 
+    /// Whether a call may have come that is not open yet.
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.0.has_unread.load(Acquire) || self.0.is_running.load(Acquire)
+    }
+
     /// For how long it has had no request open, and nothing to read.
     pub(crate) fn idle_time(&self, now: Instant) -> Duration {
-        let is_in_use = self.0.open_requests.load(Relaxed) > 0 || self.0.has_unread.load(Relaxed);
+        let is_in_use = self.is_receiving() || self.0.open_requests.load(Relaxed) > 0;
         if is_in_use { Duration::ZERO } else { now.saturating_duration_since(self.last_arrival()) }
     }
 }

@@ -206,7 +206,7 @@ impl Open {
             // However few files are left for them, as many are taken in each second.
             _ => (idlest(self.anonymous.all(), now)?, GRACE * count as u32 / usual_room as u32),
         };
-        let grace = if connection.0.has_unread.load(Relaxed) { GRACE } else { grace };
+        let grace = if connection.is_receiving() { GRACE } else { grace };
         (now >= since + grace).then_some(connection)
     }
 

@@ -5,7 +5,10 @@ use std::{
     io,
     mem::replace,
     pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::Ordering::{Relaxed, Release},
+    },
     task::Poll,
     time::{Duration, Instant},
 };
@@ -206,8 +209,13 @@ async fn serve_socket<R: Routes>(
         }),
         None => serve_requests(MeteredSocket::new(socket, own, farewell), routes).boxed(),
     };
-    poll_fn(|context| if connection.is_closed() { Poll::Ready(Ok(())) } else { serving.poll_unpin(context) })
-        .await
+    poll_fn(|context| {
+        connection.0.is_running.store(true, Release);
+        let ending = if connection.is_closed() { Poll::Ready(Ok(())) } else { serving.poll_unpin(context) };
+        connection.0.is_running.store(false, Release);
+        ending
+    })
+    .await
 }
 
 async fn serve_requests(

@@ -8,7 +8,10 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{
+            AtomicBool,
+            Ordering::{Relaxed, Release},
+        },
     },
     task::{Context, Poll, Wake, Waker, ready},
     time::{Duration, Instant},
@@ -134,7 +137,7 @@ impl GatedReader {
         if !self.gate.is_open.swap(false, Relaxed) {
             if self.socket.as_ref().poll_read_ready(&mut Context::from_waker(&self.gate_waker))?.is_pending()
             {
-                self.gate.connection.0.has_unread.store(false, Relaxed);
+                self.gate.connection.0.has_unread.store(false, Release);
                 return Poll::Pending;
             } else if !self.gate.ask() {
                 return Poll::Pending;
@@ -145,7 +148,7 @@ impl GatedReader {
             self.gate.is_open.store(true, Relaxed);
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        self.gate.connection.0.has_unread.store(false, Relaxed);
+        self.gate.connection.0.has_unread.store(false, Release);
         Poll::Ready(Ok((next.bytes, next.asked_at.take().expect("a turn is asked for"))))
     }
 

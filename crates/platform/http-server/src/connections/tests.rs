@@ -94,6 +94,18 @@ fn a_new_connection_whose_call_has_come_is_not_pushed_out_even_from_its_own_addr
 }
 
 #[test]
+fn nor_is_it_while_that_call_is_being_parsed() {
+    let mut port = Port::new();
+    let honest = port.connect(1, None);
+    honest.0.is_running.store(true, Relaxed);
+    for _ in 0..200 {
+        port.now += GRACE / 1_000;
+        port.connect(1, None);
+    }
+    assert!(!honest.is_closed());
+}
+
+#[test]
 fn new_connections_get_time_to_send_a_request_unless_one_address_crowds_the_port() {
     for (hosts, is_waited_for) in [(8, true), (7, false)] {
         let mut port = Port::new();
