@@ -22,13 +22,15 @@ use keelhaul_rules::worst_case_time;
 use wasmtime::Engine;
 
 const TICK: Duration = Duration::from_millis(2);
+/// A call can lose its core between asking for a tick and starting to look for one, so ticks never stop altogether.
+const IDLE_TICK: Duration = Duration::from_millis(25);
 /// A short call that happens to meet a tick is charged a whole one, so a rule may run ahead of its cost by a few.
 const CREDIT_MAX: Duration = TICK.saturating_mul(3);
 
 /// Advances an engine's epoch, which native code looks at in every loop and function.
 pub(crate) struct Ticker {
     ticks: AtomicU64,
-    /// Whether native code has been called since the last tick. The thread sleeps while none is.
+    /// Whether native code has been called since the last tick. The thread ticks seldom while none is.
     is_needed: AtomicBool,
     thread: Thread,
 }
@@ -42,7 +44,7 @@ impl Ticker {
                 ticker.ticks.fetch_add(1, Relaxed);
                 engine.increment_epoch();
                 if !ticker.is_needed.swap(false, Relaxed) {
-                    thread::park();
+                    thread::park_timeout(IDLE_TICK);
                 }
             }
         };
@@ -117,5 +119,15 @@ impl TimeBudget {
         let earned = self.credit.map(|credit| credit + worst_case_time(cost));
         self.credit =
             earned.and_then(|credit| credit.checked_sub(taken)).map(|credit| credit.min(CREDIT_MAX));
+    }
+}
+
+#[test]
+fn ticks_go_on_for_a_call_that_missed_those_it_asked_for() {
+    static TICKER: LazyLock<Ticker> = LazyLock::new(|| Ticker::start(Engine::default(), &TICKER));
+    let (asked_at, deadline) = (TICKER.now(), Instant::now() + Duration::from_secs(60));
+    while TICKER.ticks.load(Relaxed) < asked_at + 8 {
+        assert!(Instant::now() < deadline, "the ticks have stopped");
+        thread::sleep(TICK);
     }
 }
