@@ -44,7 +44,7 @@ pub use timestamp::Timestamp;
 pub use topology::{NodeId, Role, Shard, Site, Topology};
 pub use venue_clock::VenueClock;
 
-/// The largest encoded [`Message`] that a link carries. Whatever can grow beyond it must travel in pages.
+/// The largest encoded [`Message`], but for those that pass on what one entry wrote. All else that can grow beyond it travels in pages.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 /// A BLAKE3 digest.

@@ -5,14 +5,21 @@ use std::io;
 
 use bytes::{Buf, BufMut};
 use keelhaul_clearing::Packer;
+use keelhaul_protocol::{MESSAGE_BYTES_MAX, Role};
 use postcard::de_flavors::{Flavor, Slice};
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Far above any message that a role sends. It bounds what one peer can make a node hold.
-pub const PAYLOAD_BYTES_MAX: usize = keelhaul_protocol::MESSAGE_BYTES_MAX;
 const HEADER_BYTES: usize = 8;
 /// A buffer that grew beyond this for one burst is cut down once it is empty.
 const KEPT_BYTES_MAX: usize = 2 << 20;
+
+/// The largest message that a role may send, which bounds what one peer can make a node hold.
+///
+/// Resolvers and archives pass on what an entry wrote. The state decides how much that is, once it is too late to refuse
+/// the entry. So they may fill a frame, which holds as much as a record on an archive's disk.
+pub fn payload_bytes_max(from: Role) -> usize {
+    if matches!(from, Role::Resolver | Role::Archive) { u32::MAX as usize } else { MESSAGE_BYTES_MAX }
+}
 
 /// A queue of frames, of which the first and the last may be partial.
 #[derive(Default)]
@@ -43,12 +50,12 @@ impl Frames {
     }
 
     /// Encodes a value in place, and returns its frame's size. Nothing is added if it is too large.
-    pub fn push(&mut self, value: &impl Serialize) -> Option<usize> {
+    pub fn push(&mut self, value: &impl Serialize, payload_bytes_max: usize) -> Option<usize> {
         let start = self.bytes.len();
         self.bytes.put_bytes(0, HEADER_BYTES);
         Packer::encode_onto(&mut self.bytes, value);
         let (mut header, payload) = self.bytes[start..].split_at_mut(HEADER_BYTES);
-        if payload.len() > PAYLOAD_BYTES_MAX {
+        if payload.len() > payload_bytes_max {
             tracing::error!(bytes = payload.len(), "dropped a message that is too large to send");
             self.bytes.truncate(start);
             return None;
@@ -128,7 +135,7 @@ mod tests {
     fn encoded(words: &[&str]) -> Vec<u8> {
         let mut frames = Frames::default();
         for word in words {
-            frames.push(word).unwrap();
+            frames.push(word, 100).unwrap();
         }
         frames.bytes().to_vec()
     }

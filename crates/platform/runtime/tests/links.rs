@@ -9,10 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, BrokerId, Packed, Seq};
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    log::{LogIndex, LogMessage},
+    Fatal, Io, MESSAGE_BYTES_MAX, Message, Node, NodeId, Report, Role, Time, Topology,
+    archive::{ArchiveMessage, Block},
+    log::{Command, LogIndex, LogMessage},
     results::{self, ResultMessage, VENUE_QUERY_ACCOUNTS_MAX},
 };
 use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Listing, NodeKey, Runtime, Sockets};
@@ -436,5 +437,27 @@ fn a_gateways_message_of_millions_of_items_is_not_decoded() {
         send(vec![AccountId(0); 2_000_000]);
         until(|| ben.metric("messages_denied_total") > 1 || ben.metric("connections_refused_total") > 0);
         assert_eq!(ben.metric("messages_denied_total"), 1);
+    }
+}
+
+#[test]
+fn a_block_that_is_larger_than_any_page_travels_from_a_resolver_and_from_an_archive() {
+    let (link, outcomes, particulars) = Default::default();
+    let writes = Packed::from_parts(0, vec![0; MESSAGE_BYTES_MAX + 1].into());
+    let block = Block { index: LogIndex(1), link, command: Command::Seal, outcomes, particulars, writes };
+    for role in [Role::Resolver, Role::Archive, Role::Mirror] {
+        let ([mut network, _], id) = (Network::both(), NodeId { role, index: 0 });
+        network.buy_machine(id);
+        let (sender, ben) = (network.start(id), network.start(BEN));
+        until(|| {
+            ben.say(id, "hello");
+            sender.metric("connections_opened_total") > 0
+        });
+        let blocks = ArchiveMessage::Blocks(vec![block.clone().into()]);
+        sender.handle.cast(|_, io| io.send(BEN, blocks.into())).unwrap();
+        // A sequencer is sent no blocks, so one that has arrived whole is counted as denied.
+        let fate = || (ben.metric("messages_denied_total"), sender.metric("messages_dropped_total"));
+        until(|| fate() != (0, 0));
+        assert_eq!(fate(), if role == Role::Mirror { (0, 1) } else { (1, 0) }, "from {id}");
     }
 }

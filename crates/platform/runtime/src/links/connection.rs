@@ -12,7 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::handshake::{HELLO_BYTES_MAX, Hello, Membership};
 use crate::{
-    frame::{Frames, PAYLOAD_BYTES_MAX, invalid},
+    frame::{Frames, invalid, payload_bytes_max},
     node_key::key_shown_in,
 };
 
@@ -70,7 +70,7 @@ impl Connection {
         shorten_retransmission_timeout(&socket);
         let mut outbox = Frames::default();
         if dialed.is_some() {
-            outbox.push(&membership.hello);
+            outbox.push(&membership.hello, HELLO_BYTES_MAX);
         }
         Ok(Self {
             socket,
@@ -139,7 +139,7 @@ impl Connection {
         let Some(hello) = self.inbox.pop::<Hello>(HELLO_BYTES_MAX)? else { return Ok(None) };
         let key = key_shown_in(&self.tls).ok_or_else(|| invalid("it showed no key"))?;
         if self.dialed.is_none() {
-            self.outbox.push(&membership.hello);
+            self.outbox.push(&membership.hello, HELLO_BYTES_MAX);
         }
         membership.check(&hello, &key, self.dialed)?;
         self.stage = Stage::Open(hello.from);
@@ -151,7 +151,7 @@ impl Connection {
     pub fn decode(&mut self, arrivals: &mut Inbox) -> io::Result<()> {
         while let Stage::Open(peer) = self.stage
             && let Some(message) =
-                self.inbox.pop_leniently(PAYLOAD_BYTES_MAX, Message::item_bytes_max(peer.role))?
+                self.inbox.pop_leniently(payload_bytes_max(peer.role), Message::item_bytes_max(peer.role))?
         {
             match message {
                 Ok(message) => arrivals.push_back((peer, message)),

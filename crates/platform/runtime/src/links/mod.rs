@@ -36,6 +36,7 @@ use self::{
 };
 use crate::{
     config::{Identity, Listing},
+    frame::payload_bytes_max,
     poller::WAKER,
 };
 
@@ -181,14 +182,15 @@ impl Links {
 
     fn enqueue(&mut self, to: NodeId, message: &Message, now: Time) -> Option<usize> {
         let peer = self.peers.get_mut(&to)?;
+        let bytes_max = payload_bytes_max(self.membership.identity.id.role);
         if let Some(token) = peer.current {
             let outbox = &mut self.connections.get_mut(&token).expect("a peer's connection exists").outbox;
             self.unflushed.insert(token);
-            (outbox.bytes().len() < QUEUED_BYTES_MAX).then(|| outbox.push(message))?
+            (outbox.bytes().len() < QUEUED_BYTES_MAX).then(|| outbox.push(message, bytes_max))?
         } else {
             let waiting = &mut peer.waiting;
-            let bytes =
-                (waiting.frames.bytes().len() < QUEUED_BYTES_MAX).then(|| waiting.push(message, now))?;
+            let bytes = (waiting.frames.bytes().len() < QUEUED_BYTES_MAX)
+                .then(|| waiting.push(message, bytes_max, now))?;
             self.next_timer = self.next_timer.min(peer.dial_due()?);
             bytes
         }

@@ -47,11 +47,11 @@ pub struct Waiting {
 }
 
 impl Waiting {
-    pub fn push(&mut self, message: &Message, now: Time) -> Option<usize> {
+    pub fn push(&mut self, message: &Message, bytes_max: usize, now: Time) -> Option<usize> {
         if self.count == 0 {
             self.expiry = now + WAITING_TIME_MAX;
         }
-        self.frames.push(message).inspect(|_| self.count += 1)
+        self.frames.push(message, bytes_max).inspect(|_| self.count += 1)
     }
 
     /// Drops them all once the first is stale, and returns how many that was.
