@@ -115,6 +115,7 @@ class Rows:
         self.entitlements: dict[tuple[int, int], int] = {}
         # By asset: the event's number, the last account and the first.
         self.ranges: dict[int, list[tuple[int, int, int]]] = defaultdict(list)
+        self.rate_units: dict[int, int] = {}
         self.garbage: dict[int, int] = {}
         self.limits: dict[int, int] = {}
 
@@ -217,6 +218,7 @@ class Rows:
         life.record_date = tx.get("next")
         if entitled := self.balances[asset].total() - self.balances[asset][self.term(asset, "issuer")]:
             life.event = Event(self.garbage.get(asset, 0), tx["rate"], tx.get("retire_ppm", 0), entitled, pot)
+            self.rate_units[asset] = tx.get("per", MILLION**2)
 
     def on_pay_holders(self, tx: Tx, paid: int) -> None:
         asset, accounts = tx["asset"], range(tx["first"], tx["first"] + tx.get("count", 1))
@@ -233,6 +235,7 @@ class Rows:
         self.mark_paid(asset, event, accounts[0], accounts[-1])
         if not event.entitled:
             self.lifecycles[asset].event, self.garbage[asset] = None, event.number + 1
+            del self.rate_units[asset]
         self.collect_garbage()
 
     def collect_garbage(self) -> None:
@@ -311,4 +314,5 @@ class Rows:
             {(asset, number, last): first for asset, ranges in self.ranges.items() for number, last, first in ranges},
             {(0, asset, 0): next_event for asset, next_event in self.garbage.items()},
             {(broker, 0, 0): value for broker, value in brokers.items() if value != (MILLION, 0)},
+            {(asset, 0, 0): per for asset, per in self.rate_units.items() if per != MILLION**2},
         ]

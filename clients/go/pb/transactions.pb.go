@@ -2751,6 +2751,7 @@ type Declare struct {
 	Rate          uint64                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
 	RetirePpm     *uint32                `protobuf:"varint,3,opt,name=retire_ppm,json=retirePpm,proto3,oneof" json:"retire_ppm,omitempty"`
 	Next          *string                `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Per           *uint64                `protobuf:"varint,5,opt,name=per,proto3,oneof" json:"per,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2811,6 +2812,13 @@ func (x *Declare) GetNext() string {
 		return *x.Next
 	}
 	return ""
+}
+
+func (x *Declare) GetPer() uint64 {
+	if x != nil && x.Per != nil {
+		return *x.Per
+	}
+	return 0
 }
 
 type PayHolders struct {
@@ -3411,15 +3419,17 @@ const file_transactions_proto_rawDesc = "" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12$\n" +
 	"\vrecord_date\x18\x02 \x01(\tH\x00R\n" +
 	"recordDate\x88\x01\x01B\x0e\n" +
-	"\f_record_date\"\x88\x01\n" +
+	"\f_record_date\"\xa7\x01\n" +
 	"\aDeclare\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\"\n" +
 	"\n" +
 	"retire_ppm\x18\x03 \x01(\rH\x00R\tretirePpm\x88\x01\x01\x12\x17\n" +
-	"\x04next\x18\x04 \x01(\tH\x01R\x04next\x88\x01\x01B\r\n" +
+	"\x04next\x18\x04 \x01(\tH\x01R\x04next\x88\x01\x01\x12\x15\n" +
+	"\x03per\x18\x05 \x01(\x04H\x02R\x03per\x88\x01\x01B\r\n" +
 	"\v_retire_ppmB\a\n" +
-	"\x05_next\"]\n" +
+	"\x05_nextB\x06\n" +
+	"\x04_per\"]\n" +
 	"\n" +
 	"PayHolders\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x14\n" +

@@ -33,7 +33,15 @@ fn main() -> ExitCode {
     keep_exit_statuses();
     _ = keelhaul_node::client_cryptography().install_default();
     keelhaul_rule_engine::compile_in_children("compile-rule");
-    Program::parse().command.run()
+    match Program::try_parse() {
+        Ok(program) => program.command.run(),
+        // A usage error exits with 2, by which `open-day` would say that the day is open.
+        Err(error) if error.use_stderr() && std::env::args_os().nth(1).is_some_and(|it| it == "open-day") => {
+            _ = error.print();
+            ExitCode::FAILURE
+        }
+        Err(error) => error.exit(),
+    }
 }
 
 /// Has the allocator wait 30 s, rather than one, before it gives freed memory back to the system. Nodes free and

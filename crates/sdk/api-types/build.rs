@@ -34,8 +34,8 @@ const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Iss
     ListAsset.frequency ListAsset.maturity ListAsset.end_of_month ListAsset.dated ListAsset.day_count
     ListAsset.coupon_hundredths ListAsset.first_coupon SetAccount.broker SetAccount.class SetAsset.suspended
     SetAsset.forward Reserve.until Release.amount Capture.amount Instruct.cash_amount Instruct.partial
-    Instruct.held SettleItem.quantity Announce.record_date Declare.retire_ppm Declare.next PayHolders.count
-    Order.cash_amount Order.units WithdrawOrder.closed Strike.fill_ppm FillOrders.count
+    Instruct.held SettleItem.quantity Announce.record_date Declare.retire_ppm Declare.next Declare.per
+    PayHolders.count Order.cash_amount Order.units WithdrawOrder.closed Strike.fill_ppm FillOrders.count
     SetRule.cost_max SetRule.charge_max SetAuthority.band_bps SetAuthority.limit
     Leg.from Leg.to LogEntry.stream LogEntry.number LogEntry.member StatementLine.counterparty AssetsReply.next
     AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule

@@ -10,8 +10,8 @@ import (
 
 // An event is open while anybody is entitled.
 type event struct {
-	entitled             map[uint32]uint64
-	rate, retirePpm, pot uint64
+	entitled                  map[uint32]uint64
+	rate, per, retirePpm, pot uint64
 }
 
 func (e *event) called(quantity uint64) uint64 { return mulDiv(quantity, e.retirePpm, million) }
@@ -20,7 +20,7 @@ func (e *event) pay(quantity uint64) uint64 {
 	if e.retirePpm > 0 {
 		quantity = e.called(quantity)
 	}
-	return mulDiv(quantity, e.rate, million*million)
+	return mulDiv(quantity, e.rate, e.per)
 }
 
 type order struct {
@@ -108,7 +108,7 @@ func (s *State) announce(t *Tx, a *asset) (string, uint64) {
 
 func (s *State) declare(t *Tx, a *asset) (string, uint64) {
 	switch {
-	case t.RetirePpm > 0 && t.By != 0:
+	case (t.RetirePpm > 0 || t.Per > 0) && t.By != 0:
 		return "not_permitted", 0
 	case a.hasEvent() || a.isStruck():
 		return "still_paying", 0
@@ -117,7 +117,7 @@ func (s *State) declare(t *Tx, a *asset) (string, uint64) {
 	case s.hasCome(t.Next):
 		return "date_in_past", 0
 	}
-	e, sum := event{map[uint32]uint64{}, t.Rate, t.RetirePpm, 0}, uint64(0)
+	e, sum := event{map[uint32]uint64{}, t.Rate, cmp.Or(t.Per, million*million), t.RetirePpm, 0}, uint64(0)
 	s.accounts.each(func(id uint32, holder *account) {
 		if i, holds := find(holder.holdings, t.Asset); holds && id != a.Issuer {
 			e.entitled[id] = holder.holdings[i].Amount

@@ -27,6 +27,7 @@ type Tx struct {
 
 	// Level 2's fields are only parsed, and never written.
 	Ref, Rate, RetirePpm, CouponHundredths uint64
+	Per                                    uint64 // 0 if left out
 	FillPpm                                *uint64
 	SettleDate                             int64
 	Until, RecordDate, Next, FirstCoupon   *int64

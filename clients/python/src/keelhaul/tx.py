@@ -146,9 +146,11 @@ def announce(asset: int, *, record_date: date | str | None) -> Transaction:
     return _given(op="announce", asset=asset, record_date=record_date)
 
 
-def declare(asset: int, *, rate: Units, retire_ppm: int = 0, next: date | str | None = None) -> Transaction:
-    """For the issuer's agent: owes all holders `rate` for each 10**12 units. `next` is the next record date."""
-    return _given(op="declare", asset=asset, rate=rate, retire_ppm=retire_ppm, next=next)
+def declare(
+    asset: int, *, rate: Units, per: Units | None = None, retire_ppm: int = 0, next: date | str | None = None
+) -> Transaction:
+    """For the issuer's agent: owes all holders `rate` for each `per` units, or 10**12. `next` is a record date."""
+    return _given(op="declare", asset=asset, rate=rate, per=per, retire_ppm=retire_ppm, next=next)
 
 
 def pay_holders(asset: int, *, first: int, count: int = 1) -> Transaction:

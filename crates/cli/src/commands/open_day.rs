@@ -73,6 +73,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if !args.json {
             report::before(&plan);
         }
+        // A venue that is being upgraded refuses `per`, which must be known before the new date suspends any bond.
+        let exact = plan
+            .payments
+            .iter()
+            .map(|it| it.declaration())
+            .find(|it| matches!(it, Operation::DeclarePer { .. }));
+        if exact.is_some() {
+            client.dry_run(&stream::by_venue(exact)).await?;
+        }
         if args.confirm {
             carry_out(&client, &mut plan, &stream)
                 .await

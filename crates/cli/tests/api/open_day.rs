@@ -119,6 +119,11 @@ impl Venue {
         pots
     }
 
+    async fn cash_of(&self, account: u32) -> u64 {
+        let record = self.broker(0, 0).get(&format!("/v1/accounts/{account}")).await.unwrap();
+        record["balances"]["1"].as_str().map_or(0, |it| it.parse().unwrap())
+    }
+
     /// A clerk may have been quicker.
     async fn pay(&self, asset: u32) {
         let range = json!([{"op": "pay_holders", "asset": asset, "first": 0, "count": 100}]);
@@ -384,4 +389,34 @@ async fn a_bond_whose_supply_changes_while_the_day_opens_is_left_to_the_next_run
     venue.apply(&[issue(2, 21, 1_000_000)]).await;
     assert_eq!(run.release().wait().unwrap().code(), Some(2));
     assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([[2, 2 * COUPON, "declared"]]), json!([])));
+}
+
+#[tokio::test]
+async fn a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly() {
+    let venue = Venue::on_a_friday().await;
+    let monthly =
+        json!({"coupon_bps": 400, "coupon_hundredths": 0, "frequency": 12, "maturity": "2028-02-15"});
+    let holdings = [(21, 3_000_000), (22, 10_000_000_199), (23, 3_000_000_000_000)];
+    venue.apply(&[bond(2, 10, monthly)[0].clone(), issue(1, 10, 1 << 50)]).await;
+    venue.apply(&holdings.map(|(account, held)| issue(2, account, held))).await;
+    let before = [venue.cash_of(21).await, venue.cash_of(22).await, venue.cash_of(23).await];
+    for (date, coupons, faces) in [("2028-01-15", 1, 0), ("2028-02-15", 2, 1)] {
+        assert_eq!(venue.open_day(&format!("{date} --confirm")).0, 0);
+        venue.pay(2).await;
+        assert_eq!(venue.open_day(&format!("{date} --confirm")), (0, json!([]), json!([])));
+        for ((account, held), before) in holdings.into_iter().zip(before) {
+            assert_eq!(venue.cash_of(account).await - before, coupons * (held / 300) + faces * held);
+        }
+    }
+}
+
+#[test]
+fn a_mistyped_command_does_not_exit_as_if_the_day_were_open() {
+    for (words, code) in
+        [("2027-02-29 --confirm", 1), ("2027-3-1", 1), ("2027-03-01 --confrim", 1), ("--help", 0)]
+    {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+        let output = command.arg("open-day").args(words.split(' ')).output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{words}");
+    }
 }

@@ -118,6 +118,7 @@ impl Transaction {
             | Op::SetAsset { asset, .. }
             | Op::Announce { asset, .. }
             | Op::Declare { asset, .. }
+            | Op::DeclarePer { asset, .. }
             | Op::CutOff { asset }
             | Op::Strike { asset, .. } => visit(of([AccountId::FEES; 2], asset, Reach::Asset)),
             Op::SetDate { .. }

@@ -109,7 +109,11 @@ impl Transaction {
             Operation::SetHold { id, .. } | Operation::Cancel { id } => check_instruction(*id),
             Operation::Settle { items } => check_items(items),
             Operation::Announce { record_date, .. } => check_date("record_date", *record_date),
-            Operation::Declare { rate, retire_ppm, next, .. } => {
+            Operation::Declare { rate, retire_ppm, next, .. }
+            | Operation::DeclarePer { rate, retire_ppm, next, .. } => {
+                if let Operation::DeclarePer { per, .. } = self.operation {
+                    positive("per", per.0)?;
+                }
                 in_range("rate", rate.0)?;
                 between("retire_ppm", (*retire_ppm).into(), 0, WHOLE_PPM.into())?;
                 check_date("next", *next)

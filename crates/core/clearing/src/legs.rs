@@ -284,6 +284,7 @@ pub fn for_each_leg(
             | Operation::Cancel { .. }
             | Operation::Announce { .. }
             | Operation::Declare { .. }
+            | Operation::DeclarePer { .. }
             | Operation::WithdrawOrder { .. }
             | Operation::CutOff { .. }
             | Operation::Strike { .. },

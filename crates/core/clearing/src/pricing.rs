@@ -82,8 +82,8 @@ pub(crate) fn implied_price(due: Amount, quantity: Amount) -> Price {
 
 /// What an event pays for a quantity.
 #[inline]
-pub(crate) fn payout(quantity: Amount, rate: Amount) -> Result<Amount, Status> {
-    narrow(scale(quantity.0, rate.0, RATE_UNITS))
+pub(crate) fn payout(quantity: Amount, rate: Amount, per: Amount) -> Result<Amount, Status> {
+    narrow(scale(quantity.0, rate.0, per.0))
 }
 
 #[inline]

@@ -92,6 +92,7 @@ impl Operation {
             Self::Announce { .. } | Self::Declare { .. } | Self::CutOff { .. } | Self::Strike { .. } => {
                 LEVEL_2.public()
             }
+            Self::DeclarePer { .. } => LEVEL_2.venue_only().public(),
             // Such a range is only where to look. It concerns the accounts that it turns out to touch.
             Self::PayHolders { count, .. } | Self::FillOrders { count, .. } => LEVEL_2.steps(count),
         }

@@ -24,6 +24,7 @@ pub enum Table {
     PaidRange,
     Garbage,
     OpenItems,
+    RateUnits,
 }
 
 impl Table {
@@ -35,7 +36,7 @@ impl Table {
     pub fn is_by_account(self) -> bool {
         match self {
             Self::Reserved | Self::Reservation | Self::Instruction | Self::Entitlement | Self::Order => true,
-            Self::Lifecycle | Self::PaidRange | Self::Garbage | Self::OpenItems => false,
+            Self::Lifecycle | Self::PaidRange | Self::Garbage | Self::OpenItems | Self::RateUnits => false,
         }
     }
 }

@@ -1,6 +1,8 @@
 //! What a bond's terms make due, as the fields of a `declare`. No transaction reads this.
 
-use crate::{Accrual, Amount, Coupon, Date, WHOLE_PPM, calendar::YearFraction, pricing};
+use num_integer::Integer;
+
+use crate::{Accrual, Amount, AssetId, Coupon, Date, Operation, WHOLE_PPM, calendar::YearFraction, pricing};
 
 /// All the terms that decide a bond's payments.
 #[derive(Clone, Copy, Debug)]
@@ -11,8 +13,10 @@ pub struct Schedule(pub Coupon, pub Accrual);
 pub struct Payment {
     /// The date of the first.
     pub due: Date,
-    /// The cash for 1,000,000,000,000 units.
-    pub rate: Amount,
+    /// Exactly what it pays for `units`.
+    pub cash: Amount,
+    /// The fewest units that are owed a whole amount.
+    pub units: Amount,
     /// The date of the next payment. There is none if this one redeems the bond.
     pub next: Option<Date>,
 }
@@ -30,20 +34,18 @@ impl Schedule {
     pub fn due(&self, after: Date, through: Date) -> Option<Payment> {
         let due = self.next_after(after).filter(|&date| date <= through)?;
         let dates = std::iter::successors(Some(due), |&date| self.next_after(date));
-        let coupons: u64 = dates.take_while(|&date| date <= through).map(|date| self.rate_on(date)).sum();
-        let next = self.next_after(through);
-        Some(Payment {
-            due,
-            rate: Amount(coupons + if next.is_none() { pricing::RATE_UNITS } else { 0 }),
-            next,
-        })
-    }
-
-    /// It rounds up, since each holder's payment rounds down: 4% a year must pay 10,000 a month on 3,000,000.
-    fn rate_on(&self, date: Date) -> u64 {
-        let YearFraction { days, days_a_year } = self.0.paid_on(date, self.1.first_coupon);
-        let yearly = self.yearly_ppm() * (pricing::RATE_UNITS / u64::from(WHOLE_PPM));
-        (yearly * u64::from(days)).div_ceil(days_a_year.into())
+        let (next, whole) = (self.next_after(through), u64::from(WHOLE_PPM));
+        let (mut cash, mut units) = (u64::from(next.is_none()), 1);
+        for date in dates.take_while(|&date| date <= through) {
+            let YearFraction { days, days_a_year } = self.0.paid_on(date, self.1.first_coupon);
+            // Only a first coupon's year can differ from the others', so the common denominator stays small.
+            let its_units = whole * u64::from(days_a_year);
+            let common = its_units.lcm(&units);
+            cash = cash * (common / units) + self.yearly_ppm() * u64::from(days) * (common / its_units);
+            units = common;
+        }
+        let factor = cash.gcd(&units);
+        Some(Payment { due, cash: Amount(cash / factor), units: Amount(units / factor), next })
     }
 
     fn yearly_ppm(&self) -> u64 {
@@ -54,7 +56,30 @@ impl Schedule {
 impl Payment {
     /// The cash that it takes for this many units, unless that is more than an amount can be.
     pub fn pot(&self, entitled: Amount) -> Option<Amount> {
-        pricing::payout(entitled, self.rate).ok()
+        pricing::payout(entitled, self.cash, self.units).ok()
+    }
+
+    /// The cash for 1,000,000,000,000 units, rounded up.
+    pub fn rate(&self) -> Amount {
+        Amount(self.scaled_cash().div_ceil(self.units.0.into()) as u64)
+    }
+
+    fn scaled_cash(&self) -> u128 {
+        u128::from(self.cash.0) * u128::from(pricing::RATE_UNITS)
+    }
+
+    /// The `declare` that pays each holding of a bond with this supply its exact share, rounded down.
+    ///
+    /// It states `per` only where the rounded rate could pay too much, since programs that read the log may not know that field.
+    pub fn declaration(&self, asset: AssetId, supply: Amount) -> Operation {
+        let (rate, next) = (self.rate(), self.next);
+        let retire_ppm = if next.is_none() { WHOLE_PPM } else { 0 };
+        // An exact share lies at least 1 / `units` below the next whole amount, and the rounding must add less than that.
+        let excess = u128::from(rate.0) * u128::from(self.units.0) - self.scaled_cash();
+        match excess * u128::from(supply.0) < pricing::RATE_UNITS.into() {
+            true => Operation::Declare { asset, rate, retire_ppm, next },
+            false => Operation::DeclarePer { asset, rate: self.cash, per: self.units, retire_ppm, next },
+        }
     }
 }
 
@@ -125,8 +150,27 @@ mod tests {
             let first_coupon = coupon.next_after(coupon.next_after(Date(dated)).unwrap()).filter(|_| is_long);
             let bond = Schedule(coupon, Accrual { coupon_hundredths: 99, first_coupon });
             let days = (0..maturity).step_by(step as usize);
-            let total: u64 = days.filter_map(|day| bond.due(Date(day), Date(day + step))).map(|it| it.rate.0).sum();
-            prop_assert_eq!(total, bond.due(Date(0), Date(maturity)).unwrap().rate.0);
+            let payments = Vec::from_iter(days.filter_map(|day| bond.due(Date(day), Date(day + step))));
+            let held = Amount(payments.iter().fold(1, |held, it| it.units.0.lcm(&held)));
+            let total: u64 = payments.iter().map(|it| it.pot(held).unwrap().0).sum();
+            prop_assert_eq!(total, bond.due(Date(0), Date(maturity)).unwrap().pot(held).unwrap().0);
+        }
+
+        #[test]
+        fn a_declared_coupon_pays_a_holding_of_any_size_its_exact_share_rounded_down(
+            (bps, days) in (1..2_000u16, 1..181u32),
+            (held, shift) in (0..=Amount::MAX.0, 0..50u32),
+        ) {
+            let (day, held) = (date("2027-07-15"), Amount(held >> shift));
+            let coupon = Coupon { dated: Some(Date(day.0 - days)), ..Coupon::new(bps, 2, date("2030-01-15")) };
+            let payment = Schedule(coupon, Accrual::default()).due(Date(0), day).unwrap();
+            let (rate, per) = match payment.declaration(AssetId(2), held) {
+                Operation::Declare { rate, .. } => (rate, Amount(pricing::RATE_UNITS)),
+                Operation::DeclarePer { rate, per, .. } => (rate, per),
+                other => panic!("{other:?}"),
+            };
+            let owed = u128::from(held.0) * u128::from(bps) * u128::from(days) / (10_000 * 2 * 181);
+            prop_assert_eq!(pricing::payout(held, rate, per), Ok(Amount(owed as u64)));
         }
     }
 }

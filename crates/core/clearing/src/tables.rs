@@ -93,6 +93,7 @@ tables! {
     PaidRange: (AssetId, u64, AccountId) = |(asset, event, last)| (asset.0, event, last.0);
     Garbage: AssetId = |asset| (0, asset.0.into(), 0);
     OpenItems: BrokerId = |broker| (broker.0.into(), 0, 0);
+    RateUnits: AssetId = |asset| (asset.0, 0, 0);
 }
 
 /// The part of a balance that is not available: the sum of its reservations, orders and pots. It is above 0.
@@ -255,7 +256,7 @@ impl Lifecycle {
 pub struct Event {
     /// Tells its paid ranges from those that earlier events have left.
     pub number: u64,
-    /// The cash for 1,000,000,000,000 units.
+    /// The cash for 1,000,000,000,000 units, or for as many as its `declare` stated.
     pub rate: Amount,
     /// The millionths of each holding that it retires.
     pub retire_ppm: u32,
@@ -264,6 +265,10 @@ pub struct Event {
     /// What is left of the cash that was reserved for it.
     pub pot: Amount,
 }
+
+/// For how many units an asset's event pays its rate. It has no row while it equals the default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, smart_default::SmartDefault)]
+pub(crate) struct RateUnits(#[default(Amount(crate::pricing::RATE_UNITS))] pub Amount);
 
 /// The sums of the orders that one cycle has now.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

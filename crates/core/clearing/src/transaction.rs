@@ -60,6 +60,9 @@ pub enum Operation {
     CutOff { asset: AssetId },
     Strike { asset: AssetId, price: Price, fill_ppm: u32 },
     FillOrders { asset: AssetId, first: AccountId, count: u32 },
+    // A `declare` that states `per`.
+    #[strum(serialize = "declare")]
+    DeclarePer { asset: AssetId, rate: Amount, per: Amount, retire_ppm: u32, next: Option<Date> },
 }
 
 // Resolvers queue transactions by the hundred thousand, so what is larger than a trade goes in a box.

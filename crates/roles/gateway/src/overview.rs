@@ -56,15 +56,30 @@ impl Overview {
         if level <= self.progress.feature_level {
             return Ok(());
         }
+        self.ensure_known(format_args!("feature level {level}"), |report| report.feature_level_max < level)
+    }
+
+    /// Refuses a `declare` with `per` while a node is up that could not decode it, and would so diverge.
+    pub fn ensure_ready_for_per(&self) -> Result<(), Failure> {
+        let own = Report::healthy().version;
+        self.ensure_known("the field `per`", |report| {
+            report.version != own && report.version.starts_with("0.5.0")
+        })
+    }
+
+    fn ensure_known(
+        &self,
+        what: impl std::fmt::Display,
+        lacks_it: impl Fn(&Report) -> bool,
+    ) -> Result<(), Failure> {
         let is_too_old = |node: &&NodeView| {
             // A sequencer that leads is known to be up before it has reported.
-            node.is_up && !node.report.version.is_empty() && node.report.feature_level_max < level
+            node.is_up && !node.report.version.is_empty() && lacks_it(&node.report)
         };
         let names: Vec<_> = self.nodes.iter().filter(is_too_old).map(|node| node.id.to_string()).collect();
-        if !names.is_empty() || level > FeatureLevel::SUPPORTED {
+        if !names.is_empty() || lacks_it(&Report::healthy()) {
             let names = if names.is_empty() { "this gateway".to_owned() } else { names.join(", ") };
-            return Err(Code::Forbidden
-                .because(format_args!("feature level {level} needs a later release on {names}")));
+            return Err(Code::Forbidden.because(format_args!("{what} needs a later release on {names}")));
         }
         if !self.has_heard_all_reports || !self.is_connected {
             return Err(Code::Unavailable.because("this gateway does not know just now which nodes are up"));

@@ -122,9 +122,15 @@ pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
             asset: asset.0,
             record_date: record_date.map(|date| date.to_string()),
         }),
-        Operation::Declare { asset, rate, retire_ppm, next } => Typed::Declare(rpc::Declare {
+        Operation::Declare { asset, rate, retire_ppm, next }
+        | Operation::DeclarePer { asset, rate, retire_ppm, next, .. } => Typed::Declare(rpc::Declare {
             asset: asset.0,
             rate: rate.0,
+            per: if let Operation::DeclarePer { per, .. } = transaction.operation {
+                Some(per.0)
+            } else {
+                None
+            },
             retire_ppm: Some(retire_ppm),
             next: next.map(|date| date.to_string()),
         }),

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Display};
 
 use keelhaul_clearing::{
-    AccountId, Accrual, Amount, AssetId, Coupon, Date, Operation, Payment, Schedule, Seq, Status, WHOLE_PPM,
+    AccountId, Accrual, Amount, AssetId, Coupon, Date, Operation, Payment, Schedule, Seq, Status,
 };
 use keelhaul_client::{
     Client, Part,
@@ -106,8 +106,9 @@ fn as_text<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S::Erro
 }
 
 fn as_fields<S: Serializer>(payment: &Payment, out: S) -> Result<S::Ok, S::Error> {
-    let (due, rate) = (payment.due.to_string(), payment.rate.to_string());
-    out.collect_map([("kind", kind(payment)), ("due", &due), ("rate", &rate)])
+    let (due, rate) = (payment.due.to_string(), payment.rate().to_string());
+    let fraction = format!("{}/{}", payment.cash, payment.units);
+    out.collect_map([("kind", kind(payment)), ("due", &due), ("rate", &rate), ("fraction", &fraction)])
 }
 
 pub fn kind(payment: &Payment) -> &'static str {
@@ -334,12 +335,6 @@ impl Due {
     }
 
     pub fn declaration(&self) -> Operation {
-        let Payment { rate, next, .. } = self.payment;
-        Operation::Declare {
-            asset: self.asset,
-            rate,
-            retire_ppm: if next.is_none() { WHOLE_PPM } else { 0 },
-            next,
-        }
+        self.payment.declaration(self.asset, Amount(self.supply))
     }
 }

@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     AccountId, Amount, AssetId, BrokerId, Date, Entitlement, Event, Leg, LegKind, Record, Security, Status,
-    View, pricing, transaction::ensure,
+    View, pricing, tables::RateUnits, transaction::ensure,
 };
 
 impl Event {
@@ -22,8 +22,8 @@ impl Event {
     }
 
     /// What it pays for a holding.
-    fn pay(&self, quantity: Amount) -> Result<Amount, Status> {
-        pricing::payout(if self.retire_ppm > 0 { self.called(quantity) } else { quantity }, self.rate)
+    fn pay(&self, quantity: Amount, per: RateUnits) -> Result<Amount, Status> {
+        pricing::payout(if self.retire_ppm > 0 { self.called(quantity) } else { quantity }, self.rate, per.0)
     }
 }
 
@@ -72,6 +72,7 @@ pub(super) fn declare(
     by: BrokerId,
     asset: AssetId,
     rate: Amount,
+    per: Option<Amount>,
     retire_ppm: u32,
     next: Option<Date>,
 ) -> Result<Amount, Status> {
@@ -83,12 +84,16 @@ pub(super) fn declare(
     let entitled = security(view, asset)?.0.supply - view.balance(issuer, asset);
     let number = entitlements::next_event(view, asset);
     let mut event = Event { number, rate, retire_ppm, entitled, pot: Amount(0) };
-    event.pot = event.pay(entitled)?;
+    let per = per.map(RateUnits).unwrap_or_default();
+    event.pot = event.pay(entitled, per)?;
     ensure_available(view, issuer, cash, event.pot)?;
 
     reserve(view, issuer, cash, event.pot);
     (lifecycle.event, lifecycle.record_date) = ((entitled.0 > 0).then_some(event), next);
     lifecycle.save(view, asset);
+    if lifecycle.event.is_some() && per != RateUnits::default() {
+        per.store(view, asset);
+    }
     Ok(event.pot)
 }
 
@@ -101,6 +106,7 @@ pub(super) fn pay_holders(
 ) -> Result<Done, Status> {
     let (Security { issuer, cash, .. }, mut lifecycle) = as_agent(view, asset, by)?;
     let mut event = lifecycle.event.ok_or(Status::NotDue)?;
+    let per = RateUnits::read(view, asset);
 
     let paid_before =
         entitlements::mark_paid(view, asset, event.number, first..=AccountId(first.0 + (count - 1)));
@@ -126,7 +132,7 @@ pub(super) fn pay_holders(
         if kept.is_some() {
             Entitlement::remove(view, (account, asset));
         }
-        let amount = event.pay(quantity).expect("no payment is more than the pot");
+        let amount = event.pay(quantity, per.unwrap_or_default()).expect("no payment is more than the pot");
         postings.transfer(view, LegKind::Payout, Leg { from: issuer, to: account, asset: cash, amount });
         postings.retire(view, account, asset, called);
         event.entitled -= quantity;
@@ -140,6 +146,9 @@ pub(super) fn pay_holders(
     lifecycle.save(view, asset);
     if is_over {
         entitlements::discard(view, asset, event.number);
+        if per.is_some() {
+            RateUnits::remove(view, asset);
+        }
     }
     entitlements::collect_garbage(view);
     Ok(Done::with_legs(paid, postings.finish(view, asset)))

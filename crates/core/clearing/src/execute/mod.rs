@@ -180,7 +180,10 @@ fn dispatch<V: View>(
 
         Op::Announce { asset, record_date } => events::announce(view, by, asset, record_date)?.into(),
         Op::Declare { asset, rate, retire_ppm, next } => {
-            events::declare(view, by, asset, rate, retire_ppm, next)?.into()
+            events::declare(view, by, asset, rate, None, retire_ppm, next)?.into()
+        }
+        Op::DeclarePer { asset, rate, per, retire_ppm, next } => {
+            events::declare(view, by, asset, rate, Some(per), retire_ppm, next)?.into()
         }
         Op::PayHolders { asset, first, count } => events::pay_holders(view, by, asset, first, count)?,
 

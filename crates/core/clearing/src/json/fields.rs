@@ -20,7 +20,7 @@ const NAMES: &str =
     broker allowed first count class symbol kind cash issuer band_bps fee_bps coupon_bps frequency maturity
     date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level
     coupon_hundredths first_coupon suspended forward ref until settle_date partial held items record_date rate
-    retire_ppm next closed fill_ppm";
+    per retire_ppm next closed fill_ppm";
 /// The most fields that an operation has: those of a bond's `list_asset`.
 const FIELDS_MAX: usize = 18;
 /// An error repeats no more than this of a name that the sender made up.

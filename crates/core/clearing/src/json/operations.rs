@@ -115,6 +115,8 @@ operations!(Operation {
     else |out, Self::Move(movement)| movement.put_fields(out);
     else |out, Self::Atomic(members)| out.put("txs", members);
     else |out, Self::ListBond { asset, listing, accrual }| out.put("asset", asset).put("", listing).put("", accrual);
+    else |out, Self::DeclarePer { asset, rate, per, retire_ppm, next }|
+        out.put("asset", asset).put("rate", rate).put("per", per).put("retire_ppm", retire_ppm).put("next", next);
 );
 
 /// A transaction's operation, and its `by` if that is stated.
@@ -130,6 +132,13 @@ pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerI
                 accrual: take!(fields, accrual),
             }
         }
+        None if op == "declare" && fields.has("per") => Operation::DeclarePer {
+            asset: take!(fields, asset),
+            rate: take!(fields, rate),
+            per: take!(fields, per),
+            retire_ppm: take!(fields, retire_ppm = 0),
+            next: take!(fields, next),
+        },
         None => Operation::take_fields(&op, fields)?
             .ok_or_else(|| Malformed::new("op", "is not a known operation"))?,
     };

@@ -101,6 +101,7 @@ impl<'a> Excerpt<'a> {
             | SetOpenLimit { .. }
             | Announce { .. }
             | Declare { .. }
+            | DeclarePer { .. }
             | CutOff { .. }
             | Strike { .. } => return excerpt,
         };

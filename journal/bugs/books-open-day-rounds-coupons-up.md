@@ -1,0 +1,22 @@
+# A coupon paid large holders more than the bond's terms give
+
+**Found by** an independent test of the books, by a model.
+
+**How it showed.** At 4% a year, paid monthly, 10,000,000,199 got 33,333,334 in place of 33,333,333.
+
+**Cause.** A `declare` took its rate in parts of 10^12, and a 300th is no such number. `open-day` rounded it up, so that round holdings lost nothing.
+
+**Fix.** The venue's `declare` takes an optional denominator, `per`, which a new table keeps while the event lasts. The schedule works in exact fractions.
+`open-day` states `per` only if the rounding, times the bond's supply, could reach a whole unit of some holding. A transaction without the field has its old bytes, result and root.
+
+**Options that lost.**
+
+| option | why not |
+|---|---|
+| Round down, or to the nearest | 3,000,000 then gets 9,999. No rate of 12 digits suits both that holding and the large one. |
+| Take the excess back by transfers | They cannot depend on the `declare`'s result, and fail for a frozen holder. |
+| A third feature level | It would stop old programs cleanly, which a field cannot. But a venue at level 2 could not pay such a bond at all until it had activated the level. |
+
+**Tests.** `a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly` in [open_day.rs](../../crates/cli/tests/api/open_day.rs), and a property test in [schedule.rs](../../crates/core/clearing/src/schedule.rs).
+
+**Cost.** A new encoding of a transaction, and a new table. Release 0.5.0 decodes neither, so a gateway refuses the field while such a node is up. It cannot protect an auditor, or a node that is down.
