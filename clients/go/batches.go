@@ -98,7 +98,7 @@ func (b *batcher) send(batch []*payment) {
 		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, requestsField, protowire.BytesType), p.encoded)
 	}
 	reply := &pb.SubmitEachReply{}
-	failure := b.invoke(pb.Keelhaul_SubmitEach_FullMethodName, &pb.SubmitEachRequest{}, encoded, reply)
+	isProxied, failure := b.invoke(pb.Keelhaul_SubmitEach_FullMethodName, &pb.SubmitEachRequest{}, encoded, reply)
 	if failure == nil && len(reply.Answers) != len(batch) {
 		failure = unknown("the gateway did not answer each request")
 	}
@@ -112,17 +112,20 @@ func (b *batcher) send(batch []*payment) {
 		case reply.Answers[place].Reply != nil:
 			p.outcomes <- outcome{b.gateway, reply.Answers[place].Reply, nil}
 		default:
-			p.outcomes <- outcome{b.gateway, nil, failureFrom(reply.Answers[place].Error)}
+			own := failureFrom(reply.Answers[place].Error)
+			own.isProxied = isProxied
+			p.outcomes <- outcome{b.gateway, nil, own}
 		}
 	}
 }
 
 func (b *batcher) sendAlone(p *payment) {
 	reply := &pb.SubmitReply{}
-	p.outcomes <- outcome{b.gateway, reply, b.invoke(pb.Keelhaul_Submit_FullMethodName, &pb.SubmitRequest{}, p.encoded, reply)}
+	_, failure := b.invoke(pb.Keelhaul_Submit_FullMethodName, &pb.SubmitRequest{}, p.encoded, reply)
+	p.outcomes <- outcome{b.gateway, reply, failure}
 }
 
-func (b *batcher) invoke(method string, request proto.Message, encoded []byte, reply proto.Message) *Error {
+func (b *batcher) invoke(method string, request proto.Message, encoded []byte, reply proto.Message) (bool, *Error) {
 	request.ProtoReflect().SetUnknown(encoded)
 	return b.exchange(context.Background(), b.gateway, &call{method: method, request: request}, reply)
 }

@@ -49,6 +49,8 @@ type Error struct {
 	final bool
 	// The gateway, or something in between, does not know the call.
 	isUnimplemented bool
+	// The call went through a proxy, which may have sent a copy before the one that was refused.
+	isProxied bool
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("keelhaul: %v: %s: %s", e.kind, e.Code, e.Message) }

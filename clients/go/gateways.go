@@ -5,6 +5,7 @@ package keelhaul
 import (
 	"context"
 	"math/rand/v2"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 	// Every answer names the venue's generation in this header. In a call it names that of From or MinSeq.
 	generationHeader = "keelhaul-generation"
 	cannotConnect    = "cannot connect to "
+	// A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy.
+	urlHeader, proxiedHeader = "keelhaul-url", "keelhaul-proxied"
 )
 
 // gateways is all the gateways. A call begins at the one that answered last.
@@ -114,7 +117,10 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 				g.batchers[place].add(payment)
 			} else {
 				gateway, reply := place, c.reply.ProtoReflect().New().Interface()
-				copies.Go(func() { outcomes <- outcome{gateway, reply, g.exchange(ctx, gateway, c, reply)} })
+				copies.Go(func() {
+					_, failure := g.exchange(ctx, gateway, c, reply)
+					outcomes <- outcome{gateway, reply, failure}
+				})
 			}
 			sentAt[place], place = time.Now(), (place+1)%len(g.conns)
 			c.unrefused++
@@ -127,7 +133,7 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 				return nil
 			}
 			unreached[got.gateway] = strings.HasPrefix(failure.Message, cannotConnect)
-			if failure.kind == ErrRefused {
+			if failure.kind == ErrRefused && !failure.isProxied {
 				c.unrefused--
 			}
 			if !isHopeless {
@@ -149,25 +155,31 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 	return last
 }
 
-// exchange sends a request once.
-func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply proto.Message) *Error {
+// exchange sends a request once, and reports whether it went through a proxy.
+func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply proto.Message) (bool, *Error) {
+	if dialed, err := url.Parse(trimmed(g.options.Gateways[gateway])); err == nil {
+		ctx = metadata.AppendToOutgoingContext(ctx, urlHeader, dialed.String())
+	}
 	ctx, cancel := context.WithTimeout(g.signed(ctx), copyTimeout)
 	defer cancel()
 	var header, trailer metadata.MD
 	var reached peer.Peer
 	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply,
 		grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&reached))
+	isProxied := len(header.Get(proxiedHeader))+len(trailer.Get(proxiedHeader)) > 0
 	switch {
 	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
 		// What a client has seen before it renews its key is not of the generation that renews it.
 		if c.method != pb.Keelhaul_RenewKey_FullMethodName {
 			g.noteGeneration(header)
 		}
-		return nil
+		return isProxied, nil
 	case reached.Addr == nil:
-		return unavailable(cannotConnect + g.options.Gateways[gateway] + ": " + explain(err))
+		return false, unavailable(cannotConnect + g.options.Gateways[gateway] + ": " + explain(err))
 	default:
-		return failureOf(err, trailer)
+		failure := failureOf(err, trailer)
+		failure.isProxied = isProxied
+		return isProxied, failure
 	}
 }
 

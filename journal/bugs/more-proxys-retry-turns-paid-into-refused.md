@@ -4,12 +4,15 @@
 
 **How it showed.** One gateway took a payment and died. HAProxy tried another, which was cut off and said `unavailable`. The client reported a refusal.
 
-**Cause.** The guide allowed a proxy to retry any request with an id. That is safe for the payment, but hides the copy that went unanswered.
+**Cause.** The clients counted only their own copies, and could not tell that a proxy was in between.
 
-**Fix.** The guide now allows a retry only if the first try got no connection, which is the default of nginx and HAProxy. No code changed.
+**Fix.** A call names the URL that was dialed. If that is not the gateway's own host and port, or the call has a proxy's header, the answer says so. A refusal with that mark no longer clears the doubt about its copy.
+The Rust client's submissions never had the bug, as it sends nothing until a gateway has begun to answer its session. Its changes of keys had, and now heed the mark.
 
-**Test.** `a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request` shows what is left, and is expected to fail. The independent test's script passes with the proxy set as the guide now says.
+**Test.** `a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request`. It replaces a test whose relay made up a refusal inside the Rust client's session, which no proxy does.
 
-**Cost.** An operator who turned such retries on must turn them off.
+**Cost.** Behind a proxy, a port forward or another name for the gateway, Python, Java and Go report `unavailable`, `halted` and `unauthenticated` as unknown outcomes with that cause, and wait out an overload even if asked to report it.
 
-**What failed, and what is left.** A proxy that still retries still causes this. The client gets the same bytes as if its only copy had been refused, and the second gateway is cut off from all who know better. We weighed two changes, and built neither. To call every refusal without `final` unknown would end `overloaded`, `halted` and `unauthenticated` as answers for everybody, and make each wait a minute for its id to expire. To look the id up first misses a copy that is still on its way.
+**What failed, and what is left.** We first only forbade retries in the guide, having concluded that the client gets the same bytes either way. It need not.
+We weighed addressing each copy to one gateway process, which would take it only once. That keeps refusals exact behind a proxy, but needs a handshake before the first payment, and doubles the calls to a pool.
+A gateway of 0.5.0 gives no mark. Nor can any notice a proxy that takes over its own address and adds no header.

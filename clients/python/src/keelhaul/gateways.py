@@ -12,6 +12,7 @@ from collections.abc import AsyncGenerator, Coroutine, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from typing import Any
+from urllib.parse import quote
 
 import aiohttp
 
@@ -39,6 +40,8 @@ CONNECTIONS_MAX = 256
 BLAME_THE_CALL = ("malformed", "too_large", "not_found")
 # Every answer names the venue's generation in this header. In a request it names that of `from` or `min_seq`.
 GENERATION = "Keelhaul-Generation"
+# A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy.
+URL, PROXIED = "Keelhaul-Url", "Keelhaul-Proxied"
 
 CANNOT_CONNECT = "cannot connect to "
 NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.ClientHttpProxyError)
@@ -54,7 +57,8 @@ class Request:
     """A call, of which several copies may be sent.
 
     A copy that went unanswered may land at any time, and the refusal of another does not say otherwise. So
-    `unrefused` counts the copies that have left and have not themselves been refused.
+    `unrefused` counts the copies that have left and have not themselves been refused. A proxy may make two of one, so a
+    refusal that comes through a proxy takes nothing off.
     """
 
     path: str
@@ -184,6 +188,9 @@ class Gateways:
         self.timeout, self._retry_refusals = timeout, retry_refusals
         self._urls = [url.rstrip("/") for url in urls]
         self._proxies = {url: proxy_for(url) for url in self._urls}
+        self._dialed = {url: {URL: quote(url, safe=":/[]")} for url in self._urls}
+        # The URLs at which a gateway has said that no proxy is in between.
+        self._direct: set[str] = set()
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
         self._tls = ssl.create_default_context(cadata=ca.lstrip("\ufeff")) if ca else None
         # Connections belong to one event loop, and a forked process has a loop of its own.
@@ -326,7 +333,7 @@ class Gateways:
             connections.start(self._send_batches(connections, place))
 
     async def _send_alone(self, session: aiohttp.ClientSession, place: int, request: Request, inbox: Inbox) -> None:
-        self._deliver(place, request, inbox, await self._exchange(session, self._urls[place], request))
+        self._deliver(place, request, inbox, *await self._exchange(session, self._urls[place], request))
 
     async def _send_batches(self, connections: Connections, place: int) -> None:
         for gathered in connections.batchers[place].batches():
@@ -338,42 +345,51 @@ class Gateways:
 
     async def _send_together(self, connections: Connections, place: int, batch: list[tuple[Request, Inbox]]) -> None:
         body = b'{"requests":[%b]}' % b",".join([request.body or b"" for request, _ in batch])
-        reply = await self._exchange(connections.session, self._urls[place], Request("/v1/submissions", body))
+        call = Request("/v1/submissions", body)
+        reply, is_proxied = await self._exchange(connections.session, self._urls[place], call)
         for number, (request, inbox) in enumerate(batch):
             if not isinstance(reply, Error):
-                self._deliver(place, request, inbox, _share(reply, number))
+                self._deliver(place, request, inbox, _share(reply, number), is_proxied)
             elif reply.code in BLAME_THE_CALL:
                 connections.start(self._send_alone(connections.session, place, request, inbox))
             else:
-                self._deliver(place, request, inbox, copy.copy(reply))
+                self._deliver(place, request, inbox, copy.copy(reply), is_proxied)
 
-    def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any) -> None:
+    def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any, is_proxied: bool) -> None:
         if isinstance(answer, Refused):
-            request.unrefused -= 1
+            request.unrefused -= not is_proxied
             if answer.code in OVERLOAD:
                 self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
         inbox.put(place, answer)
 
-    async def _exchange(self, session: aiohttp.ClientSession, url: str, request: Request) -> Any:
-        """Sends a request once, and returns the answer or the `Error`."""
-        method = "GET" if request.body is None else "POST"
+    async def _exchange(self, session: aiohttp.ClientSession, url: str, request: Request) -> tuple[Any, bool]:
+        """Sends a request once. Returns the answer or the `Error`, and whether a proxy may have sent it more often."""
+        method, is_proxied = "GET" if request.body is None else "POST", False
         try:
             async with session.request(
                 method,
                 url + request.path,
                 data=request.body,
-                headers=_naming(request.generation),
+                headers=_naming(request.generation) | self._dialed[url],
                 timeout=COPY_TIMEOUT,
                 allow_redirects=False,
                 proxy=self._proxies[url],
             ) as response:
                 self._note_generation(response)
+                is_proxied = self._is_proxied(url, response)
                 answer = await _answer(response, url)
         except NOT_SENT as cause:
             answer = Refused("unavailable", f"{CANNOT_CONNECT}{url}: {describe_error(cause)}")
         except BROKEN as cause:
             answer = errors.unknown(f"{url} did not answer: {describe_error(cause)}")
-        return answer
+        return answer, is_proxied
+
+    def _is_proxied(self, url: str, response: aiohttp.ClientResponse) -> bool:
+        """A gateway that closes a connection without reading the call cannot tell, so its earlier answers decide."""
+        mark = response.headers.get(PROXIED)
+        if mark is None and GENERATION in response.headers:
+            self._direct.add(url)
+        return url not in self._direct if mark == "unknown" else mark is not None
 
     def _note_generation(self, response: aiohttp.ClientResponse) -> None:
         """Neither a refusal nor a renewal counts, as what the client has seen so far is not of that generation."""

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use keelhaul_client::{Code, Failure};
+use keelhaul_clearing::BrokerId;
+use keelhaul_client::{Client, Code, Failure, OnRefusal, Options};
 
 use crate::{
     driver::{Driver, Language},
@@ -126,16 +127,31 @@ fn a_gateway_cannot_mark_as_final_what_may_pass() {
     assert_eq!(marked, [Code::Malformed, Code::TooLarge, Code::Forbidden]);
 }
 
+/// The Rust client submits only in a session whose answer has begun, which no proxy can repeat.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request() {
-    let venue = Venue::start(1, false);
-    let mut relay = Relay::start(&venue.manifest, 1).await;
-    let client = Driver::start(Language::Rust, &relay.manifest, TIMEOUT, false);
-    let mut answer = client.send("submit - 1 2 1");
-    let copy = relay.next().await;
-    copy.call.deliver().await;
-    copy.refuse(Code::Overloaded.because("scripted"));
-    let answer = tokio::select! { it = answer.next() => it, never = relay.pass_all() => never };
-    assert_ne!(verdict(&answer), Verdict::Refused, "known issue: the client cannot know of the first copy");
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    let operator = Client::new(Options {
+        on_refusal: OnRefusal::Retry,
+        timeout: TIMEOUT,
+        ..Options::of(&venue.manifest)
+    })
+    .unwrap();
+    for &language in languages.iter().filter(|it| **it != Language::Rust) {
+        let (key, mut manifest) = (operator.add_key(BrokerId(1)).await.unwrap(), venue.manifest.clone());
+        manifest.keys.insert(1, key.key.unwrap());
+        let mut proxy = Relay::start(&manifest, 1).await;
+        let client = Driver::start(language, &proxy.manifest, TIMEOUT, false);
+        let mut answer = client.send("submit - 1 2 1");
+        let copy = proxy.next().await;
+        copy.call.deliver().await;
+        operator.revoke_key(&key.id).await.unwrap();
+
+        let direct = Driver::patient(language, &manifest);
+        while direct.ask("balance 1").await.parse::<u64>().is_ok() {}
+        assert_eq!(direct.ask("submit - 1 2 1").await, "refused unauthenticated", "{language:?}");
+        copy.pass().await;
+        let answer = tokio::select! { it = answer.next() => it, never = proxy.pass_all() => never };
+        assert_eq!(verdict(&answer), Verdict::Unknown, "{language:?}");
+    }
 }

@@ -19,9 +19,10 @@ pub(crate) fn say_farewell(
     body: &str,
 ) -> Poll<io::Result<()>> {
     let (mut socket, context) = (Pin::new(socket), &mut Context::from_waker(Waker::noop()));
+    // No call has been read, so nothing shows whether a proxy has sent it before.
     let refusal = format!(
         "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nretry-after: 1\r\n\
-         connection: close\r\ncontent-length: {}\r\n\r\n{body}",
+         keelhaul-proxied: unknown\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     );
     _ = socket.as_mut().poll_write(context, refusal.as_bytes())?;

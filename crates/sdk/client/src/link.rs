@@ -69,6 +69,8 @@ pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
 }
 
 /// Keeps a session open to gateway number `link`, until the driver is gone.
+///
+/// Nothing is sent until the gateway has begun its answer. No proxy can retry a call after that, so each copy is the client's.
 pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(usize, Event)>) {
     let (mut rpc, url) = (shared.gateways[link].clone(), &shared.options.gateways[link]);
     let tell = async |event| drop(events.send((link, event)).await);

@@ -13,7 +13,10 @@ use keelhaul_api_types as rpc;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Reserved, Seq, Status, Table, Transaction, Write,
 };
-use keelhaul_public_types::BatchNumber;
+use keelhaul_public_types::{
+    BatchNumber,
+    api::{PROXIED_HEADER, URL_HEADER},
+};
 use tokio::time::timeout;
 use tonic::{ConnectError, Request, Response};
 
@@ -301,8 +304,11 @@ impl Client {
             unrefused.fetch_add(1, Ordering::Relaxed);
             method(rpc, request).inspect_err(|status| {
                 let mut causes = std::iter::successors(status.source(), |&cause| cause.source());
-                if rpc::failure_of(status).is_some_and(|it| it.code != Code::OutcomeUnknown)
-                    || causes.any(|cause| cause.is::<ConnectError>())
+                // A proxy may have sent an earlier copy, which only a fault of the call itself would have stopped too.
+                let is_only_copy = !status.metadata().contains_key(PROXIED_HEADER);
+                if rpc::failure_of(status).is_some_and(|it| {
+                    it.code != Code::OutcomeUnknown && (is_only_copy || it.code.may_be_final())
+                }) || causes.any(|cause| cause.is::<ConnectError>())
                 {
                     unrefused.fetch_sub(1, Ordering::Relaxed);
                 }
@@ -330,7 +336,9 @@ impl Client {
     ) -> Result<Reply, Failure> {
         let options = &self.shared.options;
         let ask = |gateway: usize| {
-            let request = self.request(message.clone());
+            let mut request = self.request(message.clone());
+            let url = options.gateways[gateway].parse().unwrap_or_else(|_| 0.into());
+            request.metadata_mut().insert(URL_HEADER, url);
             let call = method(self.shared.gateways[gateway].clone(), request);
             async move { (gateway, attempt(&options.gateways[gateway], call).await) }
         };

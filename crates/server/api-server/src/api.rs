@@ -1,6 +1,8 @@
 //! What every call passes on its way to a transport: whose key it shows, whether it has waited too long already,
 //! whether that broker has too many calls open, and the deadline that ends it within 5 s.
 
+mod proxied;
+
 use std::{
     pin::pin,
     sync::{Arc, Mutex},
@@ -9,7 +11,7 @@ use std::{
 use axum::{
     Router,
     body::{Body, HttpBody},
-    http::{HeaderMap, HeaderName, Method, Request, header::AUTHORIZATION},
+    http::{HeaderMap, HeaderName, HeaderValue, Method, Request, header::AUTHORIZATION},
     response::{IntoResponse, Response},
 };
 use futures_util::{FutureExt, future::BoxFuture};
@@ -20,12 +22,13 @@ use keelhaul_gateway::Gateway;
 use keelhaul_http_server::{Connection, Owner, Routes, Stopping, Traffic, Unsent, lock};
 use keelhaul_protocol::{
     Fatal,
-    api::{Code, Failure, GENERATION_HEADER},
+    api::{Code, Failure, GENERATION_HEADER, PROXIED_HEADER},
     keys::{Access, KeyGrant, KeyProof},
     recoveries::Recoveries,
 };
 use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
+use proxied::OwnAddress;
 use tokio::sync::oneshot;
 use tower_service::Service as _;
 
@@ -57,6 +60,7 @@ pub struct Api {
     service: Service,
     /// All but the calls of gRPC that need a key.
     router: Router,
+    address: Option<OwnAddress>,
     gateway: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
@@ -121,7 +125,13 @@ impl Api {
             .merge(console::routes())
             .merge(more_routes);
         let gateway = node.run(runtime).map(|ending| drop(stopped.send(ending))).boxed();
-        Self { service, router: router.with_state(()), gateway: Some(gateway).into() }
+        Self { service, router: router.with_state(()), address: None, gateway: Some(gateway).into() }
+    }
+
+    /// Clients that dialed any other host or port will be told that they came through a proxy.
+    #[must_use]
+    pub fn listed_at(self, host: &str, port: u16) -> Self {
+        Self { address: Some(OwnAddress(host.to_owned(), port)), ..self }
     }
 
     async fn identify(
@@ -271,6 +281,7 @@ impl Routes for Api {
         // HAProxy passes gRPC on as HTTP/1.1 unless told otherwise, and there only trailers that were announced are sent.
         let must_announce =
             request.version() == hyper::Version::HTTP_11 && request.uri().path().starts_with(grpc::PREFIX);
+        let is_proxied = self.address.as_ref().is_some_and(|own| own.is_proxied(request.headers()));
         // This is large, and a submission is done with it in one step. So the next call finds that memory in the cache.
         let beginning = self.begin(request, connection).boxed();
         let answer = async {
@@ -291,6 +302,9 @@ impl Routes for Api {
             if must_announce {
                 let names = keelhaul_api_types::trailer_names().try_into().expect("the names are ASCII");
                 response.headers_mut().insert(hyper::header::TRAILER, names);
+            }
+            if is_proxied {
+                response.headers_mut().insert(PROXIED_HEADER, HeaderValue::from_static("true"));
             }
             response.headers_mut().insert(GENERATION, self.service.generation().header.clone());
             (response, unsent)

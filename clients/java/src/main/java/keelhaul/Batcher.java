@@ -124,12 +124,12 @@ final class Batcher {
             if (failure != null && failure.blamesCall()) {
                 sendAlone(payment.request, payment.listener);
             } else if (failure != null) {
-                payment.listener.accept(new Event<>(gateway, null, failure));
+                payment.listener.accept(new Event<>(gateway, null, failure, event.isProxied()));
             } else {
                 var answer = event.reply().getAnswers(place);
                 payment.listener.accept(answer.hasReply()
-                        ? new Event<>(gateway, answer.getReply(), null)
-                        : new Event<>(gateway, null, Failure.of(answer.getError())));
+                        ? new Event<>(gateway, answer.getReply(), null, event.isProxied())
+                        : new Event<>(gateway, null, Failure.of(answer.getError()), event.isProxied()));
             }
         }
     }

@@ -96,7 +96,7 @@ final class Call<Q, A> {
             Event<A> event = events.poll(Math.min(sendAt, end(deadline)) - now, TimeUnit.NANOSECONDS);
             if (event != null) {
                 gateways.learn(event, isSubmission, gateways.now() - underWay.remove(event.gateway()).sentAt());
-                if (event.failure() == null || !goesOnAfter(event.failure())) {
+                if (event.failure() == null || !goesOnAfter(event.failure(), event.isProxied())) {
                     return event.reply();
                 }
                 unreached.set(event.gateway(), event.failure().message().startsWith(Gateways.CANNOT_CONNECT));
@@ -132,8 +132,8 @@ final class Call<Q, A> {
         return oldest + patience * ((1L << underWay.size()) - 1);
     }
 
-    private boolean goesOnAfter(Failure next) {
-        unrefused -= next.isRefusal() ? 1 : 0;
+    private boolean goesOnAfter(Failure next, boolean isProxied) {
+        unrefused -= next.isRefusal() && !isProxied ? 1 : 0;
         failure = heldUntil == NEVER ? failure : next;
         advised = Math.max(advised, next.retryAfter().toNanos());
         if (next.isFault()) {

@@ -36,8 +36,11 @@ final class Gateways {
     /** Every answer names the venue's generation in this header. In a call it names that of a position in the sequence. */
     static final Metadata.Key<String> GENERATION = Failure.key("keelhaul-generation");
 
-    /** A message, or the failure that ended the call. */
-    record Event<T>(int gateway, T reply, Failure failure) {}
+    /** A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy. */
+    private static final Metadata.Key<String> URL = Failure.key("keelhaul-url"), PROXIED = Failure.key("keelhaul-proxied");
+
+    /** A message, or the failure that ended the call. A proxy may have sent a copy before the one that this answers. */
+    record Event<T>(int gateway, T reply, Failure failure, boolean isProxied) {}
 
     final Options options;
     /** That of the last call that succeeded, or null. */
@@ -102,16 +105,18 @@ final class Gateways {
         Context.ROOT.detach(previous);
         var headers = new Metadata();
         headers.put(Failure.key("authorization"), "Bearer " + options.key());
+        headers.put(URL, options.gateways().get(gateway));
         if (generation != null) {
             headers.put(GENERATION, generation);
         }
         call.start(new ClientCall.Listener<>() {
-            private boolean isAnswered;
+            private boolean isAnswered, isProxied;
             private String named;
 
             @Override
             public void onHeaders(Metadata answer) {
                 named = answer.get(GENERATION);
+                isProxied = answer.containsKey(PROXIED);
             }
 
             @Override
@@ -121,7 +126,7 @@ final class Gateways {
                     generation = named;
                 }
                 isAnswered = method.getType() == MethodDescriptor.MethodType.UNARY;
-                listener.accept(new Event<>(gateway, reply, null));
+                listener.accept(new Event<>(gateway, reply, null, isProxied));
             }
 
             @Override
@@ -130,9 +135,10 @@ final class Gateways {
                     // By default, a gateway that has been away for a while would be tried only every two minutes.
                     channel.resetConnectBackoff();
                     String why = CANNOT_CONNECT + options.gateways().get(gateway) + ": " + Failure.describe(status);
-                    listener.accept(new Event<>(gateway, null, Failure.unavailable(why)));
+                    listener.accept(new Event<>(gateway, null, Failure.unavailable(why), false));
                 } else if (!isAnswered) {
-                    listener.accept(new Event<>(gateway, null, Failure.of(status, trailers)));
+                    isProxied |= trailers.containsKey(PROXIED);
+                    listener.accept(new Event<>(gateway, null, Failure.of(status, trailers), isProxied));
                 }
             }
         }, headers);
