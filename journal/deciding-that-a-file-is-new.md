@@ -34,9 +34,22 @@ A broker whose files all begin or end with the same line must name them. A new f
 
 A million lines of `workload plain` took 2.7, 2.5 and 2.7 s, against 2.0, 2.6 and 1.7 s before. That was on loopback, with development builds and the whole venue on four cores of a busy machine. A distant sender gets at most 8,000 lines a round trip.
 
+## Edits of both ends
+
+A file with a header and a trailer, or with lines cut from both ends, still passed. The log has every applied line, so `submit` now reads 16 from each of its key's last eight files, and asks for a name if a third of either file is in the other.
+It compares again after its beginning is in the log, which also finds a rival that `--abandon` had hidden among the forgotten runs.
+
+We meant to list those files from the registry, but it keeps only hashes of streams' names. It gives each recent stream's last transaction instead, and the log has the name. So nothing stored changes, and files that 0.4 sent are found too.
+
+| option, not built | why not |
+|---|---|
+| Mark a sketch of each file in the Bloom filter | It would never forget a file. But it needs a new request, and fills the filter nine times as fast. |
+| Refuse on any common line | Daily files share standing payments. A test of recovery showed that even the rule of a third must leave out files of one line. |
+| Refuse while the log cannot be read | The loss of the archives would then stop every file without a name. |
+
 ## What is left
 
-- A finished file that is changed at both ends is a new file, and so is a piece from its middle. A broker is not told the last line of a file on the venue's stream, as that may be another's.
+- An older file that is changed at both ends is a new file, and so is a piece that falls between the sampled lines. A broker is not told the last line of a file on the venue's stream, as that may be another's.
 - A second, equal file on the same business date and within 12 hours is taken for a rerun. The two are the same bytes, and a rerun must succeed.
-- A shorter version that adds lines under a stopped run's name ends that run, though one request of it may still land. The rest of that file is caught only by its last line.
+- A shorter version still ends a stopped run if both are pipes, or if its last line equals that run's last.
 - 0.4's `submit` asks none of this, and the venue cannot tell its `Begin` from one whose user gave the name.

@@ -6,7 +6,7 @@
 
 **Cause.** It compared the date of the stream's last line, which was today's if the file had been finished late. If no date was ever set, it compared nothing.
 
-**Fix.** It goes by the first line, which must be of this business date and under 12 hours old. A file that sets today's date itself is today's.
+**Fix.** It goes by the first line, which must be of this business date and under 12 hours old. A file that sets today's date itself may have begun on the date before. At first we spared it the 12 hours too, which was the same bug again.
 
 **Test.** `a_file_that_equals_one_which_began_yesterday_and_finished_today_needs_a_name`, and `yesterdays_file_is_no_rerun_though_the_business_date_stands_still`.
 

@@ -6,10 +6,10 @@
 
 **Cause.** The applied part, run under the old name, ended the whole file's run. So the rest passed as a new file.
 
-**Fix.** A version that adds no line ends no other version's run, and says so. The rest also ends as the whole did, and so needs a name.
+**Fix.** A version ends another's run only if it adds lines and is no mere beginning of it: it begins otherwise, ends alike, contains it, or has gone further than a request can reach. Otherwise it says that the run is still open.
 
-**Test.** `the_applied_part_of_a_stopped_file_does_not_finish_its_run`.
+**Test.** `the_applied_part_of_a_stopped_file_does_not_finish_its_run`, and `a_shorter_version_that_adds_a_line_does_not_finish_a_stopped_run`.
 
 **Cost.** Such a run must be finished or given up.
 
-**What failed, and what is left.** A shorter version that does add lines [still ends the run](../deciding-that-a-file-is-new.md#what-is-left). It looks like a mended file, as the record has no length.
+**What failed, and what is left.** Our first fix asked only whether the version added a line. But the venue takes a request that is partly new, so the stopped one could still land. The record has no length, which leaves [two narrow cases](../deciding-that-a-file-is-new.md#what-is-left).

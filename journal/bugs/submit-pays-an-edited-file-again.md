@@ -6,10 +6,10 @@
 
 **Cause.** Only a file that began with all of an earlier one was taken for a version of it.
 
-**Fix.** Under [the new rule](../deciding-that-a-file-is-new.md), a common first or last line is enough to ask for a name.
+**Fix.** Under [the new rule](../deciding-that-a-file-is-new.md), a common first or last line is enough to ask for a name. So is a third of the lines of [a recent file](../deciding-that-a-file-is-new.md#edits-of-both-ends).
 
-**Test.** `an_edit_of_a_finished_file_needs_a_name_even_after_that_was_continued`.
+**Test.** `an_edit_of_a_finished_file_needs_a_name_even_after_that_was_continued`, and the seeded `a_finished_file_is_not_paid_again_with_both_ends_edited_however_it_was_sent`.
 
 **Cost.** See [the design](../deciding-that-a-file-is-new.md#what-it-costs).
 
-**What failed, and what is left.** We had argued that nothing short of remembering every line could help. That holds only for a file that is changed at both ends, which is still paid again. Seven of our tests relied on a like file's being taken for new, and now use files that are.
+**What failed, and what is left.** We had argued that nothing short of remembering every line could help. The log does remember them. A file older than the last eight that is changed at both ends is still paid again. Eight of our tests relied on a like file's being taken for new, and now use files that are.

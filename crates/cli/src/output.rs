@@ -58,7 +58,10 @@ pub fn read_transactions(path: &Path) -> anyhow::Result<impl Iterator<Item = any
 }
 
 /// The same for a file that is open, with the number of each one's line.
-pub fn read_lines(file: File, path: &Path) -> impl Iterator<Item = anyhow::Result<(u64, Transaction)>> {
+pub fn read_lines(
+    file: impl io::Read,
+    path: &Path,
+) -> impl Iterator<Item = anyhow::Result<(u64, Transaction)>> {
     let lines =
         files::read_lines(BufReader::with_capacity(BUFFER_BYTES, keelhaul_environment::decoded(file)));
     lines.map(|line| line.with_context(|| path.display().to_string()))

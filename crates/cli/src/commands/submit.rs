@@ -10,6 +10,8 @@ mod doubtful_runs;
 mod earlier_runs;
 mod input;
 mod levels;
+mod recent_files;
+mod stopped_versions;
 
 use std::{
     collections::VecDeque,
@@ -71,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let mut lines = input::lines(pipe, &args.file, broker);
             let first = lines.next().transpose()?;
             let survey = Survey::of_beginning(first.as_ref())?;
-            let mut run = Run::choose(&args, &survey, &client, &status).await?;
+            let mut run = Run::choose(&args, &survey, None, &client, &status).await?;
             let unreported =
                 apply(&args, &client, &mut run, first.map(Ok).into_iter().chain(lines), None).await?;
             finish(&args, &run, unreported).await
@@ -83,10 +85,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
         levels::ensure_usable(&client, &status, &survey, &args.file).await?;
-        let mut run = Run::choose(&args, &survey, &client, &status).await?;
+        let mut run = Run::choose(&args, &survey, Some(&snapshot), &client, &status).await?;
         if args.stream.is_none() {
             applied_files::ensure_can_be_found(&status, &run)?;
             applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, &args).await?;
+            run.ensure_unlike_recent_files().await?;
         }
         let ensure_current = || snapshot.ensure_current(&survey, args.stream.is_some());
         ensure_current()?;
@@ -100,7 +103,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn finish(args: &Args, run: &Run<'_>, unreported: u64) -> anyhow::Result<()> {
     if let Err(failure) = run.finish().await {
         remark!(
-            "warning: every line is applied, but the venue could not be told so ({failure}). Run this again, or a file \
+            "warning: every line is applied, but the venue could not be told so ({failure:#}). Run this again, or a file \
              like this one will be refused"
         );
     }
@@ -122,6 +125,8 @@ async fn apply(
 ) -> anyhow::Result<u64> {
     let (name, applied) = (run.stream().to_owned(), run.applied);
     run.begin_if_resumed().await?;
+    let mut last = None;
+    let lines = lines.inspect(|line| last = line.as_ref().ok().filter(|_| total.is_none()).cloned());
     let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse().peekable();
     let began = Instant::now();
     let output = args.results.as_deref().map(Output::create).transpose()?;
@@ -164,6 +169,7 @@ async fn apply(
             "stopped with at least {applied} transactions applied (to go on from there, give --stream {name})"
         )
     })?;
+    last.inspect(|(_, last)| run.ended_with(last));
     let seconds = began.elapsed().as_secs_f64();
     let Sender { succeeded, unreported, added, .. } = sender;
     if confirmed == 0 {

@@ -165,7 +165,7 @@ async fn a_file_that_is_mended_or_grows_or_comes_with_another_key_is_not_paid_tw
     assert_eq!(paid().await, 5);
 
     // Nothing is unfinished now, so these are new files.
-    venue.write("file", &[&payment(1, 3), &two, &payment(1, 3)]);
+    venue.write("file", &[&payment(1, 3), &payment(1, 5)]);
     venue.write("others", &[&payment(1, 4)]);
     for run in ["file --as 1", "file", "others", "others --as 1"] {
         venue.run(&submit(run));

@@ -38,7 +38,7 @@ impl Registry {
         let runs =
             owners.iter().filter_map(|owner| self.file_runs.lists.get(owner)).flat_map(|runs| runs.iter());
         let under_other_names = runs
-            .filter(|it| it.is_finished && it.run.first_by == first_by)
+            .filter(|it| it.run.first_by == first_by)
             .filter_map(|it| Some((it.run.stream.clone(), *counts.get(&it.run.contents)?)));
         let under_own_names =
             files.iter().map(|file| (stream_of(reader, stream_name(file.owner, &file.contents)), file.count));

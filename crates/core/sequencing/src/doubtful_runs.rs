@@ -2,11 +2,14 @@
 //!
 //! The registry forgets streams and runs, and a recovery can lose them. It must then say "I cannot tell", and not "none".
 
-use std::collections::BTreeSet;
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    file_runs::{Digest, EarlierRun, FileRun, name_of_forgotten, parse_name},
+    file_runs::{Digest, EarlierRun, FileRun, digest_of_line, name_of_forgotten, parse_name},
     log::StreamId,
     results::Standing,
 };
@@ -16,13 +19,19 @@ use crate::{
     streams::is_named_after,
 };
 
+/// How many of the streams that were used last are offered for comparison.
+const LATEST_STREAMS: usize = 32;
+
 impl Registry {
     /// Every unfinished run that may have lines of `reader`'s, and every finished one that may have begun or ended with this
     /// line, each with its stream's last transaction. Those with the line count as the same file. The gateway shows a broker no
-    /// name of the venue's.
+    /// name of the venue's. The digest of no line asks instead for the streams that were used last.
     pub fn doubtful_runs(&self, reader: BrokerId, by: BrokerId, line: Digest) -> Vec<(EarlierRun, u64)> {
         let is_venue = reader == BrokerId::VENUE;
         let by = if is_venue { by } else { reader };
+        if line == digest_of_line(None) {
+            return self.latest_streams(&BTreeSet::from([reader, by]));
+        }
         let owners = BTreeSet::from([by, BrokerId::VENUE]);
         // The last line of a file of the venue's may be anybody's, so no broker may test a guess of it.
         let is_own = |owner| is_venue || owner == reader;
@@ -52,6 +61,21 @@ impl Registry {
             (run, last)
         };
         known.chain(forgotten).map(with_last_use).collect()
+    }
+
+    /// The latest comes first. Only those of remembered runs have a name, but the log has that of any other.
+    fn latest_streams(&self, owners: &BTreeSet<BrokerId>) -> Vec<(EarlierRun, u64)> {
+        let runs = owners.iter().filter_map(|it| self.file_runs.lists.get(it)).flat_map(|runs| runs.iter());
+        let named = BTreeMap::from_iter(runs.map(|it| (StreamKey::of(&it.run.stream), &it.run.stream.name)));
+        let streams = owners.iter().flat_map(|&owner| self.streams.kept.range(StreamKey::all_of(owner)));
+        let mut streams = Vec::from_iter(streams.filter(|(_, kept)| kept.is_in_history()));
+        streams.sort_unstable_by_key(|(_, kept)| Reverse(kept.last_used));
+        let latest = streams.into_iter().take(LATEST_STREAMS).map(|(key, kept)| {
+            let name = named.get(&key).copied().cloned().unwrap_or_default();
+            let stream = StreamId { broker: key.broker(), name };
+            (EarlierRun { stream, is_same_file: false, is_finished: true }, kept.last_used.0)
+        });
+        latest.collect()
     }
 
     /// Whether a file that began with this line may have finished on a stream of `owner`'s, and be known no more.

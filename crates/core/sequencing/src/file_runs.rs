@@ -104,14 +104,13 @@ impl FileRuns {
             let is_same_file = may_have_first && run.contents == file.contents;
             let (is_same_first, is_same_name) =
                 (may_have_first && run.first == file.first, run.stream.name == file.stream.name);
+            let is_same_last = is_own && file.last.is_some() && run.last == file.last;
             // A file that has finished under a name of the user's may be applied anew under any other.
             let is_alike = if *is_finished {
-                (is_same_first && is_same_name) || (is_same_file && parse_name(&run.stream.name).is_some())
+                ((is_same_first || is_same_last) && is_same_name)
+                    || (is_same_file && parse_name(&run.stream.name).is_some())
             } else {
-                is_same_file
-                    || is_same_first
-                    || is_same_name
-                    || (is_own && file.last.is_some() && run.last == file.last)
+                is_same_file || is_same_first || is_same_name || is_same_last
             };
             ((is_own || run.first_by == reader) && (is_alike || run.stream == file.stream)).then(|| {
                 let mut stream = run.stream.clone();

@@ -85,13 +85,11 @@ pub async fn ensure_unambiguous(
 }
 
 async fn ensure_same_day(client: &Client, run: &Run<'_>, today: &str) -> anyhow::Result<()> {
-    // A file that sets today's date is no other day's.
-    if run.survey.dates.contains(today) {
-        return Ok(());
-    }
     let stream = run.stream();
     let when = match client.stream_entry(stream, 1).await {
-        Ok(first) => earlier_day(&first, today, std::time::SystemTime::now().into()),
+        Ok(first) => {
+            earlier_day(&first, today, run.survey.dates.contains(today), std::time::SystemTime::now().into())
+        }
         Err(failure) => Some(format!("before, and the venue cannot say when ({failure})")),
     };
     let Some(when) = when else { return Ok(()) };
@@ -101,9 +99,9 @@ async fn ensure_same_day(client: &Client, run: &Run<'_>, today: &str) -> anyhow:
     )
 }
 
-/// When a file with this first line was begun, unless that was today.
-fn earlier_day(first: &LogEntry, today: &str, now: DateTime<Utc>) -> Option<String> {
-    if *first.date < *today {
+/// When a file with this first line was begun, unless that was today. One that sets today's date may begin on the day before.
+fn earlier_day(first: &LogEntry, today: &str, sets_today: bool, now: DateTime<Utc>) -> Option<String> {
+    if *first.date < *today && !sets_today {
         return Some(format!("on the business date {}, and it is now {today}", first.date));
     }
     let is_recent = first.time.parse::<DateTime<Utc>>().is_ok_and(|time| now - time <= RERUN_AGE_MAX);
@@ -118,7 +116,9 @@ mod tests {
     fn yesterdays_file_is_no_rerun_though_the_business_date_stands_still() {
         let (date, time) = ("1970-01-01", "2027-01-04T18:00:00.000Z");
         let first = LogEntry { date: date.into(), time: time.into(), ..Default::default() };
-        let is_asked = |now: &str| earlier_day(&first, date, now.parse().unwrap()).is_some();
-        assert_eq!(["2027-01-05T05:59:00Z", "2027-01-05T06:01:00Z"].map(is_asked), [false, true]);
+        for sets_today in [false, true] {
+            let is_asked = |now: &str| earlier_day(&first, date, sets_today, now.parse().unwrap()).is_some();
+            assert_eq!(["2027-01-05T05:59:00Z", "2027-01-05T06:01:00Z"].map(is_asked), [false, true]);
+        }
     }
 }

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Transaction};
 use keelhaul_client::{
     Client,
     rpc::{AppliedFilesRequest, EarlierRun},
@@ -27,15 +27,24 @@ const STANDSTILL_POLLS: u32 = 30;
 async fn ask(client: &Client, survey: &Survey) -> anyhow::Result<Vec<EarlierRun>> {
     let mut doubts = Vec::new();
     for line in survey.last.iter().filter(|_| survey.last != survey.first).chain(&survey.first) {
-        let request = AppliedFilesRequest {
-            first_by: line.by.0.into(),
-            first: digest_of_line(Some(line)).to_vec().into(),
-            files: Vec::new(),
-            doubted_brokers: survey.brokers.iter().copied().chain([0]).collect(),
-        };
-        doubts.extend(client.applied_files(request).await.context("cannot ask about earlier files")?.doubts);
+        doubts.extend(ask_about(client, survey, line).await?);
     }
     Ok(doubts)
+}
+
+/// The same, where a run is alike if its file began or ended with this line.
+pub async fn ask_about(
+    client: &Client,
+    survey: &Survey,
+    line: &Transaction,
+) -> anyhow::Result<Vec<EarlierRun>> {
+    let request = AppliedFilesRequest {
+        first_by: line.by.0.into(),
+        first: digest_of_line(Some(line)).to_vec().into(),
+        files: Vec::new(),
+        doubted_brokers: survey.brokers.iter().copied().chain([0]).collect(),
+    };
+    Ok(client.applied_files(request).await.context("cannot ask about earlier files")?.doubts)
 }
 
 async fn others(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {

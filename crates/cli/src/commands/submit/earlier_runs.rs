@@ -4,22 +4,28 @@
 //! the venue when it begins and ends, and a file that is like an unfinished one is refused until the user says which it is.
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Transaction};
 use keelhaul_client::{
     Client, Code, Failure,
     rpc::{EarlierRun, FileRun, StatusReply, file_run_change::Change},
 };
 use keelhaul_protocol::file_runs::{digest_of_line, name_of_forgotten, parse_lost, stream_name, stream_of};
 
-use super::{Args, applied_files, doubtful_runs, input::Survey};
+use super::{
+    Args, applied_files, doubtful_runs,
+    input::{Snapshot, Survey},
+    recent_files, stopped_versions,
+};
 
 /// One run of `submit`, among the others.
 pub struct Run<'a> {
     pub client: &'a Client,
     pub survey: &'a Survey,
-    file: FileRun,
+    /// A pipe that is sent as it comes has none.
+    pub snapshot: Option<&'a Snapshot<'a>>,
+    pub file: FileRun,
     /// The broker whose key sends it.
-    broker: BrokerId,
+    pub broker: BrokerId,
     /// How many transactions its stream has applied.
     pub applied: u64,
     /// Whether its stream is named after these contents, and no other version of the file has used it.
@@ -37,6 +43,8 @@ pub struct Run<'a> {
     is_record_stale: bool,
     /// Whether no other run has sent anything on its stream.
     is_first: bool,
+    /// It is unlike the recent files, as they stood after this transaction.
+    compared_through: u64,
 }
 
 impl<'a> Run<'a> {
@@ -44,6 +52,7 @@ impl<'a> Run<'a> {
     pub async fn choose(
         args: &Args,
         survey: &'a Survey,
+        snapshot: Option<&'a Snapshot<'a>>,
         client: &'a Client,
         status: &StatusReply,
     ) -> anyhow::Result<Self> {
@@ -110,6 +119,8 @@ impl<'a> Run<'a> {
             is_record_stale,
             is_unfinished,
             is_first,
+            snapshot,
+            compared_through: 0,
         })
     }
 
@@ -120,6 +131,15 @@ impl<'a> Run<'a> {
     /// The broker whose stream a name means to this run's key.
     pub fn whose(&self, name: &str) -> u32 {
         stream_of(self.broker, name.to_owned()).broker.0.into()
+    }
+
+    /// Fails if a file that claims to be new has many lines of one that it has not been compared with yet.
+    pub async fn ensure_unlike_recent_files(&mut self) -> anyhow::Result<()> {
+        if let Some(snapshot) = self.snapshot.filter(|_| self.claims_to_be_new) {
+            let lines = snapshot.lines(self.broker)?;
+            self.compared_through = recent_files::ensure_unlike(self, lines, self.compared_through).await?;
+        }
+        Ok(())
     }
 
     /// Makes this version of an unfinished file known at once, which holds up nothing that the earlier one does not.
@@ -139,8 +159,13 @@ impl<'a> Run<'a> {
             self.withdraw().await;
             bail!(
                 "a file that begins or ends as this one does was submitted at the same moment, so this run has sent nothing. \
-                 Run it again once the other has ended"
+                 If the other was refused too, or is another file, give --stream {}",
+                self.stream()
             );
+        }
+        if let Err(refusal) = self.ensure_unlike_recent_files().await {
+            self.withdraw().await;
+            return Err(refusal);
         }
         if self.claims_name {
             let runs = earlier_runs(self.client, &self.file, self.survey).await.context(failure)?;
@@ -169,12 +194,20 @@ impl<'a> Run<'a> {
         }
     }
 
-    /// Ends this run, and those of the file's earlier versions.
-    pub async fn finish(&self) -> Result<(), Failure> {
-        if !self.has_begun && self.is_record_stale {
+    /// A pipe's last line is known only once all are sent.
+    pub fn ended_with(&mut self, last: &Transaction) {
+        self.file.last = digest_of_line(Some(last)).to_vec().into();
+    }
+
+    /// Ends this run and those of the file's earlier versions, unless one of those may be longer.
+    pub async fn finish(&self) -> anyhow::Result<()> {
+        let lacks_record = if self.has_begun { self.snapshot.is_none() } else { self.is_record_stale };
+        if lacks_record {
             self.client.record_run(Change::Begin(self.file.clone())).await?;
         }
-        if self.has_begun || self.is_record_stale {
+        if (self.has_begun || self.is_record_stale)
+            && (!self.is_unfinished || stopped_versions::are_replaced(self).await?)
+        {
             self.client.record_run(Change::Finish(self.file.clone())).await?;
         } else if self.is_unfinished {
             remark!(

@@ -3,7 +3,8 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{self, Seek},
+    io::{self, Read},
+    os::unix::fs::FileExt,
     path::Path,
     time::SystemTime,
 };
@@ -24,6 +25,18 @@ pub struct Snapshot<'a> {
     path: &'a Path,
     stamp: Option<(u64, SystemTime)>,
     copy: File,
+}
+
+/// Reads a file without moving the position that its clones share.
+struct Reading {
+    file: File,
+    offset: u64,
+}
+
+impl Read for Reading {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read_at(buffer, self.offset).inspect(|&count| self.offset += count as u64)
+    }
 }
 
 /// What a whole reading shows.
@@ -51,11 +64,9 @@ impl<'a> Snapshot<'a> {
         Ok(Self { path, stamp, copy })
     }
 
-    /// Reads it from the start. That ends any earlier reading.
+    /// Reads it from the start.
     pub fn lines(&self, broker: BrokerId) -> anyhow::Result<impl Iterator<Item = Line>> {
-        let mut copy = self.copy.try_clone()?;
-        copy.rewind()?;
-        Ok(lines(copy, self.path, broker))
+        Ok(lines(Reading { file: self.copy.try_clone()?, offset: 0 }, self.path, broker))
     }
 
     /// What the file would be called if it ended after each of these counts, which must be in order.
@@ -137,7 +148,7 @@ pub fn open(path: &Path) -> anyhow::Result<File> {
 }
 
 /// The lines of a file. One that the venue would not take with this broker's key is an error.
-pub fn lines(file: File, path: &Path, broker: BrokerId) -> impl Iterator<Item = Line> {
+pub fn lines(file: impl Read, path: &Path, broker: BrokerId) -> impl Iterator<Item = Line> {
     read_lines(file, path).map(move |line| {
         let (number, transaction) = line?;
         ensure!(

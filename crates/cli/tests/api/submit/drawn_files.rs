@@ -107,3 +107,35 @@ async fn no_line_is_paid_twice_unasked_and_a_run_that_succeeds_has_all_its_lines
         }
     }
 }
+
+#[tokio::test]
+async fn a_finished_file_is_not_paid_again_with_both_ends_edited_however_it_was_sent() {
+    let (venue, mut unused) = (Venue::funded().await, AMOUNT_MIN..);
+    for seed in 0..SEEDS {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sent = Lines::from_iter(unused.by_ref().take(*[12, 144, 3_000].choose(rng).unwrap()));
+        let name = if seed % 3 == 0 { String::new() } else { format!(" --stream day-{seed}") };
+        let mut run = if seed % 3 == 1 {
+            let mut command = venue.command(&submit(&format!("/dev/stdin --as 1{name}")));
+            let mut run = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+            let mut pipe = run.stdin.take().unwrap();
+            sent.iter().for_each(|&amount| writeln!(pipe, "{}", payment(1, amount)).unwrap());
+            run
+        } else {
+            venue.start_run("file", &sent, &name)
+        };
+        assert!(run.wait().unwrap().success(), "seed {seed} refuses a new file");
+
+        let cuts = [(); 2].map(|()| rng.random_range(1..=sent.len() / 3));
+        let mut edited = sent[cuts[0]..sent.len() - cuts[1]].to_vec();
+        for _ in 0..rng.random_range(0..4) {
+            edited.insert(*[0, edited.len() / 2, edited.len()].choose(rng).unwrap(), unused.next().unwrap());
+        }
+        assert!(!venue.start_run("file", &edited, "").wait().unwrap().success(), "seed {seed}");
+
+        // One payment in common makes no edit.
+        let mut other = Lines::from_iter(unused.by_ref().take(sent.len()));
+        other[1] = sent[1];
+        assert!(venue.start_run("file", &other, "").wait().unwrap().success(), "seed {seed}");
+    }
+}

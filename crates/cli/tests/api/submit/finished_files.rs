@@ -218,18 +218,16 @@ async fn a_named_file_may_grow_as_it_runs_but_not_change() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_finished_file_that_is_changed_at_both_ends_needs_a_name() {
     let venue = Venue::funded().await;
     venue.write_payments(&[1, 2, 4]);
     venue.run(&submit("file"));
     venue.write_payments(&[8, 2, 16]);
     venue.command(&submit("file")).output().unwrap();
-    assert_eq!(venue.paid().await, 7, "known issue: its middle is paid again");
+    assert_eq!(venue.paid().await, 7, "its middle is paid again");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_shorter_version_that_adds_a_line_does_not_finish_a_stopped_run() {
     let venue = Venue::funded().await;
     venue.write_payments(&[1, 2, 4]);
@@ -240,5 +238,44 @@ async fn a_shorter_version_that_adds_a_line_does_not_finish_a_stopped_run() {
     venue.command(&submit("file")).output().unwrap();
     // This is what a gateway that was paused would pass on.
     venue.broker(1, 0).submit(&name, 1, json!([1, 2, 4].map(|it| transfer(10, 11, it)))).await.unwrap();
-    assert_eq!(venue.paid().await, 7, "known issue: the middle line is paid twice");
+    assert_eq!(venue.paid().await, 7, "the middle line is paid twice");
+}
+
+#[tokio::test]
+async fn the_venue_does_not_pay_again_a_brokers_named_file_with_another_first_line() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 4]);
+    venue.run(&submit("file --as 1 --stream day"));
+    venue.write_payments(&[8, 2, 4]);
+    assert!(venue.refusal(&submit("file --stream day")).contains("broker 1's key"));
+}
+
+#[tokio::test]
+async fn a_pipes_last_line_is_remembered_after_many_other_files() {
+    let venue = Venue::funded().await;
+    let mut piped = venue.command(&submit("/dev/stdin --stream day")).stdin(Stdio::piped()).spawn().unwrap();
+    writeln!(piped.stdin.take().unwrap(), "{}\n{}", payment(1, 1), payment(1, 2)).unwrap();
+    assert!(piped.wait().unwrap().success());
+    for amount in 10..20 {
+        venue.write_payments(&[amount, amount + 10]);
+        venue.run(&submit("file"));
+    }
+    venue.write_payments(&[4, 2]);
+    assert_eq!(offered(&venue.refusal(&submit("file"))), "day");
+}
+
+#[tokio::test]
+async fn a_file_of_the_longest_lines_can_be_run_again() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[r#"{"op":"set_feature_level","by":0,"level":2}"#]);
+    venue.run(&submit("file"));
+    let items = Vec::from_iter(
+        (0..256).map(|it| json!({"seller": 2_500_000 + it, "buyer": 2_600_000, "ref": 999_999_999_999_u64})),
+    );
+    let line = json!({"op": "settle", "by": 0, "items": items}).to_string();
+    for count in [2_200, 2_201] {
+        venue.write("file", &vec![&*line; count]);
+        venue.run(&submit("file --stream day --results told"));
+        assert_eq!(String::from_utf8(venue.read("told")).unwrap().lines().count(), count);
+    }
 }
