@@ -150,6 +150,11 @@ const tearBytesMax = 4096
 
 func (p *process) diskFiles() []dataFile { return dataFiles(filepath.Join(p.DataDir, "disk")) }
 
+// filesThatGrow leaves out a log's high-water mark, which is always newer than its entries.
+func (p *process) filesThatGrow() []dataFile {
+	return slices.DeleteFunc(p.diskFiles(), func(file dataFile) bool { return filepath.Base(file.path) == "high-water" })
+}
+
 // flipFourBits is likely to touch a log, a checkpoint and history alike.
 func (p *process) flipFourBits() {
 	files := p.diskFiles()
@@ -159,12 +164,12 @@ func (p *process) flipFourBits() {
 
 // tearNewestFile takes an end away that was synced.
 func (p *process) tearNewestFile() {
-	damageFirst(1, p.diskFiles(), func(file *os.File, size int64) { must(file.Truncate(max(0, size-1-rand.Int64N(tearBytesMax)))) })
+	damageFirst(1, p.filesThatGrow(), func(file *os.File, size int64) { must(file.Truncate(max(0, size-1-rand.Int64N(tearBytesMax)))) })
 }
 
 // endNewestFileInRubbish is a write that a loss of power cut short. Nothing that was synced is lost.
 func (p *process) endNewestFileInRubbish() {
-	damageFirst(1, p.diskFiles(), func(file *os.File, size int64) {
+	damageFirst(1, p.filesThatGrow(), func(file *os.File, size int64) {
 		rubbish := make([]byte, 1+rand.IntN(tearBytesMax))
 		cryptorand.Read(rubbish)
 		_, err := file.WriteAt(rubbish, size)

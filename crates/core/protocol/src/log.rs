@@ -308,7 +308,7 @@ pub enum OutageKind {
     #[display("is in touch with no leader")]
     NoLeader,
     /// So many disks are empty that the whole ones are no majority.
-    #[display("finds too many empty disks for a majority")]
+    #[display("finds too many empty disks, or damaged ones, for a majority")]
     EmptyDisks,
     /// The log is starting cold, and has yet to hear how far the archives and the store have come.
     #[display("must hear how far the archives and the store have come before the log starts")]

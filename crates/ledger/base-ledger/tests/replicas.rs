@@ -303,7 +303,7 @@ fn a_deposed_leader_is_not_confirmed_by_a_life_that_was_outlived() {
 }
 
 #[test]
-fn a_restart_reads_only_the_end_of_a_long_log() {
+fn a_restart_reads_only_the_end_of_a_long_log_before_it_takes_part() {
     let read_to_restart = |slots: u32| {
         let mut cluster = Cluster::new(5, NO_REWRITES);
         for _ in 0..slots {
@@ -317,7 +317,9 @@ fn a_restart_reads_only_the_end_of_a_long_log() {
         cluster.start(0);
         assert!(cluster.world.run_until(TIMEOUT, |world| {
             let report = world.report(replica(0)).unwrap();
-            report.is_ready() && report.metric("final_height") >= height.0
+            let takes_part =
+                report.not_ready.as_ref().is_none_or(|why| why.contains("not checked all its files"));
+            takes_part && report.metric("final_height") >= height.0
         }));
         cluster.disks[0].bytes_read() - before
     };

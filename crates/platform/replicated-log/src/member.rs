@@ -77,6 +77,14 @@ impl Member {
             ..raft::Config::default()
         };
         let log = Log::open(disk, settings)?;
+        if !log.has_its_end() {
+            let (last, synced) = (log.last().index, log.high_water().index);
+            tracing::warn!(
+                last,
+                synced,
+                "the log has lost its end, and proves nothing until it has caught up"
+            );
+        }
         let lives = Lives { newest: log.lives().clone(), ..Lives::default() };
         let storage = RaftStorage::new(log);
         let no_logger = slog::Logger::root(slog::Discard, slog::o!());

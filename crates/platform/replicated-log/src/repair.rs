@@ -1,8 +1,9 @@
 //! Filling holes from peers. A *hole* is an entry that failed its checksum.
 //!
 //! A damaged entry keeps its place, and any peer's entry of the same position replaces it. Nobody can
-//! tell a torn write from a flipped bit in a committed entry by looking, so the log is cut at a hole only
-//! when every peer that the roster awaits has said that it has no such entry.
+//! always tell a torn write from a flipped bit in a committed entry, so the log is cut at a hole only
+//! when every peer that the roster awaits has said that it has no such entry. If the entry is known to have been synced, the
+//! replica may have acknowledged it, so the peers must also be able to do without this disk.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -40,9 +41,17 @@ impl Repair {
 
     /// Looks for damage, and asks about one hole. Says whether it dropped entries: the replica may have acknowledged
     /// those, so it must then recover as after a restart.
-    pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Result<bool, Fatal> {
+    pub fn advance(
+        &mut self,
+        _: &Durable,
+        member: &mut Member,
+        is_dispensable: bool,
+        io: &mut dyn Io,
+    ) -> Result<bool, Fatal> {
         let now = member.now();
-        if self.scrub.due(now) {
+        let takes_part =
+            member.raft.leader_id != raft::INVALID_ID && member.counted().contains(member.raft.id);
+        if self.scrub.due(now) || takes_part && !member.log().is_scrubbed() {
             io.flush();
             member.log_mut().start_scrub(member.raft.raft_log.persisted)?;
         }
@@ -59,6 +68,7 @@ impl Repair {
         let Some(hole) = wanted else { return Ok(false) };
         if member.awaited().iter().all(|peer| self.lacking.contains(&peer))
             && hole.index > member.raft.raft_log.committed
+            && (is_dispensable || !member.log().was_synced(hole.index))
         {
             return truncate_at(member, hole).map(|()| true);
         }

@@ -17,12 +17,16 @@ use crate::{
 const FIRST_TERM: u64 = 1;
 
 /// One replica's files, without consensus.
-pub struct StoppedLog(Log);
+pub struct StoppedLog {
+    log: Log,
+    flaw_at_end: Option<String>,
+}
 
 impl StoppedLog {
     /// Opens a log for reading, which changes nothing on its disk.
-    pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
-        Log::inspect_remains(disk).map(Self)
+    pub fn open(mut disk: Box<dyn Disk>) -> io::Result<Self> {
+        let log = Log::inspect_remains(disk.share())?;
+        Ok(Self { flaw_at_end: flaw_at_end(&log, &mut *disk)?, log })
     }
 
     /// Begins a log on an empty disk, with these committed entries after `pruned`. The disk counts as whole.
@@ -70,24 +74,34 @@ impl StoppedLog {
 
     /// Has a disk count as whole, whatever it holds, as an order to begin does to a running replica.
     pub fn bootstrap(disk: Box<dyn Disk>) -> io::Result<()> {
-        Log::open(disk, &Settings::default())?.mark_whole()
+        Log::open(disk, &Settings::default())?.accept_losses()?.mark_whole()
     }
 
     /// The term and the index of its last entry. Of two logs, the one for which these are greater holds every
     /// committed entry that the other does.
     pub fn last(&self) -> (u64, LogIndex) {
-        (self.0.last().term, LogIndex(self.0.last().index))
+        (self.log.last().term, LogIndex(self.log.last().index))
     }
 
     /// Whether the disk has taken part in its log. One that has not may hold a part of it, but shows nothing by its end.
+    pub fn has_taken_part(&self) -> bool {
+        self.log.was_whole()
+    }
+
+    /// Whether a replica that started on this disk would count towards a cold start.
     pub fn is_whole(&self) -> bool {
-        self.0.is_whole()
+        self.log.is_whole()
+    }
+
+    /// Whether its replica acknowledged nothing beyond its last entry. Damage before that casts no doubt on it.
+    pub fn shows_its_end(&self) -> bool {
+        self.has_taken_part() && self.flaw_at_end.is_none()
     }
 
     /// Whether some replicas are a majority of the voters that this log ends with.
     pub fn is_majority(&self, replicas: impl IntoIterator<Item = NodeId>, founders: &[NodeId]) -> bool {
         let founders = founders.iter().copied().map(peer_of).collect();
-        let voters = self.0.roster_at(u64::MAX).map_or(founders, |roster| roster.voters);
+        let voters = self.log.roster_at(u64::MAX).map_or(founders, |roster| roster.voters);
         replicas.into_iter().map(peer_of).collect::<Peers>().are_most_of(voters)
     }
 
@@ -98,40 +112,49 @@ impl StoppedLog {
 
     /// The last term that it has seen.
     pub fn term(&self) -> u64 {
-        self.0.hard_state().0
+        self.log.hard_state().0
     }
 
     /// The term of an entry, damaged or not, unless that is pruned or beyond the end.
     pub fn term_of(&self, index: LogIndex) -> Option<u64> {
-        self.0.position(index.0).filter(|_| index.0 > self.0.pruned().index).map(|position| position.term)
+        self.log.position(index.0).filter(|_| index.0 > self.log.pruned().index).map(|position| position.term)
     }
 
     /// What its files show to be committed. More may be.
     pub fn committed(&self) -> LogIndex {
-        LogIndex(self.0.committed())
+        LogIndex(self.log.committed())
     }
 
-    /// Reads it all, and says what is damaged. `original` is its disk as it was before it was opened.
-    pub fn find_damage(&mut self, original: &dyn Disk) -> io::Result<Vec<String>> {
-        self.0.scrub()?;
-        let holes = self.0.holes().iter().map(|index| format!("entry {index} is damaged"));
-        let (mut flaws, last): (Vec<_>, _) = (holes.collect(), self.0.last());
-        for name in original.list()? {
-            let Some(file) = Name::parse(&name) else { continue };
-            // If the last file began before the pruned point, its loss leaves a log that seems to end there.
-            if file.first.index > last.index
-                || last == self.0.pruned() && Segment::read(&mut *original.share(), file)?.slots.is_empty()
-            {
-                flaws.push(format!("{name} cannot be read"));
-            }
-        }
-        Ok(flaws)
+    /// Reads it all, and says what is damaged.
+    pub fn find_damage(&mut self) -> io::Result<Vec<String>> {
+        self.log.scrub()?;
+        let holes = self.holes().map(|index| format!("entry {} is damaged", index.0));
+        Ok(holes.chain(self.flaw_at_end.clone()).collect())
+    }
+
+    /// The damaged entries that have been found.
+    pub fn holes(&self) -> impl Iterator<Item = LogIndex> {
+        self.log.holes().iter().copied().map(LogIndex)
     }
 
     /// An entry, committed or not, unless it is pruned, damaged or beyond the end.
     pub fn read(&mut self, index: LogIndex) -> io::Result<Option<Bytes>> {
-        Ok(self.0.read(index.0, index.0, 0)?.pop().map(|entry| entry.payload))
+        Ok(self.log.read(index.0, index.0, 0)?.pop().map(|entry| entry.payload))
     }
+}
+
+/// Why a log may have been longer than it is. `original` is its disk as it was before it was opened.
+fn flaw_at_end(log: &Log, original: &mut dyn Disk) -> io::Result<Option<String>> {
+    let files = original.list()?.into_iter().filter_map(|name| Name::parse(&name));
+    let last_file = files.max_by_key(|file| file.first.index);
+    Ok(match last_file.map(|file| Segment::read(original, file)).transpose()? {
+        Some(file) if file.slots.is_empty() => Some(format!("{} cannot be read", file.name.text())),
+        // They may be a torn write, but the high-water mark may also be missing or behind.
+        Some(file) if file.has_stray_bytes() => {
+            Some(format!("what follows entry {} cannot be read", file.end_index() - 1))
+        }
+        _ => (!log.has_its_end()).then(|| format!("it once reached entry {}", log.high_water().index)),
+    })
 }
 
 #[test]
@@ -144,5 +167,5 @@ fn a_last_file_that_cannot_be_read_is_damage_even_if_its_first_entry_was_pruned(
     let name = disk.list().unwrap().into_iter().find(|name| Name::parse(name).is_some()).unwrap();
     disk.truncate(&name, 1).unwrap();
     let mut log = StoppedLog::open(disk.share()).unwrap();
-    assert_eq!(log.find_damage(&disk).unwrap(), [format!("{name} cannot be read")]);
+    assert_eq!(log.find_damage().unwrap(), [format!("{name} cannot be read")]);
 }

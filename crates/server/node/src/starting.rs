@@ -190,7 +190,13 @@ fn ask(plan: &Plan, id: NodeId, order: Option<&Order>) -> anyhow::Result<Survey>
 fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
     surveys.iter().try_for_each(|(id, survey)| match survey {
         None => writeln!(report, "{id:<13}does not answer"),
-        Some(survey) if !survey.is_whole() => writeln!(report, "{id:<13}has an empty disk"),
+        Some(survey) if !survey.is_whole() => match survey.last.1.0 {
+            0 => writeln!(report, "{id:<13}has an empty disk"),
+            last => writeln!(
+                report,
+                "{id:<13}has a damaged or partly filled disk, whose log ends at entry {last}"
+            ),
+        },
         Some(Survey { last: (term, index), .. }) => {
             writeln!(report, "{id:<13}has a whole disk, whose log ends at entry {}, in term {term}", index.0)
         }

@@ -46,8 +46,6 @@ pub(crate) struct Log {
     pub name: String,
     node: NodeId,
     pub stopped: StoppedLog,
-    /// Whether it was read through, and no damage was found.
-    pub is_intact: bool,
     /// Whether it is as a recovery wrote it. Its sequencer may have run on a copy, so it proves nothing by what it lacks.
     is_seed: bool,
     /// The last entry before it left the history that is kept.
@@ -58,14 +56,7 @@ impl Log {
     pub fn open(folder: &Folder) -> io::Result<Self> {
         let stopped = StoppedLog::open(folder.disk.share())?;
         let is_seed = folder.generation > Some(0) && stopped.is_as_created();
-        Ok(Self {
-            name: folder.name.clone(),
-            node: folder.node,
-            stopped,
-            is_intact: false,
-            is_seed,
-            left_after: None,
-        })
+        Ok(Self { name: folder.name.clone(), node: folder.node, stopped, is_seed, left_after: None })
     }
 
     /// An entry, unless it is pruned, damaged or beyond the end.
@@ -171,7 +162,15 @@ impl Logs {
 
     /// Whether they hold all that was ever committed.
     pub fn are_complete(&self) -> bool {
-        self.elected().is_some() && !self.may_be_old()
+        let is_made_up_for = |best: &Log, hole| {
+            self.logs.iter().any(|Log { stopped, .. }| match stopped.term_of(hole) {
+                // What is pruned is in the backup.
+                None => hole <= stopped.committed(),
+                term => term == best.stopped.term_of(hole) && stopped.holes().all(|own| own != hole),
+            })
+        };
+        self.elected().is_some_and(|best| best.stopped.holes().all(|hole| is_made_up_for(best, hole)))
+            && !self.may_be_old()
     }
 
     /// Whether the history's entry at an index is known to have been committed.
@@ -190,7 +189,9 @@ impl Logs {
     fn committed_in(&self, log: &Log) -> LogIndex {
         let (term, last) = log.stopped.last();
         let mut holders = self.logs.iter().filter(|Log { stopped, left_after, .. }| {
-            left_after.is_none() && stopped.is_whole() && (stopped.last().0, stopped.term()) == (term, term)
+            left_after.is_none()
+                && stopped.has_taken_part()
+                && (stopped.last().0, stopped.term()) == (term, term)
         });
         // They come longest first, and a node counts once however many copies of its folder there are.
         let mut nodes = BTreeSet::new();
@@ -208,7 +209,7 @@ impl Logs {
     }
 
     fn witnesses(&self) -> impl Iterator<Item = &Log> {
-        self.logs.iter().filter(|log| log.is_intact && !log.is_seed && log.stopped.is_whole())
+        self.logs.iter().filter(|log| !log.is_seed && log.stopped.shows_its_end())
     }
 
     /// Whether they make a majority only with a log that lacks committed entries. Nothing tells that from an old copy.
@@ -278,10 +279,33 @@ fn the_end_of_the_log_is_known_only_from_a_majority_of_its_last_voters() {
             )
             .unwrap();
             let stopped = StoppedLog::open(disk.share()).unwrap();
-            Log { name: String::new(), node, stopped, is_intact: true, is_seed: false, left_after: None }
+            Log { name: String::new(), node, stopped, is_seed: false, left_after: None }
         };
         let logs =
             Logs::new(sequencers(5)[surviving].iter().map(open).collect(), topology.founders.clone(), false);
         assert_eq!(logs.end_at(LogIndex(1)), is_known, "{founders} founders, and now {voters}");
+    }
+}
+
+#[test]
+fn a_damaged_entry_casts_no_doubt_on_the_end_of_its_log_but_a_lost_end_does() {
+    let nodes = Vec::from_iter((0..3).map(|index| NodeId { role: Role::Sequencer, index }));
+    for is_cut in [false, true] {
+        let open = |&node: &NodeId| {
+            let mut disk = keelhaul_disk::SimulatedDisk::new();
+            let count = if is_cut && node.index == 0 { 4 } else { 2 };
+            StoppedLog::create(disk.share(), LogIndex(0), vec![vec![1; 1000].into(); count]).unwrap();
+            let file = disk.list().unwrap().pop().unwrap();
+            match node.index {
+                0 if is_cut => disk.truncate(&file, disk.filled_bytes(&file) / 2).unwrap(),
+                0 => disk.flip_bit_in(&file, 8 * 500),
+                _ => {}
+            }
+            let mut stopped = StoppedLog::open(disk.share()).unwrap();
+            assert_eq!(stopped.find_damage().unwrap().is_empty(), node.index > 0);
+            Log { name: String::new(), node, stopped, is_seed: false, left_after: None }
+        };
+        let logs = Logs::new(nodes[..2].iter().map(open).collect(), nodes.clone(), false);
+        assert_eq!((logs.end_at(LogIndex(2)), logs.are_complete()), (!is_cut, !is_cut));
     }
 }

@@ -108,12 +108,11 @@ impl<'a> Survey<'a> {
                 }
                 (None, _) => {
                     let mut log = Log::open(folder).with_context(unreadable)?;
-                    let flaws = log.stopped.find_damage(&*folder.disk).with_context(unreadable)?;
+                    let flaws = log.stopped.find_damage().with_context(unreadable)?;
                     let (last, committed) = (log.stopped.last().1.0, log.stopped.committed().0);
                     let holds =
                         format!("the log up to entry {last}, known to be committed up to {committed}");
                     report.note_flaws(&folder.name, (last > 0 || !flaws.is_empty()).then_some(holds), &flaws);
-                    log.is_intact = flaws.is_empty();
                     logs.push(log);
                 }
             }

@@ -1,11 +1,13 @@
 //! One replica's log on its disk.
 //!
-//! The log is a series of [`segment`] files and its [`metadata`]. Opening it reads the listing and the last file,
+//! The log is a series of [`segment`] files, its [`metadata`] and its [`high_water`] mark. Opening it reads the listing and the last file,
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
 //! Every method that writes has synced by the time it returns, unless the log has been told to [`Log::write_behind`].
 
+mod high_water;
 mod metadata;
 mod mirrored;
+mod scrub;
 mod segment;
 mod tail_cache;
 #[cfg(test)]
@@ -18,10 +20,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_disk::{Disk, OverlayDisk, Worker};
+use keelhaul_disk::{Disk, OverlayDisk};
 use serde::{Deserialize, Serialize};
 
-use self::{metadata::Metadata, tail_cache::TailCache, write_behind::WriteBehind};
+use self::{
+    high_water::HighWater, metadata::Metadata, scrub::Scrubber, tail_cache::TailCache,
+    write_behind::WriteBehind,
+};
 pub use self::{
     segment::{Name, Segment},
     tail_cache::weight,
@@ -58,6 +63,7 @@ pub struct Log {
     handed_over: Option<Position>,
     segment_bytes: u64,
     metadata: Metadata,
+    high_water: HighWater,
     /// The files, by their first indexes.
     segments: BTreeMap<u64, Name>,
     last_index: u64,
@@ -69,10 +75,9 @@ pub struct Log {
     loaded: VecDeque<Segment>,
     /// Entries found damaged and not yet repaired.
     holes: BTreeSet<u64>,
-    /// The first index of the file that was scrubbed last.
-    scrubbed: u64,
-    /// Names a file unless it is sound.
-    scrubber: Worker<Option<Name>>,
+    /// Entries that were found without a header. While one is a hole, it hides the rest of its file.
+    lost_headers: BTreeSet<u64>,
+    scrubber: Scrubber,
 }
 
 impl Log {
@@ -101,12 +106,14 @@ impl Log {
         let metadata = Metadata::load(&mut *disk)?;
         let names = disk.list()?;
         let names = names.iter().filter_map(|name| Name::parse(name));
+        let segments = BTreeMap::from_iter(names.map(|name| (name.first.index, name)));
         Ok(Self {
-            scrubber: Worker::new("log-scrubber", disk.is_simulated()),
+            scrubber: Scrubber::new(&*disk, segments.keys().next_back().copied()),
+            high_water: HighWater::load(&mut *disk)?,
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
-            segments: names.map(|name| (name.first.index, name)).collect(),
+            segments,
             last_index: metadata.pruned.index,
             last_segment_bytes: 0,
             zeros_end: 0,
@@ -115,7 +122,7 @@ impl Log {
             tail_cache: TailCache::new(settings.tail_cache_bytes_max),
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
-            scrubbed: 0,
+            lost_headers: BTreeSet::new(),
         })
     }
 
@@ -183,12 +190,48 @@ impl Log {
         self.metadata.save(&mut self.disk)
     }
 
-    pub fn is_whole(&self) -> bool {
+    /// Whether this disk has ever held all that it had to.
+    pub fn was_whole(&self) -> bool {
         self.metadata.is_whole
+    }
+
+    /// Whether it still does, so that an entry which it lacks is one that it never acknowledged. One that has lost
+    /// synced entries is whole again once it has copied as much from a peer.
+    pub fn is_whole(&self) -> bool {
+        self.was_whole() && self.sound_end() >= self.high_water()
+    }
+
+    /// Where the log would end without the holes that may have to be dropped, and all after them.
+    fn sound_end(&self) -> Position {
+        let first_in_doubt = self.holes.range(self.committed + 1..).next();
+        first_in_doubt.and_then(|hole| self.position(hole - 1)).unwrap_or(self.last())
+    }
+
+    /// Forgets that any lost or damaged entries at its end were synced.
+    pub fn accept_losses(mut self) -> io::Result<Self> {
+        let end = self.sound_end();
+        self.high_water.lower(&mut self.disk, end).map(|()| self)
+    }
+
+    /// The last entry that is known to have been synced here.
+    pub fn high_water(&self) -> Position {
+        self.high_water.position()
+    }
+
+    pub fn has_its_end(&self) -> bool {
+        self.last() >= self.high_water()
+    }
+
+    /// Whether an entry is known not to be a torn write.
+    pub fn was_synced(&self, index: u64) -> bool {
+        self.position(index).is_some_and(|position| position <= self.high_water())
     }
 
     /// Notes that this disk lacks nothing, and so may be a witness after a restart.
     pub fn mark_whole(&mut self) -> io::Result<()> {
+        let last = self.last();
+        self.high_water.lower(&mut self.disk, last)?;
+        self.raise_high_water()?;
         if std::mem::replace(&mut self.metadata.is_whole, true) {
             Ok(())
         } else {
@@ -227,6 +270,13 @@ impl Log {
 
     pub fn holes(&self) -> &BTreeSet<u64> {
         &self.holes
+    }
+
+    /// The last entry that is known not to be readable.
+    pub fn last_damaged(&self) -> Option<u64> {
+        let &hole = self.holes.last()?;
+        let hidden = self.segment_of(hole).filter(|_| self.lost_headers.contains(&hole));
+        Some(hidden.map_or(hole, |name| self.end_of(name) - 1))
     }
 
     pub fn segment_count(&self) -> usize {
@@ -273,6 +323,7 @@ impl Log {
     pub fn append(&mut self, entries: &[Entry], committed: u64) -> io::Result<()> {
         let Some(first) = entries.first().map(|entry| entry.position.index) else { return Ok(()) };
         if first <= self.last_index {
+            self.overrule_after(self.position(first - 1).expect("a pruned entry is never overruled"))?;
             self.truncate(first)?;
         }
         assert_eq!(first, self.last_index + 1, "the log has no gaps");
@@ -282,10 +333,24 @@ impl Log {
             self.append_run(run, committed)?;
         }
         self.committed = self.committed.max(committed.min(self.last_index));
-        Ok(())
+        self.raise_high_water()
     }
 
-    /// Drops this entry and all after it.
+    /// The mark never passes a hole that may be a torn write, as that may have to be dropped with all after it.
+    fn raise_high_water(&mut self) -> io::Result<()> {
+        if self.last_damaged() > Some(self.committed) {
+            return Ok(());
+        }
+        let last = self.last();
+        self.high_water.raise(&mut self.disk, last)
+    }
+
+    /// Notes that to drop the entries after this one is no loss. An earlier loss stays on record.
+    fn overrule_after(&mut self, kept: Position) -> io::Result<()> {
+        if self.has_its_end() { self.high_water.lower(&mut self.disk, kept) } else { Ok(()) }
+    }
+
+    /// Drops this entry and all after it. If any was synced, the log then lacks its end.
     pub fn truncate(&mut self, index: u64) -> io::Result<()> {
         assert!(index > self.committed, "a committed entry is never dropped");
         self.tail_cache.drop_last(self.last_index + 1 - index);
@@ -327,6 +392,7 @@ impl Log {
 
     /// Gives up the whole log, to go on after an entry that a peer has pruned.
     pub fn restart_after(&mut self, pruned: Position, roster: Option<Roster>) -> io::Result<()> {
+        self.overrule_after(pruned)?;
         self.tail_cache.drop_last(u64::MAX);
         self.cut(0)?;
         self.metadata.roster = roster;
@@ -360,37 +426,6 @@ impl Log {
         let name = Name { first, previous, roster, previous_roster };
         self.segments.insert(first.index, name);
         name
-    }
-
-    /// Has the next file read on another thread, and after the last writes the metadata afresh. Entries after `durable`
-    /// may not have reached their file yet.
-    pub fn start_scrub(&mut self, durable: u64) -> io::Result<()> {
-        if self.scrubber.is_busy() {
-            return Ok(());
-        }
-        let Some((&index, &name)) = self.segments.range(self.scrubbed + 1..).next() else {
-            self.scrubbed = 0;
-            return self.metadata.save(&mut self.disk);
-        };
-        self.scrubbed = index;
-        let (end, mut disk) = (self.end_of(name).min(durable + 1), self.disk.share());
-        self.scrubber.start(move || {
-            (!Segment::read(&mut *disk, name).is_ok_and(|segment| segment.is_sound_before(end)))
-                .then_some(name)
-        });
-        Ok(())
-    }
-
-    /// Looks again at a file in which that thread saw something amiss, since it may only have been changing.
-    pub fn finish_scrub(&mut self) -> io::Result<()> {
-        let suspect = self.scrubber.poll().flatten();
-        let suspect = suspect.filter(|&name| self.segment_of(name.first.index) == Some(name));
-        suspect.map_or(Ok(()), |name| self.inspect(name).map(drop))
-    }
-
-    /// Checks every file at once.
-    pub fn scrub(&mut self) -> io::Result<()> {
-        self.segments.clone().into_values().try_for_each(|name| self.inspect(name).map(drop))
     }
 
     /// The index after the last entry that belongs in a file.
@@ -428,6 +463,9 @@ impl Log {
         let start = first.index.max(self.metadata.pruned.index + 1);
         if segment.end_index() < start && start < end {
             return self.replace_segment(Position { index: start, ..first }, name.roster);
+        }
+        if segment.end_index() < end {
+            self.lost_headers.insert(segment.end_index());
         }
         for index in start..end.min(segment.end_index() + 1) {
             match segment.slot(index).and_then(|slot| Some((slot.payload.as_ref()?, slot.has_damaged_header)))
@@ -479,14 +517,16 @@ impl Log {
         Ok(())
     }
 
-    /// Ends the log before `end`, or where its headers give out if that is sooner.
+    /// Ends the log before `end`, or after its last sound header if that is sooner.
     fn cut(&mut self, end: u64) -> io::Result<()> {
         let mut last = None;
         while let Some(name) = self.segment_of(u64::MAX) {
             if name.first.index < end {
                 let segment = Segment::read(&mut self.disk, name)?;
-                if segment.end_index() > name.first.index.max(self.metadata.pruned.index) {
-                    last = Some(segment);
+                let hidden = segment.last_hidden().filter(|hidden| hidden.index < end);
+                let reach = hidden.map_or(segment.end_index(), |hidden| hidden.index + 1);
+                if reach > name.first.index.max(self.metadata.pruned.index) {
+                    last = Some((segment, hidden, reach));
                     break;
                 }
             }
@@ -496,14 +536,23 @@ impl Log {
         // This sync makes the removals durable, before anything is written in their place.
         self.metadata.save(&mut self.disk)?;
         self.loaded.clear();
-        let end =
-            last.as_ref().map_or(self.metadata.pruned.index + 1, |segment| segment.end_index().min(end));
+        let end = last.as_ref().map_or(self.metadata.pruned.index + 1, |&(.., reach)| reach.min(end));
         self.last_index = end - 1;
         self.holes.retain(|&hole| hole < end);
-        let Some(segment) = last else { return Ok(()) };
-        self.committed = self.committed.max(segment.slot(end - 1).map_or(0, |slot| slot.committed));
-        (self.last_segment_bytes, self.zeros_end) = (segment.offset(end), 0);
-        self.disk.truncate(&segment.name.text(), self.last_segment_bytes)?;
+        let Some((segment, hidden, _)) = last else { return Ok(()) };
+        let kept = (segment.name.first.index..end).map_while(|index| segment.slot(index));
+        self.committed = kept.map(|slot| slot.committed).fold(self.committed, u64::max);
+        if let Some(hidden) = hidden {
+            // The file stays as it is, and the next entry goes into another.
+            self.last_segment_bytes = u64::MAX;
+            // What was committed is no torn write that may be dropped, though the mark may not have got so far.
+            let committed = self.position(hidden.committed).unwrap_or_default();
+            self.high_water.raise(&mut self.disk, committed)?;
+            HighWater::sync(&mut self.disk)?;
+        } else {
+            (self.last_segment_bytes, self.zeros_end) = (segment.offset(end), 0);
+            self.disk.truncate(&segment.name.text(), self.last_segment_bytes)?;
+        }
         self.disk.sync(&segment.name.text())?;
         self.inspect(segment.name).map(drop)
     }

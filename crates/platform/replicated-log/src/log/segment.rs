@@ -83,8 +83,15 @@ pub struct Segment {
     pub slots: Vec<Slot>,
     /// Where the entry after the last slot belongs.
     pub end_offset: u64,
-    /// How far beyond that the last byte lies that is not zero.
-    stray_bytes: usize,
+    /// What lies beyond that, up to the last byte that is not zero.
+    stray: Bytes,
+}
+
+/// A sound header beyond a lost one. A payload can look like a header, so this is only a reason to ask peers.
+#[derive(Clone, Copy, Debug)]
+pub struct Hidden {
+    pub index: u64,
+    pub committed: u64,
 }
 
 impl Segment {
@@ -105,7 +112,23 @@ impl Segment {
         }
         let tail = bytes.get(offset..).unwrap_or_default();
         let stray_bytes = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        Ok(Self { name, slots, end_offset: offset as u64, stray_bytes })
+        Ok(Self { name, slots, end_offset: offset as u64, stray: bytes.slice_ref(&tail[..stray_bytes]) })
+    }
+
+    pub fn has_stray_bytes(&self) -> bool {
+        !self.stray.is_empty()
+    }
+
+    /// Searches the stray bytes for the last entry that they hold.
+    pub fn last_hidden(&self) -> Option<Hidden> {
+        // A header may end in zeros.
+        let bytes = [&self.stray[..], &[0; HEADER_BYTES]].concat();
+        let found = (0..self.stray.len()).filter_map(|offset| {
+            let ([index, committed, _, _], _) = mirrored::parse(&bytes[offset..offset + HEADER_BYTES])?;
+            let entries_before = index.checked_sub(self.end_index())?;
+            (entries_before <= (offset / HEADER_BYTES) as u64).then_some(Hidden { index, committed })
+        });
+        found.max_by_key(|hidden| hidden.index)
     }
 
     /// The index after the last slot.
@@ -116,7 +139,7 @@ impl Segment {
     /// Whether it has every entry before `end`, and nothing needs mending.
     pub fn is_sound_before(&self, end: u64) -> bool {
         let is_sound = |slot: &Slot| slot.payload.is_some() && !slot.has_damaged_header;
-        self.stray_bytes == 0
+        self.stray.is_empty()
             && (self.name.first.index..end).all(|index| self.slot(index).is_some_and(is_sound))
     }
 
@@ -131,10 +154,10 @@ impl Segment {
 
     /// Restores the zeros after the last slot, which must be the file's last entry.
     pub fn clear_tail(&self, disk: &mut dyn Disk) -> io::Result<()> {
-        if self.stray_bytes == 0 {
+        if self.stray.is_empty() {
             return Ok(());
         }
-        disk.write(&self.name.text(), self.end_offset, &vec![0; self.stray_bytes])?;
+        disk.write(&self.name.text(), self.end_offset, &vec![0; self.stray.len()])?;
         disk.sync(&self.name.text())
     }
 

@@ -91,6 +91,18 @@ impl WriteBehind {
         Ok(true)
     }
 
+    /// Writes a small file anew, in place of any such write that is still queued. That one would keep the syncs around it
+    /// from being made as one.
+    pub fn overwrite(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if let Some(place) = self.queued.iter().rposition(|(other, _)| other == name)
+            && let (_, Change::Write(_, earlier)) = &self.queued[place]
+        {
+            self.queued_bytes -= earlier.len();
+            self.queued.remove(place);
+        }
+        self.write(name, 0, bytes)
+    }
+
     fn take_queue(&mut self) -> Vec<(String, Change)> {
         self.queued_bytes = 0;
         mem::take(&mut self.queued)

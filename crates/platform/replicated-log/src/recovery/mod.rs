@@ -76,6 +76,15 @@ impl Recovery {
         !(voters - empty).are_most_of(voters) && !self.target.is_covered
     }
 
+    /// Whether the peers hold every committed entry that this disk ever did.
+    pub fn is_dispensable(&self, member: &Member) -> bool {
+        let whole = self.peers.iter().filter(|(_, state)| state.stage >= Stage::Whole).map(|(&peer, _)| peer);
+        self.target.is_covered
+            || self.target.warm().is_some()
+            || whole.collect::<Peers>().are_most_of(self.roster(member).voters)
+            || self.peers.values().any(|it| it.stage >= Stage::Whole && it.last >= member.log().high_water())
+    }
+
     /// A stranger that is still awaited, and the index at which its log differs.
     pub fn stranger(&self, member: &Member) -> Option<(Peer, u64)> {
         member.awaited().iter().find_map(|peer| Some((peer, self.strangers.get(&peer)?.1)))
@@ -190,7 +199,7 @@ impl Recovery {
 fn holds(member: &Member, target: Option<Position>) -> bool {
     let log = member.log();
     target.is_some_and(|target| log.last() >= target)
-        && log.holes().last().is_none_or(|&hole| hole <= member.committed())
+        && log.last_damaged().is_none_or(|hole| hole <= member.committed())
 }
 
 fn adopt_term(member: &mut Member, term: u64) {

@@ -251,6 +251,6 @@ fn a_stopped_log_shows_its_end_and_its_damage_whatever_files_before_the_last_are
         lost.iter().for_each(|name| disk.remove(name).unwrap());
         let mut log = StoppedLog::open(disk.share()).unwrap();
         assert_eq!((log.last(), log.committed()), end);
-        assert!(!log.find_damage(disk).unwrap().is_empty());
+        assert!(!log.find_damage().unwrap().is_empty());
     }
 }

@@ -7,6 +7,7 @@ mod distance;
 mod failover;
 mod forks;
 mod host;
+mod lost_ends;
 mod operator;
 mod restarts;
 mod roster_storms;

@@ -121,9 +121,12 @@ fn a_majority_of_whole_disks_resumes_even_with_a_torn_entry_and_takes_the_others
     assert_eq!(operator::resume(&cluster.survey()), Ok(Vec::new()));
     let [torn, _, gone] = cluster.ranks();
     cluster.isolate(&[torn]);
+    let mut disk = cluster.disks[torn].clone();
+    let mark = disk.read("high-water", 0, usize::MAX).unwrap();
     cluster.load_for(20);
     cluster.all().for_each(|index| cluster.world.kill(node(index)));
-    let mut disk = cluster.disks[torn].clone();
+    // A torn write was never synced, so the mark has not passed it.
+    disk.write("high-water", 0, &mark).unwrap();
     let last_file = disk.list().unwrap().pop().unwrap();
     disk.truncate(&last_file, disk.filled_bytes(&last_file) - 1).unwrap();
     cluster.world.heal();

@@ -134,7 +134,7 @@ fn is_unused(path: &Path) -> io::Result<bool> {
         Role::Sequencer | Role::Ledger => {
             (files == ["head-1"] || files == ["head-0", "head-1"]) && {
                 let log = StoppedLog::open(Box::new(FileDisk::inspect(&disk)?));
-                log.is_ok_and(|log| !log.is_whole() && log.term() == 0)
+                log.is_ok_and(|log| !log.has_taken_part() && log.term() == 0)
             }
         }
         _ => files.is_empty(),

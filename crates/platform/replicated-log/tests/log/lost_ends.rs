@@ -1,0 +1,132 @@
+//! A log that has lost synced entries proves nothing by lacking them.
+
+use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_replicated_log::{Settings, StoppedLog, operator};
+
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    EarlySector,
+    FlippedBit,
+    Zeroed,
+    Rubbish,
+    CutShort,
+    Gone,
+}
+
+const AT_THE_END: [Damage; 5] =
+    [Damage::FlippedBit, Damage::Zeroed, Damage::Rubbish, Damage::CutShort, Damage::Gone];
+
+fn last_file(disk: &SimulatedDisk) -> String {
+    disk.list().unwrap().into_iter().rfind(|name| name.starts_with("log-")).unwrap()
+}
+
+/// Commits some more, stops every replica, and damages one's last file.
+fn stop_and_damage(cluster: &mut Cluster, victim: usize, damage: Damage) {
+    let mut disk = cluster.disks[victim].clone();
+    let name = last_file(&disk);
+    let start = disk.filled_bytes(&name);
+    assert!(cluster.load_for(20) < 20);
+    cluster.all().for_each(|index| cluster.world.kill(node(index)));
+    assert_eq!(last_file(&disk), name);
+    let end = disk.filled_bytes(&name);
+    match damage {
+        Damage::EarlySector => disk.write(&name, 1024, &[0; 512]).unwrap(),
+        Damage::FlippedBit => disk.flip_bit_in(&name, 8 * end - 1),
+        Damage::Zeroed => disk.write(&name, start, &vec![0; (end - start) as usize]).unwrap(),
+        Damage::Rubbish => disk.write(&name, start, &vec![7; (end - start) as usize]).unwrap(),
+        Damage::CutShort => disk.truncate(&name, start).unwrap(),
+        Damage::Gone => disk.remove(&name).unwrap(),
+    }
+}
+
+/// The last entries were only on the leader's disk and the damaged one. All but the leader start again.
+fn without_the_leader(damage: Damage) -> (Cluster, usize) {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    let [leader, damaged, lagging] = cluster.ranks();
+    cluster.world.kill(node(lagging));
+    stop_and_damage(&mut cluster, damaged, damage);
+    [damaged, lagging].into_iter().for_each(|index| cluster.start(index));
+    cluster.assert_stands_still();
+    (cluster, leader)
+}
+
+#[test]
+fn entries_beyond_a_bad_sector_survive_the_loss_of_their_only_other_copy() {
+    for is_replaced in [false, true] {
+        let (mut cluster, leader) = without_the_leader(Damage::EarlySector);
+        if is_replaced {
+            cluster.restart_empty(leader);
+        } else {
+            let orders = operator::resume(&cluster.survey()).unwrap();
+            cluster.give(orders);
+        }
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_log_with_a_damaged_end_makes_no_majority_with_one_that_lagged() {
+    for damage in AT_THE_END {
+        let (mut cluster, leader) = without_the_leader(damage);
+        assert!(operator::resume(&cluster.survey()).is_err(), "{damage:?}");
+        let true_disk = cluster.disks[leader].snapshot();
+        cluster.restart_empty(leader);
+        cluster.assert_stands_still();
+
+        cluster.disks[leader].restore(&true_disk);
+        cluster.start(leader);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_log_that_has_copied_its_end_back_is_whole_again() {
+    for damage in AT_THE_END {
+        let mut cluster = Cluster::with_roster(3, 0, 100);
+        cluster.settings.segment_bytes = 1 << 20;
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.settle();
+        let [leader, damaged, gone] = cluster.ranks();
+        cluster.world.kill(node(gone));
+        cluster.until("it is excused", |cluster| cluster.metric(damaged, "log_excused_voters") == 1);
+        stop_and_damage(&mut cluster, damaged, damage);
+        [leader, damaged].into_iter().for_each(|index| cluster.start(index));
+        cluster.settle();
+    }
+}
+
+#[test]
+fn a_stopped_log_does_not_show_an_end_that_it_has_lost() {
+    for damage in AT_THE_END {
+        let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+        stop_and_damage(&mut cluster, 0, damage);
+        let [mut damaged, sound] =
+            [0, 1].map(|index| StoppedLog::open(cluster.disks[index].share()).unwrap());
+        assert!(sound.shows_its_end() && !damaged.find_damage().unwrap().is_empty(), "{damage:?}");
+        assert_eq!(damaged.shows_its_end(), matches!(damage, Damage::FlippedBit), "{damage:?}");
+    }
+}
+
+#[test]
+fn a_replica_is_healthy_only_once_it_has_an_old_file_back() {
+    for is_gone in [false, true] {
+        let mut cluster =
+            Cluster::with_settings(3, 0, Settings { segment_bytes: 4096, ..Settings::default() });
+        cluster.load_for(2500);
+        cluster.world.kill(node(0));
+        let mut disk = cluster.disks[0].clone();
+        let name = disk.list().unwrap().into_iter().nth_back(3).unwrap();
+        if is_gone { disk.remove(&name) } else { disk.write(&name, 1024, &[0; 512]) }.unwrap();
+        cluster.start(0);
+        // Nothing reads its old entries, so it does not come upon the hole.
+        let committed = cluster.committed();
+        cluster.world.call(node(0), |host: &mut Host, _| host.checked = committed);
+        cluster.until("it is healthy", |cluster| cluster.world.report(node(0)).unwrap().is_ready());
+        assert_eq!(StoppedLog::open(disk.share()).unwrap().find_damage().unwrap(), [""; 0]);
+    }
+}
