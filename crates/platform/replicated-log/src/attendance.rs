@@ -151,7 +151,7 @@ impl Attendance {
                 Standing::Counted if is_gone => Standing::Suspended,
                 Standing::Learner if is_gone => Standing::Outside,
                 Standing::Learner if keeps_up => Standing::Counted,
-                Standing::Outside if keeps_up => Standing::Learner,
+                Standing::Outside if is_listed && keeps_up => Standing::Learner,
                 Standing::Excused | Standing::Counted | Standing::Learner | Standing::Outside => return None,
             })
         };

@@ -332,3 +332,15 @@ fn a_disk_from_when_its_replica_was_alone_does_not_go_on_alone() {
     cluster.world.heal();
     cluster.settle();
 }
+
+#[test]
+fn the_roster_comes_to_rest_while_those_that_have_left_still_run() {
+    let mut cluster = Cluster::with_roster(5, 0, EXCUSE_MS);
+    cluster.resize(3);
+    cluster.until("two have left", |cluster| cluster.metric(0, "log_voters") == 3);
+    let [first, second] = [(); 2].map(|()| {
+        cluster.world.run_for(std::time::Duration::from_secs(1));
+        cluster.committed()
+    });
+    assert_eq!(first, second);
+}
