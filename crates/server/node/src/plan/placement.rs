@@ -39,11 +39,15 @@ pub fn place(
         (own.clone().filter(|node| node.1 == role).count(), own.count())
     };
 
-    // A venue keeps its number of each, so those of a site that is taken off the list go to the others.
+    // A venue keeps its number of each, so those of a site that is taken off the list go to the others. But `auto` never
+    // chose more than three, so beyond those it only fills a site that has none. The number of archives is fixed.
     for role in VOTING_ROLES {
         let wanted = if placed.is_empty() { VOTING_SITES } else { count(&placed, role, None) };
-        for _ in count(nodes, role, None)..wanted {
-            let host = free_hosts.iter().min_by_key(|host| {
+        for present in count(nodes, role, None)..wanted {
+            let has_room = |host: &&String| {
+                present < VOTING_SITES || role == Role::Archive || count(nodes, role, sites.of(host)) == 0
+            };
+            let host = free_hosts.iter().filter(has_room).min_by_key(|host| {
                 (
                     count(nodes, role, sites.of(host)),
                     load(nodes, host, role).0,
@@ -71,4 +75,19 @@ pub fn place(
         }
     }
     Ok(())
+}
+
+#[test]
+fn added_replicas_that_are_taken_off_the_list_are_not_replaced_but_that_of_an_auto_machine_is() {
+    let before =
+        ["east-1", "west-1", "far-1", "east-9", "west-9"].map(|host| (host.to_owned(), Role::Sequencer));
+    for (far, named, expected) in [("far-1", &before[..0], 3), ("far-2", &before[3..], 5)] {
+        let (mut nodes, mut sites) = (named.to_vec(), Sites::default());
+        let free_hosts = ["east-1", "west-1", far].map(String::from);
+        for host in free_hosts.iter().chain(named.iter().map(|(host, _)| host)) {
+            sites.add(host, host.split('-').next().unwrap()).unwrap();
+        }
+        place(&mut nodes, &sites, &free_hosts, before.iter().cloned()).unwrap();
+        assert_eq!(nodes.iter().filter(|(_, role)| *role == Role::Sequencer).count(), expected);
+    }
 }
