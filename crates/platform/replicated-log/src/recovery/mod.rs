@@ -5,8 +5,10 @@
 //!
 //! A peer whose [`fingerprint`] shows another history is a *stranger*. Its answers count for nothing, so nothing is copied
 //! from it, and no cold start goes ahead until its disk is changed or an operator says to go on without it.
+//! A log that cannot be compared may still be [`outvoted`], and is then a stranger to all.
 
 mod fingerprint;
+mod outvoted;
 pub mod server;
 mod target;
 
@@ -15,7 +17,7 @@ use std::{collections::BTreeMap, time::Duration};
 use keelhaul_protocol::{Fatal, Io};
 
 pub use self::fingerprint::Fingerprint;
-use self::target::Target;
+use self::{outvoted::Outvoted, target::Target};
 use crate::{
     lives::Lives,
     log::Position,
@@ -34,6 +36,7 @@ pub struct Recovery {
     fingerprint: Option<Fingerprint>,
     /// The incarnations that have shown another history, and at which index. None of them is in `peers`.
     strangers: BTreeMap<Peer, (Incarnation, u64)>,
+    outvoted: Outvoted,
     /// Our log is known to match the source's up to this index.
     copied: u64,
     /// The peer whose log is being copied.
@@ -58,13 +61,14 @@ impl Recovery {
 
     /// Whether the replica may join a majority that is at work.
     pub fn may_join(&self, _: &Durable, member: &Member) -> bool {
-        holds(member, self.target.warm())
+        self.foreign_at().is_none() && holds(member, self.target.warm())
     }
 
     /// Whether it may join in a cold start, as far as its peers can tell.
     pub fn may_start_cold(&self, member: &Member) -> bool {
         (member.log().is_whole() || self.target.is_covered)
             && self.target.warm().is_none()
+            && self.foreign_at().is_none()
             && holds(member, self.target.cold)
     }
 
@@ -87,7 +91,13 @@ impl Recovery {
 
     /// A stranger that is still awaited, and the index at which its log differs.
     pub fn stranger(&self, member: &Member) -> Option<(Peer, u64)> {
-        member.awaited().iter().find_map(|peer| Some((peer, self.strangers.get(&peer)?.1)))
+        let awaited = || member.awaited().iter().find_map(|peer| Some((peer, self.strangers.get(&peer)?.1)));
+        self.outvoted.verdict.or_else(awaited)
+    }
+
+    /// An entry of this log that a majority at work has shown to be of another history.
+    pub fn foreign_at(&self) -> Option<u64> {
+        self.outvoted.verdict.map(|(_, index)| index)
     }
 
     pub fn is_stranger(&self, peer: Peer) -> bool {
@@ -134,7 +144,10 @@ impl Recovery {
         if self.strangers.get(&from).is_some_and(|&(incarnation, _)| incarnation == state.incarnation) {
             return Ok(());
         }
-        if let Some(index) = state.contradiction.or(state.fingerprint.contradiction(member)?) {
+        self.outvoted.on_answer(member, from, &state);
+        if let Some(index) =
+            state.contradiction.or(state.fingerprint.contradiction(member)?).or(self.foreign_at())
+        {
             self.strangers.insert(from, (state.incarnation, index));
             self.peers.remove(&from);
             return Ok(());
@@ -142,7 +155,9 @@ impl Recovery {
         self.strangers.remove(&from);
         member.lives.learn_from(lives);
         if member.lives.is_outlived(from, lives.own) {
-            member.send(from, &PeerMessage::Outlived, io);
+            if !self.outvoted.may_be_by(member, from) {
+                member.send(from, &PeerMessage::Outlived, io);
+            }
             return Ok(());
         }
         self.peers.insert(from, state);

@@ -49,6 +49,7 @@ impl RecoveryServer {
         member: &Member,
         incarnation: Incarnation,
         stage: Stage,
+        foreign_at: Option<u64>,
         io: &mut dyn Io,
     ) -> Result<(), Fatal> {
         let last = member.log().last();
@@ -57,7 +58,7 @@ impl RecoveryServer {
             let marker =
                 self.marker(member, peer, request.incarnation).filter(|marker| marker.index <= committed);
             let (fingerprint, contradiction) =
-                (Fingerprint::of(member)?, request.fingerprint.contradiction(member)?);
+                (Fingerprint::of(member)?, request.fingerprint.contradiction(member)?.or(foreign_at));
             let state = LogState {
                 incarnation,
                 stage,

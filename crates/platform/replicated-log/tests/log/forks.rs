@@ -13,6 +13,10 @@ use crate::{
 
 /// A stopped cluster whose first disk is of a history that was made after all disks had been put back.
 fn with_one_forked_disk(forked_ms: u64, forked_starts: usize) -> Cluster {
+    fork(forked_ms, forked_starts, false)
+}
+
+fn fork(forked_ms: u64, forked_starts: usize, is_pruned: bool) -> Cluster {
     let mut cluster = Cluster::new(3, 0);
     let stop = |cluster: &mut Cluster| cluster.all().for_each(|index| cluster.cut_power(index));
     let run = |cluster: &mut Cluster, duration_ms| {
@@ -24,6 +28,11 @@ fn with_one_forked_disk(forked_ms: u64, forked_starts: usize) -> Cluster {
     stop(&mut cluster);
     let old_disks: Vec<_> = cluster.disks.iter().map(|disk| disk.snapshot()).collect();
     (0..forked_starts).for_each(|_| run(&mut cluster, forked_ms));
+    if is_pruned {
+        cluster.start(0);
+        cluster.prune(0, LogIndex(cluster.committed().0 - 10));
+        cluster.world.kill(node(0));
+    }
     let forked = cluster.disks[0].snapshot();
     cluster.history.take();
     cluster.disks.iter().zip(&old_disks).for_each(|(disk, old)| disk.restore(old));
@@ -72,11 +81,15 @@ fn a_cold_start_with_a_disk_of_another_history_changes_no_log_and_waits_until_th
 /// If that history has had more starts, its disk knows of newer lives than those that are at work.
 #[test]
 fn a_disk_of_another_history_does_not_join_a_working_majority_or_unseat_it() {
-    [1, 5].into_iter().for_each(start_forked_beside_a_majority);
+    [1, 5].into_iter().for_each(|starts| start_forked_beside_a_majority(with_one_forked_disk(10, starts)));
 }
 
-fn start_forked_beside_a_majority(forked_starts: usize) {
-    let mut cluster = with_one_forked_disk(10, forked_starts);
+#[test]
+fn a_disk_of_another_history_that_has_pruned_all_that_could_be_compared_does_not_join_a_majority() {
+    [1, 5].into_iter().for_each(|starts| start_forked_beside_a_majority(fork(3000, starts, true)));
+}
+
+fn start_forked_beside_a_majority(mut cluster: Cluster) {
     let forked = cluster.disks[0].snapshot();
     cluster.disks[0].wipe();
     cluster.all().for_each(|index| cluster.start(index));
