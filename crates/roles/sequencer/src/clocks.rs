@@ -13,7 +13,7 @@ use std::{cmp::Reverse, collections::BTreeMap, io, time::Duration};
 
 use keelhaul_disk::{Disk, Worker, or_missing, record};
 use keelhaul_protocol::{
-    Io, NodeId, Role, Time, Timestamp, Topology,
+    Io, NodeId, Time, Timestamp,
     clocks::{ClockDoubt, ClockReading, Skew},
     log::LogMessage,
     timing::{LEASE_RENEWAL_PERIOD, Periodic, log_limited},
@@ -98,6 +98,7 @@ impl Span {
 
 /// Each `Time` here is an uptime, and each `Duration` that is a time counts from 1970.
 pub struct Clocks {
+    /// The other voters of the log.
     peers: Vec<NodeId>,
     /// The time, if it `is_kept`. Otherwise the last time that is known to have been reached, if any is.
     reckoning: Option<Duration>,
@@ -128,9 +129,9 @@ pub struct Clocks {
 }
 
 impl Clocks {
-    pub fn new(id: NodeId, topology: &Topology, mut disk: Box<dyn Disk>) -> io::Result<Self> {
+    pub fn new(mut disk: Box<dyn Disk>) -> io::Result<Self> {
         Ok(Self {
-            peers: Self::peers_of(id, topology),
+            peers: Vec::new(),
             reckoning: load(&mut *disk, FILE)?.map(|bytes| Duration::from_millis(u64::from_le_bytes(bytes))),
             is_kept: false,
             now: Time::ZERO,
@@ -151,12 +152,9 @@ impl Clocks {
         })
     }
 
-    fn peers_of(id: NodeId, topology: &Topology) -> Vec<NodeId> {
-        topology.of(Role::Sequencer).filter(|&peer| peer != id).collect()
-    }
-
-    pub fn reconfigure(&mut self, id: NodeId, topology: &Topology) {
-        self.peers = Self::peers_of(id, topology);
+    pub fn follow_roster(&mut self, other_voters: impl Iterator<Item = NodeId>) {
+        self.peers.clear();
+        self.peers.extend(other_voters);
         self.answers.retain(|peer, _| self.peers.contains(peer));
     }
 

@@ -75,7 +75,7 @@ impl Sequencer {
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
         let disk_watch = DiskWatch::new(&*disk);
-        let clocks = Clocks::new(id, topology, disk.share())?;
+        let clocks = Clocks::new(disk.share())?;
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
@@ -287,6 +287,7 @@ impl Node for Sequencer {
         self.track_leadership(io.now())?;
         let grace = if self.leadership.is_some() { self.clocks.stamp_wait_max() } else { Duration::ZERO };
         self.inbox.expire(io.now(), grace);
+        self.clocks.follow_roster(self.replica.other_voters());
         self.clocks.advance(self.leadership.is_some(), io);
         if let Some(leadership) = &mut self.leadership {
             leadership.announce(self.replica.formats(), &mut self.replica);
@@ -318,7 +319,6 @@ impl Node for Sequencer {
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
         self.replica.reconfigure(topology);
-        self.clocks.reconfigure(self.id, topology);
     }
 
     fn check_invariants(&self) {

@@ -956,3 +956,16 @@ fn two_clocks_that_are_wrong_one_after_the_other_make_no_majority() {
         assert_eq!(clocks_ahead, 0, "the two made a majority");
     }
 }
+
+#[test]
+fn newcomers_that_have_not_started_are_not_needed_to_tell_the_time() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let mut grown =
+        Topology { founders: scene.topology.of(Role::Sequencer).collect(), ..scene.topology.clone() };
+    grown.nodes.extend([3, 4].map(|index| NodeId { role: Role::Sequencer, index }));
+    scene.world.reconfigure(&grown);
+    scene.world.kill(leader);
+    scene.wait(5_000);
+    assert!(scene.commit(0));
+}

@@ -1,0 +1,14 @@
+# A sequencer that is listed but not started costs a spare
+
+**Found by** an independent test of the replicated log, by a model.
+
+**How it showed.** With five listed and three running, the loss of one stopped trading, though the log had a quorum and its leader was healthy.
+
+**Cause.** A stamp needed the clocks of most *listed* sequencers, and nothing is appended without one.
+
+**Fix.** The clocks take their peers, and so their quorum, from the voters of the log's roster in every turn. That costs nothing.
+
+**Test.** `newcomers_that_have_not_started_are_not_needed_to_tell_the_time`.
+
+**What remains.** A census still needs answers from most of the listed replicas, since an old disk's roster may be from a time when there were far fewer. So if those two both restart, they wait for a newcomer or for `resume`.
+The gateway's brake for full disks also goes by the list, as it knows no roster.
