@@ -8,7 +8,7 @@ use std::time::Duration;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
     log::{LogIndex, LogMessage, Outage, OutageKind, SequencerStatus},
-    timing::{FAILOVER_MAX, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
+    timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
 };
 use tracing::info;
 
@@ -51,6 +51,10 @@ pub(crate) struct Sequencers {
     #[default(Periodic::new(SEQUENCER_STATUS_PERIOD))]
     ping_timer: Periodic,
     pub leader: Option<Leader>,
+    /// The uptime at the last ping that a sequencer answered under the lease.
+    leased_at: Option<Time>,
+    /// The time and the uptime of the last ping. Only the uptime runs on while the machine is suspended.
+    pinged_at: (Time, Time),
 }
 
 impl Sequencers {
@@ -74,6 +78,7 @@ impl Sequencers {
     pub fn ping(&mut self, io: &mut dyn Io) -> Time {
         let now = io.now();
         if self.ping_timer.due(now) {
+            self.pinged_at = (now, io.uptime());
             for link in &mut self.links {
                 link.unanswered_since.get_or_insert(now);
                 io.send(link.sequencer, LogMessage::Ping(now, io.uptime()).into());
@@ -83,11 +88,20 @@ impl Sequencers {
     }
 
     pub fn on_pong(&mut self, from: NodeId, sent: Time, status: SequencerStatus, now: Time) {
+        if status.outage.as_ref().is_none_or(|it| it.kind != OutageKind::NoLease && !it.kind.is_lasting()) {
+            self.leased_at =
+                self.leased_at.max(Some((sent + self.pinged_at.1).saturating_sub(self.pinged_at.0)));
+        }
         let Some(link) = self.links.iter_mut().find(|link| link.sequencer == from) else { return };
         link.status = Some(status);
         link.unanswered_since = None;
         link.round_trips.rotate_right(1);
         link.round_trips[0] = now.saturating_sub(sent);
+    }
+
+    /// Whether no recovery can have ended yet. One waits out the lease, and then a call's deadline.
+    pub fn had_lease_lately(&self, io: &dyn Io) -> bool {
+        self.leased_at.is_some_and(|at| io.uptime() < at + GATEWAY_CALL_TIMEOUT)
     }
 
     /// Learns who leads. True if that is news.

@@ -27,7 +27,10 @@ impl<Ticket> Gateway<Ticket> {
                 if matches!(job.task, Task::Expiry(_)) { job.unless_in_doubt(failure) } else { failure };
             return self.fail(job.ticket, failure);
         };
-        if !self.cluster.has_resolver(io.now()) || self.cluster.doubt(io.now()).is_some() {
+        if !self.cluster.has_resolver(io.now())
+            || self.cluster.doubt(io.now()).is_some()
+            || !self.cluster.sequencers.had_lease_lately(io)
+        {
             return self.fail(job.ticket, without_lookup(failure));
         }
         let Some(permit) = self.duplicate_lookups.begin(submission) else {
@@ -82,7 +85,7 @@ impl<Ticket> Gateway<Ticket> {
             (Original::Same { first, outcomes, reasons }, Task::Submit { original_results, .. }) => {
                 original_results.results.extend(numbered(*first, outcomes.iter()));
                 original_results.reasons.extend(reasons);
-                self.replay(job);
+                self.replay(job, io);
             }
             (Original::Different, _) => self.fail(job.ticket, duplicates::conflict(precedent)),
             _ => self.search_for_original(job, precedent, through, io),
@@ -129,7 +132,7 @@ impl<Ticket> Gateway<Ticket> {
                 self.duplicate_lookups.end(search.permit);
                 // What is left of a request on a stream is new.
                 if submission.transactions.is_empty() {
-                    self.replay(job)
+                    self.replay(job, io)
                 } else {
                     self.admit(job, io.now(), io)
                 }
@@ -150,7 +153,11 @@ impl<Ticket> Gateway<Ticket> {
         self.fail(job.ticket, failure);
     }
 
-    fn replay(&mut self, job: Job<Ticket>) {
+    fn replay(&mut self, job: Job<Ticket>, io: &dyn Io) {
+        // This may be the broker's first acknowledgement, of a request that a successor did not keep.
+        if !self.cluster.sequencers.had_lease_lately(io) {
+            return self.fail(job.ticket, outcome_unknown());
+        }
         let Task::Submit { original_results: Found { results, reasons }, .. } = job.task else {
             panic!("only a submission can be a duplicate")
         };

@@ -34,6 +34,7 @@ pub struct Model {
     pub leader: Option<(u64, u16)>,
     /// Whether the majority is lost just after the next bundle is committed.
     pub is_doomed: bool,
+    pub lacks_lease: bool,
     pub rate: u64,
     /// By how much the work takes longer than the resolvers report, as when machines are shared.
     pub slowdown: f64,
@@ -102,6 +103,7 @@ impl Model {
             term: self.leader.map_or(0, |(term, _)| term),
             leader: self.leader.map(|(_, index)| NodeId { role: Role::Sequencer, index }),
             committed: self.registry.position().index,
+            outage: self.lacks_lease.then(|| keelhaul_protocol::log::OutageKind::NoLease.into()),
             ..SequencerStatus::default()
         }
     }

@@ -80,6 +80,18 @@ fn a_repeat_that_cannot_be_looked_up_is_not_refused_for_the_backlog() {
 }
 
 #[test]
+fn a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().leader = None;
+    for (lacks_lease, expected) in [(true, Err((Code::Unavailable, None))), (false, Ok(vec![1]))] {
+        scene.model.borrow_mut().lacks_lease = lacks_lease;
+        scene.world.run_for(ms(5_000));
+        assert_eq!(submit(scene, 0, 1, &[10]), expected);
+    }
+}
+
+#[test]
 fn a_halted_venue_takes_nothing_and_still_answers_repeats() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10]).unwrap();

@@ -293,6 +293,8 @@ impl Io for Fenced<'_> {
             match &mut message {
                 Message::Log(LogMessage::Pong(_, status)) => {
                     (status.leader, status.head) = (None, None);
+                    // A gateway gives no repeats on this word, so a passing outage must not hide it.
+                    status.outage.take_if(|outage| !outage.kind.is_lasting());
                     status.outage.get_or_insert(OutageKind::NoLease.into());
                 }
                 Message::Log(LogMessage::AskWitness | LogMessage::Time(..)) | Message::Room(_) => {}

@@ -1,0 +1,18 @@
+# After a take-over, the old venue acknowledges resends of payments that were not kept
+
+**Found by** an independent test of recovery, by a model.
+
+**How it showed.** A broker missed an answer from a site that was cut off. After `recover --take-over` had ended elsewhere, it sent the request again, and the old gateway answered with its results.
+
+**Cause.** Only sequencers were fenced. A gateway answers a repeat from a resolver and an archive, after any refusal.
+
+**Fix.** A gateway looks for a repeat, and gives its results, only if a sequencer has answered one of its last 4.4 s of pings under the lease. A recovery waits 5 s beyond the lease.
+A sequencer without the lease now says so even while it also lacks a leader.
+
+We thought of telling gateways when the lease ends. That needs a new message, and would have stopped repeats during a rolling upgrade.
+
+**Test.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease`.
+
+**Cost.** A repeat needs one sequencer in reach, though still no majority.
+
+**What remains.** An old venue still answers lookups of its past, such as that of a request by its id.
