@@ -16,8 +16,10 @@ These were weighed by reasoning. Nothing was timed.
 A position can be reached again by copying. The mark is lowered, durably, before a leader overrules entries, and is never raised past a hole that may be a torn write.
 
 Headers beyond a lost one give only the log's length. Their payloads are read once a peer has mended the gap, since a user's payload can be made to look like a header and an entry.
+Only `recover` reads them without that, as it checks each against the chain of hashes.
 
 **What remains.** After a loss of power the mark may be one scrub period behind, which is 2 s. Damage that wipes only entries of that time, on a disk that the majority needs, still passes for a torn write.
 Only a second sync before each acknowledgement would close that. A folder from an earlier release has no mark until its replica has joined once.
+If the lost header is that of a pruned entry, no peer need have it, so a sequencer that starts gives up the rest of that file. It then counts as an empty disk, and `recover` reports a possible loss.
 
 **A seed moved.** Seed 81000959, in which `recover` refused a whole backup, stopped failing while this was built. Nothing here was aimed at it, and the order of events has probably only shifted. Its passing does not show that bug to be fixed.

@@ -9,7 +9,11 @@ In the seed, a log had a flipped bit in an old entry. `recover` did not count it
 
 **Fix.** The flag is gone. A log counts unless it ends before its [high-water mark](../knowing-where-a-log-ended.md), has stray bytes after its last entry, or has a last file without entries. A hole keeps its index and term, so it casts no doubt on the end.
 
-**Tests.** `a_stopped_log_does_not_show_an_end_that_it_has_lost`, `a_damaged_entry_casts_no_doubt_on_the_end_of_its_log_but_a_lost_end_does`, and the seed. The new file can move a seed's flipped bits, so the second test pins its case.
+Our first version still gave up at a lost header, so one old bad sector hid the rest of its file, and left out the same requests. `recover` now reads the entries beyond it.
+A payload can imitate an entry, but not the hash of the entries before it, which `recover` checks. We thought of mending the header from another log instead, but that log may have pruned the entry.
+
+**Tests.** `a_stopped_log_does_not_show_an_end_that_it_has_lost` and `a_damaged_entry_casts_no_doubt_on_the_end_of_its_log_but_a_lost_end_does`. The seed no longer reaches its case, so
+`the_last_requests_are_kept_from_a_log_with_an_old_entry_that_is_damaged_or_has_lost_its_header` plays that on real processes.
 
 **Cost.** A torn write that leaves stray bytes also keeps a log from counting, so `recover` may report a loss where there was none.
 

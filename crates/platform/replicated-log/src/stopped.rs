@@ -1,6 +1,6 @@
 //! Reading and writing the log of a replica that is not running, as a recovery from a disaster must.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use keelhaul_disk::Disk;
@@ -20,13 +20,26 @@ const FIRST_TERM: u64 = 1;
 pub struct StoppedLog {
     log: Log,
     flaw_at_end: Option<String>,
+    salvaged: BTreeMap<Position, Bytes>,
 }
 
 impl StoppedLog {
     /// Opens a log for reading, which changes nothing on its disk.
     pub fn open(mut disk: Box<dyn Disk>) -> io::Result<Self> {
         let log = Log::inspect_remains(disk.share())?;
-        Ok(Self { flaw_at_end: flaw_at_end(&log, &mut *disk)?, log })
+        Ok(Self { flaw_at_end: flaw_at_end(&log, &mut *disk)?, log, salvaged: BTreeMap::new() })
+    }
+
+    /// The same, but it also gives the entries that lie beyond a lost header. A user's payload can be made to look like
+    /// those, so this is only for a reader who checks each entry against the hash of those before it.
+    pub fn salvage(mut disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut stopped = Self::open(disk.share())?;
+        for name in disk.list()?.iter().filter_map(|name| Name::parse(name)) {
+            let segment = Segment::read(&mut *disk, name)?;
+            let at = |index| Position { index, ..name.first };
+            stopped.salvaged.extend(segment.hidden().filter_map(|it| Some((at(it.index), it.slot.payload?))));
+        }
+        Ok(stopped)
     }
 
     /// Begins a log on an empty disk, with these committed entries after `pruned`. The disk counts as whole.
@@ -128,18 +141,29 @@ impl StoppedLog {
     /// Reads it all, and says what is damaged.
     pub fn find_damage(&mut self) -> io::Result<Vec<String>> {
         self.log.scrub()?;
-        let holes = self.holes().map(|index| format!("entry {} is damaged", index.0));
+        let holes = self.log.holes().iter().map(|index| format!("entry {index} is damaged"));
         Ok(holes.chain(self.flaw_at_end.clone()).collect())
     }
 
-    /// The damaged entries that have been found.
-    pub fn holes(&self) -> impl Iterator<Item = LogIndex> {
-        self.log.holes().iter().copied().map(LogIndex)
+    /// The entries that have been found to be unreadable.
+    pub fn unreadable(&self) -> impl Iterator<Item = LogIndex> {
+        let damaged = self.log.holes().iter().flat_map(|&hole| self.log.hidden_by(hole));
+        damaged.map(LogIndex).filter(|&index| self.is_unreadable(index))
+    }
+
+    /// Whether an entry is one of those.
+    pub fn is_unreadable(&self, index: LogIndex) -> bool {
+        self.log.is_damaged(index.0) && self.salvaged(index).is_none()
+    }
+
+    fn salvaged(&self, index: LogIndex) -> Option<&Bytes> {
+        self.salvaged.get(&Position { term: self.term_of(index)?, index: index.0 })
     }
 
     /// An entry, committed or not, unless it is pruned, damaged or beyond the end.
     pub fn read(&mut self, index: LogIndex) -> io::Result<Option<Bytes>> {
-        Ok(self.log.read(index.0, index.0, 0)?.pop().map(|entry| entry.payload))
+        let entry = self.log.read(index.0, index.0, 0)?.pop();
+        Ok(entry.map(|entry| entry.payload).or_else(|| self.salvaged(index).cloned()))
     }
 }
 
@@ -148,10 +172,12 @@ fn flaw_at_end(log: &Log, original: &mut dyn Disk) -> io::Result<Option<String>>
     let files = original.list()?.into_iter().filter_map(|name| Name::parse(&name));
     let last_file = files.max_by_key(|file| file.first.index);
     Ok(match last_file.map(|file| Segment::read(original, file)).transpose()? {
-        Some(file) if file.slots.is_empty() => Some(format!("{} cannot be read", file.name.text())),
+        Some(file) if file.slots.is_empty() && file.hidden().next().is_none() => {
+            Some(format!("{} cannot be read", file.name.text()))
+        }
         // They may be a torn write, but the high-water mark may also be missing or behind.
-        Some(file) if file.has_stray_bytes() => {
-            Some(format!("what follows entry {} cannot be read", file.end_index() - 1))
+        Some(file) if file.ends_in_rubbish() => {
+            Some(format!("what follows entry {} cannot be read", log.last().index))
         }
         _ => (!log.has_its_end()).then(|| format!("it once reached entry {}", log.high_water().index)),
     })

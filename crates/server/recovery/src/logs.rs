@@ -54,7 +54,7 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn open(folder: &Folder) -> io::Result<Self> {
-        let stopped = StoppedLog::open(folder.disk.share())?;
+        let stopped = StoppedLog::salvage(folder.disk.share())?;
         let is_seed = folder.generation > Some(0) && stopped.is_as_created();
         Ok(Self { name: folder.name.clone(), node: folder.node, stopped, is_seed, left_after: None })
     }
@@ -166,10 +166,10 @@ impl Logs {
             self.logs.iter().any(|Log { stopped, .. }| match stopped.term_of(hole) {
                 // What is pruned is in the backup.
                 None => hole <= stopped.committed(),
-                term => term == best.stopped.term_of(hole) && stopped.holes().all(|own| own != hole),
+                term => term == best.stopped.term_of(hole) && !stopped.is_unreadable(hole),
             })
         };
-        self.elected().is_some_and(|best| best.stopped.holes().all(|hole| is_made_up_for(best, hole)))
+        self.elected().is_some_and(|best| best.stopped.unreadable().all(|hole| is_made_up_for(best, hole)))
             && !self.may_be_old()
     }
 

@@ -60,6 +60,39 @@ fn nothing_is_lost_with_the_archives_while_the_sequencers_survive_and_the_store_
     venue.check(kept(&report));
 }
 
+/// The store has seen nothing, and the only other log ends sooner.
+#[test]
+fn the_last_requests_are_kept_from_a_log_with_an_old_entry_that_is_damaged_or_has_lost_its_header() {
+    let venue = Venue::new();
+    let mut cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    fs::rename(venue.path("store"), venue.path("away")).unwrap();
+    venue.submit(&connection, 5_000);
+    let durable = |name| cluster.metric(node(name), "log_durable_index");
+    let shared = SEQUENCERS.map(durable);
+    until("all logs have that", || {
+        SEQUENCERS.map(durable).iter().all(|own| shared.iter().all(|it| own >= it))
+    });
+    let filled = |path: PathBuf| (fs::read(&path).unwrap().iter().rposition(|&byte| byte != 0), path);
+    let (length, old_file) =
+        contents(&venue.path("data/sequencer-1/disk")).into_keys().map(filled).max().unwrap();
+    cluster.kill(node("sequencer-2")).unwrap();
+    let acknowledged = venue.submit(&connection, 1_000);
+    drop(cluster);
+    fs::rename(venue.path("away"), venue.path("store")).unwrap();
+    venue.destroy(&[&ARCHIVES[..], &["sequencer-0"]].concat());
+
+    let (mut bytes, middle) = (fs::read(&old_file).unwrap(), length.unwrap() / 2);
+    for damaged in [middle..middle + 200, 0..512] {
+        bytes[damaged].iter_mut().for_each(|byte| *byte ^= 1);
+        fs::write(&old_file, &bytes).unwrap();
+        let report = recover(&venue.dir, "");
+        assert_eq!((kept(&report), condition(&report, "data/sequencer-1")), (acknowledged, "damaged"));
+    }
+    assert_eq!(kept(&venue.recover()), acknowledged);
+    venue.check(acknowledged);
+}
+
 #[test]
 fn folders_are_found_under_their_default_names_and_none_is_passed_over_in_silence() {
     let (venue, other) = (Venue::new(), Venue::new());

@@ -17,6 +17,7 @@ mod write_behind;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
+    ops::Range,
 };
 
 use bytes::Bytes;
@@ -272,11 +273,20 @@ impl Log {
         &self.holes
     }
 
-    /// The last entry that is known not to be readable.
+    /// The entries that cannot be read because of a hole.
+    pub fn hidden_by(&self, hole: u64) -> Range<u64> {
+        let file = self.segment_of(hole).filter(|_| self.lost_headers.contains(&hole));
+        hole..file.map_or(hole + 1, |name| self.end_of(name))
+    }
+
+    /// Whether an entry is known not to be readable.
+    pub fn is_damaged(&self, index: u64) -> bool {
+        self.holes.range(..=index).next_back().is_some_and(|&hole| self.hidden_by(hole).contains(&index))
+    }
+
+    /// The last such entry.
     pub fn last_damaged(&self) -> Option<u64> {
-        let &hole = self.holes.last()?;
-        let hidden = self.segment_of(hole).filter(|_| self.lost_headers.contains(&hole));
-        Some(hidden.map_or(hole, |name| self.end_of(name) - 1))
+        self.hidden_by(*self.holes.last()?).next_back()
     }
 
     pub fn segment_count(&self) -> usize {
@@ -293,7 +303,7 @@ impl Log {
         if first <= self.metadata.pruned.index || first > self.last_index {
             return Ok(entries);
         }
-        if self.payload(first).is_none() && !self.holes.contains(&first) {
+        if self.payload(first).is_none() && !self.is_damaged(first) {
             self.load(first)?;
         }
         for index in first..=last {
@@ -369,6 +379,7 @@ impl Log {
         self.metadata.save(&mut self.disk)?;
         self.loaded.clear();
         self.holes.retain(|&hole| hole < end);
+        self.lost_headers.retain(|hole| self.holes.contains(hole));
         // The file's length is not known until it is repaired, so the next entry goes into another.
         (self.last_index, self.last_segment_bytes) = (end - 1, u64::MAX);
         self.disk.truncate(&segment.name.text(), segment.offset(end))?;
@@ -406,6 +417,7 @@ impl Log {
         if self.position(index) != Some(entry.position) || !self.holes.remove(&index) {
             return Ok(());
         }
+        self.lost_headers.remove(&index);
         let name = self.segment_of(index).expect("a hole is in a file");
         let segment = Segment::read(&mut self.disk, name)?;
         if index <= segment.end_index() {
@@ -523,8 +535,9 @@ impl Log {
         while let Some(name) = self.segment_of(u64::MAX) {
             if name.first.index < end {
                 let segment = Segment::read(&mut self.disk, name)?;
-                let hidden = segment.last_hidden().filter(|hidden| hidden.index < end);
-                let reach = hidden.map_or(segment.end_index(), |hidden| hidden.index + 1);
+                let hidden =
+                    segment.hidden().max_by_key(|hidden| hidden.index).filter(|hidden| hidden.index < end);
+                let reach = hidden.as_ref().map_or(segment.end_index(), |hidden| hidden.index + 1);
                 if reach > name.first.index.max(self.metadata.pruned.index) {
                     last = Some((segment, hidden, reach));
                     break;
@@ -539,6 +552,7 @@ impl Log {
         let end = last.as_ref().map_or(self.metadata.pruned.index + 1, |&(.., reach)| reach.min(end));
         self.last_index = end - 1;
         self.holes.retain(|&hole| hole < end);
+        self.lost_headers.retain(|hole| self.holes.contains(hole));
         let Some((segment, hidden, _)) = last else { return Ok(()) };
         let kept = (segment.name.first.index..end).map_while(|index| segment.slot(index));
         self.committed = kept.map(|slot| slot.committed).fold(self.committed, u64::max);
@@ -546,7 +560,7 @@ impl Log {
             // The file stays as it is, and the next entry goes into another.
             self.last_segment_bytes = u64::MAX;
             // What was committed is no torn write that may be dropped, though the mark may not have got so far.
-            let committed = self.position(hidden.committed).unwrap_or_default();
+            let committed = self.position(hidden.slot.committed).unwrap_or_default();
             self.high_water.raise(&mut self.disk, committed)?;
             HighWater::sync(&mut self.disk)?;
         } else {

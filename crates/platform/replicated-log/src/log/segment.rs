@@ -83,52 +83,66 @@ pub struct Segment {
     pub slots: Vec<Slot>,
     /// Where the entry after the last slot belongs.
     pub end_offset: u64,
-    /// What lies beyond that, up to the last byte that is not zero.
-    stray: Bytes,
+    /// What lies beyond that.
+    tail: Bytes,
+    /// How far into it the last byte lies that is not zero.
+    stray_bytes: usize,
 }
 
-/// A sound header beyond a lost one. A payload can look like a header, so this is only a reason to ask peers.
-#[derive(Clone, Copy, Debug)]
+/// An entry beyond a lost header. A payload can look like one, so it must not be believed by itself.
+#[derive(Debug)]
 pub struct Hidden {
     pub index: u64,
-    pub committed: u64,
+    pub slot: Slot,
+    /// Whether only zeros follow it.
+    pub ends_file: bool,
+}
+
+/// The entry whose header is at an offset, its index, and where it ends.
+fn parse(bytes: &Bytes, offset: usize) -> Option<(Slot, u64, usize)> {
+    let ([index, committed, length, checksum], sound) =
+        mirrored::parse(bytes.get(offset..bytes.len().min(offset.saturating_add(HEADER_BYTES)))?)?;
+    let start = offset + HEADER_BYTES;
+    let end = start.saturating_add(length as usize);
+    let intact = bytes.get(start..end).filter(|payload| u64::from(crc32fast::hash(payload)) == checksum);
+    let payload = intact.map(|payload| bytes.slice_ref(payload));
+    Some((Slot { offset: offset as u64, committed, payload, has_damaged_header: !sound }, index, end))
 }
 
 impl Segment {
     pub fn read(disk: &mut dyn Disk, name: Name) -> io::Result<Self> {
         let bytes = Bytes::from(disk.read(&name.text(), 0, usize::MAX)?);
         let (mut slots, mut offset) = (Vec::new(), 0);
-        while let Some(([index, committed, length, checksum], sound)) =
-            bytes.get(offset..).and_then(mirrored::parse)
+        while let Some((slot, index, end)) = parse(&bytes, offset)
             && index == name.first.index + slots.len() as u64
         {
-            let start = offset + HEADER_BYTES;
-            let end = start.saturating_add(length as usize);
-            let intact =
-                bytes.get(start..end).filter(|payload| u64::from(crc32fast::hash(payload)) == checksum);
-            let payload = intact.map(|payload| bytes.slice_ref(payload));
-            slots.push(Slot { offset: offset as u64, committed, payload, has_damaged_header: !sound });
+            slots.push(slot);
             offset = end;
         }
-        let tail = bytes.get(offset..).unwrap_or_default();
+        let tail = bytes.slice(offset.min(bytes.len())..);
         let stray_bytes = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        Ok(Self { name, slots, end_offset: offset as u64, stray: bytes.slice_ref(&tail[..stray_bytes]) })
+        Ok(Self { name, slots, end_offset: offset as u64, tail, stray_bytes })
     }
 
-    pub fn has_stray_bytes(&self) -> bool {
-        !self.stray.is_empty()
+    /// Whether its last bytes that are not zero belong to no entry.
+    pub fn ends_in_rubbish(&self) -> bool {
+        self.stray_bytes > 0 && !self.hidden().any(|hidden| hidden.ends_file)
     }
 
-    /// Searches the stray bytes for the last entry that they hold.
-    pub fn last_hidden(&self) -> Option<Hidden> {
-        // A header may end in zeros.
-        let bytes = [&self.stray[..], &[0; HEADER_BYTES]].concat();
-        let found = (0..self.stray.len()).filter_map(|offset| {
-            let ([index, committed, _, _], _) = mirrored::parse(&bytes[offset..offset + HEADER_BYTES])?;
-            let entries_before = index.checked_sub(self.end_index())?;
-            (entries_before <= (offset / HEADER_BYTES) as u64).then_some(Hidden { index, committed })
-        });
-        found.max_by_key(|hidden| hidden.index)
+    /// Searches beyond the last slot for entries.
+    pub fn hidden(&self) -> impl Iterator<Item = Hidden> {
+        let mut next = 0;
+        (0..self.stray_bytes).filter_map(move |offset| {
+            let (slot, index, end) = (offset >= next).then(|| parse(&self.tail, offset))??;
+            if index.checked_sub(self.end_index())? > (offset / HEADER_BYTES) as u64 {
+                return None;
+            }
+            // Half a header early or late, one copy is sound too. Only a payload shows that this is the true place.
+            if slot.payload.as_ref().is_some_and(|payload| !payload.is_empty()) {
+                next = end;
+            }
+            Some(Hidden { index, slot, ends_file: end >= self.stray_bytes })
+        })
     }
 
     /// The index after the last slot.
@@ -139,7 +153,7 @@ impl Segment {
     /// Whether it has every entry before `end`, and nothing needs mending.
     pub fn is_sound_before(&self, end: u64) -> bool {
         let is_sound = |slot: &Slot| slot.payload.is_some() && !slot.has_damaged_header;
-        self.stray.is_empty()
+        self.stray_bytes == 0
             && (self.name.first.index..end).all(|index| self.slot(index).is_some_and(is_sound))
     }
 
@@ -154,10 +168,10 @@ impl Segment {
 
     /// Restores the zeros after the last slot, which must be the file's last entry.
     pub fn clear_tail(&self, disk: &mut dyn Disk) -> io::Result<()> {
-        if self.stray.is_empty() {
+        if self.stray_bytes == 0 {
             return Ok(());
         }
-        disk.write(&self.name.text(), self.end_offset, &vec![0; self.stray.len()])?;
+        disk.write(&self.name.text(), self.end_offset, &vec![0; self.stray_bytes])?;
         disk.sync(&self.name.text())
     }
 
