@@ -11,7 +11,9 @@ A sequencer without the lease now says so even while it also lacks a leader.
 
 We thought of telling gateways when the lease ends. That needs a new message, and would have stopped repeats during a rolling upgrade.
 
-**Test.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease`.
+Our first version stopped repeats while the sequencers' disks were exhausted, as such a sequencer answered no ping. Now it answers, and names no leader.
+
+**Tests.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease` and `a_repeat_gets_its_results_while_every_sequencers_disk_is_exhausted`.
 
 **Cost.** A repeat needs one sequencer in reach, though still no majority.
 

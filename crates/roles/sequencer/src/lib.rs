@@ -228,6 +228,7 @@ impl Sequencer {
     fn status(&self) -> SequencerStatus {
         let doubt = self.clocks.doubt().filter(|doubt| doubt.is_outage());
         let outage = self.replica.outage().or(doubt.map(|doubt| OutageKind::Clocks(doubt).into()));
+        let outage = outage.or(self.disk_watch.is_exhausted().then(|| OutageKind::NoLeader.into()));
         SequencerStatus {
             term: self.replica.term(),
             leader: if outage.is_none() { self.replica.leader() } else { None },
@@ -269,7 +270,12 @@ impl Node for Sequencer {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
             Message::Log(LogMessage::Release(through)) => self.release(from, through),
-            // With a full disk it only prunes, and seems paused to the others.
+            // A gateway needs word of the lease to answer repeats.
+            Message::Log(LogMessage::Ping(sent, _)) if self.disk_watch.is_exhausted() => {
+                io.send(from, LogMessage::Pong(sent, self.status()).into());
+                Ok(())
+            }
+            // With a full disk it otherwise only prunes, and seems paused to the others.
             _ if self.disk_watch.is_exhausted() => Ok(()),
             Message::Consensus(bytes) => self.replica.receive(from, &bytes, io),
             Message::Log(message) => self.on_log_message(from, message, io),

@@ -173,6 +173,20 @@ fn resending_an_id_of_a_gap_makes_no_fresh_one_expire_in_the_next_recovery() -> 
 }
 
 #[test]
+fn a_repeat_gets_its_results_while_every_sequencers_disk_is_exhausted() -> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    let requests = run.requests(0..2);
+    let originals = run.send(&requests);
+    for id in run.cluster.of(Role::Sequencer) {
+        run.exhaust_disk(id);
+    }
+    run.pass(Duration::from_secs(10))?;
+    assert!(originals.iter().all(Result::is_ok));
+    assert_eq!(run.send(&requests), originals);
+    Ok(())
+}
+
+#[test]
 fn a_repeat_gets_its_results_or_none_whichever_row_group_was_damaged() -> Result<(), Violation> {
     let (mut replayed, mut unavailable) = (0, 0);
     for tenths in [1, 3, 5] {

@@ -233,17 +233,19 @@ fn an_archive_with_a_small_disk_stops_short_of_filling_it_and_catches_up_on_a_la
     run.await_finality().map(drop)
 }
 
-fn exhaust(run: &mut Run, id: NodeId) {
-    let mut disk = run.cluster.drive(id).disk.clone();
-    disk.set_capacity(Some(disk.used_bytes() + (21 << 20)));
-    disk.write("another program's", 0, &vec![0; 20 << 20]).unwrap();
+impl Run {
+    pub(crate) fn exhaust_disk(&mut self, id: NodeId) {
+        let mut disk = self.cluster.drive(id).disk.clone();
+        disk.set_capacity(Some(disk.used_bytes() + (21 << 20)));
+        disk.write("another program's", 0, &vec![0; 20 << 20]).unwrap();
+    }
 }
 
 #[test]
 fn a_venue_trades_and_settles_without_any_one_archive_whose_disk_is_exhausted() -> Result<(), Violation> {
     for id in ARCHIVES {
         let mut run = seasoned_venue()?;
-        exhaust(&mut run, id);
+        run.exhaust_disk(id);
         pass_with_all_up(&mut run, 5)?;
         run.await_service()?;
         let end = run.await_finality()?;
@@ -262,7 +264,7 @@ fn a_venue_trades_and_settles_without_any_one_archive_whose_disk_is_exhausted() 
 fn a_cold_start_can_be_resumed_without_a_sequencer_whose_disk_is_exhausted() -> Result<(), Violation> {
     let mut run = seasoned_venue()?;
     let sequencers = run.cluster.of(Role::Sequencer);
-    exhaust(&mut run, sequencers[0]);
+    run.exhaust_disk(sequencers[0]);
     run.pass(Duration::from_secs(1))?;
     sequencers[1..].iter().for_each(|&id| run.cluster.kill(id));
     run.pass(Duration::from_secs(1))?;
