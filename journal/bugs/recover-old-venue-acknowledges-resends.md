@@ -12,9 +12,10 @@ A sequencer without the lease now says so even while it also lacks a leader.
 We thought of telling gateways when the lease ends. That needs a new message, and would have stopped repeats during a rolling upgrade.
 
 Our first version stopped repeats while the sequencers' disks were exhausted, as such a sequencer answered no ping. Now it answers, and names no leader.
+It also stopped them while every sequencer was down, which the operator's check forbids. A gateway that hears no sequencer now asks the archives, which renew the lease too.
 
-**Tests.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease` and `a_repeat_gets_its_results_while_every_sequencers_disk_is_exhausted`.
+**Tests.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease` and `a_repeat_needs_the_lease_but_no_sequencer_that_runs_or_has_room`.
 
-**Cost.** A repeat needs one sequencer in reach, though still no majority.
+**Cost.** A repeat needs one sequencer in reach, or else the store. There is one new message, which older archives skip.
 
 **What remains.** An old venue still answers lookups of its past, such as that of a request by its id.

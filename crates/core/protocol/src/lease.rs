@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Timestamp, ledger::Request};
 
-/// From or to a sequencer.
+/// A question about the lease, or its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum LeaseMessage {
@@ -17,4 +17,6 @@ pub enum LeaseMessage {
     /// To a replica of the ledger, which answers as it would the public. One of 0.4 skips this, where it would take a plain
     /// request from a sequencer for a sign of theft.
     ReadLedger { id: u64, request: Request },
+    /// As `Ask`, from a gateway that hears no sequencer to the archives. One of 0.5.0 skips it, for the same reason.
+    AskForRepeats(u64),
 }

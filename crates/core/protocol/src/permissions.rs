@@ -64,7 +64,10 @@ impl Message {
             Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Archive, Sequencer]),
             Self::Lease(LeaseMessage::Ask(_)) => link.is(&[Sequencer], &[Archive, Sequencer]),
-            Self::Lease(LeaseMessage::Answer { .. }) => link.is(&[Archive, Sequencer], &[Sequencer]),
+            Self::Lease(LeaseMessage::AskForRepeats(_)) => link.is(&[Gateway], &[Archive]),
+            Self::Lease(LeaseMessage::Answer { .. }) => {
+                link.is(&[Archive, Sequencer], &[Sequencer]) || link.is(&[Archive], &[Gateway])
+            }
             Self::Lease(LeaseMessage::ReadLedger { .. }) => link.is(&[Sequencer], &[Ledger]),
             Self::Room(_) => link.is(&[Sequencer, Archive], &[Gateway]) || link.is(&[Sequencer], &[Archive]),
             Self::Report(_) => link.is(&Role::ALL, &[Gateway]),

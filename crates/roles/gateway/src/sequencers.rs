@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
+    lease::LeaseMessage,
     log::{LogIndex, LogMessage, Outage, OutageKind, SequencerStatus},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
 };
@@ -51,7 +52,9 @@ pub(crate) struct Sequencers {
     #[default(Periodic::new(SEQUENCER_STATUS_PERIOD))]
     ping_timer: Periodic,
     pub leader: Option<Leader>,
-    /// The uptime at the last ping that a sequencer answered under the lease.
+    /// They renew the lease too, and are asked about it while no sequencer answers.
+    archives: Vec<NodeId>,
+    /// The uptime at the last question that was answered under the lease.
     leased_at: Option<Time>,
     /// The time and the uptime of the last ping. Only the uptime runs on while the machine is suspended.
     pinged_at: (Time, Time),
@@ -72,6 +75,7 @@ impl Sequencers {
             known.unwrap_or(Link { sequencer, status: None, unanswered_since: None, round_trips })
         };
         self.links = topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect();
+        self.archives = topology.of(Role::Archive).collect();
     }
 
     /// Pings every sequencer if it is time, and says when it next will be.
@@ -79,6 +83,11 @@ impl Sequencers {
         let now = io.now();
         if self.ping_timer.due(now) {
             self.pinged_at = (now, io.uptime());
+            let is_long_ago = |since| now > since + GATEWAY_CALL_TIMEOUT / 4;
+            if self.links.iter().all(|link| link.unanswered_since.is_some_and(is_long_ago)) {
+                let question = LeaseMessage::AskForRepeats(io.uptime().as_micros() as u64);
+                io.send_each(self.archives.iter().copied(), question);
+            }
             for link in &mut self.links {
                 link.unanswered_since.get_or_insert(now);
                 io.send(link.sequencer, LogMessage::Ping(now, io.uptime()).into());
@@ -97,6 +106,12 @@ impl Sequencers {
         link.unanswered_since = None;
         link.round_trips.rotate_right(1);
         link.round_trips[0] = now.saturating_sub(sent);
+    }
+
+    /// Takes an archive's word that the lease had so long `left`. The question's id is when it was asked.
+    pub fn on_lease(&mut self, id: u64, left: Duration) {
+        self.leased_at =
+            self.leased_at.max((!left.is_zero()).then(|| Time::from_micros(id).min(self.pinged_at.1)));
     }
 
     /// Whether no recovery can have ended yet. One waits out the lease, and then a call's deadline.

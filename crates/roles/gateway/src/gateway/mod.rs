@@ -28,6 +28,7 @@ use keelhaul_protocol::{
     archive::ArchiveMessage,
     clerical::ClerkMessage,
     keys::Keyring,
+    lease::LeaseMessage,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
     mirror::MirrorMessage,
     results::ResultMessage,
@@ -336,6 +337,9 @@ impl<Ticket> Node for Gateway<Ticket> {
             {
                 settled.before_certificates = Some(published);
                 self.cluster.on_settled(settled);
+            }
+            Message::Lease(LeaseMessage::Answer { id, left, .. }) => {
+                self.cluster.sequencers.on_lease(id, left)
             }
             Message::ForkCheck(check) if self.cluster.believes(from) => {
                 self.cluster.on_posters_check(check, now)

@@ -167,7 +167,7 @@ impl<N> Leaseholder<N> {
     fn on_lease_message(&mut self, from: NodeId, message: LeaseMessage, io: &mut dyn Io) {
         let (now, term) = (io.uptime(), self.term());
         match (message, &mut self.lease) {
-            (LeaseMessage::Ask(id), lease) => {
+            (LeaseMessage::Ask(id) | LeaseMessage::AskForRepeats(id), lease) => {
                 let own = lease.as_ref().map(|lease| lease.left(lease.own_end, now));
                 let left = own.unwrap_or(self.store_end().saturating_sub(now));
                 io.send(from, LeaseMessage::Answer { id, left, store_clock: self.store.clock(now) }.into());

@@ -173,7 +173,7 @@ fn resending_an_id_of_a_gap_makes_no_fresh_one_expire_in_the_next_recovery() -> 
 }
 
 #[test]
-fn a_repeat_gets_its_results_while_every_sequencers_disk_is_exhausted() -> Result<(), Violation> {
+fn a_repeat_needs_the_lease_but_no_sequencer_that_runs_or_has_room() -> Result<(), Violation> {
     let mut run = quiet_venue()?;
     let requests = run.requests(0..2);
     let originals = run.send(&requests);
@@ -183,6 +183,14 @@ fn a_repeat_gets_its_results_while_every_sequencers_disk_is_exhausted() -> Resul
     run.pass(Duration::from_secs(10))?;
     assert!(originals.iter().all(Result::is_ok));
     assert_eq!(run.send(&requests), originals);
+
+    run.nemesis.keep_down(&run.cluster.of(Role::Sequencer), &mut run.cluster);
+    run.pass(Duration::from_secs(10))?;
+    assert_eq!(run.send(&requests), originals);
+
+    run.cluster.store.set_condition(keelhaul_store::Condition::Away);
+    run.cluster.world.run_for(keelhaul_protocol::timing::LEASE_TERM_MIN + Duration::from_secs(5));
+    assert_eq!(run.send(&requests[..1]), [Err(Code::Unavailable)]);
     Ok(())
 }
 
