@@ -12,7 +12,7 @@ A run that moves the date reads the bonds again afterwards, and leaves to the ne
 **Options that lost.** Waiting for the fill before the date moves would let one agent hold up the whole venue's day. Comparing only the supply misses a `retire` with an equal `issue`.
 Making `fill_orders` respect the suspension would change results that old chains hold, and would deadlock with `declare`, which waits for the cycle.
 
-**What is left.** The right holders are not paid by the command: the operator pays them by transfers. `--unpaid` pays the present holders, whatever raised the doubt.
+**What is left.** The right holders are not paid by the command: the operator pays them by transfers. `--unpaid` still paid the present holders, until [a later fix](books-an-answer-pays-the-wrong-holders.md).
 
 **Tests.** In [open_day.rs](../../crates/cli/tests/api/open_day.rs): `a_late_coupon_is_not_declared_to_other_holders_than_those_of_the_close` and `a_bond_whose_supply_changes_while_the_day_opens_is_left_to_the_next_run`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Release 0.5.0 had replaced that memory before this report was read: [the history](../opening-a-day.md) says what the command's own stream has settled, which no agent can change. Anybody else's `declare` puts the payment in doubt until the operator answers. The reproduction passes there unchanged.
 
-**Test.** `a_coupon_declared_by_hand_at_any_step_with_any_next_date_stays_in_doubt_until_the_operator_answers`, in [open_day.rs](../../crates/cli/tests/api/open_day.rs). It has a coupon, which is judged by the same lines as a redemption.
+**Test.** `a_coupon_declared_by_hand_at_any_step_with_any_next_date_stays_in_doubt_until_the_operator_answers`, in [open_day.rs](../../crates/cli/tests/api/open_day.rs). It has a coupon, and [the seeded year](../../crates/cli/tests/api/open_day/year.rs) has redemptions too.

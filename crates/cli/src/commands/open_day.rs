@@ -5,6 +5,7 @@
 
 mod history;
 mod holders;
+mod missed;
 mod plan;
 mod report;
 mod stream;
@@ -35,7 +36,7 @@ pub struct Args {
     /// Print every payment and every short issuer, as JSON
     #[arg(long)]
     json: bool,
-    /// Record that these payments were made by hand, in full, and declare nothing for them
+    /// Record that these payments were made by hand, in full, and pay nothing more. A redemption still retires its bond
     #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',')]
     paid: Vec<Question>,
     /// Declare these payments, though they are in doubt
@@ -109,7 +110,16 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
 }
 
 async fn carry_out(client: &Client, plan: &mut Plan, stream: &DayStream) -> anyhow::Result<()> {
-    let mut opening = Vec::from_iter(plan.payments.iter().filter_map(|it| it.announcement()));
+    let announcements = |are_missed| {
+        Vec::from_iter(
+            plan.payments.iter().filter(|it| it.is_missed == are_missed).filter_map(|it| it.announcement()),
+        )
+    };
+    // On the stream, a bond's first announcement says that nothing was owed before it.
+    for missed in announcements(true).chunks(stream::REQUEST_TRANSACTIONS) {
+        client.submit(stream::by_venue(missed.to_vec())).await?;
+    }
+    let mut opening = announcements(false);
     opening.extend((plan.date > plan.today).then_some(Operation::SetDate { date: plan.date }));
     // What follows settles a bond up to the business date at that moment, so it waits until the date has moved.
     let opened = stream.send(opening.into_iter()).await?;
@@ -126,14 +136,19 @@ async fn carry_out(client: &Client, plan: &mut Plan, stream: &DayStream) -> anyh
         for payment in &mut plan.payments {
             since_the_plan.get(&payment.asset).inspect(|history| payment.doubt(history, is_own));
         }
+        // A late bond that only this run has suspended could be traded since the plan.
+        plan.compare_holders(client, now, |it| it.state == State::Ready && it.announcement().is_some())
+            .await?;
     }
-    stream
-        .send(plan.payments.iter().filter(|it| it.state == State::Paid).flat_map(|it| it.receipt()))
-        .await?;
-    let mut ready = Vec::from_iter(plan.payments.iter_mut().filter(|it| it.state == State::Ready));
+    let paid = plan.payments.iter().filter(|it| it.state == State::Paid && !it.is_paid_redemption());
+    stream.send(paid.flat_map(|it| it.receipt())).await?;
+    let mut ready = Vec::from_iter(
+        plan.payments.iter_mut().filter(|it| it.state == State::Ready || it.is_paid_redemption()),
+    );
     let declared = stream.send(ready.iter().map(|it| it.declaration())).await?;
     for (payment, (_, outcome)) in ready.iter_mut().zip(declared) {
         (payment.state, payment.amount) = match outcome.status {
+            Status::Ok if payment.state == State::Paid => continue,
             Status::Ok => (State::Declared, outcome.amount),
             status => (State::Held(status), payment.amount),
         };

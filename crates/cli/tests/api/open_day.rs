@@ -1,5 +1,7 @@
 //! `keelhaul open-day`: each payment is declared once, whatever happens to the command.
 
+mod year;
+
 use std::{
     collections::BTreeMap,
     io::{self, Read},
@@ -419,4 +421,67 @@ fn a_mistyped_command_does_not_exit_as_if_the_day_were_open() {
         let output = command.arg("open-day").args(words.split(' ')).output().unwrap();
         assert_eq!(output.status.code(), Some(code), "{words}");
     }
+}
+
+#[tokio::test]
+async fn no_answer_sends_a_coupon_to_later_holders_or_covers_a_later_coupon() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 11, json!({"coupon_bps": 600, "coupon_hundredths": 0, "frequency": 12}))).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm").0, 2);
+    // The agent's own event lifts the suspension, and the bond is sold.
+    let sale = json!({"op": "transfer", "from": 20, "to": 21, "asset": 2, "amount": 400_000});
+    venue
+        .apply(&[json!({"op": "declare", "by": 1, "asset": 2, "rate": 0}), sale, issue(1, 11, 1 << 30)])
+        .await;
+    venue.pay(2).await;
+    let question = venue.questions("2028-01-15").remove(0);
+    let answered = venue.open_day(&format!("2028-01-15 --confirm --unpaid {question}"));
+    assert_eq!(answered, (2, json!([[2, 5_000, "in_doubt"]]), json!([])));
+    let answered = venue.open_day(&format!("2028-02-15 --confirm --paid {question}"));
+    assert_eq!(answered, (2, json!([[2, 10_000, "in_doubt"]]), json!([])));
+
+    let plan: Value =
+        serde_json::from_slice(&venue.run("open-day 2028-02-15 --json --cluster cluster.json")).unwrap();
+    assert_eq!(
+        plan["payments"][0]["owed"],
+        json!([{"account": 20, "amount": "8000"}, {"account": 21, "amount": "2000"}])
+    );
+    let question = venue.questions("2028-02-15").remove(0);
+    assert_eq!(venue.open_day(&format!("2028-02-15 --confirm --paid {question}")).0, 0);
+    assert_eq!(venue.pots(), [(2, vec![0])].into());
+}
+
+#[tokio::test]
+async fn a_first_payment_that_a_plain_set_date_passed_stays_listed_whatever_the_agent_declares() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[bond(2, 11, json!({})), bond(3, 11, json!({"maturity": "2028-01-15"}))].concat()).await;
+    let by_agent = json!({"op": "declare", "by": 1, "asset": 3, "rate": 0});
+    venue
+        .apply(&[announce(3, "2028-01-15"), json!({"op": "set_date", "date": "2028-01-17"}), by_agent])
+        .await;
+    venue.pay(3).await;
+    // Nobody held this one on its coupon's date.
+    venue.apply(&bond(4, 11, json!({}))).await;
+    let both = |state| json!([[2, COUPON, state], [3, 1_000_000 + COUPON, state]]);
+    assert_eq!(venue.open_day("2028-01-18 --confirm"), (2, both("in_doubt"), json!([])));
+    let answered = format!("2028-01-19 --confirm --unpaid {}", venue.questions("2028-01-19").join(","));
+    assert_eq!(venue.open_day(&answered).1, both("insufficient_funds"));
+    venue.apply(&[issue(1, 11, 1 << 30)]).await;
+    assert_eq!(venue.open_day(&answered), (0, both("declared"), json!([])));
+    assert_eq!(venue.open_day("2028-01-20 --confirm"), (0, json!([]), json!([])));
+}
+
+#[tokio::test]
+async fn a_redemption_that_was_paid_by_transfers_still_retires_the_bond() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 11, json!({"maturity": "2028-01-15"}))).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm").0, 2);
+    venue.apply(&[json!({"op": "announce", "asset": 2}), issue(2, 21, 7_000)]).await;
+    assert_eq!(venue.open_day("2028-01-15").1, json!([[2, 1_000_000 + COUPON, "in_doubt"]]));
+    let question = venue.questions("2028-01-15").remove(0);
+    assert_eq!(venue.open_day(&format!("2028-01-15 --confirm --paid {question}")).0, 0);
+    venue.pay(2).await;
+    assert_eq!(venue.broker(0, 0).get("/v1/assets/2").await.unwrap()["supply"], "0");
+    assert_eq!(venue.open_day("2028-01-16 --confirm"), (0, json!([]), json!([])));
+    assert_eq!(venue.pots(), [(2, vec![0])].into());
 }

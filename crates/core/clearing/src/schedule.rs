@@ -30,13 +30,18 @@ impl Schedule {
         Some(next.max(first.unwrap_or_default()))
     }
 
+    /// The dates of its payments after one date, up to and including another.
+    pub fn dates(self, after: Date, through: Date) -> impl Iterator<Item = Date> {
+        let all = std::iter::successors(self.next_after(after), move |&date| self.next_after(date));
+        all.take_while(move |&date| date <= through)
+    }
+
     /// All that falls due after one date, up to and including another.
     pub fn due(&self, after: Date, through: Date) -> Option<Payment> {
-        let due = self.next_after(after).filter(|&date| date <= through)?;
-        let dates = std::iter::successors(Some(due), |&date| self.next_after(date));
+        let due = self.dates(after, through).next()?;
         let (next, whole) = (self.next_after(through), u64::from(WHOLE_PPM));
         let (mut cash, mut units) = (u64::from(next.is_none()), 1);
-        for date in dates.take_while(|&date| date <= through) {
+        for date in self.dates(after, through) {
             let YearFraction { days, days_a_year } = self.0.paid_on(date, self.1.first_coupon);
             // Only a first coupon's year can differ from the others', so the common denominator stays small.
             let its_units = whole * u64::from(days_a_year);

@@ -1,6 +1,6 @@
 //! What the venue's history says of each bond, and the operator's answers where that leaves a doubt.
 
-use std::{collections::HashMap, pin::pin, str::FromStr};
+use std::{collections::HashMap, fmt, pin::pin, str::FromStr};
 
 use futures_util::TryStreamExt;
 use keelhaul_clearing::{AssetId, Seq};
@@ -19,20 +19,32 @@ pub async fn read(client: &Client, since: Seq, at: Seq) -> anyhow::Result<HashMa
     Ok(all)
 }
 
-/// Whether a bond's payment is paid. It names the last transaction that bears on that, so no answer outlives the next one.
-#[derive(Clone, Copy, PartialEq, derive_more::Display)]
-#[display("{asset}/{seq}")]
+/// Whether a bond's payment is paid. It names the last transaction that bears on that, and how many of the bond's dates
+/// the payment covers, so no answer outlives the next of either.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Question {
     pub asset: AssetId,
     pub seq: Seq,
+    pub dates: usize,
+}
+
+impl fmt::Display for Question {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { asset, seq, dates: 1 } => write!(out, "{asset}/{seq}"),
+            Self { asset, seq, dates } => write!(out, "{asset}/{seq}/{dates}"),
+        }
+    }
 }
 
 impl FromStr for Question {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse =
-            |(asset, seq): (&str, &str)| Some(Self { asset: asset.parse().ok()?, seq: seq.parse().ok()? });
+        let parse = |(asset, rest): (&str, &str)| {
+            let (seq, dates) = rest.split_once('/').unwrap_or((rest, "1"));
+            Some(Self { asset: asset.parse().ok()?, seq: seq.parse().ok()?, dates: dates.parse().ok()? })
+        };
         text.split_once('/')
             .and_then(parse)
             .ok_or("give a payment's question as the command shows it, such as 7/1041")

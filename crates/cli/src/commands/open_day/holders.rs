@@ -1,28 +1,70 @@
-//! Whether a late `declare` would still pay those who held a bond at the close before its payment's date.
+//! Whether a late `declare` would still pay those who held a bond at the close before each payment's date.
 //!
-//! A suspension stops trading, but not the filling of a struck cycle, a call, or the venue's `issue` and `retire`.
+//! A suspension stops trading, but not the filling of a struck cycle, a call, or the venue's `issue` and `retire`. And an
+//! agent's own `declare` lifts it.
 
+use std::collections::BTreeMap;
+
+use anyhow::Context;
 use futures_util::TryStreamExt;
-use keelhaul_clearing::{Date, Seq};
+use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Seq};
 use keelhaul_client::{
     Client,
     rpc::{HoldersRequest, Position},
 };
+use serde::Serialize;
 
-use super::plan::Due;
+use super::plan::{Due, as_text};
 
-pub async fn have_changed(client: &Client, due: &Due, now: Seq) -> anyhow::Result<bool> {
-    let eve = Date(due.payment.due.0.saturating_sub(1));
-    let [then, now] = [(Some(eve.to_string()), None), (None, Some(now.0))].map(|(date, at)| {
-        entitled(client, due, HoldersRequest { asset: due.asset.0, date, at, ..Default::default() })
-    });
-    let (then, now) = tokio::try_join!(then, now)?;
-    Ok(then != now)
+/// What one holder is to be paid by a transfer.
+#[derive(Serialize)]
+pub struct Owed {
+    account: AccountId,
+    #[serde(serialize_with = "as_text")]
+    pub amount: u64,
 }
 
-async fn entitled(client: &Client, due: &Due, request: HoldersRequest) -> anyhow::Result<Vec<Position>> {
+pub fn eve_of(date: Date) -> Date {
+    Date(date.0.saturating_sub(1))
+}
+
+pub fn at_close_before(asset: AssetId, date: Date) -> HoldersRequest {
+    HoldersRequest { asset: asset.0, date: Some(eve_of(date).to_string()), ..Default::default() }
+}
+
+/// What each holder is owed, unless a `declare` would pay just that.
+pub async fn owed_if_changed(
+    client: &Client,
+    due: &Due,
+    today: Date,
+    now: Seq,
+) -> anyhow::Result<Option<Vec<Owed>>> {
+    let request = HoldersRequest { asset: due.asset.0, at: Some(now.0), ..Default::default() };
+    let present = entitled(client, due.issuer, request).await?;
+    let (mut owed, mut have_changed) = (BTreeMap::<_, u64>::new(), false);
+    for &date in &due.dates {
+        let holders = match date <= today {
+            true => &entitled(client, due.issuer, at_close_before(due.asset, date)).await?,
+            false => &present,
+        };
+        have_changed |= *holders != present;
+        let payment = due.schedule.due(eve_of(date), date).context("a payment's date has no payment")?;
+        for holder in holders {
+            let sum = owed.entry(AccountId(holder.account)).or_default();
+            *sum = sum.saturating_add(payment.pot(Amount(holder.amount)).map_or(u64::MAX, |it| it.0));
+        }
+    }
+    let owed = owed.into_iter().filter(|it| it.1 > 0).map(|(account, amount)| Owed { account, amount });
+    Ok(have_changed.then(|| owed.collect()))
+}
+
+pub async fn entitled(
+    client: &Client,
+    issuer: AccountId,
+    request: HoldersRequest,
+) -> anyhow::Result<Vec<Position>> {
     let mut holders: Vec<Position> =
         client.holders(request).map_ok(|page| page.positions).try_concat().await?;
-    holders.retain(|it| it.account != due.issuer.0);
+    holders.retain(|it| it.account != issuer.0);
     Ok(holders)
 }

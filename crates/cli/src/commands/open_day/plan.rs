@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
+use futures_util::{TryStreamExt, stream};
 use keelhaul_clearing::{
     AccountId, Accrual, Amount, AssetId, Coupon, Date, Operation, Payment, Schedule, Seq, Status,
 };
@@ -13,11 +14,14 @@ use serde::{Serialize, Serializer};
 
 use super::{
     history::{self, Answer, Answers, Question},
-    holders,
+    holders::{self, Owed},
+    missed,
 };
 
 /// One query reads each of these bonds and its cash for each of their issuers.
 const QUERY_BONDS: usize = 200;
+/// So many questions are put to the history at a time.
+pub const READS_AT_ONCE: usize = 4;
 
 #[derive(Serialize)]
 pub struct Plan {
@@ -55,15 +59,23 @@ pub struct Due {
     /// Whether it is in doubt because others hold the bond than at the close before its date.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub holders_changed: bool,
-    /// Whether its date has passed, and the operator has not said to pay the present holders.
+    /// If so, what each holder of that close is owed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owed: Option<Vec<Owed>>,
     #[serde(skip)]
-    is_late_unasked: bool,
+    pub schedule: Schedule,
+    /// The dates whose payments it joins.
+    #[serde(skip)]
+    pub dates: Vec<Date>,
     /// The record date of some other event, which has to make way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub displaced: Option<String>,
     /// The record date that is still to be announced.
     #[serde(skip)]
     record_date: Option<Date>,
+    /// Whether it is late, and the history has nothing of this command's for the bond.
+    #[serde(skip)]
+    pub is_missed: bool,
     #[serde(skip)]
     supply: u64,
 }
@@ -101,7 +113,7 @@ pub struct Shortfall {
     pub available: u64,
 }
 
-fn as_text<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S::Error> {
+pub fn as_text<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S::Error> {
     out.collect_str(value)
 }
 
@@ -128,9 +140,11 @@ impl Plan {
     ) -> anyhow::Result<Self> {
         // A venue that gets its first date owes nothing for the years since 1970.
         let after = if today == Date::default() { date } else { today };
-        let (bonds, at) = read_bonds(client).await?;
+        let (mut bonds, at) = read_bonds(client).await?;
         let mut histories =
             if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
+        let is_new = |bond: &&mut Bond| histories.get(&bond.asset).is_none_or(|it| it.settled_by.is_none());
+        missed::find(client, bonds.iter_mut().filter(is_new).collect(), today).await?;
         let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
             let history = histories.remove(&bond.asset).unwrap_or_default();
             Due::of(bond, &history, after, date, answers)
@@ -138,13 +152,29 @@ impl Plan {
         let funds = read_books(client, &mut payments, at).await?;
         payments.sort_by_key(|it| (it.payment.due, it.asset));
         let mut plan = Self { today, date, payments, short: Vec::new(), at };
+        let is_open = |it: &Due| !matches!(it.state, State::Paid | State::Held(Status::StillPaying));
+        plan.compare_holders(client, at, is_open).await?;
         plan.allot(&funds);
-        for due in plan.payments.iter_mut().filter(|it| it.state == State::Ready && it.is_late_unasked) {
-            if holders::have_changed(client, due, at).await? {
-                (due.state, due.holders_changed) = (State::InDoubt, true);
-            }
-        }
         Ok(plan)
+    }
+
+    /// Puts in doubt each of these payments that is late, and that a `declare` would pay to the wrong holders.
+    pub async fn compare_holders(
+        &mut self,
+        client: &Client,
+        now: Seq,
+        is_wanted: impl Fn(&Due) -> bool,
+    ) -> anyhow::Result<()> {
+        let today = self.today;
+        let late = self.payments.iter_mut().filter(|it| it.payment.due <= today && is_wanted(it));
+        let compare = async |due: &mut Due| {
+            if let Some(owed) = holders::owed_if_changed(client, due, today, now).await? {
+                due.amount = Amount(owed.iter().fold(0, |sum, it| it.amount.saturating_add(sum)));
+                (due.state, due.holders_changed, due.owed) = (State::InDoubt, true, Some(owed));
+            }
+            Ok(())
+        };
+        stream::iter(late.map(Ok)).try_for_each_concurrent(READS_AT_ONCE, &compare).await
     }
 
     /// A cycle that was struck since the plan may be filled after the close. The next run compares the holders.
@@ -218,13 +248,14 @@ async fn read_books(client: &Client, payments: &mut [Due], seq: Seq) -> anyhow::
 }
 
 /// What a bond's record says that bears on its payments.
-struct Bond {
-    asset: AssetId,
+pub struct Bond {
+    pub asset: AssetId,
     symbol: String,
-    issuer: AccountId,
+    pub issuer: AccountId,
     cash: AssetId,
     supply: u64,
-    schedule: Schedule,
+    pub schedule: Schedule,
+    pub missed: Option<Date>,
     record_date: Option<Date>,
     is_paying: bool,
 }
@@ -254,6 +285,7 @@ impl Bond {
             cash: AssetId(record.cash?),
             supply: record.supply,
             schedule: Schedule(coupon, accrual),
+            missed: None,
             record_date: date(&record.record_date),
             is_paying: record.paying() || record.cycle() == "struck",
             symbol: record.symbol,
@@ -269,15 +301,20 @@ impl Due {
         through: Date,
         answers: &mut Answers,
     ) -> Option<Self> {
-        let Bond { asset, symbol, issuer, cash, supply, schedule, record_date, is_paying } = bond;
+        let Bond { asset, symbol, issuer, cash, supply, schedule, missed, record_date, is_paying } = bond;
         let (settled, reached) = (date(&history.settled_through), record_date.filter(|&date| date <= today));
-        // Of a bond that is new to this command, only a record date that has come can show a payment that was missed.
-        let before_record_date = reached.and_then(|date| date.0.checked_sub(1)).map(Date);
-        let mut payment = schedule.due(settled.or(before_record_date).unwrap_or(today), through)?;
+        // Of a bond that is new to this command, a record date that has come shows a missed payment too.
+        let after = settled.or(missed.into_iter().chain(reached).min().map(holders::eve_of)).unwrap_or(today);
+        let (mut payment, dates) =
+            (schedule.due(after, through)?, Vec::from_iter(schedule.dates(after, through)));
         let is_overdue = payment.due <= today;
 
         let last_declare = history.other_declares.last().map(|it| it.seq);
-        let question = Question { asset, seq: Seq(last_declare.or(history.settled_by).unwrap_or(0)) };
+        let question = Question {
+            asset,
+            seq: Seq(last_declare.or(history.settled_by).unwrap_or(0)),
+            dates: dates.len(),
+        };
         let given = answers.remove(&asset);
         let answer = given.filter(|&(asked, _)| asked == question).map(|(_, answer)| answer);
         let state = match answer {
@@ -288,8 +325,9 @@ impl Due {
             _ if is_paying => State::Held(Status::StillPaying),
             _ => State::Ready,
         };
+        let is_to_be_declared = answer.is_some_and(|it| it == Answer::Unpaid || payment.next.is_none());
         let to_announce = match is_overdue {
-            true => (answer == Some(Answer::Unpaid) && reached.is_none()).then_some(today),
+            true => (is_to_be_declared && reached.is_none()).then_some(today),
             // The first announcement shows in the history from when this command answers for the bond.
             false => (record_date != Some(payment.due) || settled.is_none()).then_some(payment.due),
         };
@@ -306,9 +344,12 @@ impl Due {
             question,
             other_declares: history.other_declares.iter().map(|it| it.seq.to_string()).collect(),
             holders_changed: false,
-            is_late_unasked: is_overdue && answer.is_none(),
+            owed: None,
+            schedule,
+            dates,
             displaced: other.map(|date| date.to_string()),
             record_date: to_announce,
+            is_missed: is_overdue && settled.is_none(),
             supply,
         })
     }
@@ -334,7 +375,13 @@ impl Due {
         dates.map(|record_date| Operation::Announce { asset: self.asset, record_date })
     }
 
+    /// Its holdings are still to be retired, which a `declare` of no cash does.
+    pub fn is_paid_redemption(&self) -> bool {
+        self.state == State::Paid && self.payment.next.is_none()
+    }
+
     pub fn declaration(&self) -> Operation {
-        self.payment.declaration(self.asset, Amount(self.supply))
+        let cash = if self.state == State::Paid { Amount(0) } else { self.payment.cash };
+        Payment { cash, ..self.payment }.declaration(self.asset, Amount(self.supply))
     }
 }

@@ -75,8 +75,8 @@ fn print_payments(rows: &[&Due]) {
     print_table(
         "Were these paid by hand? Answer each with --paid QUESTION or --unpaid QUESTION:",
         asked.iter().map(|it| match it.other_declares.is_empty() {
-            true if it.holders_changed => format!(
-                "{:>24}  its holders have changed, and --unpaid would pay the present ones",
+            _ if it.holders_changed => format!(
+                "{:>24}  its holders have changed: transfer what --json lists as owed, and give --paid",
                 it.question.to_string()
             ),
             true => format!("{:>24}  its date has passed", it.question.to_string()),

@@ -6,7 +6,7 @@ use keelhaul_client::{Client, Code, Stream};
 use keelhaul_protocol::history::moment::OPEN_DAY_STREAM;
 
 /// Brokers' transactions wait behind a request, so it is kept well below the largest.
-const REQUEST_TRANSACTIONS: usize = 2_000;
+pub const REQUEST_TRANSACTIONS: usize = 2_000;
 
 pub struct DayStream(Stream);
 
