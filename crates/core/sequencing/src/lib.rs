@@ -355,7 +355,8 @@ impl Registry {
         match self.streams.find(key, recall) {
             Err(through) => Standing::Forgotten { through },
             Ok((kept, _)) => {
-                let is_in_doubt = self.streams.is_closed(stream, key, kept, self.position.seq);
+                let is_in_doubt =
+                    !stream.is_clerks() && self.streams.is_closed(stream, key, kept, self.position.seq);
                 Standing::Known { next: kept.next.max(1 + u64::from(is_in_doubt)), is_in_doubt }
             }
         }

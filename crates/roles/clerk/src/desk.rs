@@ -74,6 +74,7 @@ impl Desk {
         match asked.inquiry {
             Inquiry::Facts(facts) => {
                 self.facts.learn(&facts, extract.writes.iter());
+                self.instructions.on_read(&facts);
                 self.facts.evict(2 * facts.len(), |fact| self.instructions.awaits(fact));
             }
             Inquiry::Rows(_, from) => {
@@ -164,13 +165,13 @@ impl Desk {
         if let Some((partition, from)) = self.loading {
             return Some(Inquiry::Rows(partition, from));
         }
-        let of_instructions = if may_work { self.instructions.wanted_facts(&self.facts) } else { &[] };
+        let of_instructions = may_work.then(|| self.instructions.wanted_facts(&self.facts));
         let date = self.facts.date.is_none().then_some(Fact::Date);
         let mut size = 0;
         let wanted = date
             .into_iter()
             .chain(self.ranges.wanted_facts(&self.facts))
-            .chain(of_instructions.iter().copied());
+            .chain(of_instructions.into_iter().flatten());
         let facts = Vec::from_iter(wanted.take_while(|fact| {
             size += if matches!(fact, Fact::Rule(_)) { RULE_FACTS } else { 1 };
             size <= READ_FACTS_MAX

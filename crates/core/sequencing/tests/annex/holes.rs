@@ -2,7 +2,10 @@
 
 use keelhaul_protocol::{
     log::Recall,
-    results::Disposition::{MayRepeat, Repeat, Sequenced},
+    results::{
+        Disposition::{MayRepeat, Repeat, Sequenced},
+        Standing,
+    },
 };
 
 use super::*;
@@ -118,4 +121,14 @@ fn every_id_is_lost_until_a_time_is_known_by_which_the_lost_ones_were_made() {
     };
     assert_eq!(are_lost(None), [true; 4]);
     assert_eq!(are_lost(Some(Timestamp(START))), [true, true, false, false]);
+}
+
+#[test]
+fn after_a_hole_the_clerks_unused_stream_takes_the_number_that_it_says_it_expects() {
+    let (registry, stream) = (&mut switched(), keelhaul_protocol::clerical::stream());
+    send(registry, 1, "desk", 1);
+    registry.lose_streams(BrokerId::VENUE, Seq(1)..=Seq(1), false);
+    assert_eq!(send(registry, 0, "desk", 1), MayRepeat);
+    assert!(matches!(registry.stream(&stream, None), Standing::Known { next: 1, is_in_doubt: false }));
+    assert!(matches!(send(registry, 0, &stream.name, 1), Sequenced { .. }));
 }

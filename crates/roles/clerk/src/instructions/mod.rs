@@ -4,13 +4,16 @@ mod gridlock;
 mod queue;
 mod rule_shares;
 mod suspensions;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use keelhaul_clearing::{Amount, AssetId, Instruction, Item, Record, Row, RuleId, Status};
+use foldhash::HashMap;
+use keelhaul_clearing::{AccountId, Amount, AssetId, Instruction, Item, Record, Row, RuleId, Status};
 use keelhaul_protocol::{Io, Time, clerical::Fact};
 use keelhaul_rule_engine::Runner;
 
@@ -56,6 +59,8 @@ pub(crate) struct Instructions {
     runner: Runner,
     /// Those whose facts are being read. They become ready together, so that none overtakes an older one.
     reading: Vec<Age>,
+    /// The oldest of those for each of their accounts. A younger instruction of that account joins them.
+    claims: HashMap<AccountId, Age>,
     wanted: Vec<Fact>,
     /// The gains that have yet to be offered to all their debtors, and those that no search has followed.
     crowded: BTreeSet<Cell>,
@@ -113,12 +118,40 @@ impl Instructions {
             [ready.len(), gains.len(), changes.len(), doubtful.len(), self.reading.len(), self.stirred.len()];
         lengths != [0; _]
             || !self.crowded.is_empty()
+            || !self.queue.unread_gains.is_empty()
             || !self.queue.deferred.is_empty()
             || self.queue.has_unread(facts.date)
     }
 
-    /// The facts to read next, in order. The instructions that need none become ready.
-    pub fn wanted_facts(&mut self, facts: &Facts) -> &[Fact] {
+    /// Takes in that these facts have been read.
+    pub fn on_read(&mut self, facts: &[Fact]) {
+        for &fact in facts {
+            if matches!(fact, Fact::Balance(account, asset) if self.queue.unread_gains.remove(&(account, asset)))
+            {
+                self.queue.note_gain(fact);
+            }
+        }
+    }
+
+    /// Sets an instruction aside until all that is wanted has been read.
+    fn await_facts(&mut self, age: Age) {
+        let id = self.queue.entries[&age].id;
+        for account in [id.seller, id.buyer] {
+            self.claims.entry(account).and_modify(|oldest| *oldest = age.min(*oldest)).or_insert(age);
+        }
+        self.reading.push(age);
+    }
+
+    /// Whether an older instruction, whose facts are being read, may want what this one would take.
+    fn would_overtake(&self, age: Age) -> bool {
+        let id = self.queue.entries[&age].id;
+        [id.seller, id.buyer]
+            .iter()
+            .any(|account| self.claims.get(account).is_some_and(|&oldest| oldest < age))
+    }
+
+    /// The facts to read next. The instructions that need none become ready.
+    pub fn wanted_facts(&mut self, facts: &Facts) -> impl Iterator<Item = Fact> + use<'_> {
         self.wanted.retain(|&fact| !facts.knows(fact));
         while self.wanted.is_empty() {
             let entries = self.reading.iter().filter_map(|age| self.queue.entries.get(age));
@@ -128,14 +161,20 @@ impl Instructions {
                 break;
             }
             self.reading.drain(..).for_each(|age| self.queue.wake(age));
+            self.claims.clear();
             if self.queue.ready.len() >= 4 * READ_TOGETHER || !self.queue.has_unread(facts.date) {
                 break;
             }
-            self.reading.extend(std::iter::from_fn(|| self.queue.pop_unread(facts.date)).take(READ_TOGETHER));
+            while self.reading.len() < READ_TOGETHER
+                && let Some(age) = self.queue.pop_unread(facts.date)
+            {
+                self.await_facts(age);
+            }
         }
         self.wanted.sort_unstable();
         self.wanted.dedup();
-        &self.wanted
+        let gains = self.queue.unread_gains.iter().take(READ_TOGETHER);
+        gains.map(|&(account, asset)| Fact::Balance(account, asset)).chain(self.wanted.iter().copied())
     }
 
     /// Adds a turn's worth to the draft. Says whether it stopped only because the turn was over.
@@ -153,6 +192,7 @@ impl Instructions {
                 std::mem::take(&mut self.stirred).into_iter().flat_map(|cell| self.queue.debtors_of(cell));
             (self.queue.doubtful, self.stir_at) = (debtors.collect(), now + STIR_PERIOD);
         }
+        while self.steps < TURN_STEPS && self.wake_watchers(facts) {}
         if now >= self.doubt_at {
             while self.steps < TURN_STEPS
                 && draft.has_room(allowance)
@@ -166,8 +206,8 @@ impl Instructions {
             self.offer_gains(facts);
             if self.steps >= TURN_STEPS {
                 return true;
-            } else if let Some(fact) = self.queue.changes.pop_first() {
-                self.steps += self.queue.wake_watchers(fact);
+            } else if self.wake_watchers(facts) {
+                continue;
             } else if let Some(age) = self.pop_ready(facts, now) {
                 self.attempt_in_share(age, QUICK_SEARCH, draft, facts, io);
             } else {
@@ -175,6 +215,15 @@ impl Instructions {
             }
         }
         false
+    }
+
+    /// Wakes those that the next change may have freed. Says whether there was one.
+    fn wake_watchers(&mut self, facts: &Facts) -> bool {
+        let Some(fact) = self.queue.changes.pop_first() else { return false };
+        // The patient ones may be in another asset, whose rule reads this one.
+        let only_patient = self.is_still_suspended(fact, facts);
+        self.steps += self.queue.wake_watchers(fact, only_patient);
+        true
     }
 
     fn offer_gains(&mut self, facts: &Facts) {
@@ -188,8 +237,9 @@ impl Instructions {
     /// The next doubtful one, unless an older instruction may have a claim on what it would take.
     fn pop_doubtful(&mut self, facts: &Facts) -> Option<Age> {
         self.offer_gains(facts);
+        let age = *self.queue.doubtful.range(self.next_doubtful..).next().or(self.queue.doubtful.first())?;
+        self.queue.wake_unread_before(age);
         let Queue { doubtful, ready, .. } = &mut self.queue;
-        let age = *doubtful.range(self.next_doubtful..).next().or(doubtful.first())?;
         if ready.first().is_some_and(|&first| first < age) {
             return None;
         }
@@ -200,6 +250,9 @@ impl Instructions {
 
     /// The oldest that is ready. But those whose asset is in debt wait until no other is.
     fn pop_ready(&mut self, facts: &Facts, now: Time) -> Option<Age> {
+        if let Some(&first) = self.queue.ready.first() {
+            self.queue.wake_unread_before(first);
+        }
         let is_reading = !self.reading.is_empty() || self.queue.has_unread(facts.date);
         let Queue { ready, deferred, entries, .. } = &mut self.queue;
         let is_in_debt = |age: &Age| self.shares.is_in_debt(entries[age].instruction().deal.asset, now);
@@ -352,17 +405,18 @@ impl Instructions {
         (items, trial)
     }
 
-    /// Tries a `settle` of these quantities. If that needs an unknown fact, `seed` is tried again once that has been read.
+    /// Tries a `settle` of these quantities. If it or an older rival needs an unknown fact, `seed` is tried again once that has been read.
     fn try_out(&mut self, seed: Age, chosen: &[(Age, u64)], facts: &Facts) -> Option<(Vec<Item>, Trial)> {
         let (items, trial) = self.trial(chosen, facts);
         let debits = trial.result.iter().flatten().filter(|&&(_, net)| net < 0);
         let needed = trial.read.iter().copied().chain(debits.map(|&(cell, _)| Fact::Balance(cell.0, cell.1)));
         let before = self.wanted.len();
         self.wanted.extend(needed.filter(|&fact| !facts.knows(fact)));
-        if self.wanted.len() > before {
+        let can_settle = || trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none());
+        if self.wanted.len() > before || (self.would_overtake(seed) && can_settle()) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));
             self.wanted.extend(basic.filter(|&fact| !facts.knows(fact)));
-            self.reading.push(seed);
+            self.await_facts(seed);
             return None;
         }
         Some((items, trial))

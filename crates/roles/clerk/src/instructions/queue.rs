@@ -112,13 +112,15 @@ pub(super) struct Queue {
     /// Ready too, but in an asset whose rule has had its share of the time.
     pub deferred: BTreeSet<Age>,
     pub parked: HashMap<Age, Parked>,
-    /// The parked ones, by the balances that they take from, by those that they add to, and by their causes.
+    /// The parked ones, by the balances that they take from, by those that they add to, and by their causes and patience.
     debtors: BTreeMap<(Cell, Age), Need>,
     pub suppliers: BTreeSet<(Cell, Age)>,
-    watchers: BTreeSet<(Fact, Age)>,
+    watchers: BTreeSet<(Fact, bool, Age)>,
     /// The balances with debtors that have grown, and the facts with watchers that have changed.
     pub gains: BTreeSet<Cell>,
     pub changes: BTreeSet<Fact>,
+    /// The balances with debtors that have grown by an unknown amount. They are offered once they have been read.
+    pub unread_gains: BTreeSet<Cell>,
     /// Parked ones that are worth another try when there is time.
     pub doubtful: BTreeSet<Age>,
     timers: BTreeSet<(Time, Age)>,
@@ -169,6 +171,14 @@ impl Queue {
         self.unread.first().is_some_and(|age| Some(age.date()) <= date)
     }
 
+    /// Makes the oldest unread one ready, if it is older than this one, which is due.
+    pub fn wake_unread_before(&mut self, age: Age) {
+        if let Some(&older) = self.unread.first().filter(|&&first| first < age) {
+            self.unread.remove(&older);
+            self.wake(older);
+        }
+    }
+
     pub fn pop_unread(&mut self, date: Option<Date>) -> Option<Age> {
         if self.has_unread(date) { self.unread.pop_first() } else { None }
     }
@@ -210,12 +220,12 @@ impl Queue {
             let least = [for_least, whole].into_iter().find(|&it| i128::from(it) > facts.available(cell));
             self.debtors.insert((cell, age), Need { whole, least: least.unwrap_or(u64::MAX) });
         }
-        self.watchers.extend(parked.causes.iter().map(|&fact| (fact, age)));
+        self.watchers.extend(parked.causes.iter().map(|&fact| (fact, parked.is_patient, age)));
         self.parked.insert(age, parked);
     }
 
     pub fn unpark(&mut self, age: Age) {
-        let Some(Parked { nets, causes, .. }) = self.parked.remove(&age) else { return };
+        let Some(Parked { nets, causes, is_patient, .. }) = self.parked.remove(&age) else { return };
         for (cell, net) in nets {
             let was_there = if net > 0 {
                 self.suppliers.remove(&(cell, age))
@@ -224,7 +234,7 @@ impl Queue {
             };
             assert!(was_there, "a parked instruction is listed by each of its balances");
         }
-        causes.into_iter().for_each(|fact| _ = self.watchers.remove(&(fact, age)));
+        causes.into_iter().for_each(|fact| _ = self.watchers.remove(&(fact, is_patient, age)));
         self.doubtful.remove(&age);
     }
 
@@ -232,13 +242,13 @@ impl Queue {
         self.debtors.range((cell, Age::MIN)..=(cell, Age::MAX)).map(|(&(_, age), _)| age)
     }
 
-    fn watchers_of(&self, fact: Fact) -> impl Iterator<Item = Age> {
-        self.watchers.range((fact, Age::MIN)..=(fact, Age::MAX)).map(|&(_, age)| age)
+    fn watchers_of(&self, fact: Fact, only_patient: bool) -> impl Iterator<Item = Age> {
+        self.watchers.range((fact, only_patient, Age::MIN)..=(fact, true, Age::MAX)).map(|&(.., age)| age)
     }
 
     pub fn awaits(&self, fact: Fact) -> bool {
         matches!(fact, Fact::Balance(account, asset) if self.debtors_of((account, asset)).next().is_some())
-            || self.watchers_of(fact).next().is_some()
+            || self.watchers_of(fact, false).next().is_some()
     }
 
     pub fn note_gain(&mut self, fact: Fact) {
@@ -253,17 +263,17 @@ impl Queue {
         if is_gain {
             self.note_gain(fact);
         }
-        if self.watchers_of(fact).next().is_some() {
+        if self.watchers_of(fact, false).next().is_some() {
             self.changes.insert(fact);
         }
     }
 
     /// Has those tried again that watch a fact, and says how many they are.
-    pub fn wake_watchers(&mut self, fact: Fact) -> usize {
-        let watchers = Vec::from_iter(self.watchers_of(fact));
+    pub fn wake_watchers(&mut self, fact: Fact, only_patient: bool) -> usize {
+        let watchers = Vec::from_iter(self.watchers_of(fact, only_patient));
         for &age in &watchers {
             if self.parked[&age].is_patient {
-                self.watchers.remove(&(fact, age));
+                self.watchers.remove(&(fact, true, age));
                 self.doubtful.insert(age);
             } else {
                 self.unpark(age);
@@ -275,8 +285,11 @@ impl Queue {
 
     /// Wakes the oldest debtors that a balance is now enough for. It passes over at most so many others, and says how many.
     pub fn offer(&mut self, cell: Cell, facts: &Facts, passed_max: usize) -> usize {
-        let is_known = facts.knows(Fact::Balance(cell.0, cell.1));
-        let mut left = if is_known { facts.available(cell) } else { i128::MAX };
+        if !facts.knows(Fact::Balance(cell.0, cell.1)) {
+            self.unread_gains.insert(cell);
+            return 0;
+        }
+        let mut left = facts.available(cell);
         let (mut woken, mut passed) = (Vec::new(), 0);
         for (&(_, age), need) in self.debtors.range((cell, Age::MIN)..=(cell, Age::MAX)) {
             if left <= 0 || passed == passed_max {
@@ -305,7 +318,7 @@ impl Queue {
         assert!(
             self.watchers
                 .iter()
-                .map(|it| &it.1)
+                .map(|it| &it.2)
                 .chain(&self.doubtful)
                 .all(|age| self.parked.contains_key(age))
         );

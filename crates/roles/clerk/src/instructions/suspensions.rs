@@ -1,20 +1,25 @@
 //! Rules that no gateway takes a call to for now. Their assets' instructions are parked, outside every search.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use keelhaul_clearing::RuleId;
+use keelhaul_clearing::{AssetId, Lifecycle, RuleId};
 use keelhaul_protocol::{Time, clerical::Fact};
 
 use super::{
     Instructions,
     queue::{Age, Parked},
 };
-use crate::facts::{Change, Facts};
+use crate::{
+    facts::{Change, Facts},
+    probe::Probe,
+};
 
 pub(super) struct Suspension {
     since: Time,
     until: Time,
     reason: String,
+    /// The assets whose instructions have all been woken to wait for it.
+    assets: BTreeSet<AssetId>,
 }
 
 impl Instructions {
@@ -29,6 +34,7 @@ impl Instructions {
                 Suspension {
                     since: now,
                     until: now,
+                    assets: BTreeSet::new(),
                     reason: format!("instructions wait, as rule {rule} is suspended"),
                 }
             };
@@ -53,6 +59,26 @@ impl Instructions {
         self.queue.unpark(age);
         self.queue.park(age, Parked { nets: Vec::new(), causes, is_patient: false, quantity, least }, facts);
         true
+    }
+
+    /// Whether a fact that has changed is an asset in which still nothing can settle, as when only its mark has moved.
+    pub(super) fn is_still_suspended(&mut self, fact: Fact, facts: &Facts) -> bool {
+        let Fact::Asset(asset) = fact else { return false };
+        let mut waits_for_rule = false;
+        for (&rule, Suspension { assets, .. }) in &mut self.suspensions {
+            match facts.asset(asset).is_some_and(|it| it.rule == rule) {
+                true => waits_for_rule = assets.contains(&asset),
+                false => _ = assets.remove(&asset),
+            }
+        }
+        let lifecycle = Lifecycle::of(&Probe::new(facts), asset);
+        if waits_for_rule || facts.date.is_some_and(|date| lifecycle.is_suspended(date)) {
+            return true;
+        }
+        if let Some(suspension) = facts.asset(asset).and_then(|it| self.suspensions.get_mut(&it.rule)) {
+            suspension.assets.insert(asset);
+        }
+        false
     }
 
     pub(super) fn end_suspensions(&mut self, now: Time) {

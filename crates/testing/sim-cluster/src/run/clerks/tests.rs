@@ -406,3 +406,22 @@ fn the_clerks_key_allows_only_their_three_operations_on_their_stream() {
     assert_eq!(submit(None, std::slice::from_ref(&fill)), Err(Code::Unauthenticated));
     assert_eq!(submit(theirs, &[fill]), Ok(vec![Status::NotDue]));
 }
+
+#[test]
+fn an_older_instruction_that_is_freed_as_the_securities_arrive_gets_them() {
+    let hold = |held: bool| op("set_hold", format_args!("seller=1 buyer=2 ref=1 held={held}"));
+    let freeze = |frozen: bool| op("set_frozen", format_args!("account=2 frozen={frozen}"));
+    let older = || instruct(1, 2, 100, 0, r#"settle_date="2029-12-31""#);
+    for (before, remedy) in [
+        (vec![older(), hold(true)], hold(false)),
+        (vec![older(), freeze(true)], freeze(false)),
+        (vec![], older()),
+    ] {
+        let mut venue = Venue::new(0);
+        let waiting = before.into_iter().chain([issue(FUND, 4, 100), instruct(1, 3, 100, 0, "")]);
+        assert_eq!(venue.holdings_after(waiting), [0; 3]);
+        let arrival = op("transfer", "from=4 to=1 asset=2 amount=100");
+        assert_eq!(venue.holdings_after([remedy.clone(), arrival]), [0, 100, 0], "{remedy}");
+        venue.finish();
+    }
+}
