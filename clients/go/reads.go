@@ -75,21 +75,21 @@ func (c *Client) DryRun(ctx context.Context, txs ...*pb.Transaction) (*pb.Submit
 func (c *Client) Statement(ctx context.Context, request *pb.StatementRequest) iter.Seq2[*pb.Statement, error] {
 	return func(yield func(*pb.Statement, error) bool) {
 		request := proto.CloneOf(request)
-		if request.To == nil {
-			// The end is fixed first, or the statement of a busy account would never reach it.
-			latest, err := c.Query(ctx, &pb.QueryRequest{})
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			request.To = &latest.Seq
-		}
 		for {
 			page, err := c.GetStatement(ctx, request)
 			if !yield(page, err) || err != nil || page.Next == nil {
 				return
 			}
 			request.From, request.Generation = page.Next, nil
+			if request.To == nil {
+				// The end is fixed, or the statement of a busy account would never reach it.
+				latest, err := c.Query(ctx, &pb.QueryRequest{})
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				request.To = &latest.Seq
+			}
 		}
 	}
 }

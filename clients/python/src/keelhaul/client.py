@@ -136,14 +136,15 @@ class AsyncClient(BaseClient):
 
         Each page opens with the balances that the one before closed with. `generation` is as for `log`.
         """
-        if last is None:
-            # The end is fixed first, or the statement of a busy account would never reach it.
-            last = (await self.query([], latest=True)).seq
-        parameters: dict[str, Any] = {"from": first, "to": last, **({"date": day} if day else {})}
+        given = {"from": first, "to": last, "date": day}
+        parameters: dict[str, Any] = {name: value for name, value in given.items() if value is not None}
         while parameters["from"] is not None:
             page = await self._read(f"/v1/accounts/{account:d}/statement?{urlencode(parameters)}", None, generation)
             yield answers.statement(page)
             parameters["from"], generation = page.get("next"), None
+            if parameters["from"] is not None and "to" not in parameters:
+                # The end is fixed, or the statement of a busy account would never reach it.
+                parameters["to"] = (await self.query([], latest=True)).seq
 
     async def account(self, account: int) -> Account:
         """An account's record, with its authorities and its balances."""

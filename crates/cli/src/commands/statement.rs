@@ -19,8 +19,8 @@ pub struct Args {
     /// The first transaction [default: 1]
     #[arg(long, value_name = "SEQ")]
     from: Option<u64>,
-    /// The generation in which --from was learnt, as `status` shows it. Fail if a recovery has not kept that position
-    #[arg(long, value_name = "NAME", requires = "from")]
+    /// The generation in which --from and --to were learnt, as `status` shows it. Fail unless a recovery has kept both
+    #[arg(long, value_name = "NAME")]
     generation: Option<String>,
     /// The last transaction [default: all that was acknowledged]
     #[arg(long, value_name = "SEQ")]
@@ -35,16 +35,12 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run(async |client, _| {
-        // The end is fixed first, or the statement of a busy account would never reach it.
-        let to = match args.to {
-            Some(to) => to,
-            None => client.query_at(&[], None).await?.seq,
-        };
+        let mut to = args.to;
         let date = args.date.map(|date| date.to_string());
         let mut request = StatementRequest {
             account: args.account,
             from: args.from,
-            to: Some(to),
+            to,
             date,
             limit: None,
             generation: args.generation.clone(),
@@ -71,7 +67,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             (request.from, is_first) = (page.next, page.next.is_none());
             if is_first {
                 let Some(from) = returns_at.take() else { return Ok(()) };
-                (request.from, request.to, separator) = (Some(from), Some(to), "");
+                (request.from, request.to, separator) = (Some(from), to, "");
+            } else if request.to.is_none() {
+                // The end is fixed, or the statement of a busy account would never reach it.
+                to = Some(client.query_at(&[], None).await?.seq);
+                request.to = to;
             }
         }
     })

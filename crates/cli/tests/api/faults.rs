@@ -41,7 +41,7 @@ impl Venue {
     }
 
     /// Cuts some nodes off from all the others, both ways.
-    fn cut_off(&mut self, is_inside: impl Fn(NodeId) -> bool) {
+    pub fn cut_off(&mut self, is_inside: impl Fn(NodeId) -> bool) {
         let nodes = self.cluster.nodes();
         let links = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| Cut { from, to }));
         let cuts = links.filter(|link| is_inside(link.from) != is_inside(link.to)).collect();

@@ -277,6 +277,18 @@ async fn every_statement_of_an_account_that_left_and_came_back_adds_up() {
     );
 }
 
+#[tokio::test]
+async fn a_request_of_level_2_is_replayed_without_a_majority_by_a_gateway_that_has_seen_none() {
+    let (mut venue, _) = depository().await;
+    let (here, there) = (venue.broker(1, 0), venue.broker(1, 1));
+    let reserve = json!([{"op": "reserve", "account": 10, "ref": 1, "to": 20, "asset": 1, "amount": 7}]);
+    let answer = here.submit("desk", 1, reserve.clone()).await.unwrap();
+    for index in 0..2 {
+        venue.cluster.kill(keelhaul_protocol::NodeId { role: Role::Sequencer, index }).unwrap();
+    }
+    assert_eq!(there.submit("desk", 1, reserve).await.unwrap(), crate::replayed(answer));
+}
+
 /// These tests settle by hand.
 fn without_clerks() -> Venue {
     let dir = TempDir::new().unwrap();

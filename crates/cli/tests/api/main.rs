@@ -4,6 +4,7 @@ mod access;
 mod books;
 mod contract;
 mod description;
+mod every_read;
 mod faults;
 mod feeds;
 mod floods;

@@ -109,12 +109,16 @@ pub enum Finding {
 }
 
 impl ForkCheck {
-    /// Explains to an operator why the venue cannot go on, unless it can.
-    pub fn objection(&self) -> Option<String> {
+    /// Explains to an operator why the venue cannot go on, unless it can. Archives that lack a header may only be
+    /// catching up, so nothing is called lost unless the log itself is known to end before it.
+    pub fn objection(&self, is_log_short: bool) -> Option<String> {
         let Self { batch: BatchNumber(batch), seq, finding, .. } = self;
         let advice = "if it was restored from an earlier copy, stop it, and run `keelhaul recover`";
         match finding {
             Finding::Same => None,
+            Finding::Missing if !is_log_short => {
+                Some(format!("the archives have yet to reach batch {batch}, which is on the base ledger"))
+            }
             Finding::Missing => Some(format!(
                 "the base ledger holds transactions that this venue lacks, up to {seq} in batch {batch}; {advice}"
             )),

@@ -222,6 +222,18 @@ impl ClusterView {
         up.map(|id| self.keys_versions.get(&id).copied().unwrap_or(0)).fold(u64::MAX, u64::min)
     }
 
+    /// The latest version of the keys that is known to exist. Other gateways' word counts only for lack of a better one, or
+    /// one of them could stop all reads.
+    pub fn heard_keys_version(&self, now: Time) -> u64 {
+        let hearsay = self.keys_versions.values().copied().filter(|_| !self.is_connected(now));
+        hearsay.fold(self.progress.keys_version, u64::max)
+    }
+
+    /// Whether a leader is in touch, and has committed nothing after this entry.
+    pub fn log_ends_by(&self, index: LogIndex, now: Time) -> bool {
+        self.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT).is_some() && self.committed() <= index
+    }
+
     pub fn on_report(&mut self, from: NodeId, report: Report, now: Time) {
         self.fork_guard.on_report(from, &report, now);
         self.reports.insert(from, (report, now));

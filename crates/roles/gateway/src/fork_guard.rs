@@ -31,6 +31,8 @@ pub(crate) struct ForkGuard {
     resolvers: BTreeMap<NodeId, (Seq, Time)>,
     /// The last transaction that was both executed here and on the ledger.
     anchored: Seq,
+    /// Where the log was seen to end, if that was short of the ledger. Until then the nodes may only be catching up.
+    short_end: Option<Seq>,
     ledger_heard_at: BTreeMap<NodeId, Time>,
     ledger_leader_heard_at: Option<Time>,
     ready_gateway_heard_at: Option<Time>,
@@ -48,7 +50,7 @@ impl ForkGuard {
 
     pub fn on_check(&mut self, check: ForkCheck) {
         if check.finding == Finding::Different && self.fork.is_none() {
-            self.fork = check.objection();
+            self.fork = check.objection(false);
         }
         if !check.is_stale || self.check.is_none_or(|known| known.seq <= check.seq) {
             self.check = Some(check);
@@ -68,6 +70,11 @@ impl ForkGuard {
 
     pub fn on_progress(&mut self, resolver: NodeId, executed: Seq, now: Time) {
         self.resolvers.insert(resolver, (executed, now));
+    }
+
+    /// Notes that a resolver has executed the whole log, and how far that took it.
+    pub fn on_end_of_log(&mut self, executed: Seq) {
+        self.short_end = self.check.is_some_and(|check| executed < check.seq).then_some(executed);
     }
 
     pub fn on_report(&mut self, from: NodeId, report: &Report, now: Time) {
@@ -103,7 +110,9 @@ impl ForkGuard {
         self.objection = match self.check {
             _ if self.fork.is_some() => self.fork.clone(),
             // If the log reaches that far, then it is only the archives that lag.
-            Some(check) if check.finding == Finding::Missing && executed < check.seq => check.objection(),
+            Some(check) if check.finding == Finding::Missing && executed < check.seq => {
+                check.objection(self.short_end == Some(executed))
+            }
             _ if executed < self.anchored => Some(format!(
                 "no resolver has executed transaction {}, which is on the base ledger",
                 self.anchored
@@ -209,6 +218,20 @@ mod tests {
         assert!(serves(&mut guard, 150, Time::ZERO));
         assert!(!serves(&mut guard, 99, LATER));
         assert!(serves(&mut guard, 100, LATER));
+    }
+
+    #[test]
+    fn a_recovery_is_advised_only_once_the_log_is_known_to_be_short() {
+        let mut guard = guard();
+        guard.on_end_of_log(Seq(99));
+        guard.on_check(check(Finding::Missing));
+        guard.update(LATER);
+        assert!(!guard.objection().unwrap().contains("recover"));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert!(!guard.objection().unwrap().contains("recover"));
+        guard.on_end_of_log(Seq(99));
+        assert!(!serves(&mut guard, 99, LATER));
+        assert!(guard.objection().unwrap().contains("keelhaul recover"));
     }
 
     #[test]

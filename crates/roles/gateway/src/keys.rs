@@ -27,6 +27,10 @@ pub struct KeyProgress {
     pub backed_up_through: LogIndex,
     /// The version of the keys that every gateway knows which is up.
     pub shared_version: u64,
+    /// The version that this gateway knows.
+    pub version: u64,
+    /// The latest that it has heard to exist.
+    pub heard_version: u64,
 }
 
 pub(crate) struct Keys {

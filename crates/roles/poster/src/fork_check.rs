@@ -132,7 +132,7 @@ impl ForkChecker {
     /// Why the poster is not healthy, unless the last word from the archives was a match.
     pub fn objection(&self) -> Option<String> {
         match self.last_result {
-            Some(check) => check.objection(),
+            Some(check) => check.objection(false),
             None => Some("no archive has yet confirmed the base ledger's newest header".to_owned()),
         }
     }

@@ -46,6 +46,7 @@ use crate::{
     handlers::{self, submit::Submitted},
     memory::Reservation,
     session,
+    vouching::vouched,
 };
 
 /// What the path of each call that needs a key begins with.
@@ -93,6 +94,17 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     macro_rules! one {
         ($module:ident::$handler:ident) => {
             async {
+                let request = rpc::decode(bytes, make_room)?;
+                let handler = || handlers::$module::$handler(caller, Clone::clone(&request));
+                caller.encode(vouched(caller, handler).await?, encode).await
+            }
+            .boxed()
+            .await?
+        };
+    }
+    macro_rules! change {
+        ($module:ident::$handler:ident) => {
+            async {
                 caller
                     .encode(
                         handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).await?,
@@ -109,7 +121,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
             let batches = handlers::feed::open(caller, rpc::decode(bytes, make_room)?).boxed().await?;
             return Ok(respond_each(batches, caller.clone()));
         }
-        "SubmitEach" => one!(submit_each::submit_message),
+        "SubmitEach" => change!(submit_each::submit_message),
         "Query" => one!(query::query),
         "GetStream" => one!(reads::stream),
         "GetProof" => one!(reads::proof),
@@ -134,17 +146,17 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "GetBatch" => one!(status::batch),
         "ListFileRuns" => one!(file_runs::list),
         "FindAppliedFiles" => one!(file_runs::find_applied),
-        "RecordFileRun" => one!(file_runs::record),
+        "RecordFileRun" => change!(file_runs::record),
         "AddKey" => {
             let request = rpc::decode(bytes, make_room)?;
             encode(&handlers::keys::add_key(caller, &head.headers, request).boxed().await?)
         }
-        "RevokeKey" => one!(keys::revoke_key),
+        "RevokeKey" => change!(keys::revoke_key),
         "RenewKey" => {
             let key = bearer(&head.headers).unwrap_or_default();
             encode(&handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?)
         }
-        "ApproveKeys" => one!(keys::approve_keys),
+        "ApproveKeys" => change!(keys::approve_keys),
         "ListKeys" => one!(keys::list_keys),
         _ => return Ok(Status::unimplemented("this release has no such call").into_http()),
     };

@@ -59,6 +59,12 @@ impl KeyCheck {
             .map_err(|_| unsure("is out of touch with the cluster"))
     }
 
+    /// Whether the gateway knows, within some time, every change that it has by now heard to exist.
+    pub async fn learns_what_it_heard_of(&self, within: Duration) -> bool {
+        let KeyProgress { version, heard_version, .. } = *self.progress.borrow();
+        version >= heard_version || self.reaches(within, |progress| progress.version >= heard_version).await
+    }
+
     /// Whether the backup in the store reaches an entry of the log within some time.
     pub async fn is_backed_up(&self, index: LogIndex, within: Duration) -> bool {
         self.reaches(within, |progress| progress.backed_up_through >= index).await

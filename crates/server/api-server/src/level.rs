@@ -52,6 +52,12 @@ impl KnownLevel {
     }
 }
 
+/// Whether a resolver has told this gateway that a level is in force. That needs no majority.
+pub async fn is_heard_of(service: &Service, level: FeatureLevel) -> Result<bool, Failure> {
+    service.level().in_force.fetch_max(service.overview().await?.progress.feature_level.0, Relaxed);
+    Ok(service.level().has_reached(level))
+}
+
 /// The transaction after which a level was still not in force, or `None` if it is. That covers `min_seq`, or without
 /// one all that has been acknowledged.
 pub async fn lacking_through(

@@ -17,7 +17,7 @@ use keelhaul_protocol::{
     log::{STREAM_NAME_BYTES_MAX, StreamId},
     recoveries::Recoveries,
     results::{Read, ReadResult},
-    timing::log_limited,
+    timing::{READ_BARRIER_TIMEOUT, log_limited},
 };
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -34,6 +34,7 @@ use crate::{
     level::KnownLevel,
     live_log::LiveLog,
     venue_time::VenueTime,
+    vouching,
 };
 
 /// A gateway that has just started learns the keys within this time, if it can reach a resolver.
@@ -221,7 +222,16 @@ impl Service {
     }
 
     pub async fn read(&self, read: Read, min_seq: Option<Seq>) -> Result<(Seq, ReadResult), Failure> {
+        let min_seq = min_seq.map(|seq| seq.max(vouching::floor()));
         Ok(self.call(Call::Read { reader: self.reader, read, min_seq }).await?.unwrap_found())
+    }
+
+    /// The last executed transaction, which covers all that were acknowledged before this call.
+    pub async fn latest(&self) -> Result<Seq, Failure> {
+        match timeout(READ_BARRIER_TIMEOUT, self.call(Call::Barrier)).await {
+            Ok(Ok(Reply::Reached(seq, _))) => Ok(seq),
+            _ => Err(Code::Unavailable.because("only a majority can say where the log ends")),
+        }
     }
 
     /// Fails unless a resolver answers that has come this far. Only from one does a gateway hear that a key is revoked,

@@ -224,6 +224,22 @@ fn while_the_store_is_away_no_revocation_is_confirmed_and_positions_from_then_ge
         api.assert_recovered(read(2, &foreign), 0);
         assert_eq!(read(1, "1")["error"]["code"], "malformed");
     }
+    let up_to = |to: u64| api.get(&key, &format!("accounts/1/statement?to={to}&generation={first}"));
+    assert_eq!(up_to(3_000)["status"], 200);
+    api.assert_recovered(up_to(3_001), 3_000);
+    await_settlement(&api.connection, 3_010);
+    for (seq, status) in [(1, 200), (3_010, 409)] {
+        let batch = api.get(&key, &format!("transactions/{seq}"))["batch"].to_string().replace('"', "");
+        for path in [format!("transactions/{seq}"), format!("batches/{batch}"), format!("bodies/{batch}")] {
+            until(&path, || {
+                let read = reqwest::Client::new().get(format!("{}/v1/{path}", api.manifest.gateways[0]));
+                let read = read.bearer_auth(&key).header("Keelhaul-Generation", &first);
+                let found = api.connection.threads.block_on(async { read.send().await.unwrap().status() });
+                assert!(found == status || ![200, 409].contains(&found.as_u16()), "{path} gives {found}");
+                found == status
+            });
+        }
+    }
     let query = |seq: u64| {
         api.ask(&key, Method::POST, "query", json!({"accounts": [], "min_seq": seq, "generation": first}))
     };

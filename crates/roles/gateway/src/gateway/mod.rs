@@ -316,6 +316,9 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
+                if self.cluster.log_ends_by(progress.index, now) {
+                    self.cluster.fork_guard.on_end_of_log(progress.executed);
+                }
                 progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
                 self.cluster.on_progress(progress, now);
             }
@@ -372,6 +375,8 @@ impl<Ticket> Node for Gateway<Ticket> {
         if !self.keys.is_older_than(self.cluster.progress.keys_version) {
             self.keys.progress.known_through = self.cluster.progress.index;
         }
+        self.keys.progress.version = self.keys.version();
+        self.keys.progress.heard_version = self.cluster.heard_keys_version(now);
         if self.keys.announced != self.keys.version() {
             self.announce_keys(now, io);
         }

@@ -15,6 +15,7 @@ use crate::{
     entries::{Stretch, size_bytes},
     follower::Follower,
     service::Service,
+    vouching::ensure_key_holds,
 };
 
 /// A quiet feed says this often that it is alive, and checks its key whenever it says anything.
@@ -78,7 +79,7 @@ pub async fn open(
             }
         };
         feed.heartbeat_due = Instant::now() + HEARTBEAT_PERIOD;
-        let batch = feed.caller.ensure_welcome().and(batch);
+        let batch = feed.caller.service.ensure_running().and(ensure_key_holds(&feed.caller).await).and(batch);
         let rest = batch.is_ok().then_some((feed, fetching));
         Some((batch, rest))
     }))

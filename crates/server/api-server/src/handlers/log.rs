@@ -120,6 +120,7 @@ pub async fn transaction(
     request: rpc::TransactionRequest,
 ) -> Result<rpc::TransactionReply, Failure> {
     let seq = Seq(request.seq);
+    caller.ensure_kept(None, seq.0).await?;
     let not_found = || Code::NotFound.because(format_args!("this broker has no transaction {seq}"));
     if seq == Seq(0) || seq > executed(&caller.service, seq).await? {
         return Err(not_found());

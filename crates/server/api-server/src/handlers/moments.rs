@@ -144,7 +144,9 @@ impl Reading {
     /// Whether the reader is an asset's agent now, and carried its issuer at the moment too.
     async fn is_agent(&self, asset: AssetId) -> Result<bool, Failure> {
         let (service, at) = (&self.service, self.cursor.at);
-        let now = executed(service, at).await?;
+        // Any broker may have its own holders without a majority.
+        let latest = service.latest().await;
+        let now = latest.as_ref().map_or(at, |&seq| seq);
         let (seq, found) = service.read(Read::Assets(vec![asset]), Some(now)).await?;
         let unlisted = || Code::NotFound.because(format_args!("there is no asset {asset}"));
         let security = found.into_assets().next().ok_or_else(unlisted)?.1.listing.security;
@@ -159,6 +161,7 @@ impl Reading {
         {
             return Ok(false);
         }
+        latest?;
         fetch::learn_moves(service, seq).await?;
         Ok(service.directory().known().moves.broker(issuer, at).is_none_or(|broker| broker == self.reader))
     }

@@ -99,10 +99,15 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
 
 pub async fn state(caller: &Caller, request: rpc::StateRequest) -> Result<rpc::StateReply, Failure> {
     caller.require_venue()?;
-    caller.service.ensure_informed(Seq(0)).await?;
     let cursor = (!request.cursor.is_empty()).then(|| postcard::from_bytes(&request.cursor)).transpose();
     let cursor = cursor.map_err(|_| Code::Malformed.because("field `cursor` is not from a reply"))?;
     let page = caller.service.call(Call::State(cursor)).await?.unwrap_state();
+    // Only a checkpoint's last page says how new it is.
+    let reach = match page.seq {
+        Some(seq) => seq,
+        None => caller.service.overview().await?.backed_up,
+    };
+    caller.service.ensure_informed(reach).await?;
     let encode = |next| postcard::to_stdvec(&next).expect("encoding into memory cannot fail").into();
     Ok(rpc::StateReply {
         restart: page.restart,

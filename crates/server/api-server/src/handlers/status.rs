@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_gateway::{Call, NodeView, Reply};
+use keelhaul_gateway::NodeView;
 use keelhaul_protocol::{
+    Metric,
     api::{Code, Failure},
     archive::Lookup,
     results::Read,
@@ -25,15 +26,13 @@ const STATUS_WORK: Work = Work::Reading(64);
 /// of a majority, a resolver's word has to do, but only if it goes as far as `wanted`: the resolver may be
 /// cut off too, and cannot vouch that nothing comes later.
 pub async fn executed(service: &Service, wanted: Seq) -> Result<Seq, Failure> {
-    if let Ok(Ok(Reply::Reached(seq, _))) = timeout(READ_BARRIER_TIMEOUT, service.call(Call::Barrier)).await {
-        return Ok(seq);
-    }
+    let doubt = match service.latest().await {
+        Ok(seq) => return Ok(seq),
+        Err(doubt) => doubt,
+    };
     let heard = service.overview().await?.progress.executed;
     let (reached, _) = service.read(Read::Accounts(Vec::new()), Some(heard)).await?;
-    if reached < wanted {
-        return Err(Code::Unavailable.because("only a majority can say where the log ends"));
-    }
-    Ok(reached)
+    if reached < wanted { Err(doubt) } else { Ok(reached) }
 }
 
 pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
@@ -57,7 +56,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
     let checked = checked.map(|seq| seq as u64).max().min(anchored.map(|seq| seq.0));
     let backlog_seconds = overview.backlog_seconds();
     Ok(rpc::StatusReply {
-        nodes: overview.nodes.into_iter().map(describe_node).collect(),
+        nodes: overview.nodes.into_iter().map(|node| describe_node(node, broker)).collect(),
         sequenced: progress.sequenced.max(executed).0,
         executed: executed.0,
         anchored: anchored.map(|seq| seq.0),
@@ -87,15 +86,16 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
 pub async fn batch(caller: &Caller, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
     let number = BatchNumber(request.number);
     let rooted = caller.service.overview().await?.rooted;
-    let header = header(&caller.with_permit(Work::Lookup).await?, number).await?;
-    if let Some(header) = header {
+    let service = &caller.with_permit(Work::Lookup).await?;
+    if let Some(header) = header(service, number).await? {
+        caller.ensure_kept(None, header.last.0).await?;
+        service.ensure_informed(header.last).await?;
         return Ok(describe(&header, caller.service.overview().await?.settled.as_ref()));
     }
     // That one archive lacks it proves nothing, if that archive is behind or this side is cut off.
     if (1..=rooted.0).contains(&number.0) {
         return Err(Code::Unavailable.because("the archive that was asked is behind"));
     }
-    executed(&caller.service, Seq(u64::MAX)).await?;
     Err(Code::NotFound.because(format_args!("batch {} has no header yet", number.0)))
 }
 
@@ -134,8 +134,13 @@ pub fn describe(header: &Header, settled: Option<&SettlementProgress>) -> rpc::B
     }
 }
 
-fn describe_node(NodeView { id, is_up, report, .. }: NodeView) -> rpc::NodeStatus {
-    let series = report.metrics.iter().flat_map(|metric| crate::metrics::series(metric, &[]));
+fn describe_node(NodeView { id, is_up, report, .. }: NodeView, reader: BrokerId) -> rpc::NodeStatus {
+    let own = reader.0.to_string();
+    let may_see = |metric: &&Metric| {
+        reader == BrokerId::VENUE
+            || metric.labels.iter().all(|(name, value)| name != "broker" || *value == own)
+    };
+    let series = report.metrics.iter().filter(may_see).flat_map(|metric| crate::metrics::series(metric, &[]));
     rpc::NodeStatus {
         name: id.to_string(),
         role: id.role.to_string(),

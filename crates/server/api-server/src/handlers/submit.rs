@@ -74,6 +74,9 @@ impl CheckedRequest {
 
     async fn ensure_in_force(&self, service: &Service, needed: FeatureLevel) -> Result<(), Failure> {
         let service = service.with_permit(self.submission.broker, Work::ReadingLatest(1)).await?;
+        if level::is_heard_of(&service, needed).await? {
+            return Ok(());
+        }
         // An earlier number of its stream may raise the level, through any gateway. So the stream is read before the level.
         let mut missing = None;
         if let Some((stream, first)) = self.submission.stream() {

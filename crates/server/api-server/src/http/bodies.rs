@@ -58,7 +58,8 @@ async fn body(
     let downloader = downloads.by(caller);
     // A failure after the first page can only break off the answer.
     let begin = async {
-        let mut cursor = BodyCursor::new(&header(&downloader, BatchNumber(batch), hash).await?);
+        let header = downloader.vouched(|| header(&downloader, BatchNumber(batch), hash.as_deref())).await?;
+        let mut cursor = BodyCursor::new(&header);
         Ok((page(&downloader, &mut cursor).await?, cursor))
     };
     let (first, cursor) = Deadline::of_read(Instant::now()).keep(begin).await?;
@@ -74,11 +75,7 @@ async fn body(
     Ok(([(CONTENT_TYPE, "application/octet-stream")], pages).into_response())
 }
 
-async fn header(
-    downloader: &Downloader,
-    batch: BatchNumber,
-    hash: Option<String>,
-) -> Result<Header, Failure> {
+async fn header(downloader: &Downloader, batch: BatchNumber, hash: Option<&str>) -> Result<Header, Failure> {
     let (header, settled) =
         (status::header(&downloader.turn().await?, batch).await?, downloader.settled().await?);
     let header = header.filter(|header| header.last <= settled.anchored);
@@ -95,6 +92,8 @@ async fn header(
             code.because(format_args!("batch {} is not published, so it needs an auditor's key", batch.0))
         );
     }
+    downloader.ensure_kept(header.last).await?;
+    downloader.ensure_may_have(header.last, &settled).await?;
     Ok(header)
 }
 

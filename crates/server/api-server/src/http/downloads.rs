@@ -13,7 +13,7 @@ use keelhaul_protocol::{
 };
 use tokio::{sync::Semaphore, time::timeout};
 
-use crate::{caller::Caller, service::Service};
+use crate::{caller::Caller, service::Service, vouching::vouched};
 
 /// Each turn is one read of the store or of an archive. An answer that waits to be sent holds none, or a stranger could
 /// keep them all by not reading. The port's budget for strangers bounds those answers.
@@ -41,22 +41,45 @@ impl Downloads {
 
     /// A request has a caller only if it showed a key.
     pub fn by(self, caller: Option<Extension<Arc<Caller>>>) -> Downloader {
-        let may_audit = caller.map(|caller| caller.grant.may_audit());
-        let turns = if may_audit == Some(true) { self.auditors_turns } else { self.public_turns };
-        Downloader { service: self.service, turns, may_audit }
+        let caller = caller.map(|Extension(caller)| caller);
+        let may_audit = caller.as_ref().is_some_and(|caller| caller.grant.may_audit());
+        let turns = if may_audit { self.auditors_turns } else { self.public_turns };
+        Downloader { service: self.service, turns, caller, may_audit }
     }
 }
 
 pub struct Downloader {
     service: Service,
     turns: Arc<Semaphore>,
-    /// What its key allows, if it showed one.
-    may_audit: Option<bool>,
+    caller: Option<Arc<Caller>>,
+    may_audit: bool,
 }
 
 impl Downloader {
     pub fn has_key(&self) -> bool {
-        self.may_audit.is_some()
+        self.caller.is_some()
+    }
+
+    /// Runs a handler as every read with a key is run. The public is told what this gateway has seen on the base ledger.
+    pub async fn vouched<T, Answer: Future<Output = Result<T, Failure>>>(
+        &self,
+        handler: impl Fn() -> Answer,
+    ) -> Result<T, Failure> {
+        match &self.caller {
+            Some(caller) => vouched(caller, handler).await,
+            None => handler().await,
+        }
+    }
+
+    /// Fails if it asks by a number of an earlier generation for a batch that ends at `last`, and that was not kept.
+    pub async fn ensure_kept(&self, last: Seq) -> Result<(), Failure> {
+        let Some(caller) = &self.caller else { return Ok(()) };
+        caller.ensure_kept(None, last.0).await
+    }
+
+    /// Fails if only its key lets it see so far, and this gateway could have missed that key's revocation.
+    pub async fn ensure_may_have(&self, last: Seq, settled: &SettlementProgress) -> Result<(), Failure> {
+        if last > settled.published() { self.service.ensure_informed(last).await } else { Ok(()) }
     }
 
     /// The service, which holds a turn until it is dropped.
@@ -75,6 +98,6 @@ impl Downloader {
 
     /// The last transaction of which it may learn.
     pub fn reach(&self, settled: &SettlementProgress) -> Seq {
-        if self.may_audit == Some(true) { settled.anchored } else { settled.published() }
+        if self.may_audit { settled.anchored } else { settled.published() }
     }
 }

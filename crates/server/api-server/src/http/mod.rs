@@ -31,6 +31,7 @@ use crate::{
     handlers,
     metrics::{PrometheusPage, prometheus_page},
     service::Service,
+    vouching::vouched,
 };
 use input::Whole;
 
@@ -89,7 +90,7 @@ async fn query(mut request: Request) -> Result<Response, ErrorResponse> {
         limit: body.limit.map(|limit| limit.0),
         generation: body.generation,
     };
-    encode(&caller, handlers::query::query(&caller, request).await?).await
+    encode(&caller, vouched(&caller, || handlers::query::query(&caller, request.clone())).await?).await
 }
 
 #[derive(Deserialize)]

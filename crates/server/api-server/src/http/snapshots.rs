@@ -18,7 +18,7 @@ use tokio::task::spawn_blocking;
 use utoipa::IntoParams;
 
 use super::{
-    downloads::Downloads,
+    downloads::{Downloader, Downloads},
     input::{Name, Parameters},
 };
 use crate::{caller::Caller, deadline::Deadline, error_response::ErrorResponse};
@@ -39,15 +39,15 @@ pub fn routes(downloads: Downloads, store: SharedStore) -> Router {
 impl Snapshots {
     /// Finds the newest snapshot up to a batch that the caller may have, and has `read` make an answer of it on another thread.
     async fn with_newest<T: Send + 'static>(
-        self,
-        caller: Option<Extension<Arc<Caller>>>,
+        &self,
+        downloader: &Downloader,
         through: BatchNumber,
         read: impl FnOnce(&SharedStore, Option<Manifest>) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Failure> {
-        let (store, deadline) = (self.store, Deadline::of_read(Instant::now()));
-        let downloader = self.downloads.by(caller);
+        let (store, deadline) = (self.store.clone(), Deadline::of_read(Instant::now()));
         let turn = downloader.turn().await?;
-        let (reach, rooted) = (downloader.reach(&downloader.settled().await?), turn.overview().await?.rooted);
+        let settled = downloader.settled().await?;
+        let (reach, rooted) = (downloader.reach(&settled), turn.overview().await?.rooted);
         // The turn goes with the work, which goes on even if the request is given up.
         let work = spawn_blocking(move || {
             let _turn = turn;
@@ -55,10 +55,11 @@ impl Snapshots {
             while let Some(early) = found.take_if(|manifest| manifest.header.last > reach) {
                 found = store.newest_through(BatchNumber(early.batch().0.saturating_sub(1)))?;
             }
-            read(&store, found)
+            let last = found.as_ref().map(|manifest| manifest.header.last).unwrap_or_default();
+            read(&store, found).map(|done| (last, done))
         });
         match deadline.keep(async { Ok(work.await) }).await {
-            Ok(Ok(Ok(done))) => Ok(done),
+            Ok(Ok(Ok((last, done)))) => downloader.ensure_may_have(last, &settled).await.map(|()| done),
             // The store's own error may name its place, which is not for strangers.
             _ => Err(Code::Unavailable.because("the store gave no readable snapshot in time")),
         }
@@ -82,7 +83,9 @@ async fn manifest(
     Parameters(Through { through }): Parameters<Through>,
 ) -> Result<Json<Option<Manifest>>, ErrorResponse> {
     let through = BatchNumber(through.unwrap_or(u64::MAX));
-    let manifest = snapshots.with_newest(caller, through, |_, found| Ok(found)).await?;
+    let downloader = snapshots.downloads.clone().by(caller);
+    let manifest =
+        downloader.vouched(|| snapshots.with_newest(&downloader, through, |_, found| Ok(found))).await?;
     Ok(Json(manifest))
 }
 
@@ -104,6 +107,10 @@ async fn part(
             .map(|part| store.part(batch, part))
             .transpose()
     };
-    let bytes = snapshots.with_newest(caller, batch, read).await?;
-    Ok(bytes.ok_or_else(|| Code::NotFound.because("no published snapshot has that part"))?)
+    let downloader = snapshots.downloads.clone().by(caller);
+    let find = || async {
+        let bytes = snapshots.with_newest(&downloader, batch, read.clone()).await?;
+        bytes.ok_or_else(|| Code::NotFound.because("no published snapshot has that part"))
+    };
+    Ok(downloader.vouched(find).await?)
 }

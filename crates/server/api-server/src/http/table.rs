@@ -12,7 +12,7 @@ use super::{
     encode,
     input::{Name, Parameters},
 };
-use crate::{caller::Caller, error_response::ErrorResponse, handlers};
+use crate::{caller::Caller, error_response::ErrorResponse, handlers, vouching::vouched};
 
 /// A row is `name: method path (the path's parts) (the query's parameters) => handler(request) -> reply`.
 macro_rules! table {
@@ -42,7 +42,10 @@ macro_rules! table {
                 Parameters(Query { $($parameter),* }): Parameters<Query>,
                 Name(Parts { $($part),* }): Name<Parts>,
             ) -> Result<Response, ErrorResponse> {
-                encode(&caller, handlers::$module::$handler(&caller, $request).await?).await
+                let request = $request;
+                let handler = || handlers::$module::$handler(&caller, Clone::clone(&request));
+                let is_read = stringify!($method) == "get";
+                encode(&caller, if is_read { vouched(&caller, handler).await } else { handler().await }?).await
             }
         })*
 
@@ -105,7 +108,7 @@ table! {
         date: Option<String>,
         /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
         limit: Option<u64>,
-        /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+        /// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
         generation: Option<String>
     ) => books::statement(StatementRequest { account, from, to, date, limit, generation }) -> Statement;
 

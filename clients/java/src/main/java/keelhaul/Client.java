@@ -111,15 +111,15 @@ public final class Client implements AutoCloseable {
     /** Gives all the pages of a statement. Each opens with the balances that the one before closed with. */
     public void statement(StatementRequest request, Consumer<Statement> pages) throws Refused {
         StatementRequest.Builder rest = request.toBuilder();
-        if (!rest.hasTo()) {
-            // The end is fixed first, or the statement of a busy account would never reach it.
-            rest.setTo(read(KeelhaulGrpc.getQueryMethod(), QueryRequest.getDefaultInstance()).getSeq());
-        }
         Statement page;
         do {
             page = read(KeelhaulGrpc.getGetStatementMethod(), rest.build());
             pages.accept(page);
             rest.setFrom(page.getNext()).clearGeneration();
+            if (page.hasNext() && !rest.hasTo()) {
+                // The end is fixed, or the statement of a busy account would never reach it.
+                rest.setTo(read(KeelhaulGrpc.getQueryMethod(), QueryRequest.getDefaultInstance()).getSeq());
+            }
         } while (page.hasNext());
     }
 
