@@ -180,6 +180,11 @@ impl KeyGrant {
         self.access == Access::Auditor || self.broker == BrokerId::VENUE && *self != Self::HOLD
     }
 
+    /// Whether its holder may renew it after a recovery. An auditor's has the venue's number, but is not the venue's own.
+    pub fn is_renewable(&self) -> bool {
+        self.broker != BrokerId::VENUE || self.access == Access::Auditor
+    }
+
     /// Whether it no longer works at that time.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         self.expires.is_some_and(|expires| now >= expires)

@@ -142,7 +142,7 @@ impl Authorizer {
         let holds_it = |hold: Hash| {
             Epoch::of_id(&change.author) < Epoch::of_id(&hold) && registry.key_change(&hold).is_none()
         };
-        grant.broker != BrokerId::VENUE
+        grant.is_renewable()
             && change.grant == Some(grant)
             && keys::family(&change.author).contains(&change.key)
             && !self.hold.is_some_and(holds_it)

@@ -153,3 +153,14 @@ fn the_venues_void_keys_do_not_let_it_revoke_its_last_good_one() {
     venue.recover(Loss::Tail);
     assert!(!venue.sets(&venue.own_key(), id(&venue.own_key()), None));
 }
+
+#[test]
+fn an_auditors_key_is_renewed_but_a_read_only_key_of_the_venues_is_not() {
+    let mut venue = Venue::default();
+    let [auditors, readers] = [Access::Auditor, Access::ReadOnly].map(|access| KeyGrant { access, ..VENUES });
+    assert!(venue.sets("venue", id("auditor"), Some(auditors)));
+    assert!(venue.sets("venue", id("reader"), Some(readers)));
+    venue.recover(Loss::Tail);
+    assert_eq!([venue.renew("reader", readers), venue.renew("auditor", readers)], [None, None]);
+    assert!(venue.renew("auditor", auditors).is_some());
+}

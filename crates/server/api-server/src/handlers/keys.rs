@@ -114,7 +114,7 @@ pub async fn renew_key(
     if epoch == generation.key_epoch {
         return Err(Code::Forbidden.because("this key is in force, and needs no renewal"));
     }
-    if caller.broker == BrokerId::VENUE {
+    if !caller.grant.is_renewable() {
         return Err(
             Code::Forbidden.because("the venue's keys are never renewed: its new one is in cluster.json")
         );
@@ -195,7 +195,7 @@ pub async fn list_keys(caller: &Caller, _: rpc::ListKeysRequest) -> Result<rpc::
         let is_renewed = || keyring.family_of(id).any(|(other, _)| Epoch::of_id(other) > Epoch::of_id(id));
         if Epoch::of_id(id) == generation.key_epoch {
             keys.push(describe(id, grant));
-        } else if grant.broker != BrokerId::VENUE && !is_renewed() {
+        } else if grant.is_renewable() && !is_renewed() {
             renewable.push(describe(id, grant));
         }
     }
