@@ -8,7 +8,7 @@
 
 **Fix.** The whole register needs a majority. The denials are mended by [one check for every read](../one-check-for-every-read.md).
 
-**A wrong guess.** The test first expected another broker to get its own holders on the small side, some 20 s after the cut, and waited in vain. The check that found the bug saw such refusals before the fix too. Their cause was not traced.
+**Wrong guesses.** The test first expected another broker to get its own holders on the small side, and waited in vain. Neither a second wait for a majority nor a cut that came too early was the cause. Once the other side has stored later history, the archive that is cut off calls itself behind, and the read gets `unavailable`.
 
 **Test.** `on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has_done`.
 

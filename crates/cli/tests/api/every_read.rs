@@ -187,7 +187,11 @@ async fn on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has
     until(async || agent.call_once(Method::GET, "/v1/assets/1", String::new()).await.err()).await;
     let news = make_news(&venue).await;
     let mut answers = walk(&venue.broker(1, 1), &news).await;
-    answers.retain(|_, answer| matches!(answer, Answer::Denied(_) | Answer::Unauthenticated));
+    answers.retain(|_, answer| match answer {
+        Answer::Denied(text) => !text.contains("only the venue may do this"),
+        Answer::Unauthenticated => true,
+        Answer::Shown(_) | Answer::Unsure => false,
+    });
     assert_eq!(answers, BTreeMap::new());
     // Its issuer has been frozen on the other side.
     let register = agent.call_once(Method::GET, "/v1/assets/2/holders?at=7", String::new()).await;

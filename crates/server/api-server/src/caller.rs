@@ -129,7 +129,7 @@ impl Caller {
 
     pub fn require_venue(&self) -> Result<(), Failure> {
         if self.broker != BrokerId::VENUE {
-            return Err(Code::Forbidden.because("only the venue may do this"));
+            return Err(Code::Forbidden.because("only the venue may do this").for_good());
         }
         Ok(())
     }

@@ -37,12 +37,13 @@ pub async fn vouched<T, Answer: Future<Output = Result<T, Failure>>>(
     answer
 }
 
-/// Whether a failure says "not there", "not yours" or "not yet".
+/// Whether a failure says "not there", "not yours" or "not yet", and a later state could say otherwise.
 fn is_denial(failure: &Failure) -> bool {
-    matches!(
-        (failure.code, failure.next),
-        (Code::NotFound | Code::Forbidden, _) | (Code::Unavailable, Some(_))
-    )
+    !failure.is_final
+        && matches!(
+            (failure.code, failure.next),
+            (Code::NotFound | Code::Forbidden, _) | (Code::Unavailable, Some(_))
+        )
 }
 
 /// Fails unless the caller's key has outlived every change of keys that this gateway has heard of.

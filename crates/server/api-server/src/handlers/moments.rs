@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     results::{Read, balances::BalanceQuery},
 };
 
-use super::{books::build, status::executed};
+use super::{books::build, status::executed_with_doubt};
 use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
 const LIMIT_DEFAULT: u64 = 10_000;
@@ -67,6 +67,10 @@ struct Reading {
     reader: BrokerId,
     cursor: Cursor,
     limit: u32,
+    /// The last transaction that is known of.
+    end: Seq,
+    /// Why there may be later ones.
+    doubt: Option<Failure>,
 }
 
 /// Says that a moment lies ahead. Its `next` tells that from a fault, which is worth riding out.
@@ -90,13 +94,16 @@ impl Reading {
         }
         caller.ensure_kept(paging.generation.as_deref(), at.unwrap_or_default().0).await?;
         // The past can be read without a majority, but "everything acknowledged" cannot.
-        let end = executed(&caller.service, at.or(date.map(|_| Seq(0))).unwrap_or(Seq(u64::MAX))).await?;
+        let wanted = at.or(date.map(|_| Seq(0))).unwrap_or(Seq(u64::MAX));
+        let (end, doubt) = executed_with_doubt(&caller.service, wanted).await?;
         let (reader, all_brokers) = (caller.broker, caller.broker == BrokerId::VENUE);
         let mut reading = Self {
             service: caller.with_permit(Work::Lookup).await?,
             reader,
             cursor: after.unwrap_or(Cursor { at: end, from: PositionKey::default(), all_brokers }),
             limit: paging.limit.unwrap_or(LIMIT_DEFAULT).clamp(1, limit_max.into()) as u32,
+            end,
+            doubt,
         };
         reading.cursor.at = match (at, date) {
             (Some(at), _) if at > end => {
@@ -144,10 +151,7 @@ impl Reading {
     /// Whether the reader is an asset's agent now, and carried its issuer at the moment too.
     async fn is_agent(&self, asset: AssetId) -> Result<bool, Failure> {
         let (service, at) = (&self.service, self.cursor.at);
-        // Any broker may have its own holders without a majority.
-        let latest = service.latest().await;
-        let now = latest.as_ref().map_or(at, |&seq| seq);
-        let (seq, found) = service.read(Read::Assets(vec![asset]), Some(now)).await?;
+        let (seq, found) = service.read(Read::Assets(vec![asset]), Some(self.end)).await?;
         let unlisted = || Code::NotFound.because(format_args!("there is no asset {asset}"));
         let security = found.into_assets().next().ok_or_else(unlisted)?.1.listing.security;
         let Some(issuer) = security.map(|it| it.issuer).filter(|_| self.reader != BrokerId::VENUE) else {
@@ -161,7 +165,8 @@ impl Reading {
         {
             return Ok(false);
         }
-        latest?;
+        // Any broker may have its own holders without a majority, but an agent may have been replaced meanwhile.
+        self.doubt.clone().map_or(Ok(()), Err)?;
         fetch::learn_moves(service, seq).await?;
         Ok(service.directory().known().moves.broker(issuer, at).is_none_or(|broker| broker == self.reader))
     }

@@ -26,13 +26,18 @@ const STATUS_WORK: Work = Work::Reading(64);
 /// of a majority, a resolver's word has to do, but only if it goes as far as `wanted`: the resolver may be
 /// cut off too, and cannot vouch that nothing comes later.
 pub async fn executed(service: &Service, wanted: Seq) -> Result<Seq, Failure> {
+    Ok(executed_with_doubt(service, wanted).await?.0)
+}
+
+/// The same, and why the log may go further, unless a majority has said that it does not.
+pub async fn executed_with_doubt(service: &Service, wanted: Seq) -> Result<(Seq, Option<Failure>), Failure> {
     let doubt = match service.latest().await {
-        Ok(seq) => return Ok(seq),
+        Ok(seq) => return Ok((seq, None)),
         Err(doubt) => doubt,
     };
     let heard = service.overview().await?.progress.executed;
     let (reached, _) = service.read(Read::Accounts(Vec::new()), Some(heard)).await?;
-    if reached < wanted { Err(doubt) } else { Ok(reached) }
+    if reached < wanted { Err(doubt) } else { Ok((reached, Some(doubt))) }
 }
 
 pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
