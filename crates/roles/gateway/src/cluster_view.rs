@@ -231,7 +231,7 @@ impl ClusterView {
 
     /// Whether a leader is in touch, and has committed nothing after this entry.
     pub fn log_ends_by(&self, index: LogIndex, now: Time) -> bool {
-        self.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT).is_some() && self.committed() <= index
+        self.sequencers.present_head(now).is_some_and(|head| head <= index)
     }
 
     pub fn on_report(&mut self, from: NodeId, report: Report, now: Time) {

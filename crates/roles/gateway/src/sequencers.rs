@@ -160,6 +160,11 @@ impl Sequencers {
         self.routes(now, timeout).next().and(self.leader).map(|leader| leader.id)
     }
 
+    /// How far the log is committed, by those who are in touch with a leader now. This goes back if the log is restored.
+    pub fn present_head(&self, now: Time) -> Option<LogIndex> {
+        self.routes(now, SEQUENCER_PING_TIMEOUT).filter_map(|link| link.status.as_ref()?.head).max()
+    }
+
     /// A follower that can relay to the leader. Each `attempt` gets another, the nearest first.
     pub fn relay(&self, attempt: usize, now: Time) -> Option<NodeId> {
         let leader = self.leader?.id;
