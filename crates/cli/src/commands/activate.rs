@@ -1,9 +1,15 @@
 //! `keelhaul activate`.
 
+use std::time::{Duration, Instant};
+
 use keelhaul_clearing::{BrokerId, FeatureLevel, Operation};
+use keelhaul_client::{Client, rpc::NodeStatus};
 use keelhaul_protocol::Role;
 
 use crate::cluster::{ClusterArgs, submit_alone};
+
+const NOTE_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Switch on the new behaviour of a feature level, once every node has been upgraded
 ///
@@ -20,7 +26,7 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
     cluster.run(async |client, status| {
         if status.feature_level >= level.into() {
             say!("The venue is at feature level {} already.", status.feature_level);
-            return Ok(());
+            return await_note(&client, FeatureLevel(level)).await;
         }
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
         let (seq, _) = submit_alone(&client, BrokerId::VENUE, operation).await?;
@@ -31,6 +37,26 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
         for node in status.nodes.iter().filter(|node| !node.up) {
             remark!("keelhaul: warning: {} is down; upgrade it before you start it", node.name);
         }
-        Ok(())
+        await_note(&client, FeatureLevel(level)).await
     })
+}
+
+/// The sequencers hear of the switch of formats from an archive, a little later. The next `up` goes by their notes.
+async fn await_note(client: &Client, level: FeatureLevel) -> anyhow::Result<()> {
+    let began = Instant::now();
+    loop {
+        let mut sequencers = client.status().await?.nodes;
+        sequencers.retain(|it| it.up && it.role == Role::Sequencer.to_string());
+        // A leader is known to be up before it has reported.
+        let has_note =
+            |it: &NodeStatus| !it.version.is_empty() && it.metrics.get("has_old_formats") != Some(&1.0);
+        if level < FeatureLevel::SECOND || (!sequencers.is_empty() && sequencers.iter().all(has_note)) {
+            return Ok(());
+        }
+        anyhow::ensure!(
+            began.elapsed() < NOTE_TIMEOUT,
+            "the level is in force, but no archive has told every sequencer: mend the archives, and run this again"
+        );
+        tokio::time::sleep(POLL_PERIOD).await;
+    }
 }

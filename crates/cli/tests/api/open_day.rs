@@ -479,7 +479,8 @@ async fn a_redemption_that_was_paid_by_transfers_still_retires_the_bond() {
     venue.apply(&[json!({"op": "announce", "asset": 2}), issue(2, 21, 7_000)]).await;
     assert_eq!(venue.open_day("2028-01-15").1, json!([[2, 1_000_000 + COUPON, "in_doubt"]]));
     let question = venue.questions("2028-01-15").remove(0);
-    assert_eq!(venue.open_day(&format!("2028-01-15 --confirm --paid {question}")).0, 0);
+    let answered = venue.open_day(&format!("2028-01-15 --confirm --paid {question}"));
+    assert_eq!(answered, (0, json!([[2, 1_000_000 + COUPON, "paid"]]), json!([])));
     venue.pay(2).await;
     assert_eq!(venue.broker(0, 0).get("/v1/assets/2").await.unwrap()["supply"], "0");
     assert_eq!(venue.open_day("2028-01-16 --confirm"), (0, json!([]), json!([])));

@@ -342,6 +342,11 @@ impl Node for Sequencer {
             .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
             .not_ready_if(trouble.is_some(), trouble.unwrap_or_default())
             .gauge(
+                "has_old_formats",
+                "Whether it has yet to note the switch to the formats of 0.5.",
+                self.replica.formats().is_old(),
+            )
+            .gauge(
                 "clock_skew_seconds",
                 "How far most clocks are ahead of the venue's time.",
                 skew.0 as f64 / 1e3,

@@ -152,8 +152,7 @@ impl Plan {
         let funds = read_books(client, &mut payments, at).await?;
         payments.sort_by_key(|it| (it.payment.due, it.asset));
         let mut plan = Self { today, date, payments, short: Vec::new(), at };
-        let is_open = |it: &Due| !matches!(it.state, State::Paid | State::Held(Status::StillPaying));
-        plan.compare_holders(client, at, is_open).await?;
+        plan.compare_holders(client, at, |it| it.state != State::Held(Status::StillPaying)).await?;
         plan.allot(&funds);
         Ok(plan)
     }
@@ -170,7 +169,10 @@ impl Plan {
         let compare = async |due: &mut Due| {
             if let Some(owed) = holders::owed_if_changed(client, due, today, now).await? {
                 due.amount = Amount(owed.iter().fold(0, |sum, it| it.amount.saturating_add(sum)));
-                (due.state, due.holders_changed, due.owed) = (State::InDoubt, true, Some(owed));
+                (due.holders_changed, due.owed) = (true, Some(owed));
+                if due.state != State::Paid {
+                    due.state = State::InDoubt;
+                }
             }
             Ok(())
         };

@@ -32,6 +32,16 @@ fn lose(venue: &Venue, folders: &[&str]) {
 }
 
 #[test]
+fn the_first_start_after_activation_has_clerks_however_soon_it_comes() {
+    let venue = recovered_by_0_4();
+    let desk = Desk::resume(&venue);
+    keelhaul(&venue.dir, "activate 2 --cluster cluster.json");
+    drop(desk);
+    let _desk = Desk::resume(&venue);
+    assert!(fs::read_to_string(venue.path("cluster.json")).unwrap().contains("clerk-0"));
+}
+
+#[test]
 fn the_doubts_of_0_4_outlast_the_switch_and_a_later_gap_adds_none() {
     let venue = recovered_by_0_4();
     let go_on = |desk: &Desk, number| {
