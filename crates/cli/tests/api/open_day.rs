@@ -486,3 +486,13 @@ async fn a_redemption_that_was_paid_by_transfers_still_retires_the_bond() {
     assert_eq!(venue.open_day("2028-01-16 --confirm"), (0, json!([]), json!([])));
     assert_eq!(venue.pots(), [(2, vec![0])].into());
 }
+
+#[tokio::test]
+async fn a_payment_whose_holders_have_changed_leaves_its_issuers_cash_to_the_next() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[bond(2, 11, json!({})), bond(3, 11, json!({}))].concat()).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm").0, 2);
+    venue.apply(&[issue(2, 21, 1), issue(1, 11, COUPON)]).await;
+    let listed = json!([[2, COUPON, "in_doubt"], [3, COUPON, "declared"]]);
+    assert_eq!(venue.open_day("2028-01-15 --confirm"), (2, listed, json!([])));
+}
