@@ -6,16 +6,17 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_archive::Batch;
+use keelhaul_archive::{Batch, HistoryRecord};
 use keelhaul_audit::{Defect, Inspection, LedgerSource};
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Detail, Outcome, Packed, Seq};
 use keelhaul_ledger_format::{Correction, Notice};
 use keelhaul_protocol::{
+    history::Particulars,
     ledger::{Height, Reply, Request},
     settlement::{BatchNumber, GenerationName, Header},
 };
 
-use crate::{Sources, Wrong, lineage::Lineage};
+use crate::{ChangedResult, Corrected, Sources, Wrong, lineage::Lineage};
 
 /// What the notice board says of halts.
 #[derive(Clone, Copy, Default)]
@@ -148,6 +149,31 @@ impl Doubt {
         let reply = ledger.ask(Request::Post { body: notice.encode(), stamp: 0 })?.reply;
         ensure!(matches!(reply, Reply::Posted(_)), "the base ledger did not take the correction: {reply:?}");
         Ok(())
+    }
+}
+
+impl Corrected {
+    /// Lists each transaction whose outcome or legs are not those that were recorded.
+    pub(crate) fn compare(
+        &mut self,
+        outcomes: &Packed<Outcome>,
+        particulars: &Particulars,
+        truth: &HistoryRecord,
+    ) {
+        let [old_legs, new_legs] =
+            [particulars, &truth.particulars].map(|it| {
+                let details = it.details.iter();
+                BTreeMap::from_iter(details.filter(|(_, it)| {
+                    matches!(it, Detail::Charge(_) | Detail::Members(_) | Detail::Recorded(_))
+                }))
+            });
+        for (place, (was, now)) in (0..).zip(outcomes.iter().zip(truth.outcomes.iter())) {
+            if was != now || old_legs.get(&place) != new_legs.get(&place) {
+                let seq = truth.first().0 + u64::from(place);
+                self.results_change_from.get_or_insert(seq);
+                self.changed_results.push(ChangedResult { seq, was, now });
+            }
+        }
     }
 }
 

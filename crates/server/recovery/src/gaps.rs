@@ -12,8 +12,12 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_archive::HistoryRecord;
-use keelhaul_clearing::{BrokerId, Seq};
-use keelhaul_protocol::{RequestId, Timestamp, clocks::Skew};
+use keelhaul_clearing::{BrokerId, Operation, Seq};
+use keelhaul_protocol::{
+    RequestId, Timestamp,
+    clocks::Skew,
+    log::{Command, Reference, Request},
+};
 use keelhaul_sequencing::{Annex, Bridge, Registry};
 
 /// How far an id can be ahead of the log's time.
@@ -29,6 +33,8 @@ pub(crate) struct Gaps {
     pub pending: Vec<HistoryRecord>,
     /// Whether any of that batch's entries are missing.
     pub is_in_open_batch: bool,
+    /// When the ids were made that the last batch has lost, if one of them may be that of its last transaction.
+    cut_id_times: Vec<RangeInclusive<Timestamp>>,
     /// Whether a run may have begun unseen since the last checkpoint.
     may_lack_runs: bool,
     /// The last transaction before that checkpoint.
@@ -74,6 +80,7 @@ impl Gaps {
                 lines.flat_map(|(_, lines)| lines.iter()).flat_map(|line| [line.by, BrokerId::VENUE]);
             senders.for_each(|broker| registry.lose_runs(broker, record.first()..=record.end.seq));
         }
+        records.first_mut().into_iter().for_each(|first| self.drop_cut_id(first));
         let mut bridge = Bridge::new(registry, annex);
         for record in &mut records {
             if !was_on_ledger(record) {
@@ -84,9 +91,32 @@ impl Gaps {
             bridge.take(record.time, &mut record.command, &mut record.sequenced);
         }
         annex.into_iter().for_each(|annex| self.note_time(annex.time()));
-        let (id_times, remade) = bridge.seal();
-        self.id_times.extend(id_times.into_iter().filter(|_| records.iter().any(was_on_ledger)));
+        let (mut id_times, remade) = bridge.seal();
+        // A batch that now ends sooner lacks the ids of transactions that are not kept, and those may be sent again.
+        let is_cut_short = annex.map(Annex::span) != remade.as_deref().map(Annex::span);
+        if is_cut_short && !records.iter().any(was_on_ledger) {
+            id_times.clear();
+        }
+        self.id_times.extend_from_slice(&id_times);
+        let last = records.iter().rev().find_map(|record| record.submissions().last());
+        self.cut_id_times =
+            if last.is_some_and(|(reference, _)| reference.is_none()) { id_times } else { Vec::new() };
         (records, remade)
+    }
+
+    /// A batch ends before a `set_date`, even within a request. If the first part has lost its id, the rest must lose it
+    /// too, or it would pass for the whole request.
+    fn drop_cut_id(&self, first: &mut HistoryRecord) {
+        let Command::Bundle(bundle) = &mut first.command else { return };
+        let sequenced =
+            bundle.requests.iter_mut().zip(&first.sequenced).find(|(_, is_sequenced)| **is_sequenced);
+        if let Some((Request::Submit { reference, transactions, .. }, _)) = sequenced
+            && let Some(id) = reference.as_ref().and_then(Reference::id)
+            && self.cut_id_times.iter().any(|times| times.contains(&Timestamp(id.made_at_ms())))
+            && transactions.iter().next().is_some_and(|it| matches!(it.operation, Operation::SetDate { .. }))
+        {
+            *reference = None;
+        }
     }
 
     /// The venue may submit for anyone.
@@ -108,6 +138,7 @@ impl Gaps {
     /// Notes that the pass goes on from a checkpoint, which knows all that the gaps did.
     pub fn adopt(&mut self, checkpoint: &Registry) {
         self.pending.clear();
+        self.cut_id_times.clear();
         (self.is_in_open_batch, self.may_lack_runs) = (false, false);
         self.seen_through = checkpoint.position().seq;
         self.note_time(checkpoint.time());

@@ -19,7 +19,7 @@ use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Bridged, ChangedResult, Corrected, Kept, Stage, Stretch,
+    Bridged, Corrected, Kept, Stage, Stretch,
     annexes::{self, TabledAnnexes},
     gaps::Gaps,
     ledger::Bodies,
@@ -277,7 +277,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             part.execute(&mut self.serial)?;
             self.take(part)?;
         }
-        let is_end_lost = shows_more || !self.survey.logs.are_complete();
+        let may_be_copies = self.survey.assurances.are_folders_current != Some(true);
+        let is_end_lost = shows_more || may_be_copies || !self.survey.logs.are_complete();
         if is_switched
             && is_end_lost
             && self.rulings.leave_open(end.index, &record.command, self.serial.state())
@@ -317,21 +318,17 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {
-        let (first, recorded) = (Seq(self.last_seq.0 + 1), record.outcomes.clone());
+        let first = Seq(self.last_seq.0 + 1);
+        let (outcomes, particulars) = (record.outcomes.clone(), record.particulars.clone());
         ensure!(record.first() == first, "transaction {} comes where {first} should", record.first());
         record.execute(&mut self.serial)?;
-        if record.outcomes == recorded {
-            return Ok(());
-        }
-        ensure!(
-            self.survey.doubts(self.open_number()),
-            "the transactions from {first} on have other results when executed again"
-        );
-        for (seq, (was, now)) in (first.0..).zip(recorded.iter().zip(record.outcomes.iter())) {
-            if was != now {
-                self.corrected.results_change_from.get_or_insert(seq);
-                self.corrected.changed_results.push(ChangedResult { seq, was, now });
-            }
+        if self.survey.doubts(self.open_number()) {
+            self.corrected.compare(&outcomes, &particulars, record);
+        } else {
+            ensure!(
+                record.outcomes == outcomes,
+                "the transactions from {first} on have other results when executed again"
+            );
         }
         Ok(())
     }
@@ -508,10 +505,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.sealed.push(batch);
         (self.survey.progress)(Stage::Replaying { reached: self.last_seq, last: self.survey.last_shown().1 });
         self.survey.ensure_agrees(&batch.header)?;
-        // Of transactions from the base ledger, only a hash shows what brokers were told.
+        // Of transactions from the base ledger, only a hash shows what brokers were told, and only the root shows their legs.
         if let Some(Batch { header: told, .. }) = self.survey.batches.get(&batch.header.number)
             && told.has_transactions_of(&batch.header)
-            && told.results_hash != batch.header.results_hash
+            && (told.results_hash != batch.header.results_hash
+                || told.root != root && self.kept.lost().any(|(_, last)| last >= told.first.0))
         {
             self.corrected.results_change_from.get_or_insert(told.first.0);
         }

@@ -108,7 +108,7 @@ pub struct ChangedResult {
     pub seq: u64,
     /// The wrong result.
     pub was: Outcome,
-    /// The true one.
+    /// The true one. It is the same if only the legs have changed.
     pub now: Outcome,
 }
 
@@ -135,6 +135,9 @@ impl fmt::Display for Corrected {
         let show = |it: &Outcome| format!("{} {}", <&str>::from(it.status), it.amount);
         let mut shown = self.changed_results.iter().take(SHOWN_MAX);
         shown.try_for_each(|it| {
+            if it.was == it.now {
+                return writeln!(formatter, "  {}: is still {}, with other legs", it.seq, show(&it.now));
+            }
             writeln!(formatter, "  {}: was {}, is {}", it.seq, show(&it.was), show(&it.now))
         })
     }

@@ -67,8 +67,12 @@ impl Desk {
 
     /// Asserts that the venue says that it cannot know, and not merely that it is busy or starting.
     pub(super) fn assert_unknown(&self, path: &str, body: Option<Value>) {
+        self.assert_unknown_to(1, path, body);
+    }
+
+    fn assert_unknown_to(&self, broker: u16, path: &str, body: Option<Value>) {
         until(path, || {
-            let answer = self.ask(1, path, body.clone());
+            let answer = self.ask(broker, path, body.clone());
             println!("{path}: {answer}");
             let code = answer["error"]["code"].as_str().unwrap_or_default();
             assert!(
@@ -151,6 +155,52 @@ fn a_reference_from_a_gap_is_not_denied_and_to_ask_for_it_harms_no_archive() {
     for archive in ARCHIVES {
         assert_eq!(desk.cluster.metric(crate::node(archive), "damaged_files_total").unwrap(), 0.0);
     }
+}
+
+#[test]
+fn an_id_from_a_gap_stays_unknown_though_the_next_recovery_has_only_the_tables_and_the_first_plan() {
+    let venue = Venue::new();
+    let desk = Desk::open(&venue);
+    let (first_plan, id) = (fs::read(venue.path("plan.json")).unwrap(), new_id());
+    desk.settle(&desk.pay(1, json!({"id": id}), &[3]));
+    drop(desk);
+    let recover_from = |survivors: [&str; 2]| {
+        venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+        let folders = fs::read_dir(venue.path("store")).unwrap().map(|it| it.unwrap().path());
+        folders
+            .filter(|it| !survivors.iter().any(|name| it.ends_with(name)))
+            .try_for_each(fs::remove_dir_all)
+            .unwrap();
+        venue.recover();
+        let desk = Desk::resume(&venue);
+        desk.settle(&desk.pay(1, on(survivors[0], 1), &[4]));
+        desk.assert_unknown(&format!("requests/{id}"), None);
+    };
+    recover_from(["owner", "leases"]);
+    fs::write(venue.path("plan.json"), first_plan).unwrap();
+    recover_from(["transactions", "legs"]);
+}
+
+#[test]
+fn an_id_is_not_left_on_the_part_of_its_request_that_follows_a_gap() {
+    let venue = Venue::new();
+    let (mirrors, publish) = (Some(2), Some(keelhaul_protocol::mirror::Publish::Never));
+    drop(start(&venue.dir, Options { mirrors, publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
+    let (desk, id) = (Desk::open(&venue), new_id());
+    let mut request = payments(1, json!({"id": id}), &[3]);
+    request["txs"].as_array_mut().unwrap().push(json!({"op": "set_date", "date": "2027-01-05"}));
+    let lost = gained(&venue, "store/transactions", || {
+        _ = desk.settle(&desk.insist(0, "transactions", Some(request.clone())))
+    });
+    drop(desk);
+    venue.recover();
+    lost.iter().try_for_each(fs::remove_file).unwrap();
+    venue.recover();
+    let desk = Desk::resume(&venue);
+    let log = desk.insist(0, "log?from=1", None).to_string();
+    assert!(log.contains("set_date") && !log.contains(&id), "{log}");
+    desk.assert_unknown_to(0, &format!("requests/{id}"), None);
+    desk.assert_unknown_to(0, "transactions", Some(request));
 }
 
 #[test]

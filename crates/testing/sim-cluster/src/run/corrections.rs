@@ -361,3 +361,30 @@ fn a_batch_that_a_thief_has_signed_is_dropped_only_if_the_operator_disowns_it() 
     assert_eq!(run.conclude()?, [Judgement::Disowning(forged)]);
     Ok(())
 }
+
+fn false_charges(message: &mut Message) -> bool {
+    let Message::Speculation(SpeculationMessage::Traces(sent)) = message else { return false };
+    let lie = |trace: Trace| match trace.verdict {
+        keelhaul_rules::Verdict::Charge(charge @ 2..) => {
+            Trace { verdict: keelhaul_rules::Verdict::Charge(charge - 1), ..trace }
+        }
+        _ => trace,
+    };
+    sent.traces = sent.traces.iter().map(lie).collect();
+    true
+}
+
+#[test]
+fn a_transaction_of_which_only_a_leg_changes_is_listed_and_the_brokers_are_told() -> Result<(), Violation> {
+    for has_disks in [true, false] {
+        let mut run = Run::trading(0)?;
+        run.nemesis.keep_down(&run.cluster.of(Role::Resolver)[1..], &mut run.cluster);
+        run.tamper(false_charges)?;
+        run.halt()?;
+        let first = run.correct(has_disks)?.changed_results[0];
+        assert_eq!(first.was, first.now);
+        let told = run.cluster.keys.recoveries.0.last().unwrap();
+        assert!(told.loss > Loss::Nothing && told.kept_through + 1 == first.seq, "{told:?}");
+    }
+    Ok(())
+}

@@ -92,9 +92,32 @@ fn beside_old_copies_an_overruled_end_is_never_vouched_for_and_is_left_out_on_th
     Ok(())
 }
 
-/// One sequencer's log is read at many moments, and what would be kept of it is held to what the venue went on to do.
 #[test]
 fn a_request_that_is_struck_after_the_surviving_log_ends_is_never_vouched_for() -> Result<(), Violation> {
+    rehearse_among_strikes(200, POLL_PERIOD, |run| {
+        let kept = run.rehearse(&run.cluster.of(Role::Sequencer)[..1]).kept.unwrap();
+        assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
+        assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
+        kept
+    })
+}
+
+#[test]
+fn nor_is_one_that_is_struck_after_all_the_logs_were_copied() -> Result<(), Violation> {
+    rehearse_among_strikes(800, Duration::from_millis(11), |run| {
+        run.with_sources(&run.cluster.of(Role::Sequencer), |sources| {
+            sources.assurances.are_folders_current = None;
+            keelhaul_recovery::rehearse(sources).report.kept.unwrap()
+        })
+    })
+}
+
+/// Logs are read at many moments, and what would be kept of them is held to what the venue went on to do.
+fn rehearse_among_strikes(
+    count: u32,
+    period: Duration,
+    rehearse: fn(&mut Run) -> keelhaul_recovery::Kept,
+) -> Result<(), Violation> {
     let mut run = Run::forgetful_but(|scenario| {
         (scenario.traffic, scenario.has_strikes, scenario.request_gap) =
             ("conflict", true, Duration::from_millis(10));
@@ -103,14 +126,14 @@ fn a_request_that_is_struck_after_the_surviving_log_ends_is_never_vouched_for() 
         scenario.sequencer.segment_bytes = 4 << 20;
     })?;
     run.stop_roles(|role| role == Role::Poster)?;
-    let (old_copy, survivor, mut rehearsals) = (run.stock(), run.cluster.of(Role::Sequencer)[0], Vec::new());
+    let (old_copy, mut rehearsals) = (run.stock(), Vec::new());
     keelhaul_engine::simulate_slow_calls(true);
     run.is_trading = true;
-    for _ in 0..200 {
-        run.pass(POLL_PERIOD)?;
+    for _ in 0..count {
+        run.pass(period)?;
         let store = run.cluster.store.clone();
         run.restock(&old_copy);
-        rehearsals.push(run.rehearse(&[survivor]).kept.unwrap());
+        rehearsals.push(rehearse(&mut run));
         run.cluster.store = store;
     }
     run.nemesis.release();
@@ -126,10 +149,8 @@ fn a_request_that_is_struck_after_the_surviving_log_ends_is_never_vouched_for() 
     let (mut true_count, mut false_count) = (0, 0);
     for kept in rehearsals {
         let is_true = roots.get(kept.kept_through as usize) == Some(&kept.root);
-        assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
         assert_eq!(kept.may_keep_struck, kept.to_string().contains("struck"));
         assert!(is_true || kept.may_keep_struck, "{kept:?}");
-        assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
         true_count += u32::from(is_true && kept.may_keep_struck);
         false_count += u32::from(!is_true);
     }
