@@ -189,7 +189,7 @@ fn encode(
         ];
     }
     // Only feature level 2 has any, and 0.4 cannot read its transactions in either format.
-    if !coupons.is_empty() {
+    if !formats.is_old() || !coupons.is_empty() {
         coupons.sort_unstable();
         run.optional_parts[3] = Some(encode_table::<Coupons, _>(store, span, coupons, &mut others));
     }

@@ -122,9 +122,12 @@ pub(crate) fn read(store: &VenueStore, span: Span) -> io::Result<Manifest> {
 
 fn read_at(store: &VenueStore, key: &str, span: Span) -> io::Result<Manifest> {
     let bytes = store.private().get(key)?;
-    let ((generation, mut run), rest): ((_, Manifest), _) = decode_start(key, &bytes)?;
-    if !rest.is_empty() {
-        run.optional_parts = postcard::from_bytes(rest).map_err(io::Error::other)?;
+    let ((generation, mut run), mut rest): ((_, Manifest), _) = decode_start(key, &bytes)?;
+    // A manifest ends with the last table that its writer knew.
+    for parts in &mut run.optional_parts {
+        if !rest.is_empty() {
+            (*parts, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
+        }
     }
     store.ensure_kept(key, generation, span.last.0).map(|()| run)
 }

@@ -67,8 +67,10 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
             tables[2] = Some(write_totals(&files, &merged).await?);
         }
     }
-    if runs.iter().any(|run| run.has(Coupons::NUMBER)) {
-        tables[3] = Some(merge_table::<Coupons, _>(&files, &runs, Vec::new()).await?);
+    if runs.iter().any(|run| run.optional_parts.iter().any(Option::is_some))
+        && let Some(unindexed) = if_intact(unindexed_coupons(&files, &runs))?
+    {
+        tables[3] = Some(merge_table::<Coupons, _>(&files, &runs, unindexed).await?);
     }
     merged.optional_parts = tables;
     Ok(merged)
@@ -77,15 +79,27 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
 /// For each run, its marks if it has no table of them.
 fn unindexed_marks(files: &ParquetFiles, runs: &[Arc<Manifest>]) -> io::Result<Vec<Rows<3, 0>>> {
     let of_run = |run: &Arc<Manifest>| {
-        let (mut marks, mut rows) = (Vec::new(), Rows::default());
-        for file in run.file_spans().filter(|_| !run.has(Marks::NUMBER)) {
-            marks.extend(search::marks(files, file.first, file.last)?);
-        }
-        marks.sort_unstable();
-        marks.into_iter().for_each(|row| rows.push(row, []));
-        Ok(rows)
+        let unindexed = run.file_spans().filter(|_| !run.has(Marks::NUMBER));
+        sorted(unindexed.map(|file| search::marks(files, file.first, file.last)))
     };
     runs.iter().map(of_run).collect()
+}
+
+/// The same for coupons.
+fn unindexed_coupons(files: &ParquetFiles, runs: &[Arc<Manifest>]) -> io::Result<Vec<Rows<4, 0>>> {
+    let of_run = |run: &Arc<Manifest>| {
+        sorted(run.files_with_unindexed_coupons().map(|file| search::coupons(files, file)))
+    };
+    runs.iter().map(of_run).collect()
+}
+
+fn sorted<const WIDTH: usize>(
+    found: impl Iterator<Item = io::Result<Vec<[i64; WIDTH]>>>,
+) -> io::Result<Rows<WIDTH, 0>> {
+    let (mut all, mut rows) = (found.collect::<io::Result<Vec<_>>>()?.concat(), Rows::default());
+    all.sort_unstable();
+    all.into_iter().for_each(|row| rows.push(row, []));
+    Ok(rows)
 }
 
 /// Stores the totals of a run whose lines are stored, and gives the first key of each part.

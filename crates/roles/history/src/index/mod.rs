@@ -101,6 +101,13 @@ impl Manifest {
         self.parts_of(table).is_some()
     }
 
+    /// The files whose coupons are in no table. A run from before the switch of formats has no coupons.
+    pub fn files_with_unindexed_coupons(&self) -> impl Iterator<Item = Span> {
+        let lacks_table = !self.has(<coupons::Coupons as sorted::Table<4>>::NUMBER)
+            && self.optional_parts.iter().any(Option::is_some);
+        lacks_table.then(|| self.file_spans()).into_iter().flatten()
+    }
+
     /// The transactions of each of its files.
     pub fn file_spans(&self) -> impl DoubleEndedIterator<Item = Span> {
         self.files.iter().enumerate().map(|(place, &first)| Span {

@@ -11,6 +11,8 @@ use crate::{
         coupons::{self, Coupons, Row},
         sorted::Cursor,
     },
+    parquet_file::cached,
+    tables::search,
     view::HistoryView,
 };
 
@@ -54,6 +56,11 @@ pub(super) fn page(
     let (mut page, mut budget) =
         (Page { first, last, since, at, limit, histories: BTreeMap::new() }, Budget::new(&view.files));
     for run in view.catalog.runs.iter().filter(|run| since < run.span.last && run.span.first <= at) {
+        for file in run.files_with_unindexed_coupons().filter(|file| since < file.last && file.first <= at) {
+            let search =
+                || budget.ensure_time().and_then(|()| search::coupons(&view.files, file)).map(Into::into);
+            cached(&view.files.searches.coupons, file.last, search)?.iter().for_each(|&row| page.take(row));
+        }
         let mut cursor = Cursor::seek::<Coupons>(&view.files, run, (first, 0))?;
         while let Some(group) = cursor.next_group((page.last, i64::MAX))? {
             (0..group.len()).for_each(|row| page.take(group.numbers_at(row)));
