@@ -24,6 +24,8 @@ pub struct RuleRun {
     pub rule: RuleId,
     /// Its [own](Timed::own) time. No result depends on it.
     pub time: Duration,
+    /// The part of that which shows how slow the rule is. Whoever makes any rule trap has its call interpreted again.
+    pub rule_time: Duration,
 }
 
 /// A runner that times its calls.
@@ -50,16 +52,17 @@ impl TimedRunner {
         host: &mut dyn Host,
     ) -> (Run, u64) {
         let mut call = |runner: &mut Runner| runner.run(rule.0, module, arguments, host);
-        let (run, Timed { elapsed, own, .. }) = if self.is_simulated {
+        let (run, Timed { elapsed, own, diagnosing, .. }) = if self.is_simulated {
             let run = call(&mut self.runner);
             let own = worst_case_time(run.cost as u32) * ARE_CALLS_SLOW.get().into();
-            (run, Timed { elapsed: Duration::ZERO, running: own, own })
+            (run, Timed { elapsed: Duration::ZERO, running: own, own, diagnosing: Duration::ZERO })
         } else {
             self.runner.timed(call)
         };
         // A virtual machine may count its own pause as processor time.
         let cost = if run == Run::ABANDONED { arguments.cost_max } else { run.cost as u32 };
-        self.runs.push(RuleRun { seq, rule, time: own.min(2 * worst_case_time(cost)) });
+        let time = own.min(2 * worst_case_time(cost));
+        self.runs.push(RuleRun { seq, rule, time, rule_time: time.saturating_sub(diagnosing) });
         (run, run.cost.max(elapsed.as_nanos() as u64))
     }
 }
@@ -69,10 +72,17 @@ mod tests {
     use super::*;
 
     /// The time and the work of a call that only asks its host.
-    fn run(mut host: impl Host) -> (Duration, u64) {
-        let rule = r#"(module (import "keelhaul" "date" (func $date (result i64)))
-            (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
-                (call $date)))"#;
+    fn run(host: impl Host) -> (Duration, u64) {
+        let (run, timed, work) = run_body("(call $date)", host);
+        assert_eq!(run, Run::ABANDONED);
+        (timed.time, work)
+    }
+
+    fn run_body(body: &str, mut host: impl Host) -> (Run, RuleRun, u64) {
+        let rule = format!(
+            r#"(module (import "keelhaul" "date" (func $date (result i64)))
+            (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) {body}))"#
+        );
         let module = Module::new(wat::parse_str(rule).unwrap().into());
         let arguments = Arguments {
             op: 1,
@@ -87,8 +97,15 @@ mod tests {
         let mut runner = TimedRunner::new(false);
         runner.runner.compile(&module);
         let (run, work) = runner.run(Seq(1), RuleId(1), &module, &arguments, &mut host);
-        assert_eq!(run, Run::ABANDONED);
-        (runner.runs[0].time, work)
+        (run, runner.runs[0], work)
+    }
+
+    #[test]
+    fn a_rule_is_not_blamed_for_the_time_that_it_takes_to_explain_a_trap() {
+        let body = "(loop (br_if 0 (i64.lt_u (local.tee 6 (i64.add (local.get 6) (i64.const 1))) (i64.const 1000000))))
+            unreachable";
+        let (_, RuleRun { time, rule_time, .. }, _) = run_body(body, |_| None);
+        assert!(rule_time <= time / 2, "{rule_time:?} of {time:?}");
     }
 
     #[test]

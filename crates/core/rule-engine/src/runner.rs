@@ -1,6 +1,9 @@
 //! One thread's means to run rules, and the choice of how each call is run.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::{RuleId, Rules, View, answer};
 use keelhaul_rules::{Arguments, Host, Module, ModuleHash, Run, Verdict};
@@ -22,6 +25,8 @@ pub struct Runner {
     evictions: u64,
     awaits_compiler: bool,
     interpreted_cost: u64,
+    /// All the time that the interpreter has taken to find why native code trapped.
+    pub(crate) diagnosing: Duration,
 }
 
 impl Runner {
@@ -59,14 +64,14 @@ impl Runner {
                 "a rule's native code takes longer than its cost allows, so it is now interpreted"
             );
         }
-        ending.unwrap_or_else(|Unfinished { answers, .. }| {
+        ending.unwrap_or_else(|Unfinished { answers, has_trapped }| {
             // The rule will ask the same again, and the host must hear each host call only once.
             let mut answers = answers.into_iter();
             let mut replay = |host_call| answers.next().or_else(|| host.answer(host_call));
-            Run::of(
-                interpreter::call(&rule.program, arguments, &mut replay, &mut self.interpreted_cost),
-                arguments,
-            )
+            let began = Instant::now();
+            let ending = interpreter::call(&rule.program, arguments, &mut replay, &mut self.interpreted_cost);
+            self.diagnosing += began.elapsed() * has_trapped.into();
+            Run::of(ending, arguments)
         })
     }
 

@@ -26,6 +26,8 @@ pub struct Timed {
     pub running: Duration,
     /// The part of that which they would have taken even if the compiler had been done with the rule.
     pub own: Duration,
+    /// The part of the time that passed which went on finding the causes of traps.
+    pub diagnosing: Duration,
 }
 
 /// Tells for how much of some time this thread ran.
@@ -65,12 +67,12 @@ impl ProcessorClock {
 impl Runner {
     /// Times some `calls`.
     pub fn timed<R>(&mut self, calls: impl FnOnce(&mut Self) -> R) -> (R, Timed) {
-        let began = Instant::now();
+        let (began, diagnosed) = (Instant::now(), self.diagnosing);
         CLOCK.with_borrow_mut(|clock| clock.begin(began));
         let (result, elapsed) = (calls(self), began.elapsed());
         let running = CLOCK.with_borrow_mut(|clock| clock.end(began + elapsed, elapsed));
         let own = if self.awaits_compiler() { running / INTERPRETER_SLOWNESS } else { running };
-        (result, Timed { elapsed, running, own })
+        (result, Timed { elapsed, running, own, diagnosing: self.diagnosing - diagnosed })
     }
 }
 

@@ -164,6 +164,7 @@ impl Debts {
                 let seconds = run.time.as_secs_f32();
                 self.lengthen_stall(id, seconds * share);
                 self.charge(id, seconds - allowance);
+                let seconds = run.rule_time.as_secs_f32();
                 if seconds * SLOW_CALL_DIVISOR > self.limit_seconds {
                     self.rules.retain(|_, debt| debt.through >= index);
                     let debt = self.rules.entry(run.rule).or_insert(Debt { through: taken, seconds: 0.0 });
