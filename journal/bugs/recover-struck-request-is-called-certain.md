@@ -7,6 +7,7 @@ Without `--folders`, `certain_through` covered the 60 struck transfers, whose nu
 
 **Fix.** A strike may be lost unless the operator has said `--folders current`. The request is still kept, as nothing shows that it was struck, but after `certain_through` and with `may_keep_struck`.
 
-**Test.** `prefix::nor_is_one_that_is_struck_after_all_the_logs_were_copied` rehearses at 800 moments, and holds each to what the venue went on to do.
+**Test.** `prefix::nor_is_one_that_is_struck_after_all_the_logs_were_copied` rehearses at 200 moments, and holds each to what the venue went on to do.
+At fixed intervals, even 800 of them never fell between a request and its strike, so it waits for objections.
 
 **Cost.** Without that option, brokers of a venue with rules reconcile a few more transactions.

@@ -130,6 +130,7 @@ fn a_private_venue_serves_bodies_only_to_auditors_and_is_rebuilt_from_a_mirror_t
     fs::rename(venue.entry_of(mirror(0)).data_dir, &elsewhere).unwrap();
     std::os::unix::fs::symlink(&elsewhere, venue.entry_of(mirror(0)).data_dir).unwrap();
     venue.cluster.restart(mirror(0)).unwrap();
+    fs::create_dir_all(dir.join("old-copy/mirror-0/disk")).unwrap();
     until("the mirror serves while the venue is down", || status_of(&body, key) == 200);
     assert_eq!(status_of(&body, revoked["key"].as_str().unwrap()), 401);
     let referee = NodeId { role: Role::Referee, index: 0 };

@@ -10,6 +10,7 @@ mod holes;
 mod keys;
 mod losses;
 mod refusals;
+mod survivors;
 mod upgraded;
 
 use std::{

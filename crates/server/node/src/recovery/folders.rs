@@ -26,7 +26,7 @@ const STORE_FOLDERS: [&str; 8] =
 pub struct Survivors {
     /// The folders that can be read, each named by its path within the venue's folder.
     pub folders: Vec<Folder>,
-    /// The mirrors' folders, and the other mirrors that answer.
+    /// The mirrors' folders, and the mirrors that answer.
     pub mirrors: Vec<(NodeId, MirrorSource)>,
     /// What is to be said of every other folder, and of the archives and sequencers that have none.
     pub others: Report,
@@ -44,15 +44,15 @@ impl Survivors {
             }
         }
         for id in plan.nodes(Role::Mirror) {
-            if survivors.mirrors.iter().all(|(known, _)| *known != id) {
-                match super::mirrors::connect(plan, id) {
-                    Some(mirror) => survivors.mirrors.push((id, mirror)),
-                    None => survivors.others.note(
-                        id,
-                        Condition::Missing,
-                        "its folder is not here, and it does not answer",
-                    ),
-                }
+            match super::mirrors::connect(plan, id) {
+                // A folder of its may be an old copy.
+                Some(mirror) => survivors.mirrors.push((id, mirror)),
+                None if survivors.mirrors.iter().any(|(known, _)| *known == id) => {}
+                None => survivors.others.note(
+                    id,
+                    Condition::Missing,
+                    "its folder is not here, and it does not answer",
+                ),
             }
         }
         Ok(survivors)
@@ -178,7 +178,9 @@ pub fn homes(plan: &Plan, id: NodeId) -> Vec<PathBuf> {
 pub fn ensure_homes_are_writable(plan: &Plan) -> anyhow::Result<()> {
     let nodes = [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
     nodes.flat_map(|id| homes(plan, id)).try_for_each(|home| {
-        let nearest = home.ancestors().find(|it| it.exists()).unwrap_or(&plan.dir);
+        // A home that is a dead link is moved away like any other, but one above it stays in the way.
+        let nearest =
+            home.ancestors().find(|it| it.exists() || it.is_symlink() && *it != home).unwrap_or(&plan.dir);
         rustix::fs::access(nearest, Access::WRITE_OK).with_context(|| {
             format!("cannot write in {}; put a rescued folder elsewhere under the venue's", nearest.display())
         })

@@ -178,9 +178,12 @@ fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: &Reco
     let homes = || nodes().flat_map(|id| folders::homes(plan, id).into_iter().map(move |home| (id, home)));
     let paths = homes().map(|(_, home)| home).chain(old.iter().map(|folder| dir.join(&folder.name)));
     let mut moved = BTreeSet::new();
-    for path in paths.filter(|path| path.exists() && moved.insert(path.clone())) {
+    for path in paths.filter(|path| (path.exists() || path.is_symlink()) && moved.insert(path.clone())) {
         let name = path.strip_prefix(dir)?;
-        let kept = records.join(name.strip_prefix("data").unwrap_or(name));
+        let mut kept = records.join(name.strip_prefix("data").unwrap_or(name));
+        while kept.symlink_metadata().is_ok() {
+            kept.as_mut_os_string().push("-other");
+        }
         fs::create_dir_all(kept.parent().unwrap_or(records))?;
         let is_home = homes().any(|(_, home)| home == path);
         folders::move_away(&path, &kept, is_home.then_some(records.strip_prefix(dir)?))

@@ -94,17 +94,29 @@ fn beside_old_copies_an_overruled_end_is_never_vouched_for_and_is_left_out_on_th
 
 #[test]
 fn a_request_that_is_struck_after_the_surviving_log_ends_is_never_vouched_for() -> Result<(), Violation> {
-    rehearse_among_strikes(200, POLL_PERIOD, |run| {
-        let kept = run.rehearse(&run.cluster.of(Role::Sequencer)[..1]).kept.unwrap();
-        assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
-        assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
-        kept
-    })
+    rehearse_among_strikes(
+        |run| run.pass(POLL_PERIOD),
+        |run| {
+            let kept = run.rehearse(&run.cluster.of(Role::Sequencer)[..1]).kept.unwrap();
+            assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
+            assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
+            kept
+        },
+    )
 }
 
 #[test]
 fn nor_is_one_that_is_struck_after_all_the_logs_were_copied() -> Result<(), Violation> {
-    rehearse_among_strikes(800, Duration::from_millis(11), |run| {
+    let await_objection = |run: &mut Run| {
+        let before = run.highest("objections_total");
+        for _ in 0..POLL_PERIOD.as_millis() {
+            if run.highest("objections_total") == before {
+                run.pass(Duration::from_millis(1))?;
+            }
+        }
+        Ok(())
+    };
+    rehearse_among_strikes(await_objection, |run| {
         run.with_sources(&run.cluster.of(Role::Sequencer), |sources| {
             sources.assurances.are_folders_current = None;
             keelhaul_recovery::rehearse(sources).report.kept.unwrap()
@@ -114,8 +126,7 @@ fn nor_is_one_that_is_struck_after_all_the_logs_were_copied() -> Result<(), Viol
 
 /// Logs are read at many moments, and what would be kept of them is held to what the venue went on to do.
 fn rehearse_among_strikes(
-    count: u32,
-    period: Duration,
+    wait: fn(&mut Run) -> Result<(), Violation>,
     rehearse: fn(&mut Run) -> keelhaul_recovery::Kept,
 ) -> Result<(), Violation> {
     let mut run = Run::forgetful_but(|scenario| {
@@ -129,8 +140,8 @@ fn rehearse_among_strikes(
     let (old_copy, mut rehearsals) = (run.stock(), Vec::new());
     keelhaul_engine::simulate_slow_calls(true);
     run.is_trading = true;
-    for _ in 0..count {
-        run.pass(period)?;
+    for _ in 0..200 {
+        wait(&mut run)?;
         let store = run.cluster.store.clone();
         run.restock(&old_copy);
         rehearsals.push(rehearse(&mut run));
