@@ -94,41 +94,36 @@ fn beside_old_copies_an_overruled_end_is_never_vouched_for_and_is_left_out_on_th
 
 #[test]
 fn a_request_that_is_struck_after_the_surviving_log_ends_is_never_vouched_for() -> Result<(), Violation> {
-    rehearse_among_strikes(
-        |run| run.pass(POLL_PERIOD),
-        |run| {
-            let kept = run.rehearse(&run.cluster.of(Role::Sequencer)[..1]).kept.unwrap();
-            assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
-            assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
-            kept
-        },
-    )
+    let (true_count, false_count) = rehearse_among_strikes(|run| {
+        let kept = run.rehearse(&run.cluster.of(Role::Sequencer)[..1]).kept.unwrap();
+        assert_eq!(kept.may_keep_struck, kept.certain_through < kept.kept_through, "{kept:?}");
+        assert!(!kept.to_string().contains("--folders old"), "that would leave nothing out");
+        kept
+    })?;
+    assert!(true_count > 0 && false_count > 0, "an uncertain end can be either");
+    Ok(())
 }
 
 #[test]
-fn nor_is_one_that_is_struck_after_all_the_logs_were_copied() -> Result<(), Violation> {
-    let await_objection = |run: &mut Run| {
-        let before = run.highest("objections_total");
-        for _ in 0..POLL_PERIOD.as_millis() {
-            if run.highest("objections_total") == before {
-                run.pass(Duration::from_millis(1))?;
-            }
-        }
-        Ok(())
-    };
-    rehearse_among_strikes(await_objection, |run| {
-        run.with_sources(&run.cluster.of(Role::Sequencer), |sources| {
+fn all_the_logs_together_rule_out_a_later_strike_only_if_they_are_said_to_be_current() -> Result<(), Violation>
+{
+    let (true_count, false_count) = rehearse_among_strikes(|run| {
+        let logs = run.cluster.of(Role::Sequencer);
+        assert!(!run.rehearse(&logs).kept.is_some_and(|kept| kept.is_end_known && kept.may_keep_struck));
+        run.with_sources(&logs, |sources| {
             sources.assurances.are_folders_current = None;
             keelhaul_recovery::rehearse(sources).report.kept.unwrap()
         })
-    })
+    })?;
+    assert!(true_count + false_count > 100, "at most moments some request does not stand yet");
+    Ok(())
 }
 
-/// Logs are read at many moments, and what would be kept of them is held to what the venue went on to do.
+/// Logs are read at many moments, and what would be kept of them is held to what the venue went on to do. It counts the
+/// uncertain ends that were true, and those that were false.
 fn rehearse_among_strikes(
-    wait: fn(&mut Run) -> Result<(), Violation>,
     rehearse: fn(&mut Run) -> keelhaul_recovery::Kept,
-) -> Result<(), Violation> {
+) -> Result<(u32, u32), Violation> {
     let mut run = Run::forgetful_but(|scenario| {
         (scenario.traffic, scenario.has_strikes, scenario.request_gap) =
             ("conflict", true, Duration::from_millis(10));
@@ -141,7 +136,7 @@ fn rehearse_among_strikes(
     keelhaul_engine::simulate_slow_calls(true);
     run.is_trading = true;
     for _ in 0..200 {
-        wait(&mut run)?;
+        run.pass(POLL_PERIOD)?;
         let store = run.cluster.store.clone();
         run.restock(&old_copy);
         rehearsals.push(rehearse(&mut run));
@@ -166,6 +161,5 @@ fn rehearse_among_strikes(
         false_count += u32::from(!is_true);
     }
     println!("of the uncertain ends, {true_count} were true and {false_count} false");
-    assert!(true_count > 0 && false_count > 0, "an uncertain end can be either");
-    Ok(())
+    Ok((true_count, false_count))
 }
