@@ -136,6 +136,7 @@ func dial(gateway, ca string) (*grpc.ClientConn, error) {
 			return open(ctx, kind, conn, prefix+method, options...)
 		}),
 		grpc.WithTransportCredentials(security),
+		grpc.WithStatsHandler(departures{}),
 		grpc.WithConnectParams(reconnect),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 2 * copyTimeout, Timeout: copyTimeout}),
 		grpc.WithDisableServiceConfig(),

@@ -4,15 +4,16 @@ package keelhaul
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	"keelhaul.example/keelhaul/pb"
@@ -85,11 +86,11 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 	alarm := time.NewTimer(lateMax)
 	defer alarm.Stop()
 	// A copy that is most likely still connecting is heard out beyond the timeout, if nothing else leaves a doubt.
-	unreached := make([]bool, len(g.conns))
+	unreached := map[int]string{}
 	limit := func() context.Context {
 		isConnecting := c.inDoubt() && c.unrefused == len(sentAt)
 		for gateway := range sentAt {
-			isConnecting = isConnecting && unreached[gateway]
+			isConnecting = isConnecting && unreached[gateway] != ""
 		}
 		if isConnecting {
 			return callers
@@ -132,7 +133,10 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 				proto.Merge(c.reply, got.reply)
 				return nil
 			}
-			unreached[got.gateway] = strings.HasPrefix(failure.Message, cannotConnect)
+			if delete(unreached, got.gateway); strings.HasPrefix(failure.Message, cannotConnect) {
+				unreached[got.gateway] = failure.Message
+				failure.Message = strings.Join(slices.Sorted(maps.Values(unreached)), "; ")
+			}
 			if failure.kind == ErrRefused && !failure.isProxied {
 				c.unrefused--
 			}
@@ -155,7 +159,7 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 	return last
 }
 
-// exchange sends a request once, and reports whether it went through a proxy.
+// exchange sends a request once, and reports whether a proxy, or gRPC itself, may have sent it more often.
 func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply proto.Message) (bool, *Error) {
 	if dialed, err := url.Parse(trimmed(g.options.Gateways[gateway])); err == nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, urlHeader, dialed.String())
@@ -163,18 +167,20 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	ctx, cancel := context.WithTimeout(g.signed(ctx), copyTimeout)
 	defer cancel()
 	var header, trailer metadata.MD
-	var reached peer.Peer
-	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply,
-		grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&reached))
-	isProxied := len(header.Get(proxiedHeader))+len(trailer.Get(proxiedHeader)) > 0
+	ctx, departures := countingDepartures(ctx)
+	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Header(&header), grpc.Trailer(&trailer))
+	isProxied := len(header.Get(proxiedHeader))+len(trailer.Get(proxiedHeader)) > 0 || departures.Load() > 1
 	switch {
 	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
+		if failure := ensureUnderstood(c.request, header); failure != nil {
+			return isProxied, failure
+		}
 		// What a client has seen before it renews its key is not of the generation that renews it.
 		if c.method != pb.Keelhaul_RenewKey_FullMethodName {
 			g.noteGeneration(header)
 		}
 		return isProxied, nil
-	case reached.Addr == nil:
+	case departures.Load() == 0:
 		return false, unavailable(cannotConnect + g.options.Gateways[gateway] + ": " + explain(err))
 	default:
 		failure := failureOf(err, trailer)

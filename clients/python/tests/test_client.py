@@ -63,6 +63,13 @@ class Calls(ClusterTest):
         until(lambda: client.stage(first) == "final")
         self.assertIn("sequencer", {node.role for node in client.status().nodes})
 
+    def test_the_log_ends_though_the_venue_goes_on(self) -> None:
+        client, failing = self.client(), [tx.transfer(10, 11, asset=1, amount=100 * FUNDS)]
+        [first] = client.submit(failing)
+        for count, _ in enumerate(client.log(first.seq)):
+            self.assertLess(count, 5)
+            client.submit(failing)
+
     def test_an_account_is_read_in_pages_or_for_some_assets(self) -> None:
         txs: list[tx.Transaction] = [{"op": "open_accounts", "first": 70, "count": 1, "broker": 1}]
         for asset in 73, 71, 72:

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
@@ -10,10 +10,11 @@ use keelhaul_clearing::{
     AccountId, Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction,
 };
 use keelhaul_client::{
-    Client, Failure, OnRefusal, Options, Part, RequestId, Results,
+    Client, Code, Failure, OnRefusal, Options, Part, RequestId, Results, new_id,
     rpc::{QueryReply, StatusReply},
 };
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
+use tokio::signal::unix::{SignalKind, signal};
 
 /// A cluster that does not answer the first call in this time is taken to be down.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -125,26 +126,57 @@ impl PaymentArgs {
         operation: Operation,
         describe: impl FnOnce(Amount) -> T,
     ) -> anyhow::Result<()> {
-        self.cluster.run(async |client, status| {
+        let mut was_asked = false;
+        let paid = self.cluster.run(async |client, status| {
+            was_asked = true;
             let by = BrokerId(status.broker.try_into()?);
             let transaction = Transaction { by, operation };
             transaction.check()?;
-            let request = [transaction].into_iter().collect();
-            let results = match self.request_id {
-                Some(id) => client.resend(id, request).await,
-                None => client.submit(request).await,
-            };
-            if let Err(Failure { progress: Some(progress), .. }) = &results {
-                remark!(
-                    "keelhaul: to learn the outcome and pay only once, repeat this with --id {}",
-                    progress.id
-                );
-            }
-            let (seq, amount) = sole_result(&results?)?;
+            let (seq, amount) = sole_result(&self.send(&client, transaction).await?)?;
             say!("Transaction {seq}: ok, {}", describe(amount));
             Ok(())
+        });
+        paid.map_err(|error| match (self.request_id, error.downcast_ref::<Failure>()) {
+            (Some(id), Some(cause)) if !was_asked => {
+                with_advice(id, cause.in_doubt("it may have been sent before"))
+            }
+            _ => error,
         })
     }
+
+    async fn send(&self, client: &Client, transaction: Transaction) -> anyhow::Result<Results> {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        let deadline = Instant::now() + self.timeout();
+        loop {
+            let (id, sent_at) = (self.request_id.unwrap_or_else(new_id), Instant::now());
+            let request = [&transaction].into_iter().collect();
+            let sent = async {
+                match self.request_id {
+                    Some(_) => client.resend(id, request).await,
+                    None => client.submit_with_id(id, request).await,
+                }
+            };
+            let results = tokio::select! {
+                results = sent => results,
+                _ = interrupt.recv() => Err(Code::OutcomeUnknown.because("the command was interrupted")),
+                _ = terminate.recv() => Err(Code::OutcomeUnknown.because("the command was ended")),
+            };
+            // An id of the command's own that has grown old in an outage can never be applied, so another may take its place.
+            let may_renew = self.request_id.is_none()
+                && (sent_at + RequestId::AGE_MAX / 2..deadline).contains(&Instant::now());
+            if !(may_renew && results.as_ref().is_err_and(|it| it.code == Code::Expired)) {
+                return results.map_err(|failure| with_advice(id, failure));
+            }
+        }
+    }
+}
+
+fn with_advice(id: RequestId, failure: Failure) -> anyhow::Error {
+    if failure.code == Code::OutcomeUnknown {
+        remark!("keelhaul: to learn the outcome and pay only once, repeat this with --id {id}");
+    }
+    failure.into()
 }
 
 fn block_on(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {

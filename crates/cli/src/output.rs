@@ -3,7 +3,10 @@
 use std::{
     fs::{File, Permissions},
     io::{self, BufReader, BufWriter, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::{
+        fd::AsFd,
+        unix::fs::{MetadataExt, PermissionsExt},
+    },
     path::{Path, PathBuf},
 };
 
@@ -89,6 +92,17 @@ pub fn ensure_apart<'a>(
     Ok(())
 }
 
+/// Standard output or error, if it is this very file. Opened anew, the file would be emptied, and get a second position from
+/// which each writer overwrites the other.
+fn standard_stream_at(path: &Path) -> Option<File> {
+    let target = path.metadata().ok()?;
+    let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
+    let mut streams = streams.into_iter().flatten().map(File::from);
+    streams.find(|it| {
+        it.metadata().is_ok_and(|it| it.is_file() && (it.dev(), it.ino()) == (target.dev(), target.ino()))
+    })
+}
+
 /// A file whose errors name it.
 pub struct Output<'a> {
     path: &'a Path,
@@ -100,7 +114,9 @@ pub struct Output<'a> {
 impl<'a> Output<'a> {
     /// Writes straight into the file, for lines that are worth having even if the command fails later.
     pub fn create(path: &'a Path) -> anyhow::Result<Self> {
-        let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let file = standard_stream_at(path)
+            .map_or_else(|| File::create(path), Ok)
+            .with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: None })
     }
 

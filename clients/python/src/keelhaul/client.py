@@ -236,10 +236,12 @@ class AsyncClient(BaseClient):
         await self.close()
 
     async def _log_pages(self, first: int, generation: str | None) -> AsyncGenerator[list[Any], None]:
+        # The end is fixed first, or the reader of a busy venue would never reach it.
+        last = (await self.query([])).seq
         while True:
             page = await self._read(f"/v1/log?from={first:d}", None, generation)
             yield page["entries"]
-            if int(page["next"]) == first:
+            if not first < int(page["next"]) <= last:
                 return
             first, generation = int(page["next"]), None
 

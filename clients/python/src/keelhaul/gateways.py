@@ -222,11 +222,11 @@ class Gateways:
         sent_at: dict[int, float] = {}
         place, backoff = self._preferred, Backoff(len(self._urls))
         last: Error | None = None
-        unreached: set[int] = set()
+        unreached: dict[int, str] = {}
         try:
             while True:
                 # A copy that is most likely still connecting is heard out, if nothing else leaves a doubt.
-                is_connecting = unreached and request.unrefused == len(sent_at) and sent_at.keys() <= unreached
+                is_connecting = unreached and request.unrefused == len(sent_at) and sent_at.keys() <= unreached.keys()
                 end = deadline + COPY_SECONDS if is_connecting and request.in_doubt else deadline
                 if (now := time.monotonic()) >= end:
                     break
@@ -253,9 +253,10 @@ class Gateways:
                     if request.is_on_stream:
                         return await _original(request, answer, inbox, connections.alarms, len(sent_at), deadline)
                     return answer
-                unreached.discard(gateway)
+                unreached.pop(gateway, None)
                 if answer.message.startswith(CANNOT_CONNECT):
-                    unreached.add(gateway)
+                    unreached[gateway] = answer.message
+                    answer = Refused(answer.code, "; ".join(unreached.values()))
                 last = answer if backoff.until < math.inf else last
                 if isinstance(answer, OutcomeUnknown) or answer.code == "unavailable":
                     backoff.after_fault(answer.retry_after)

@@ -1,6 +1,7 @@
 //! `keelhaul export`: one consistent prefix of the sequence, as a file.
 
 mod balances;
+mod page_size;
 
 use std::path::PathBuf;
 
@@ -9,14 +10,13 @@ use indicatif::ProgressBar;
 use keelhaul_audit::{Audit, Executed};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Seq, SettledLeg, files};
 use keelhaul_client::{Client, Code, Entry};
+use page_size::PageSize;
 use tokio::task::block_in_place;
 
 use crate::{
     cluster::{ClusterArgs, Freshness},
     output::{Output, ensure_apart, progress_bar},
 };
-
-const PAGE_ENTRIES: u64 = 32_768;
 
 /// Write the transactions, their results, their legs, the balances or what is reserved, for everything executed so far
 #[derive(clap::Args)]
@@ -70,8 +70,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 async fn export_legs(client: &Client, last: Seq, output: &mut Output<'_>) -> anyhow::Result<()> {
     let (progress, mut next) = (progress_bar(Some(last.0)), 1);
+    let mut size = PageSize::new();
     while next <= last.0 {
-        let page = client.entries(Seq(next), PAGE_ENTRIES.min(last.0 - next + 1)).await?;
+        let page = size.read(last.0 - next + 1, |limit| client.entries(Seq(next), limit)).await?;
         let mut legs = Vec::new();
         for entry in page.entries.iter().take_while(|entry| entry.seq <= last.0) {
             for leg in &entry.legs {
@@ -101,8 +102,9 @@ struct History<'a, 'b> {
 
 impl History<'_, '_> {
     async fn export(&mut self, client: &Client, broker: u32) -> anyhow::Result<()> {
+        let mut size = PageSize::new();
         while self.next <= self.last {
-            match client.log(self.next, PAGE_ENTRIES.min(self.last.0 - self.next.0 + 1)).await {
+            match size.read(self.last.0 - self.next.0 + 1, |limit| client.log(self.next, limit)).await {
                 Ok(page) => self.write(page.entries, page.next)?,
                 Err(failure) if failure.code == Code::Pruned && broker == u32::from(BrokerId::VENUE.0) => {
                     block_in_place(|| self.export_final())

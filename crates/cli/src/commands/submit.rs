@@ -10,6 +10,7 @@ mod doubtful_runs;
 mod earlier_runs;
 mod input;
 mod levels;
+mod pipe;
 mod recent_files;
 mod stopped_versions;
 
@@ -26,6 +27,7 @@ use input::{Line, Snapshot, Survey};
 use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Status, Transaction, files};
 use keelhaul_client::{Client, Code, Stream};
 use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, file_runs::parse_name};
+use pipe::Pipe;
 
 use crate::{
     cluster::ClusterArgs,
@@ -34,11 +36,9 @@ use crate::{
 
 /// One is under way, and the next is ready.
 const REQUESTS_QUEUED: usize = 2;
-/// Requests grow while they are answered within this time of being queued, and shrink when they take twice as long.
-const DELAY_TARGET: Duration = Duration::from_secs(1);
+/// Requests grow while they are answered within this time, and shrink when they take twice as long.
+const DELAY_TARGET: Duration = Duration::from_secs(2);
 const REQUEST_TRANSACTIONS_MIN: usize = 64;
-/// A pipe's lines wait until they fill a request.
-const PIPED_TRANSACTIONS_MAX: usize = 2048;
 /// A request ends with the line that takes it past this.
 const REQUEST_BYTES_TARGET: usize = 256 << 10;
 
@@ -67,15 +67,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.file, args.cluster.path()], args.results.as_deref())?;
     if args.stream.as_ref().is_some_and(|name| !args.file.is_file() && parse_name(name).is_none()) {
         // A pipe that has a name of the user's is sent as it comes. A mended file must be known by all its contents.
-        let pipe = input::open(&args.file)?;
         return args.cluster.run(async |client, status| {
             let broker = BrokerId(status.broker.try_into()?);
-            let mut lines = input::lines(pipe, &args.file, broker);
+            let pipe = Pipe::open(&args.file, broker)?;
+            let mut lines = pipe.lines();
             let first = lines.next().transpose()?;
             let survey = Survey::of_beginning(first.as_ref())?;
             let mut run = Run::choose(&args, &survey, None, &client, &status).await?;
             let unreported =
-                apply(&args, &client, &mut run, first.map(Ok).into_iter().chain(lines), None).await?;
+                apply(&args, &client, &mut run, first.map(Ok).into_iter().chain(lines), Some(&pipe)).await?;
             finish(&args, &run, unreported).await
         });
     }
@@ -94,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let ensure_current = || snapshot.ensure_current(&survey, args.stream.is_some());
         ensure_current()?;
         let name = run.stream().to_owned();
-        let unreported = apply(&args, &client, &mut run, snapshot.lines(broker)?, Some(survey.count)).await?;
+        let unreported = apply(&args, &client, &mut run, snapshot.lines(broker)?, None).await?;
         ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
         finish(&args, &run, unreported).await
     })
@@ -121,8 +121,9 @@ async fn apply(
     client: &Client,
     run: &mut Run<'_>,
     lines: impl Iterator<Item = Line>,
-    total: Option<u64>,
+    pipe: Option<&Pipe>,
 ) -> anyhow::Result<u64> {
+    let total = pipe.is_none().then_some(run.survey.count);
     let (name, applied) = (run.stream().to_owned(), run.applied);
     run.begin_if_resumed().await?;
     let mut last = None;
@@ -133,6 +134,7 @@ async fn apply(
     let (stream, progress) = (client.serial_stream(&name, 1), progress_bar(total));
     let mut sender = Sender {
         stream,
+        pipe,
         progress,
         output,
         may_skip: run.is_only_version,
@@ -140,9 +142,8 @@ async fn apply(
         unreported: 0,
         added: 0,
     };
-    let size_max = if total.is_some() { REQUEST_TRANSACTIONS_MAX } else { PIPED_TRANSACTIONS_MAX };
     let sent = async {
-        sender.send(lines.by_ref().take(applied as usize), |_, _| size_max).await?;
+        sender.send(lines.by_ref().take(applied as usize), |_, _| REQUEST_TRANSACTIONS_MAX).await?;
         sender.added = 0;
         let count = sender.progress.position();
         ensure!(
@@ -153,7 +154,7 @@ async fn apply(
         if lines.peek().is_some_and(Result::is_ok) {
             run.begin().await?;
         }
-        sender.send(lines, |size, delay| next_size(size, delay).min(size_max)).await
+        sender.send(lines, next_size).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
@@ -200,6 +201,7 @@ async fn apply(
 
 struct Sender<'a> {
     stream: Stream,
+    pipe: Option<&'a Pipe>,
     progress: indicatif::ProgressBar,
     output: Option<Output<'a>>,
     /// Whether the stream's name shows that its used numbers were these lines, should the venue be unable to compare them.
@@ -218,19 +220,17 @@ impl Sender<'_> {
         next_size: impl Fn(usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
         let (mut in_flight, mut size) = (VecDeque::new(), REQUEST_TRANSACTIONS_MIN);
+        let is_dry = || self.pipe.is_some_and(Pipe::is_dry);
         loop {
-            while in_flight.len() < REQUESTS_QUEUED
-                && let Some((numbers, request)) = next_request(&mut lines, size)?
+            // No result waits for a line that has yet to be written.
+            while (in_flight.is_empty() || in_flight.len() < REQUESTS_QUEUED && !is_dry())
+                && let Some((numbers, request)) = next_request(&mut lines, size, is_dry)?
             {
-                in_flight.push_back((
-                    Instant::now(),
-                    numbers,
-                    request.len() as u64,
-                    self.stream.submit(request),
-                ));
+                in_flight.push_back((numbers, request.len() as u64, self.stream.submit(request)));
             }
-            let Some((sent_at, numbers, count, results)) = in_flight.pop_front() else { return Ok(()) };
-            let results = results.await;
+            let Some((numbers, count, results)) = in_flight.pop_front() else { return Ok(()) };
+            // It could not leave until the one before it was answered.
+            let (sent_at, results) = (Instant::now(), results.await);
             if self.may_skip && results.as_ref().is_err_and(|failure| failure.code == Code::AlreadyApplied) {
                 self.unreported += count;
                 self.progress.inc(count);
@@ -274,6 +274,7 @@ fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
 fn next_request(
     lines: &mut impl Iterator<Item = Line>,
     size: usize,
+    is_dry: impl Fn() -> bool,
 ) -> anyhow::Result<Option<(RangeInclusive<u64>, Packed<Transaction>)>> {
     let (mut packer, mut first, mut last) = (Packer::default(), None, 0);
     for line in lines.take(size) {
@@ -284,6 +285,7 @@ fn next_request(
         // A module takes long to check. A venue from 0.4 takes no request that both sets a level and uses it.
         if matches!(transaction.operation, Operation::InstallRule { .. } | Operation::SetFeatureLevel { .. })
             || packer.size_bytes() >= REQUEST_BYTES_TARGET
+            || is_dry()
         {
             break;
         }

@@ -463,3 +463,27 @@ async fn a_name_that_only_looks_like_a_files_is_the_venues_own() {
     }
     assert_eq!(venue.paid().await, 2);
 }
+
+#[tokio::test]
+async fn results_and_summary_share_a_standard_output_that_is_a_file() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&*payment(1, 1); 12]);
+    let out = fs::File::create(venue.dir.path().join("out")).unwrap();
+    assert!(venue.command(&submit("file --results /dev/stdout")).stdout(out).status().unwrap().success());
+    let said = String::from_utf8(venue.read("out")).unwrap();
+    assert_eq!(said.matches(" ok 1\n").count(), 12, "{said}");
+}
+
+#[tokio::test]
+async fn each_line_of_a_named_pipe_gets_its_result_before_the_next_is_written() {
+    let venue = Venue::funded().await;
+    venue.write("told", &[]);
+    let mut command = venue.command(&submit("/dev/stdin --stream desk --results told"));
+    let mut piped = command.stdin(Stdio::piped()).spawn().unwrap();
+    for count in 1..=3 {
+        writeln!(piped.stdin.as_ref().unwrap(), "{}", payment(1, 1)).unwrap();
+        let told = || String::from_utf8(venue.read("told")).unwrap().lines().count();
+        until(async || (told() == count).then_some(())).await;
+    }
+    assert!(piped.wait().unwrap().success());
+}

@@ -4,11 +4,13 @@ mod crowds;
 mod driver;
 mod middlemen;
 mod moments;
+mod one_payment;
 mod open_items;
 mod outages;
 #[path = "../common/programs.rs"]
 mod programs;
 mod proxies;
+mod reads;
 mod recovery;
 mod relay;
 mod rust_driver;

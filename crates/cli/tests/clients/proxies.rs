@@ -3,12 +3,14 @@
 use std::{fs, time::Duration};
 
 use futures_util::future::join_all;
+use keelhaul_clearing::{BrokerId, Operation, Transaction};
+use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_manifest::Manifest;
 use tempfile::NamedTempFile;
 use tokio::{io::AsyncWriteExt, net::TcpListener, process::Command};
 
 use crate::{
-    driver::{Driver, Language},
+    driver::{CLIENTS, Driver, Language},
     middlemen::{FAR_NAME, Front, forward},
     seqs, start_all,
     venue::{TIMEOUT, Venue},
@@ -27,9 +29,12 @@ fn address_of(venue: &Venue) -> &str {
 
 /// As docs/operators/proxies.md has them.
 fn locations(venue: &Venue) -> String {
-    let (url, grpc) = (&venue.manifest.gateways[0], venue.manifest.gateways[0].replace("http", "grpc"));
+    let (url, grpc) = (
+        venue.manifest.gateways[0].replace("localhost", "127.0.0.1"),
+        venue.manifest.gateways[0].replace("http", "grpc"),
+    );
     format!(
-        "location /venue/ {{ proxy_pass {url}/; }}
+        "location /venue/ {{ if ($request_uri ~ ^/venue(/.*)) {{ proxy_pass {url}$1; }} }}
          location /venue/keelhaul.v1. {{ rewrite ^/venue(.*) $1 break; grpc_pass {grpc}; }}"
     )
 }
@@ -206,4 +211,49 @@ async fn a_payment_whose_time_ends_in_a_handshake_that_fails_like_the_last_is_re
     let said =
         join_all(Language::all().iter().map(|&it| cause(it, &manifest, "submit - 1 2 1", words))).await;
     assert!(said.iter().all(|it| !it.contains("outcome_unknown")), "{said:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_guides_nginx_finds_a_stream_whose_name_has_a_slash() {
+    let (port, venue) = (free_ports(), Venue::start(1, false));
+    let guide = include_str!("../../../../docs/operators/proxies.md");
+    let lines = &guide[guide.find("    location").unwrap()..guide.find("\n}\n").unwrap()];
+    let lines = lines.replace("127.0.0.1:7400", address_of(&venue));
+    let Some(nginx) = Front::new().nginx(&[(port, "good.pem", &lines)]).await else { return };
+    let ask = "import keelhaul, sys; url, key, ca = sys.argv[1:]; \
+               assert keelhaul.Client([url], key, ca=ca, timeout=120).stream('desk/7').next == 2";
+    let options = Options { timeout: TIMEOUT, on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let line = Transaction { by: BrokerId::VENUE, operation: Operation::SetDateLimit { days: 9 } };
+    Client::new(options)
+        .unwrap()
+        .fresh_stream("desk/7", 1)
+        .submit([line].into_iter().collect())
+        .await
+        .unwrap();
+    if Language::all().contains(&Language::Python) {
+        let url = format!("https://{}:{port}/venue", nginx.host);
+        let mut python = Command::new("python3");
+        python.args(["-Bc", ask, &url, &venue.manifest.keys[&0], &nginx.authority]);
+        assert!(python.env("PYTHONPATH", format!("{CLIENTS}/python/src")).status().await.unwrap().success());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_payment_for_which_no_handshake_is_ever_answered_is_refused_and_names_each_gateway() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    let silent = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let gateways = Vec::from_iter(silent.iter().map(|it| format!("https://{}", it.local_addr().unwrap())));
+    let manifest = Manifest { gateways, gateway_ca: Some(Front::new().authority), ..venue.manifest.clone() };
+    join_all(languages.iter().map(async |&language| {
+        // On a busy machine a client's time may be up before it has tried both.
+        for seconds in [9, 27, 81] {
+            let client = Driver::start(language, &manifest, Duration::from_secs(seconds), true);
+            let said = client.ask("why submit - 1 2 1").await;
+            if manifest.gateways.iter().all(|url| said.contains(url)) && !said.contains("outcome_unknown") {
+                return;
+            }
+            assert!(seconds < 81, "{language:?}: {said}");
+        }
+    }))
+    .await;
 }

@@ -1,4 +1,4 @@
-//! `keelhaul submit`, when another run takes its stream's first numbers just before it.
+//! `keelhaul submit`, when its requests are held up, or another run takes its stream's first numbers just before it.
 
 use std::{fs, time::Duration};
 
@@ -16,17 +16,22 @@ fn line(days: u16) -> Transaction {
     Transaction { by: BrokerId::VENUE, operation: Operation::SetDateLimit { days } }
 }
 
+fn submit_through(relay: &Relay, dir: &TempDir, lines: &[Transaction]) -> Command {
+    fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
+    let mut file = fs::File::create(dir.path().join("file")).unwrap();
+    lines.iter().try_for_each(|line| files::write_transaction(&mut file, line)).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    command.args(["submit", "file", "--stream", "day", "--cluster", "cluster.json"]).current_dir(dir);
+    command
+}
+
 /// Whether the command succeeded, what it said, and how many lines the stream then has.
 async fn submit_behind_a_rival(lines: &[Transaction]) -> (bool, String, usize) {
     let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
     let client =
         Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
     let mut relay = Relay::start(&venue.manifest, 1).await;
-    fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
-    let mut file = fs::File::create(dir.path().join("file")).unwrap();
-    lines.iter().try_for_each(|line| files::write_transaction(&mut file, line)).unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
-    command.args(["submit", "file", "--stream", "day", "--cluster", "cluster.json"]).current_dir(&dir);
+    let mut command = submit_through(&relay, &dir, lines);
     let overtake = async {
         let first = relay.next().await;
         client.fresh_stream("day", 1).submit(vec![line(1); RIVALS_LINES].iter().collect()).await.unwrap();
@@ -51,4 +56,22 @@ async fn no_line_is_applied_of_a_file_that_is_refused_for_differing_from_its_str
 async fn a_run_whose_lines_another_applied_does_not_call_them_confirmed() {
     let (is_ok, said, applied) = submit_behind_a_rival(&vec![line(1); RIVALS_LINES]).await;
     assert_eq!((is_ok, said.contains("Confirmed"), applied), (true, false, RIVALS_LINES), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_distant_senders_requests_grow() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    // Requests that grow take these in six, and requests that do not in eight.
+    let (mut command, mut requests) = (submit_through(&relay, &dir, &vec![line(1); 540]), 0);
+    let delay = async {
+        loop {
+            let copy = relay.next().await;
+            tokio::time::sleep(Duration::from_millis(550)).await;
+            copy.pass().await;
+            requests += 1;
+        }
+    };
+    let output = tokio::select! { output = command.output() => output.unwrap(), _ = delay => unreachable!() };
+    assert!(output.status.success() && requests < 8, "{requests} requests: {output:?}");
 }

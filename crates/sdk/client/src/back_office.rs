@@ -100,7 +100,9 @@ impl Client {
                 list_assets,
                 rpc::AssetsRequest { from, symbol: symbol.map(String::from) }
             )?;
-            assets.extend(page.assets);
+            // A gateway of 0.4 lists them all.
+            assets
+                .extend(page.assets.into_iter().filter(|it| symbol.is_none_or(|symbol| it.symbol == symbol)));
             next = page.next;
         }
         Ok(assets)

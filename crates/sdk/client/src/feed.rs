@@ -12,6 +12,7 @@ use tonic::Streaming;
 
 use crate::{
     Client, Failure,
+    generation::ensure_understood,
     transport::{CallError, unanswered},
 };
 
@@ -99,8 +100,8 @@ impl Feed {
             ..Default::default()
         });
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
-        let replies =
-            self.replies.insert(self.client.shared.open(gateway.feed(request).await.map_err(failed)?));
+        let response = gateway.feed(request).await.and_then(|it| ensure_understood(self.marks, it));
+        let replies = self.replies.insert(self.client.shared.open(response.map_err(failed)?));
         self.client.saved_in = self.client.generation();
         replies.message().await.map_err(failed)?.ok_or_else(ended)
     }

@@ -4,10 +4,10 @@ use std::sync::{Arc, MutexGuard, PoisonError, atomic::Ordering};
 
 use keelhaul_api_types as rpc;
 use keelhaul_public_types::api::GENERATION_HEADER;
-use tonic::{Request, Response};
+use tonic::{Request, Response, Status, metadata::MetadataMap};
 
 use crate::{
-    Client, Failure, Shared,
+    Client, Code, Failure, Shared,
     link::{Rpc, with_key},
     reads::{HEDGE_DELAY, SLOW_CALL_HEDGE_DELAY, call},
 };
@@ -40,6 +40,7 @@ impl Client {
     ///
     /// Requests that are still under way are sent again with it. A feed gets `recovered` if its position was not kept.
     pub fn replace_key(&self, key: &str) {
+        self.shared.has_new_key.store(true, Ordering::Release);
         *self.shared.key.lock().unwrap_or_else(PoisonError::into_inner) = crate::trimmed(key).into();
     }
 
@@ -78,14 +79,58 @@ impl Shared {
 
     /// Notes which generation gave an answer.
     pub(crate) fn open<Reply>(&self, response: Response<Reply>) -> Reply {
-        let mut known = self.generation();
-        if let Some(name) = response.metadata().get(GENERATION_HEADER).and_then(|name| name.to_str().ok())
-            && known.as_deref() != Some(name)
-            && known.replace(name.to_owned()).is_some()
-        {
-            // A new generation shows all that it kept from the start, and may never reach the numbers that it lost.
-            self.seen.store(0, Ordering::Release);
-        }
+        self.note_generation(response.metadata());
         response.into_inner()
     }
+
+    /// A gateway that a take-over has left behind opens sessions too, so that alone changes nothing that the client knows.
+    pub(crate) fn note_session(&self, header: &MetadataMap) {
+        if self.generation().is_none() || self.has_new_key.load(Ordering::Acquire) {
+            self.note_generation(header);
+        }
+    }
+
+    pub(crate) fn note_generation(&self, header: &MetadataMap) {
+        let mut known = self.generation();
+        if let Some(name) = header.get(GENERATION_HEADER).and_then(|name| name.to_str().ok())
+            && known.as_deref() != Some(name)
+            && known.replace(name.to_owned()).is_some()
+            && self.has_new_key.swap(false, Ordering::AcqRel)
+        {
+            // Only a recovery that voids the keys loses numbers, which the new generation may never reach.
+            self.seen.store(0, Ordering::Release);
+        }
+    }
+}
+
+/// Fails if a call has options of 0.5, and its answer names no generation. Over gRPC, 0.4 ignores such options.
+pub(crate) fn ensure_understood<Reply>(
+    has_options: bool,
+    response: Response<Reply>,
+) -> Result<Response<Reply>, Status> {
+    if has_options && !response.metadata().contains_key(GENERATION_HEADER) {
+        return Err(rpc::status_of(
+            Code::Unavailable.because("the gateway runs 0.4, which ignores this call's options"),
+        ));
+    }
+    Ok(response)
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn another_generations_name_makes_a_client_forget_its_writes_only_with_a_new_key() {
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let client =
+        Client::new(crate::Options::new(vec![format!("http://{}", silent.local_addr().unwrap())], "old"))
+            .unwrap();
+    let seen_after = |name: &str| {
+        let mut answer = Response::new(());
+        answer.metadata_mut().insert(GENERATION_HEADER, name.parse().unwrap());
+        client.shared.open(answer);
+        client.seen().0
+    };
+    client.shared.seen.store(7, Ordering::Release);
+    assert_eq!(["second", "first", "second"].map(seen_after), [7; 3]);
+    client.replace_key("new");
+    assert_eq!(["second", "third"].map(seen_after), [7, 0]);
 }

@@ -33,7 +33,7 @@ mod unordered;
 use std::{
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
     time::{Duration, SystemTime},
 };
@@ -134,6 +134,8 @@ struct Shared {
     generation: Mutex<Option<String>>,
     /// What stands for the key of the options.
     key: Mutex<Arc<str>>,
+    /// Whether that was replaced since the generation last changed.
+    has_new_key: AtomicBool,
     /// Transactions without an answer. Its limit is what bounds the queue of commands.
     outstanding: AtomicUsize,
     /// How many queues were opened for ids, and how many for streams. Each kind is spread over the gateways.
@@ -165,6 +167,7 @@ impl Client {
             seen: 0.into(),
             generation: None.into(),
             key: key.clone().into(),
+            has_new_key: false.into(),
             outstanding: 0.into(),
             queues_opened: [start.into(), start.into()],
         });

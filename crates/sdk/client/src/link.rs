@@ -5,7 +5,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -58,6 +58,13 @@ pub enum Event {
     Refused(Failure),
 }
 
+impl Event {
+    fn last_confirmed(&self) -> Option<Seq> {
+        let Self::Heard { answers, .. } = self else { return None };
+        answers.iter().filter_map(|(_, results)| Some(results.as_ref().ok()?.last()?.0)).max()
+    }
+}
+
 /// A request that shows a key.
 pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
     let mut request = Request::new(message);
@@ -80,10 +87,17 @@ pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(us
             let opening = rpc.session(with_key(ReceiverStream::new(queue), &shared.key()));
             match attempt(url, opening).await {
                 Ok(response) => {
-                    let mut messages = shared.open(response);
+                    let (header, mut messages, _) = response.into_parts();
+                    shared.note_session(&header);
                     tell(Event::Opened(sender)).await;
                     while let Ok(Some(answers)) = messages.message().await {
-                        tell(decode(answers)).await;
+                        let event = decode(answers);
+                        // A piece's results count even if the rest of its request fails.
+                        if let Some(Seq(seq)) = event.last_confirmed() {
+                            shared.note_generation(&header);
+                            shared.seen.fetch_max(seq, Ordering::Release);
+                        }
+                        tell(event).await;
                     }
                     tell(Event::Closed).await;
                 }

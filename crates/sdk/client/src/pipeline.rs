@@ -30,7 +30,7 @@ use crate::{
 /// Overload passes in about this time.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A settlement backlog takes seconds at least.
-const BACKLOG_PAUSE: Duration = Duration::from_millis(500);
+pub const BACKLOG_PAUSE: Duration = Duration::from_millis(500);
 
 struct Request {
     transactions: Packed<Transaction>,
@@ -395,7 +395,7 @@ impl Queue for Pipeline {
 pub fn retry_pause(failure: &Failure) -> Duration {
     match failure.code {
         Code::SettlementBacklog | Code::StorageFull => BACKLOG_PAUSE,
-        _ => failure.retry_after.unwrap_or(RETRY_PAUSE).min(BACKLOG_PAUSE),
+        _ => failure.retry_after.unwrap_or(RETRY_PAUSE),
     }
 }
 

@@ -22,6 +22,7 @@ use tonic::{ConnectError, Request, Response};
 
 use crate::{
     Client, Code, Failure, OnRefusal,
+    generation::ensure_understood,
     link::Rpc,
     transport::{CallError, attempt, unanswered},
 };
@@ -105,7 +106,10 @@ impl Client {
             limit: part.limit,
             generation: None,
         };
-        let reply = call!(self, HEDGE_DELAY, query, request)?;
+        let is_part = !part.assets.is_empty() || part.after_asset.is_some() || part.limit.is_some();
+        let query =
+            |mut rpc: Rpc, request| async move { ensure_understood(is_part, rpc.query(request).await?) };
+        let reply = self.call(HEDGE_DELAY, request, query).await?;
         self.shared.seen.fetch_max(reply.seq, Ordering::Release);
         Ok(reply)
     }
@@ -344,14 +348,18 @@ impl Client {
         };
         let deadline = Instant::now() + options.timeout;
         loop {
-            match self.ask_each(hedge, ask).await {
-                Err(failure)
-                    if failure.code.is_retryable()
-                        && options.on_refusal == OnRefusal::Retry
-                        && Instant::now() < deadline => {}
-                result => return result.map(|response| self.shared.open(response)),
+            let failure = match self.ask_each(hedge, ask).await {
+                Ok(response) => return Ok(self.shared.open(response)),
+                Err(failure) => failure,
+            };
+            let asked = failure.retry_after.unwrap_or_default();
+            if !failure.code.is_retryable()
+                || options.on_refusal == OnRefusal::Report
+                || Instant::now() + asked >= deadline
+            {
+                return Err(failure);
             }
-            tokio::time::sleep(RETRY_PAUSE).await;
+            tokio::time::sleep(asked.max(RETRY_PAUSE)).await;
         }
     }
 

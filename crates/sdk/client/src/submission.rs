@@ -74,9 +74,6 @@ impl QueueHandle {
         let outstanding = shared.outstanding.fetch_add(count, Ordering::Relaxed);
         let done: Done = Box::new(move |results| {
             shared.outstanding.fetch_sub(count, Ordering::Relaxed);
-            if let Some((seq, _)) = results.as_ref().ok().and_then(|results| results.last()) {
-                shared.seen.fetch_max(seq.0, Ordering::Release);
-            }
             done(results);
         });
         let command = if too_large {

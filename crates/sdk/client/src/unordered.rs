@@ -17,7 +17,7 @@ use sha2::{Digest, Sha256};
 
 use crate::{
     Code, Failure, OnRefusal, Progress, RequestId, Results, new_id,
-    pipeline::retry_pause,
+    pipeline::{BACKLOG_PAUSE, retry_pause},
     queue::{CallersId, Label, Queue, Transmit},
     split_request::Done,
 };
@@ -94,6 +94,8 @@ pub struct Unordered {
     /// The requests that await no answer: those that go at once, and those that wait for `retry_at` and the window.
     unsent: Vec<u64>,
     held: BTreeSet<u64>,
+    /// Those that were asked to wait long, and until when. The cause may be their own, so they hold up no others.
+    postponed: BTreeMap<u64, Instant>,
     retry_at: Option<Instant>,
     window: usize,
     /// The latest refusal, which explains a request that times out.
@@ -102,7 +104,7 @@ pub struct Unordered {
 
 impl Unordered {
     pub fn new(on_refusal: OnRefusal, timeout: Duration) -> Self {
-        let (requests, unsent, held) = Default::default();
+        let (requests, unsent, held, postponed) = Default::default();
         Self {
             on_refusal,
             timeout,
@@ -110,6 +112,7 @@ impl Unordered {
             next_key: 0,
             unsent,
             held,
+            postponed,
             retry_at: None,
             window: usize::MAX,
             refusal: None,
@@ -117,7 +120,7 @@ impl Unordered {
     }
 
     fn in_flight(&self) -> usize {
-        self.requests.len() - self.unsent.len() - self.held.len()
+        self.requests.len() - self.unsent.len() - self.held.len() - self.postponed.len()
     }
 
     fn new_key(&mut self) -> u64 {
@@ -146,7 +149,7 @@ impl Unordered {
 
     fn take(&mut self, key: u64) -> Request {
         let request = self.requests.remove(&key).expect("it was just found");
-        if request.attempt.is_none() && !self.held.remove(&key) {
+        if request.attempt.is_none() && !self.held.remove(&key) && self.postponed.remove(&key).is_none() {
             self.unsent.retain(|&other| other != key);
         }
         request
@@ -244,8 +247,14 @@ impl Queue for Unordered {
             self.hold(key + 1, Request { id: new_id(), made_at: Some(now), copies: 0, ..request });
         } else if retries && failure.code.is_retryable() {
             request.attempt = None;
-            self.held.insert(key);
-            self.retry_at = self.retry_at.max(Some(now + retry_pause(&failure)));
+            let pause = retry_pause(&failure);
+            if pause > BACKLOG_PAUSE {
+                self.held.remove(&key);
+                self.postponed.insert(key, now + pause);
+            } else if !self.postponed.contains_key(&key) {
+                self.held.insert(key);
+            }
+            self.retry_at = self.retry_at.max(Some(now + pause.min(BACKLOG_PAUSE)));
             if matches!(failure.code, Code::Overloaded | Code::Unavailable) {
                 self.window = self.window.min(self.in_flight().max(1));
             }
@@ -262,6 +271,7 @@ impl Queue for Unordered {
     }
 
     fn expire(&mut self, now: Instant, outage: Option<&Failure>) {
+        self.held.extend(self.postponed.extract_if(.., |_, until| *until <= now).map(|(key, _)| key));
         while let Some((&key, _)) = self.requests.first_key_value().filter(|(_, it)| it.deadline <= now) {
             let failure = outage
                 .or(self.refusal.as_ref())
@@ -274,6 +284,7 @@ impl Queue for Unordered {
     fn fail_all(&mut self, failure: &Failure) {
         self.unsent.clear();
         self.held.clear();
+        self.postponed.clear();
         std::mem::take(&mut self.requests).into_values().for_each(|request| request.fail(failure));
     }
 }

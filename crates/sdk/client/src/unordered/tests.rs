@@ -170,3 +170,26 @@ fn an_id_that_expires_is_replaced_only_if_it_has_grown_old_by_waiting() {
     let failure = told.try_recv().unwrap().unwrap_err();
     assert!(failure.code == Code::Expired && failure.message.contains("clock"), "{failure}");
 }
+
+#[test]
+fn a_request_waits_as_long_as_it_is_asked_to_and_holds_up_no_other() {
+    let (began, hour) = (Instant::now(), Duration::from_secs(3_600));
+    let mut requests = Unordered::new(OnRefusal::Retry, hour);
+    let sent_after = |requests: &mut Unordered, seconds| {
+        let (now, mut keys) = (began + Duration::from_secs(seconds), Vec::new());
+        requests.push(None, [marked(1)].into_iter().collect(), Box::new(drop), now + hour);
+        requests.expire(now, None);
+        requests.poll(now, &mut |key, _, _| {
+            keys.push(key);
+            key
+        });
+        keys
+    };
+    let first = sent_after(&mut requests, 0)[0];
+    let refusal = Failure { retry_after: Some(Duration::from_secs(60)), ..Code::Overloaded.because("") };
+    requests.answer(first, first, Err(refusal), began);
+    let other = sent_after(&mut requests, 59);
+    assert_eq!(other, [first + KEYS_PER_PIECE]);
+    requests.answer(other[0], other[0], Ok(Results::default()), began);
+    assert!(sent_after(&mut requests, 60).contains(&first));
+}

@@ -2,7 +2,6 @@ package keelhaul;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -30,8 +29,8 @@ final class Call<Q, A> {
     private final boolean isSubmission, isPayment;
     private final BlockingQueue<Event<A>> events = new LinkedBlockingQueue<>();
     private final Map<Integer, Copy> underWay = new HashMap<>();
-    /** The gateways to which its last copy could not connect. */
-    private final BitSet unreached = new BitSet();
+    /** The gateways to which its last copy could not connect, and why. */
+    private final Map<Integer, String> unreached = new HashMap<>();
     /**
      * A copy that went unanswered may land at any time, and the refusal of another does not say otherwise. So this
      * counts the copies that have left and have not themselves been refused.
@@ -96,19 +95,28 @@ final class Call<Q, A> {
             Event<A> event = events.poll(Math.min(sendAt, end(deadline)) - now, TimeUnit.NANOSECONDS);
             if (event != null) {
                 gateways.learn(event, isSubmission, gateways.now() - underWay.remove(event.gateway()).sentAt());
-                if (event.failure() == null || !goesOnAfter(event.failure(), event.isProxied())) {
+                if (event.failure() == null || !goesOnAfter(withOtherCauses(event), event.isProxied())) {
                     return event.reply();
                 }
-                unreached.set(event.gateway(), event.failure().message().startsWith(Gateways.CANNOT_CONNECT));
             }
         }
         return null;
     }
 
+    /** A failure to connect names every gateway that cannot be reached. */
+    private Failure withOtherCauses(Event<A> event) {
+        if (!String.valueOf(event.failure().message()).startsWith(Gateways.CANNOT_CONNECT)) {
+            unreached.remove(event.gateway());
+            return event.failure();
+        }
+        unreached.put(event.gateway(), event.failure().message());
+        return Failure.unavailable(String.join("; ", unreached.values()));
+    }
+
     /** A copy that is most likely still connecting is heard out beyond the deadline, if nothing else leaves a doubt. */
     private long end(long deadline) {
         boolean isConnecting = !unreached.isEmpty() && isInDoubt() && unrefused == underWay.size()
-                && underWay.keySet().stream().allMatch(unreached::get);
+                && underWay.keySet().stream().allMatch(unreached::containsKey);
         return isConnecting ? deadline + TimeUnit.SECONDS.toNanos(Gateways.COPY_TIMEOUT_SECONDS) : deadline;
     }
 

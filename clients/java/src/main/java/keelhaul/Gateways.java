@@ -22,6 +22,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import keelhaul.v1.AssetsRequest;
+import keelhaul.v1.FeedRequest;
+import keelhaul.v1.QueryRequest;
 import keelhaul.v1.RenewKeyRequest;
 
 /** A connection to each gateway, and what all calls learn of them together. Times are in nanoseconds. */
@@ -126,12 +129,15 @@ final class Gateways {
                     generation = named;
                 }
                 isAnswered = method.getType() == MethodDescriptor.MethodType.UNARY;
-                listener.accept(new Event<>(gateway, reply, null, isProxied));
+                listener.accept(named == null && hasNewOptions(request)
+                        ? new Event<>(gateway, null, Failure.unavailable("the gateway runs 0.4, which ignores this call's options"), false)
+                        : new Event<>(gateway, reply, null, isProxied));
             }
 
             @Override
             public void onClose(Status status, Metadata trailers) {
-                if (!departure.hasLeft && status.getCode() == Status.Code.UNAVAILABLE) {
+                Status.Code code = status.getCode();
+                if (!departure.hasLeft && (code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED)) {
                     // By default, a gateway that has been away for a while would be tried only every two minutes.
                     channel.resetConnectBackoff();
                     String why = CANNOT_CONNECT + options.gateways().get(gateway) + ": " + Failure.describe(status);
@@ -146,6 +152,13 @@ final class Gateways {
         call.sendMessage(request);
         call.halfClose();
         return call;
+    }
+
+    /** A gateway of 0.4, which names no generation, ignores these. */
+    private static boolean hasNewOptions(Object request) {
+        return request instanceof FeedRequest feed && feed.getMarks()
+                || request instanceof AssetsRequest assets && assets.hasSymbol()
+                || request instanceof QueryRequest it && (it.getAssetsCount() > 0 || it.hasAfterAsset() || it.hasLimit());
     }
 
     private static <Q, A> MethodDescriptor<Q, A> under(String prefix, MethodDescriptor<Q, A> method) {

@@ -1,0 +1,43 @@
+//! A pipe that is sent as it comes. A thread reads it, so that the sender can tell when it has run dry.
+
+use std::{
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+        mpsc,
+    },
+};
+
+use keelhaul_clearing::BrokerId;
+use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
+
+use super::input::{self, Line};
+
+pub struct Pipe {
+    lines: mpsc::Receiver<Line>,
+    waiting: Arc<AtomicUsize>,
+}
+
+impl Pipe {
+    pub fn open(path: &Path, broker: BrokerId) -> anyhow::Result<Self> {
+        let (file, path) = (input::open(path)?, path.to_owned());
+        let ((sender, lines), waiting) =
+            (mpsc::sync_channel(REQUEST_TRANSACTIONS_MAX), Arc::<AtomicUsize>::default());
+        let counted = waiting.clone();
+        std::thread::spawn(move || {
+            let mut lines = input::lines(file, &path, broker).inspect(|_| _ = counted.fetch_add(1, Relaxed));
+            lines.all(|line| sender.send(line).is_ok())
+        });
+        Ok(Self { lines, waiting })
+    }
+
+    /// Each waits for the pipe's writer, if need be.
+    pub fn lines(&self) -> impl Iterator<Item = Line> {
+        self.lines.iter().inspect(|_| _ = self.waiting.fetch_sub(1, Relaxed))
+    }
+
+    pub fn is_dry(&self) -> bool {
+        self.waiting.load(Relaxed) == 0
+    }
+}
