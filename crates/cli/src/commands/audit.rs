@@ -118,7 +118,7 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         match outcome {
             Err(Error::Wrong(invalid)) => {
                 ensure_known(invalid)?;
-                show(&summary, Some(invalid), &corrections, args.json);
+                show(&summary, Some(invalid), &corrections, args);
                 return Ok(ExitCode::FAILURE);
             }
             Err(error @ (Error::TooOld(_) | Error::Replaced(_) | Error::Certified(_))) => {
@@ -133,10 +133,10 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 anyhow::ensure!(has_ended || args.follow, "that batch is not {stage}: only {count} are");
                 if shown.replace(summary.clone()).is_none_or(|shown| shown != summary) {
                     judge(&mut corrections, &summary, args)?;
-                    show(&summary, None, &corrections, args.json);
+                    show(&summary, None, &corrections, args);
                 }
                 if has_ended {
-                    return Ok(exit_code(&summary, &corrections));
+                    return Ok(exit_code(&summary, &corrections, args));
                 }
             }
         }
@@ -160,8 +160,8 @@ fn check_in_ranges(
     if invalid.is_none() {
         judge(&mut corrections, &summary, args)?;
     }
-    show(&summary, invalid, &corrections, args.json);
-    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary, &corrections) })
+    show(&summary, invalid, &corrections, args);
+    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary, &corrections, args) })
 }
 
 fn judge(corrections: &mut Corrections, summary: &Summary, args: &Args) -> anyhow::Result<()> {
@@ -190,10 +190,26 @@ fn emptiness(summary: &Summary) -> Option<&'static str> {
     }
 }
 
+/// Why an audit that found nothing wrong is not `ok`. One that stops at a batch is not concerned with later ones.
+fn shortfall(summary: &Summary, args: &Args) -> Option<String> {
+    let checked = summary.first_batch..=summary.checked_batches;
+    match summary.halted_batch {
+        Some(BatchNumber(batch))
+            if !checked.contains(&batch) && args.batch.is_none_or(|last| batch <= last) =>
+        {
+            let advice = if batch < summary.first_batch { "without --snapshot" } else { "with --bodies" };
+            Some(format!(
+                "the referee has halted the venue for batch {batch}, which this audit has not executed: audit {advice}"
+            ))
+        }
+        _ => emptiness(summary).map(String::from),
+    }
+}
+
 /// That of an audit that found nothing wrong.
-fn exit_code(summary: &Summary, corrections: &Corrections) -> ExitCode {
+fn exit_code(summary: &Summary, corrections: &Corrections, args: &Args) -> ExitCode {
     match corrections.exit_code() {
-        0 if emptiness(summary).is_some() => ExitCode::from(2),
+        0 if shortfall(summary, args).is_some() => ExitCode::from(2),
         code => code.into(),
     }
 }
@@ -233,7 +249,10 @@ fn catch_up(
 ) -> anyhow::Result<Result<(), Error>> {
     let has_reached =
         |audit: &Audit| args.batch.is_some_and(|batch| audit.summary().checked_batches >= batch);
-    let mut is_done = has_reached(audit);
+    if has_reached(audit) {
+        return Ok(audit.read_executed());
+    }
+    let mut is_done = false;
     while !is_done {
         let executed = match audit.step() {
             Ok(Some(executed)) => executed,
@@ -255,13 +274,13 @@ fn catch_up(
     Ok(Ok(()))
 }
 
-fn show(summary: &Summary, invalid: Option<InvalidBatch>, corrections: &Corrections, as_json: bool) {
-    let emptiness = emptiness(summary).filter(|_| invalid.is_none());
-    if as_json {
+fn show(summary: &Summary, invalid: Option<InvalidBatch>, corrections: &Corrections, args: &Args) {
+    let shortfall = shortfall(summary, args).filter(|_| invalid.is_none());
+    if args.json {
         let mut line = json!(summary);
-        line["ok"] = json!(invalid.is_none() && emptiness.is_none() && corrections.exit_code() == 0);
+        line["ok"] = json!(invalid.is_none() && shortfall.is_none() && corrections.exit_code() == 0);
         line["corrections"] = corrections.to_json();
-        if let Some(reason) = corrections.objection().or(emptiness.map(String::from)) {
+        if let Some(reason) = corrections.objection().or(shortfall.clone()) {
             line["reason"] = json!(reason);
         }
         if let Some(invalid) = invalid {
@@ -309,8 +328,10 @@ fn show(summary: &Summary, invalid: Option<InvalidBatch>, corrections: &Correcti
             summary.skipped_entries
         );
     }
-    if let Some(reason) = emptiness {
+    if let Some(reason) = shortfall {
         remark!("keelhaul: could not check: {reason}");
+    } else if let (Some(batch), None) = (summary.halted_batch, invalid) {
+        remark!("keelhaul: warning: the referee has halted the venue for batch {}", batch.0);
     }
     if let Some(batch) = summary.withheld_batch {
         remark!("keelhaul: warning: {}", Withheld { batch });

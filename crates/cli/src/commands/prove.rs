@@ -15,7 +15,7 @@ use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::Serial;
 use tokio::runtime::Runtime;
 
-use super::verify::{Claim, Fact};
+use super::verify::{Claim, Fact, ensure_not_halted};
 use crate::{
     ledger::LedgerArgs,
     open_item::OpenItem,
@@ -158,7 +158,10 @@ async fn newest_once_final(args: &Args) -> anyhow::Result<BatchNumber> {
     let (client, _, batch) = await_root(args).await?;
     let Batch { number, last, .. } = batch.context("the venue has no batch yet")?;
     remark!("Waiting for batch {number} to be final.");
-    while client.status().await?.r#final() < last {
+    while let status = client.status().await?
+        && status.r#final() < last
+    {
+        ensure_not_halted(status.halted, number)?;
         tokio::time::sleep(POLL_PERIOD).await;
     }
     Ok(BatchNumber(number))

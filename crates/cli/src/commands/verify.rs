@@ -2,8 +2,8 @@
 
 use std::{path::PathBuf, process::ExitCode, thread};
 
-use anyhow::{Context, ensure};
-use keelhaul_audit::{Anchored, Error, LedgerSource, Outline, Review};
+use anyhow::{Context, bail, ensure};
+use keelhaul_audit::{Anchored, Error, LedgerSource, Outline, Review, Verdicts};
 use keelhaul_clearing::{AccountId, AssetId};
 use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::{BalanceProof, Hash, RowProof};
@@ -78,6 +78,14 @@ fn verify(args: &Args) -> anyhow::Result<()> {
     claim.check(&mut ledger, outline, args.until_final)
 }
 
+/// Ends the wait for a batch if the venue is halted, and so posts nothing.
+pub fn ensure_not_halted(wrong: Option<u64>, awaited: u64) -> Result<(), Error> {
+    let Some(wrong) = wrong else { return Ok(()) };
+    Err(Error::Unchecked(format!(
+        "the referee's verdict on batch {wrong} has halted the venue, so batch {awaited} will not be final until that is lifted"
+    )))
+}
+
 impl Claim {
     fn decoded<Proof: DeserializeOwned>(&self) -> anyhow::Result<Proof> {
         let proof = hex::decode(&self.proof).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
@@ -118,18 +126,28 @@ impl Claim {
         until_final: bool,
     ) -> anyhow::Result<()> {
         let BatchNumber(batch) = self.batch;
+        let mut verdicts = Verdicts::default();
         let Anchored { header, height, is_published, is_final } = loop {
-            match outline.anchored_header(ledger, self.batch)? {
+            let anchored = outline.anchored_header(ledger, self.batch)?;
+            verdicts.update(ledger)?;
+            match anchored {
                 Some(anchored) if anchored.is_final || !until_final || outline.flaw().is_some() => {
                     break anchored;
                 }
-                _ => thread::sleep(POLL),
+                Some(anchored) if anchored.is_published => {}
+                _ => ensure_not_halted(verdicts.first_wrong().map(|wrong| wrong.0), batch)?,
             }
+            thread::sleep(POLL);
         };
         let finding = self.finding(&header.root)?;
         // This can take half a minute, so it is left to those who asked for finality.
         if until_final {
             outline.confirm_published(ledger, self.batch).context("the batch is not final")?;
+        }
+        if let Some(BatchNumber(wrong)) = verdicts.first_wrong().filter(|&wrong| wrong <= self.batch) {
+            bail!(Error::Unchecked(format!(
+                "the root of batch {batch} proves nothing, since the referee's verdict is that batch {wrong} is wrong"
+            )));
         }
         say!("Proven: {finding} after transaction {}.", header.last);
         let depth = match (is_published, is_final) {

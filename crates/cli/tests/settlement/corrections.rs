@@ -1,5 +1,7 @@
 //! Lifting a halt through the command line, as docs/operators/correcting.md says.
 
+mod verdicts;
+
 use super::*;
 
 impl Venue {

@@ -17,7 +17,7 @@ use keelhaul_state::Serial;
 use serde::Serialize;
 
 use crate::{
-    BodySources, Error, Executed, LedgerSource, Outline,
+    BodySources, Error, Executed, LedgerSource, Outline, Verdicts,
     auditor::Auditor,
     bodies::Downloads,
     seek,
@@ -52,6 +52,8 @@ pub struct Summary {
     pub anchored_transactions: u64,
     /// The first batch whose body stays unpublished while the ledger has room for it.
     pub withheld_batch: Option<BatchNumber>,
+    /// The batch for which the referee has halted the venue, if that verdict stands.
+    pub halted_batch: Option<BatchNumber>,
     /// How many of the entries up to `height` were appended in the venue's name, and do not count.
     pub skipped_entries: u64,
     /// The key that the venue's entries are signed with, once it is published.
@@ -76,6 +78,7 @@ pub struct Audit<'a> {
     /// The head's revision at the last refresh.
     revision: Option<u64>,
     withheld: Option<BatchNumber>,
+    verdicts: Verdicts,
 }
 
 impl<'a> Audit<'a> {
@@ -203,6 +206,7 @@ impl<'a> Audit<'a> {
             included,
             revision: None,
             withheld: None,
+            verdicts: Verdicts::default(),
         };
         audit.refresh()?;
         Ok(audit)
@@ -249,6 +253,7 @@ impl<'a> Audit<'a> {
             watermarks_at(self.source, key, head.included().height)?
         };
         self.withheld = self.source.withheld_under(key)?.map(|withheld| withheld.batch);
+        self.verdicts.update(self.source)?;
         (self.revision, self.has_previewed) = (Some(head.revision), false);
         Ok(())
     }
@@ -272,6 +277,24 @@ impl<'a> Audit<'a> {
             } else if is_decided || !self.fetch_body()? {
                 return self.auditor.invalid().map_or(Ok(None), |invalid| Err(invalid.into()));
             }
+        }
+    }
+
+    /// Reads the ledger's own copy of the batches that were executed already, as far as that is final. An audit that was
+    /// resumed has yet to.
+    pub fn read_executed(&mut self) -> Result<(), Error> {
+        loop {
+            while self.auditor.read_past_frame() {}
+            let Auditor { reader, verified, replaced, .. } = &self.auditor;
+            replaced.map_or(Ok(()), |batch| Err(Error::Replaced(batch)))?;
+            let read = &reader.state;
+            if reader.is_stopped() || read.watermarks.published >= *verified || read.link.height >= self.goal
+            {
+                let invalid = self.auditor.invalid().filter(|invalid| invalid.batch <= verified.batch);
+                return invalid.map_or(Ok(()), |invalid| Err(invalid.into()));
+            }
+            let entry = self.entries.after(self.source, read.link)?;
+            self.auditor.take(&entry);
         }
     }
 
@@ -387,6 +410,7 @@ impl<'a> Audit<'a> {
             anchored_batches: self.included.anchored.batch.0,
             anchored_transactions: self.included.anchored.seq.0,
             withheld_batch: self.withheld,
+            halted_batch: self.verdicts.first_wrong(),
             skipped_entries: reader.state.chain.skipped_count,
             archives_key: reader.state.key.as_ref().map(|published| published.key),
             mirror_keys: reader.state.mirror_keys.iter().copied().collect(),

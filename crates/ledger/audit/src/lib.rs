@@ -30,6 +30,7 @@ mod referee;
 mod seek;
 mod source;
 mod state_file;
+mod verdicts;
 
 pub use audit::{Audit, Summary};
 pub use auditor::{Executed, speculator};
@@ -44,3 +45,4 @@ pub use ranges::audit_ranges;
 pub use reader::DecodedFrame;
 pub use referee::Referee;
 pub use source::{LedgerSource, Withheld};
+pub use verdicts::Verdicts;

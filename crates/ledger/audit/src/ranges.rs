@@ -6,6 +6,7 @@
 //! as if it had been audited from the start.
 
 use std::{
+    collections::BTreeSet,
     num::NonZeroUsize,
     sync::{
         OnceLock,
@@ -54,7 +55,7 @@ pub fn audit_ranges<Ledger: LedgerSource>(
     let last_of = |range: usize| starts.get(range + 1)?.as_ref().map(Manifest::batch);
     let results = run_in_order(starts.len(), threads, |range| audit_range(range, last_of(range)));
 
-    let mut bytes_before = 0;
+    let (mut bytes_before, mut mirror_keys) = (0, BTreeSet::new());
     for (range, result) in results.into_iter().enumerate() {
         let (mut summary, mut invalid) = result?;
         // A fault may show ahead of what was executed, and a batch on the way to it may be the first that is wrong.
@@ -63,6 +64,8 @@ pub fn audit_ranges<Ledger: LedgerSource>(
         }
         summary.first_batch = 1;
         summary.bytes += bytes_before;
+        mirror_keys.extend(summary.mirror_keys);
+        summary.mirror_keys = mirror_keys.iter().copied().collect();
         if invalid.is_some() || range + 1 == starts.len() {
             return Ok((summary, invalid));
         }

@@ -15,7 +15,7 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, Header},
 };
 
-use crate::{Anchored, Error, Outline};
+use crate::{Anchored, Error, Outline, Verdicts};
 
 /// Bodies are overdue after this many slots with room. A rewrite wastes up to four, and so may a poster's restart.
 const WITHHOLDING_SLOTS: u64 = 12;
@@ -187,13 +187,8 @@ pub trait LedgerSource {
 
     /// The referee's last verdict on a batch, of those that no correction or withdrawal has ended.
     fn verdict(&mut self, batch: BatchNumber) -> Result<Option<Verdict>, Error> {
-        let mut verdicts = Vec::new();
-        self.read_notes(&mut |note| match Notice::read(note) {
-            Some(Notice::Verdict(verdict)) if verdict.batch == batch => verdicts.push(verdict),
-            Some(notice) if notice.lifting().is_some() => verdicts.retain(|verdict| verdict.wrong.is_none()),
-            _ => {}
-        })?;
-        Ok(verdicts.pop())
+        let mut verdicts = Verdicts::default();
+        verdicts.update(self).map(|()| verdicts.on(batch).cloned())
     }
 
     /// Goes through the whole notice board, in order.
@@ -210,7 +205,10 @@ pub trait LedgerSource {
     }
 }
 
-fn notes_from(source: &mut (impl LedgerSource + ?Sized), from: u64) -> Result<Vec<ledger::Note>, Error> {
+pub(crate) fn notes_from(
+    source: &mut (impl LedgerSource + ?Sized),
+    from: u64,
+) -> Result<Vec<ledger::Note>, Error> {
     match source.ask(Request::Notes { from, limit: PAGE_NOTES_MAX })?.reply {
         Reply::Notes(notes) => Ok(notes),
         _ => Err(unchecked("the ledger did not answer with notes")),

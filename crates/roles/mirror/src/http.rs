@@ -82,8 +82,8 @@ pub fn router(
     };
     Router::new()
         .route(HOLDING_PATH, get(holding))
-        .route("/v1/bodies/{batch}", serve(|_, file| file.body()))
-        .route(&format!("{FILES_PATH}/{{batch}}"), serve(|bytes, _| Some(bytes.into())))
+        .route("/v1/bodies/{batch}", serve(|_, body| body))
+        .route(&format!("{FILES_PATH}/{{batch}}"), serve(|bytes, _| bytes.into()))
         .with_state(Arc::new(Server { mirror, is_public, operator_hashes, reads }))
 }
 
@@ -93,8 +93,8 @@ async fn holding(server: State<Arc<Server>>) -> Result<Json<Holding>, Refusal> {
     holding.await.map(Json).map_err(|error| Refusal(unavailable(error)))
 }
 
-/// Makes an answer of a file's bytes and of what they hold.
-type Form = fn(Vec<u8>, BodyFile) -> Option<Bytes>;
+/// Makes an answer of a file's bytes and of the body that they hold.
+type Form = fn(Vec<u8>, Bytes) -> Bytes;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -149,7 +149,8 @@ impl Server {
         // The permit goes with the work, which goes on even if the request is given up.
         let answer = spawn_blocking(move || {
             let (_permit, bytes) = (permit, read_body_file(&mut *disk, batch, &hash)?);
-            io::Result::Ok(BodyFile::parse(&bytes).and_then(|file| form(bytes, file)))
+            let body = BodyFile::parse(&bytes).and_then(|file| file.body_with(&hash));
+            io::Result::Ok(body.map(|body| form(bytes, body)))
         });
         let answer = answer.await??;
         if answer.is_none() && own_hash == Some(hash) {

@@ -46,7 +46,8 @@ impl Scrubber {
             let mut disk = storage.disk.share();
             self.task.start(async move {
                 let bytes = read_body_file(&mut *disk, batch, &header.transactions_hash);
-                BodyFile::parse(&bytes.unwrap_or_default()).is_none().then_some(header)
+                let file = BodyFile::parse(&bytes.unwrap_or_default());
+                file.and_then(|file| file.transactions(&header)).is_none().then_some(header)
             });
         }
         Ok(None)

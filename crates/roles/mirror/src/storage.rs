@@ -38,9 +38,14 @@ impl BodyFile {
         zstd::decode_all(&self.compressed[..]).ok().map(Bytes::from)
     }
 
+    /// The same, if they have this hash. A misdirected write leaves a file whose checksum is right.
+    pub(crate) fn body_with(&self, transactions_hash: &Hash) -> Option<Bytes> {
+        self.body().filter(|body| blake3::hash(body) == *transactions_hash)
+    }
+
     /// The transactions, if they are those of this header.
     pub fn transactions(&self, header: &Header) -> Option<Packed<Transaction>> {
-        let body = self.body().filter(|body| blake3::hash(body) == header.transactions_hash)?;
+        let body = self.body_with(&header.transactions_hash)?;
         Some(Packed::from_parts((header.last.0 + 1 - header.first.0).try_into().ok()?, body))
     }
 }
@@ -87,6 +92,7 @@ pub(crate) fn write(disk: &mut dyn Disk, batches: &[Batch]) -> io::Result<()> {
         // The venue may have lost an annex since it first gave it.
         let earlier = if annex.is_empty() {
             BodyFile::parse(&read_file(disk, &name).unwrap_or_default())
+                .filter(|file| file.transactions(header).is_some())
         } else {
             None
         };

@@ -131,3 +131,39 @@ fn a_mirror_that_fetches_a_body_again_keeps_an_annex_that_the_archives_have_lost
     let file = keelhaul_mirror::read_body_file(&mut venue.disks[0], header.number, &header.transactions_hash);
     assert_eq!((venue.held(0), keelhaul_mirror::BodyFile::parse(&file.unwrap()).unwrap().annex), (20, annex));
 }
+
+#[test]
+fn a_mirror_mends_a_file_that_holds_another_batch() {
+    let mut venue = Venue::new(1, small_history(7), 3, Publish::Never);
+    venue.assert_settles("with no fault");
+    let (disk, headers) = (&mut venue.disks[0], venue.stage.history.headers.clone());
+    let (truth, names) = (body_on(disk, &headers[0]), disk.list().unwrap());
+    let other = read_body_file(disk, headers[1].number, &headers[1].transactions_hash).unwrap();
+    disk.write(names.iter().find(|name| name.starts_with("body-")).unwrap(), 0, &other).unwrap();
+    assert_ne!(body_on(disk, &headers[0]), truth);
+    venue.run_for(SLOT);
+    assert_eq!(body_on(&venue.disks[0], &headers[0]), truth);
+}
+
+#[test]
+fn an_audit_in_ranges_lists_the_keys_that_signed_only_early_certificates() {
+    let history = History::new(traffic(7, 2000), repeat(40)).with_annexes_from(1);
+    let mut venue = Venue::new(1, history, 3, Publish::Never);
+    venue.run_for(SLOT * 3);
+    for index in 0..2 {
+        venue.disks[usize::from(index)].wipe();
+        venue.start_mirror(index);
+    }
+    venue.assert_settles("with two new keys");
+    let (chain, disk) = (venue.stage.chain().clone(), venue.disks[2].clone());
+    let mirror = Box::new(move |header: &Header| Ok(body_on(&disk, header))) as Box<dyn BodySource>;
+    let bodies: keelhaul_audit::BodySources = Arc::new([("a mirror".to_owned(), mirror)]);
+    let [whole, in_ranges] = [vec![], vec![36]].map(|batches| {
+        let store = crate::snapshots::store_of(&venue.stage.history, batches);
+        let findings =
+            keelhaul_audit::audit_ranges(|| Ok(chain.clone()), &store, &bodies, 4.try_into().unwrap());
+        findings.unwrap().0.mirror_keys
+    });
+    assert!(whole.len() > 3);
+    assert_eq!(in_ranges, whole);
+}
