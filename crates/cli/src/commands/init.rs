@@ -70,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
     for id in plan.leaving() {
         say!(
-            "{id} is leaving. Copy its file out too, and stop it once its /health says that it has left. The next `init` shuts it out."
+            "{id} is leaving. Copy its file out too, and stop it once its /health says that it has left. Then run `init` again where it can reach the others, to shut it out."
         );
     }
     if plan.manifest().nodes.iter().all(|node| node.role != Role::Clerk) {

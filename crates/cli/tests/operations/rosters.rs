@@ -1,10 +1,18 @@
 //! The logs do without a replica that is gone, and change their number of replicas.
 
+use std::{fs, process::Command};
+
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{NodeId, Role};
 use tempfile::TempDir;
 
-use crate::{broker::Broker, process::keelhaul, start, until};
+use crate::{
+    PROGRAM, SLOT_MS,
+    broker::Broker,
+    operator::Operator,
+    process::{failure, keelhaul},
+    start, until,
+};
 
 fn replicas(index: u16) -> [NodeId; 2] {
     [Role::Sequencer, Role::Ledger].map(|role| NodeId { role, index })
@@ -92,4 +100,62 @@ fn a_venue_that_has_grown_is_recovered_with_all_its_sequencers_as_voters() {
     let mut cluster = start_with(&dir, 5);
     broker.reconnect(&cluster.manifest());
     broker.trade_during(|_| (0..2).for_each(|index| cluster.kill(replicas(index)[0]).unwrap()));
+}
+
+fn with_sequencers(count: usize) -> Operator {
+    let counts = Role::CORE.map(|role| (role, if role == Role::Sequencer { count } else { 1 }));
+    Operator::before_bootstrap(counts, &format!("--slot-ms {SLOT_MS}"))
+}
+
+#[test]
+fn init_forgets_a_sequencer_only_once_the_log_has() {
+    let mut operator = with_sequencers(3);
+    keelhaul(&operator.dir, "bootstrap --dir venue");
+    let leavers = operator.hosts(Role::Sequencer).split_off(1);
+    let files = [1, 2].map(|index| operator.dir.path().join(format!("venue/config/sequencer-{index}.toml")));
+    Broker::new(&operator.manifest()).trade_during(|_| {
+        operator.machines.retain(|(host, _)| !leavers.contains(host));
+        operator.write_list();
+        for _ in 0..3 {
+            assert!(keelhaul(&operator.dir, "init machines --dir venue").contains("sequencer-2 is leaving"));
+        }
+        operator.copy_files_out();
+        for (file, host) in files.iter().zip(&leavers) {
+            fs::copy(file, operator.path(host, "node.toml")).unwrap();
+        }
+        for host in &leavers {
+            until("it has left", || operator.ask(host, "/health").contains("it has left the log"));
+            operator.stop_node(host);
+        }
+        until("they are forgotten", || {
+            operator.init("");
+            files.iter().all(|file| !file.exists())
+        });
+    });
+}
+
+#[test]
+fn a_venue_that_was_bootstrapped_from_a_copy_of_its_plan_can_grow() {
+    let mut operator = with_sequencers(1);
+    let elsewhere = operator.buy_machine();
+    fs::copy(operator.path("venue", "plan.json"), operator.path(&elsewhere, "plan.json")).unwrap();
+    keelhaul(&operator.dir, &format!("bootstrap --dir {elsewhere}"));
+    let mut broker = Broker::new(&operator.manifest());
+    broker.trade_during(|_| {});
+
+    let founder = operator.hosts(Role::Sequencer).remove(0);
+    let newcomers = [operator.buy_machine(), operator.buy_machine()];
+    operator.machines.extend(newcomers.clone().map(|host| (host, Role::Sequencer)));
+    operator.write_list();
+    operator.stop_node(&founder);
+    let mut init = Command::new(PROGRAM);
+    init.args("init machines --dir venue".split(' ')).current_dir(&operator.dir);
+    assert!(failure(&mut init).contains("whether the venue has begun"));
+
+    operator.start_node(&founder);
+    operator.await_health(&founder);
+    operator.init("");
+    newcomers.iter().for_each(|host| operator.start_node(host));
+    newcomers.iter().for_each(|host| operator.await_health(host));
+    broker.trade_during(|_| operator.restart_and_await(&founder));
 }

@@ -139,6 +139,14 @@ pub fn have_excused_the_silent(surveys: &Surveys) -> Result<(), Refusal> {
     }
 }
 
+/// Whether a majority is at work, and neither it nor any other replica that answers needs this one.
+pub fn has_let_go(surveys: &Surveys, leaver: NodeId) -> bool {
+    let is_at_work = |id: &&NodeId| matches!(surveys.get(id), Some(Some(Survey { outage: None, .. })));
+    let mut needed = answers(surveys).flat_map(|(_, it)| it.voters.iter().chain(it.awaited.iter().flatten()));
+    needed.all(|&id| id != leaver)
+        && answers(surveys).any(|(_, it)| 2 * it.voters.iter().filter(is_at_work).count() > it.voters.len())
+}
+
 /// The orders that make the clocks' time the venue's. There are none if it is already.
 pub fn confirm_clocks(surveys: &Surveys) -> Vec<(NodeId, Order)> {
     let doubters = answers(surveys).filter(|(_, survey)| survey.clock_doubt.is_some());

@@ -15,7 +15,7 @@ use anyhow::{anyhow, bail, ensure};
 use keelhaul_protocol::{NodeId, Role, clocks::ClockDoubt};
 use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
 
-use crate::{Plan, files::POLL_PERIOD, plan::LOG_ROLES, probe, process::OPERATOR_PATH};
+use crate::{Plan, files::POLL_PERIOD, plan::NEW_MARK, probe, process::OPERATOR_PATH};
 
 /// How long nodes that were just started have to answer, and replicas that were given orders to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -131,13 +131,33 @@ pub(crate) fn have_started(plan: &Plan) -> Result<(), Refusal> {
         .try_for_each(|role| operator::has_started(&survey(plan, role)))
 }
 
-/// Whether every replica that stays could do without those that are leaving.
-pub(crate) fn have_let_go(plan: &Plan) -> bool {
-    let is_free = |survey: Survey| {
-        survey.voters.iter().chain(survey.awaited.iter().flatten()).all(|id| !plan.leaving().contains(id))
+/// Those of the leaving replicas that their logs are known to have let go.
+pub(crate) fn have_left(plan: &Plan) -> Vec<NodeId> {
+    let of_one_log = |leavers: &[NodeId]| {
+        let mut surveys = survey(plan, leavers[0].role);
+        surveys.retain(|id, _| !leavers.contains(id));
+        Vec::from_iter(leavers.iter().copied().filter(|&id| operator::has_let_go(&surveys, id)))
     };
-    let mut surveys = LOG_ROLES.into_iter().flat_map(|role| survey(plan, role));
-    surveys.all(|(id, survey)| plan.leaving().contains(&id) || survey.is_some_and(is_free))
+    plan.leaving().chunk_by(|one, next| one.role == next.role).flat_map(of_one_log).collect()
+}
+
+/// Finds out whether a venue that was not bootstrapped from this folder has been from a copy of its plan, and notes that.
+pub(crate) fn note_if_begun(plan: &Plan) -> anyhow::Result<()> {
+    if !plan.awaits_bootstrap() || plan.has_never_run() {
+        return Ok(());
+    }
+    let surveys = survey(plan, Role::Sequencer);
+    if surveys.values().flatten().any(|survey| survey.holds_history) {
+        return Ok(plan.mark_begun()?);
+    }
+    ensure!(
+        2 * surveys.values().flatten().count() > surveys.len(),
+        "cannot change the number of sequencers or ledgers without knowing whether the venue has begun: it was not \
+         bootstrapped from this folder, and most sequencers do not answer. Start them and run this again, or if it was \
+         bootstrapped elsewhere, delete {}",
+        plan.dir.join(NEW_MARK).display()
+    );
+    Ok(())
 }
 
 pub(crate) fn give(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {

@@ -326,7 +326,7 @@ impl LocalCluster {
         if leaving.is_empty() {
             return Ok(());
         }
-        while !starting::have_let_go(&self.plan) {
+        while starting::have_left(&self.plan) != leaving {
             ensure!(
                 Instant::now() < deadline,
                 "the logs still need {}; see {}",

@@ -14,9 +14,10 @@ use keelhaul_protocol::{NodeId, Role};
 use rustls::pki_types::ServerName;
 
 use super::{
-    Endpoint, Options, Plan, free_name, placement,
+    Endpoint, LOG_ROLES, Options, Plan, free_name, placement,
     sites::{self, Sites},
 };
+use crate::starting;
 
 /// Far beyond any real cluster, so more is a slip of the finger.
 const NODES_MAX: usize = 1024;
@@ -87,11 +88,16 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     let lowest_port = plan.members.values().map(|member| member.place.port).min();
     let base_port = options.base_port.or(plan.base_port).or(lowest_port).unwrap_or(DEFAULT_BASE_PORT);
     plan.base_port = Some(base_port);
-    let mut endpoints = assign(&list, plan.endpoints(), base_port, shards.max(1))?;
+    let mut endpoints = assign(&list, plan.endpoints(), &plan.leaving, base_port, shards.max(1))?;
+    let is_replica = |id: &&NodeId| LOG_ROLES.contains(&id.role);
+    if !endpoints.keys().filter(is_replica).eq(plan.members.keys().filter(is_replica)) && !plan.is_new() {
+        starting::note_if_begun(&plan)?;
+    }
+    let gone = starting::have_left(&plan);
     plan.sites = list.sites.members(endpoints.iter().map(|(&id, place)| (id, place.host.as_str())))?;
-    // A replica that is taken off the list stays in the files until the next run.
+    // A replica that is taken off the list stays in the files until a later run finds that its log has let it go.
     let mut leaving = plan.replicas_besides(&Vec::from_iter(endpoints.keys().copied()));
-    leaving.retain(|id| !plan.leaving.contains(id));
+    leaving.retain(|id| !gone.contains(id));
     endpoints.extend(plan.endpoints().into_iter().filter(|(id, _)| leaving.contains(id)));
     plan.place(endpoints, leaving)?;
     plan.tune(options)?;
@@ -185,19 +191,20 @@ fn expand_range(pattern: &str) -> Option<Vec<String>> {
     (!numbers.is_empty()).then(|| numbers.map(|number| format!("{prefix}{number:0width$}{suffix}")).collect())
 }
 
-/// Names the nodes and gives them ports. Those in `endpoints` that are still listed keep theirs. A newcomer takes a
-/// free name, so it takes over from a node of its role that has left.
+/// Names the nodes and gives them ports. Those in `endpoints` that are still listed keep theirs. A newcomer takes over
+/// the name of a node of its role that has just been taken off the list, or else a free one.
 fn assign(
     list: &MachineList,
     mut endpoints: BTreeMap<NodeId, Endpoint>,
+    leaving: &[NodeId],
     base_port: u16,
     shards: u16,
 ) -> anyhow::Result<BTreeMap<NodeId, Endpoint>> {
     let mut newcomers = list.nodes.clone();
-    endpoints.retain(|id, place| {
+    let unlisted = BTreeMap::from_iter(endpoints.extract_if(.., |id, place| {
         let line = newcomers.iter().position(|(host, role)| *host == place.host && *role == id.role);
-        line.map(|line| newcomers.remove(line)).is_some()
-    });
+        line.map(|line| newcomers.remove(line)).is_none()
+    }));
     // Gateways come first, so that one has the base port wherever it runs.
     newcomers.sort_by_key(|&(_, role)| role);
     for (host, role) in newcomers {
@@ -213,7 +220,9 @@ fn assign(
             sites::executor_name(&named, list.sites.of(&host), shards)
                 .context("there are too many executors")?
         } else {
-            free_name(&endpoints, role)?
+            let is_vacant =
+                |id: &NodeId| id.role == role && !leaving.contains(id) && !endpoints.contains_key(id);
+            unlisted.keys().copied().find(is_vacant).map_or_else(|| free_name(&endpoints, role), Ok)?
         };
         endpoints.insert(id, Endpoint { host, port });
     }

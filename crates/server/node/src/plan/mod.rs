@@ -46,7 +46,7 @@ pub use store::StoreChange;
 /// The format of a plan whose venue this release began or recovered. One that 0.4 began keeps the one before.
 const FORMAT: u32 = 5;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
-const NEW_MARK: &str = "awaits-bootstrap";
+pub(crate) const NEW_MARK: &str = "awaits-bootstrap";
 /// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.
 const DRAFT: &str = "plan.draft";
 /// By default the venue and this many brokers start with a key. More can be added while the cluster runs.

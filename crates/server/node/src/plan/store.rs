@@ -79,6 +79,12 @@ impl Plan {
         Ok(())
     }
 
+    /// Whether the store shows that no sequencer or archive has ever started.
+    pub(crate) fn has_never_run(&self) -> bool {
+        let read = || anyhow::Ok(Leases::read(&self.store_config()?.open_store()?.patient().for_reading(0))?);
+        read().is_ok_and(|leases| leases.is_empty())
+    }
+
     fn store_config(&self) -> anyhow::Result<Config> {
         Ok(self
             .checked_configs()?

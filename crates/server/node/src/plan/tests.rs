@@ -698,3 +698,11 @@ fn init_has_the_clerks_that_are_listed_or_asked_for_and_only_their_files_hold_th
     assert_eq!(holders(MACHINES, Some(2)), ["clerk-0 10.0.0.1", "clerk-1 10.0.0.2"]);
     assert_eq!(holders(&format!("{MACHINES}\ndesk clerk"), None), ["clerk-0 desk"]);
 }
+
+#[test]
+fn a_replacement_takes_over_its_predecessors_name_though_a_lower_one_is_free() {
+    let dir = TempDir::new().unwrap();
+    let [.., plan] = ["seq[1-4]", "seq[2-4]", "seq[3-5]"]
+        .map(|hosts| try_init(&dir, &MACHINES.replace("seq[1-3]", hosts), &[]).unwrap());
+    assert_eq!(address(&read(&plan, "sequencer-2"), "sequencer-1"), "seq5.example.com:7401");
+}
