@@ -4,7 +4,7 @@
 We wanted to close it, or to know that no design can. No design can if A's successor starts on a *copy* of A's disk, so long as the replicas decide among themselves.
 
 **The proof does not cover a successor that starts empty**, though we first wrote as if it did. An empty disk can be told from a restart, so that fork could be closed by letting only an operator admit one (the table's fourth row).
-We keep it by choice, for availability.
+We first kept it, for availability, and [have since closed it](bugs/log-empty-successor-forks-beside-an-excused-replica.md).
 
 ## Terms
 

@@ -26,7 +26,7 @@ fn restart_the_rest(cluster: &mut LocalCluster) {
 }
 
 #[test]
-fn with_a_sequencer_and_a_ledger_gone_the_others_restart_without_an_operator() {
+fn with_a_sequencer_and_a_ledger_gone_the_others_need_an_operator_only_for_an_empty_disk() {
     let dir = TempDir::new().unwrap();
     let mut cluster = start(&dir, Options::default());
     Broker::new(&cluster.manifest()).trade_during(|traffic| {
@@ -38,7 +38,11 @@ fn with_a_sequencer_and_a_ledger_gone_the_others_restart_without_an_operator() {
             cluster.wipe(id).unwrap();
             cluster.restart(id).unwrap();
         }
-        cluster.wait_until_ready(&replicas(1)).unwrap();
+        until("the empty disks are admitted", || {
+            let mut resume = Command::new(PROGRAM);
+            resume.args("resume --dir . --confirm".split(' ')).current_dir(&dir).output().unwrap();
+            replicas(1).into_iter().all(|id| cluster.is_ready(id))
+        });
         traffic.flows();
         restart_the_rest(&mut cluster);
         traffic.flows();

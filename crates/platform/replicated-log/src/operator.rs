@@ -13,7 +13,11 @@ use keelhaul_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Incarnation, Stage};
+use crate::{
+    member::peer_of,
+    roster::{Peers, Roster},
+    wire::{Incarnation, Stage},
+};
 
 /// What a running replica tells an operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +120,9 @@ pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     let voters = voters.unwrap_or_else(|| surveys.keys().copied().collect());
     let whole_count =
         answers(surveys).filter(|(id, survey)| survey.is_whole() && voters.contains(id)).count();
-    let Some((id, best)) = best.filter(|_| 2 * whole_count > voters.len()) else {
+    let Some((id, best)) =
+        best.filter(|(_, best)| 2 * whole_count > voters.len() || is_covered(best, surveys))
+    else {
         let outage = Outage { kind: OutageKind::EmptyDisks, waiting_for: silent(surveys) };
         return Err(Refusal::NotYet(format!(
             "{whole_count} of {} run on a whole disk, which is no majority: {}",
@@ -165,6 +171,16 @@ pub fn has_started(surveys: &Surveys) -> Result<(), Refusal> {
             None => "no replica answers".into(),
         }),
     })
+}
+
+/// Whether every quorum of a log has a replica that has run on, and all that it awaits answer.
+fn is_covered(log: &Survey, surveys: &Surveys) -> bool {
+    let at_least =
+        |stage| answers(surveys).filter(|(_, it)| it.stage >= stage).map(|(id, _)| peer_of(id)).collect();
+    let peers = |nodes: &[NodeId]| nodes.iter().copied().map(peer_of).collect();
+    let awaited: Peers = peers(log.awaited.as_ref().unwrap_or(&log.voters));
+    let roster = Roster { awaited, ..Roster::of_founders(peers(&log.voters)) };
+    roster.is_covered_by(at_least(Stage::Joined)) && (awaited - at_least(Stage::Empty)).is_empty()
 }
 
 fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {

@@ -67,7 +67,7 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
                 if role == Role::Sequencer {
                     writeln!(report, "The longest log holds all that the archives and the store do.")?;
                 }
-                writeln!(report, "A majority of the {role}s has whole disks, and can go on.\n")?;
+                writeln!(report, "A majority of the {role}s can go on, from its whole disks.\n")?;
                 orders.extend(some);
             }
             Err(error) if role == Role::Sequencer => bail!("the sequencers cannot resume: {error}\n{report}"),

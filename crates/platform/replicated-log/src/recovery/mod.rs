@@ -37,6 +37,8 @@ pub struct Recovery {
     /// The incarnations that have shown another history, and at which index. None of them is in `peers`.
     strangers: BTreeMap<Peer, (Incarnation, u64)>,
     outvoted: Outvoted,
+    /// Whether an operator has told it to go on.
+    pub is_admitted: bool,
     /// Our log is known to match the source's up to this index.
     copied: u64,
     /// The peer whose log is being copied.
@@ -66,7 +68,9 @@ impl Recovery {
 
     /// Whether it may join in a cold start, as far as its peers can tell.
     pub fn may_start_cold(&self, member: &Member) -> bool {
-        (member.log().is_whole() || self.target.is_covered)
+        // An empty disk may be a successor's, whose predecessor still runs. Too few would remember that it was replaced.
+        let is_admitted = member.log().was_whole() || self.is_admitted;
+        (member.log().is_whole() || self.target.is_covered && is_admitted)
             && self.target.warm().is_none()
             && self.foreign_at().is_none()
             && holds(member, self.target.cold)

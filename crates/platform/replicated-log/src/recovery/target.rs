@@ -95,7 +95,7 @@ impl Target {
         if joined.are_most_of(roster.voters) && member.absent.is_empty() {
             self.census.get_or_insert(best);
         }
-        self.is_covered = roster.is_covered_by(joined) && member.absent.is_empty();
+        self.is_covered = roster.is_covered_by(joined) && (member.absent & roster.awaited).is_empty();
         self.cold = (self.is_covered || (whole | own).are_most_of(roster.voters)).then_some(best);
     }
 }

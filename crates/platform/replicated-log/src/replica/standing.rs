@@ -51,8 +51,9 @@ impl Replica {
                 Decision::Begin => self.member.log_mut().mark_whole()?,
                 Decision::GoOnWithout(absent) => {
                     self.member.absent = absent.into_iter().map(peer_of).collect();
-                    if self.recovery.is_none() {
-                        self.give_up_the_absent();
+                    match &mut self.recovery {
+                        Some(recovery) => recovery.is_admitted = true,
+                        None => self.give_up_the_absent(),
                     }
                 }
                 Decision::ConfirmClocks => {}

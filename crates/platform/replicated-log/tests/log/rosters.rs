@@ -14,7 +14,7 @@ const ACKNOWLEDGEMENT: [u8; 2] = [0, 1];
 
 impl Cluster {
     /// Three replicas, of which the last by rank has stopped and is excused.
-    fn after_a_loss(seed: u64) -> (Self, [usize; 3]) {
+    pub fn after_a_loss(seed: u64) -> (Self, [usize; 3]) {
         let mut cluster = Self::with_roster(3, seed, EXCUSE_MS);
         let ranks = cluster.ranks();
         cluster.world.kill(node(ranks[2]));
@@ -46,6 +46,13 @@ impl Cluster {
     /// Whether any of its files has a roster in its name.
     fn has_roster(&self, index: usize) -> bool {
         self.disks[index].list().unwrap().iter().any(|name| name.matches('-').count() > 5)
+    }
+
+    /// An empty disk waits for an operator's word, and gets it.
+    fn admit(&mut self) {
+        self.load_for(2_000);
+        assert!(operator::has_started(&self.survey()).is_err());
+        self.resume();
     }
 
     fn resume(&mut self) {
@@ -83,6 +90,9 @@ fn after_a_loss_either_of_the_others_restarts_with_a_sound_an_old_or_an_empty_di
             _ => {}
         }
         cluster.start(ranks[rank]);
+        if disk == "empty" {
+            cluster.admit();
+        }
         cluster.settle();
     }
 }
@@ -257,9 +267,9 @@ fn a_roster_outlives_the_pruning_of_its_entry() {
     let through = LogIndex(cluster.committed().0 - 20);
     [leader, follower].into_iter().for_each(|index| cluster.prune(index, through));
     cluster.restart_empty(follower);
-    cluster.settle();
+    cluster.admit();
     cluster.restart_empty(leader);
-    cluster.settle();
+    cluster.admit();
     cluster.black_out(&[leader, follower]);
     cluster.settle();
 }

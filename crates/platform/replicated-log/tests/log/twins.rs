@@ -118,3 +118,22 @@ fn no_storm_of_splits_and_restarts_around_two_lives_changes_a_committed_entry() 
         cluster.settle();
     }
 }
+
+/// Only one disk would remember the successor. Once that was put back, it would go on with the predecessor.
+#[test]
+fn an_empty_successor_beside_an_excused_replica_begins_no_history_that_one_old_disk_undoes() {
+    let (mut cluster, [other, doubled, excused]) = Cluster::after_a_loss(0);
+    let old_disk = cluster.disks[other].snapshot();
+    cluster.start_twin(doubled, false);
+    cluster.load_for(3_000);
+    cluster.world.kill(node(other));
+    cluster.end_twin(doubled);
+    cluster.load_for(100);
+    cluster.disks[other].restore(&old_disk);
+    cluster.start(other);
+    cluster.settle();
+
+    cluster.restart_empty(doubled);
+    cluster.start(excused);
+    cluster.settle();
+}
