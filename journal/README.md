@@ -22,6 +22,8 @@ If you read only a few, read these, in this order:
 - [Two near sites and a far one](a-far-site.md)
 - [A fault counts when the referee has found it twice](a-fault-counts-when-found-twice.md)
 - [A fork that no roster avoids](a-fork-that-no-roster-avoids.md)
+- [The second histories that remain](second-histories-that-remain.md)
+- [Knowing where a log ended](knowing-where-a-log-ended.md)
 - [A layout for any ids](a-layout-for-any-ids.md)
 - [When the benchmark measured itself, or its neighbours](a-load-that-measured-itself.md)
 - [A "never" must outlive a disaster](a-never-that-lasts.md)

@@ -1,7 +1,7 @@
 # Noticing that the venue was restored from an earlier copy
 
 *Since 0.3 the sequencers [refuse to start](one-history.md) behind the archives or the store. The check below still stands, for when the store was put back too.
-Since 0.4 a gateway [makes it itself](bugs/promises-no-poster-no-service.md) while no poster can.*
+Since 0.4 a gateway [makes it itself](bugs/promises-no-poster-no-service.md) while no poster can. It now [waits for the ledger](bugs/gateway-serves-a-restored-venue-unchecked.md) however long that takes.*
 
 ## The problem
 

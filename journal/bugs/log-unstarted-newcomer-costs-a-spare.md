@@ -6,9 +6,9 @@
 
 **Cause.** A stamp needed the clocks of most *listed* sequencers, and nothing is appended without one.
 
-**Fix.** The clocks take their peers, and so their quorum, from the voters of the log's roster in every turn. That costs nothing.
+**Fix.** The clocks take their peers, and so their quorum, from the voters of the log's roster in every turn. The gateway's brake for full disks had the same mistake, and now counts the voters that the leader reports. That costs nothing.
 
-**Test.** `newcomers_that_have_not_started_are_not_needed_to_tell_the_time`.
+**Tests.** `newcomers_that_have_not_started_are_not_needed_to_tell_the_time` and `one_full_disk_of_three_brakes_nothing_while_newcomers_have_yet_to_start`.
 
 **What remains.** A census still needs answers from most of the listed replicas, since an old disk's roster may be from a time when there were far fewer. So if those two both restart, they wait for a newcomer or for `resume`.
-The gateway's brake for full disks also goes by the list, as it knows no roster.
+We weighed dropping that rule when one of the two has run on. But a replaced process and one old disk, which are a minority of five, could then go on under the roster of three.

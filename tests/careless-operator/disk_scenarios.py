@@ -119,10 +119,16 @@ def disks_and_store_put_back(venue, brokers, chance):
 
 
 def ledger_returns_to_a_fork(venue, brokers, chance):
-    """With the disks and the store put back and the ledger down, nothing can tell. Once it returns, all must stop."""
+    """With all put back and the ledger down, it serves only on an operator's word. Once that returns, all must stop."""
     past_and_present(venue, brokers)
     venue.put_back("old", "store", *venue.named("sequencer", "archive"))
     venue.start(*(name for name in venue.nodes if name not in venue.named("ledger")))
+    time.sleep(6)
+    must_take_nothing(venue, brokers, "it could not be compared with the ledger")
+    for name in venue.named("gateway"):
+        venue.kill(name)
+        venue.edit_config(name, lambda text: text.replace("[settings]", "[settings]\nstart_unchecked = true"))
+        venue.start(name)
     misled = Brokers(venue)
     misled.trade(6000)
     venue.start()

@@ -554,7 +554,8 @@ fn gateways_and_posters_that_run_through_a_restore_acknowledge_nothing_after_it(
 
 #[test]
 fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
-    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let (mut venue, workload) =
+        (Venue::start(&["ledger.rewrite_one_in=0", "gateway.start_unchecked=true"]), workload());
     venue.outlive_a_backup(&workload);
     let ledgers: Vec<_> = venue.cluster.topology().of(Role::Ledger).collect();
     ledgers.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
@@ -570,7 +571,8 @@ fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
 /// As docs/operators/operations.md says: the operator needs that record, to tell the brokers what will be undone.
 #[test]
 fn what_a_forked_venue_acknowledged_can_be_exported_while_the_ledger_is_out_of_reach() {
-    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    let (mut venue, workload) =
+        (Venue::start(&["ledger.rewrite_one_in=0", "gateway.start_unchecked=true"]), workload());
     venue.outlive_a_backup(&workload);
     let ledgers: Vec<_> = venue.cluster.topology().of(Role::Ledger).collect();
     let gateways: Vec<_> = venue.cluster.topology().of(Role::Gateway).collect();

@@ -17,6 +17,7 @@ use keelhaul_protocol::{
 use tracing::{info, warn};
 
 use crate::{
+    Settings,
     admission::Backlog,
     disk_brake::{DiskBrake, Growth},
     fork_guard::ForkGuard,
@@ -62,12 +63,12 @@ pub(crate) struct ClusterView {
 }
 
 impl ClusterView {
-    pub fn new(gateway: NodeId, topology: &Topology, backlog_budget_bytes: u64) -> Self {
+    pub fn new(gateway: NodeId, topology: &Topology, settings: &Settings) -> Self {
         Self {
             topology: topology.clone(),
             sequencers: Sequencers::new(gateway, topology),
-            fork_guard: ForkGuard::new(topology),
-            backlog_budget_bytes,
+            fork_guard: ForkGuard::new(topology, settings.start_unchecked),
+            backlog_budget_bytes: settings.backlog_budget_bytes,
             ..Self::default()
         }
     }
@@ -197,7 +198,11 @@ impl ClusterView {
         let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now);
         let is_store_away =
             || self.topology.of(Role::Archive).filter_map(archive).all(|(status, _)| status.backup.is_none());
-        self.disk_brake.refusal(growth, &self.topology, is_up, is_store_away, now)
+        let log_voters = || {
+            let (report, _) = self.reports.get(&self.sequencers.leader?.id)?;
+            Some(report.metric("log_voters") as usize).filter(|&voters| voters > 0)
+        };
+        self.disk_brake.refusal(growth, &self.topology, log_voters, is_up, is_store_away, now)
     }
 
     pub fn has_archive(&self, now: Time) -> bool {

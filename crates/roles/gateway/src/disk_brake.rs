@@ -46,11 +46,12 @@ impl DiskBrake {
         self.warnings.insert(from, (room, now));
     }
 
-    /// Why a job is refused, if it is. `is_up` says which nodes are running.
+    /// Why a job is refused, if it is. `is_up` says which nodes are running, and `log_voters` how many sequencers vote.
     pub fn refusal(
         &self,
         growth: Growth,
         topology: &Topology,
+        log_voters: impl Fn() -> Option<usize>,
         is_up: impl Fn(NodeId) -> bool,
         is_store_away: impl Fn() -> bool,
         now: Time,
@@ -61,7 +62,9 @@ impl DiskBrake {
             self.warnings.get(id).is_some_and(|&(room, at)| room >= limit && now < at + REPORT_TIMEOUT)
         };
         let lacks_majority = |role: Role| {
-            2 * topology.of(role).filter(|id| is_up(*id) && !is_full(id)).count() <= topology.of(role).count()
+            let voters =
+                log_voters().filter(|_| role == Role::Sequencer).unwrap_or(topology.of(role).count());
+            2 * topology.of(role).filter(|id| is_up(*id) && !is_full(id)).count() <= voters
         };
         let brakes = |id: &&NodeId| lacks_majority(id.role) || (limit == Room::Low && is_store_away());
         let node = self.warnings.keys().filter(|id| is_full(id)).find(brakes)?;
@@ -72,4 +75,25 @@ impl DiskBrake {
             )),
         )
     }
+}
+
+#[test]
+fn one_full_disk_of_three_brakes_nothing_while_newcomers_have_yet_to_start() {
+    let nodes = Vec::from_iter((0..5).map(|index| NodeId { role: Role::Sequencer, index }));
+    let mut brake = DiskBrake::default();
+    brake.on_warning(nodes[0], Room::Low, Time::ZERO);
+    let topology = Topology { nodes, ..Topology::default() };
+    let brakes = [3, 5].map(|voters| {
+        brake
+            .refusal(
+                Growth::Transactions,
+                &topology,
+                || Some(voters),
+                |id| id.index < 3,
+                || false,
+                Time::ZERO,
+            )
+            .is_some()
+    });
+    assert_eq!(brakes, [false, true]);
 }

@@ -2,8 +2,8 @@
 //!
 //! If every disk of the venue is put back to an earlier copy, nothing inside the cluster can tell: only the base
 //! ledger remembers more. The archives compare the two, or the gateway itself while none is in touch. A gateway
-//! that has just started waits for the finding before it serves, unless the ledger is out of reach, because an outage of
-//! the ledger must not stop the venue.
+//! that has just started waits for the finding before it serves. So an outage of the ledger stops no venue that is running,
+//! but holds back one in which no node remembers a finding.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,12 +14,12 @@ use keelhaul_protocol::{
     timing::RESOLVER_TIMEOUT,
 };
 
-/// After a cold start, the ledger has this long to show that it is up. A report counts for as long.
+/// After a start, the ledger has this long to answer before any weaker evidence will do. A report counts for as long.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct ForkGuard {
-    pub ledger_replicas: usize,
+    may_start_unchecked: bool,
     /// Whether the wait that follows a start is over.
     has_started: bool,
     /// The latest finding.
@@ -33,17 +33,15 @@ pub(crate) struct ForkGuard {
     anchored: Seq,
     /// Where the log was seen to end, if that was short of the ledger. Until then the nodes may only be catching up.
     short_end: Option<Seq>,
-    ledger_heard_at: BTreeMap<NodeId, Time>,
-    ledger_leader_heard_at: Option<Time>,
     ready_gateway_heard_at: Option<Time>,
     /// Why nothing may be served, as of the last update.
     objection: Option<String>,
 }
 
 impl ForkGuard {
-    pub fn new(topology: &Topology) -> Self {
-        let ledger_replicas = topology.of(Role::Ledger).count();
-        let mut guard = Self { ledger_replicas, has_started: ledger_replicas == 0, ..Self::default() };
+    pub fn new(topology: &Topology, may_start_unchecked: bool) -> Self {
+        let has_started = topology.of(Role::Ledger).next().is_none();
+        let mut guard = Self { may_start_unchecked, has_started, ..Self::default() };
         guard.update(Time::ZERO);
         guard
     }
@@ -78,15 +76,8 @@ impl ForkGuard {
     }
 
     pub fn on_report(&mut self, from: NodeId, report: &Report, now: Time) {
-        match from.role {
-            Role::Ledger => {
-                self.ledger_heard_at.insert(from, now);
-                if report.leader {
-                    self.ledger_leader_heard_at = Some(now);
-                }
-            }
-            Role::Gateway if report.is_ready() => self.ready_gateway_heard_at = Some(now),
-            _ => {}
+        if from.role == Role::Gateway && report.is_ready() {
+            self.ready_gateway_heard_at = Some(now);
         }
     }
 
@@ -129,14 +120,10 @@ impl ForkGuard {
             // An old header proves little, so the gateway first gets the time to find a newer one.
             return !check.is_stale || now >= LEDGER_TIMEOUT;
         }
-        let is_recent = |heard_at: &Time| now < *heard_at + LEDGER_TIMEOUT;
-        // Replicas that are all up will have a leader as soon as they have read their logs.
-        let replicas_up = self.ledger_heard_at.values().filter(|heard_at| is_recent(heard_at)).count();
-        let has_leader = self.ledger_leader_heard_at.as_ref().is_some_and(is_recent);
-        let is_ledger_up = has_leader || replicas_up == self.ledger_replicas;
-        // If another gateway serves, then this is no cold start, and the archives are merely down.
-        let is_warm_start = self.ready_gateway_heard_at.as_ref().is_some_and(is_recent);
-        now >= LEDGER_TIMEOUT && (is_warm_start || (!is_ledger_up && self.check.is_none()))
+        // If another gateway serves, then this is no cold start.
+        let is_warm_start =
+            self.ready_gateway_heard_at.is_some_and(|heard_at| now < heard_at + LEDGER_TIMEOUT);
+        now >= LEDGER_TIMEOUT && (is_warm_start || self.may_start_unchecked && self.check.is_none())
     }
 
     /// Why the gateway may not serve, if it may not.
@@ -166,7 +153,7 @@ mod tests {
 
     fn guard() -> ForkGuard {
         let nodes = (0..3).map(|index| NodeId { role: Role::Ledger, index }).collect();
-        ForkGuard::new(&Topology { nodes, ..Topology::default() })
+        ForkGuard::new(&Topology { nodes, ..Topology::default() }, false)
     }
 
     fn serves(guard: &mut ForkGuard, executed: u64, now: Time) -> bool {
@@ -202,10 +189,9 @@ mod tests {
     }
 
     #[test]
-    fn without_posters_a_start_needs_the_ledger_down_or_another_gateway_serving() {
-        assert!(serves(&mut guard(), 0, LATER));
-        let (mut guard, leader) = (guard(), Report::healthy().leading(true));
-        guard.on_report(NodeId { role: Role::Ledger, index: 0 }, &leader, LATER);
+    fn without_the_ledger_a_start_needs_an_operators_word_or_another_gateway_serving() {
+        assert!(serves(&mut ForkGuard { may_start_unchecked: true, ..guard() }, 0, LATER));
+        let mut guard = guard();
         assert!(!serves(&mut guard, 0, LATER));
         guard.on_report(NodeId { role: Role::Gateway, index: 1 }, &Report::healthy(), LATER);
         assert!(serves(&mut guard, 0, LATER));
@@ -236,7 +222,7 @@ mod tests {
 
     #[test]
     fn archives_that_lag_stop_nothing_but_a_short_log_or_a_fork_does() {
-        let mut guard = guard();
+        let mut guard = ForkGuard { may_start_unchecked: true, ..guard() };
         assert!(serves(&mut guard, 0, LATER));
         guard.on_check(check(Finding::Missing));
         assert!(!serves(&mut guard, 99, LATER));

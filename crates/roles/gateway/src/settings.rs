@@ -26,4 +26,8 @@ pub struct Settings {
     /// A request that waits longer than this counts as slow, in the metrics and the log.
     #[default(20)]
     pub slow_request_ms: u64,
+    /// Lets a venue restart while the base ledger is away. It is off because a venue whose disks and store were put back
+    /// would then fork. Turn it on for one start, if none was, or to export a fork. See
+    /// `journal/bugs/gateway-serves-a-restored-venue-unchecked.md`.
+    pub start_unchecked: bool,
 }

@@ -110,7 +110,7 @@ impl<Ticket> Gateway<Ticket> {
     pub fn new(id: NodeId, topology: &Topology, settings: Settings, keys: Keyring) -> Self {
         Self {
             id,
-            cluster: ClusterView::new(id, topology, settings.backlog_budget_bytes),
+            cluster: ClusterView::new(id, topology, &settings),
             admission: Admission::new(&settings, topology),
             review_timer: Periodic::new(REVIEW_PERIOD),
             proposer: Proposer::new(id),
@@ -413,7 +413,6 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.cluster.topology = topology.clone();
         self.cluster.sequencers.reconfigure(self.id, topology);
         self.cluster.observer.iter_mut().for_each(|observer| observer.reconfigure(topology));
-        self.cluster.fork_guard.ledger_replicas = topology.of(Role::Ledger).count();
     }
 
     fn report(&self) -> Report {
