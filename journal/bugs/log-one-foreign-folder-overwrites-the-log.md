@@ -15,4 +15,6 @@ so its first reply would have unseated them. It now holds that reply back while 
 
 **Cost.** None that we know of. No message has changed.
 
-**What remains.** In a cold start nobody is at work, and such a folder looks like the one true disk beside two that were put back. It still wins there, unless a witness contradicts it.
+**A second find.** We had left cold starts to the witnesses. An independent test of this fix, by a model, restarted one true sequencer along with the foreign one, and both true logs were wiped: a witness is not compared with what is pruned either.
+But a log is pruned only as far as the archives and the store have come. So in a cold start no replica now skips to a point beyond every witness, and one that is pruned so far does not join beside a log that ends sooner.
+The test is `no_log_gives_way_in_a_cold_start_to_one_that_is_pruned_beyond_all_witnesses`.

@@ -46,6 +46,8 @@ pub struct Member {
     pub roster: Roster,
     /// Those that an operator has said it need not wait for, until it has joined.
     pub absent: Peers,
+    /// How far the witnesses have come, if its owner asks any. Within one history, no log is pruned beyond them.
+    pub witnessed: u64,
     /// The voters that it counts on an operator's word, until the roster changes.
     vouched: Peers,
     pub lives: Lives,
@@ -95,6 +97,7 @@ impl Member {
             founders,
             roster: founders,
             absent: Peers::NONE,
+            witnessed: u64::MAX,
             vouched: Peers::NONE,
             lives,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,

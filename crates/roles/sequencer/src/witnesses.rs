@@ -36,6 +36,7 @@ impl Witnesses {
     /// Begins by holding back a cold start of this replica.
     pub fn new(replica: &mut Replica) -> Self {
         replica.object_to_cold_start(Some(OutageKind::Unwitnessed.into()));
+        replica.note_witnessed(Default::default());
         let (shown, store_readers) = Default::default();
         Self { shown, store_readers, had_enough_at: None, timer: Periodic::new(ASK_PERIOD) }
     }
@@ -84,6 +85,7 @@ impl Witnesses {
             None => Some(Outage { kind: OutageKind::Unwitnessed, waiting_for }),
         };
         replica.object_to_cold_start(objection);
+        replica.note_witnessed(self.shown.values().map(|held| held.index).max().unwrap_or_default());
         Ok(())
     }
 

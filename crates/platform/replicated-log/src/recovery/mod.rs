@@ -104,6 +104,14 @@ impl Recovery {
         self.outvoted.verdict.map(|(_, index)| index)
     }
 
+    /// The peers that would have to give up all their entries for this log, though no witness has come as far as it has pruned.
+    pub fn would_erase(&self, member: &Member) -> impl Iterator<Item = Peer> {
+        let (pruned, witnessed) = (member.log().pruned().index, member.witnessed);
+        let is_erased =
+            move |state: &LogState| pruned > witnessed && (1..=pruned).contains(&state.last.index);
+        self.peers.iter().filter(move |(_, state)| is_erased(state)).map(|(&peer, _)| peer)
+    }
+
     pub fn is_stranger(&self, peer: Peer) -> bool {
         self.strangers.contains_key(&peer)
     }
@@ -182,6 +190,10 @@ impl Recovery {
         let log = &member.raft.raft_log;
         let own_last = Position { term: log.last_term(), index: log.last_index() };
         if !was_compared || last <= own_last || previous.index < log.committed {
+            return;
+        }
+        // What is pruned cannot be compared, so a majority at work or a witness must vouch for it.
+        if pruned.index > log.committed.max(member.witnessed) && self.target.warm().is_none() {
             return;
         }
         // Whoever holds a marker must know of the life that it was made for.

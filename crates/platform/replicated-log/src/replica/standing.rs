@@ -9,7 +9,7 @@ use keelhaul_protocol::{
 use super::Replica;
 use crate::{
     log::Position,
-    member::{Member, peer_of},
+    member::peer_of,
     operator::{Decision, Order, Survey},
     roster::Peers,
     wire::{Peer, Stage},
@@ -21,12 +21,6 @@ pub struct Review {
     objection: Option<Outage>,
 }
 
-impl Review {
-    pub fn clears(&self, member: &Member) -> bool {
-        self.objection.is_none() && self.last == member.log().last()
-    }
-}
-
 impl Replica {
     /// Holds a cold start back for this reason, or with `None` lets one go ahead from the log as it is now. That has no
     /// bearing on joining a majority that is at work.
@@ -34,11 +28,25 @@ impl Replica {
         self.review = Some(Review { last: self.member.log().last(), objection });
     }
 
+    /// Learns the last entry that anything made from the log holds. In a cold start, no log gives way to one that is pruned further.
+    pub fn note_witnessed(&mut self, through: LogIndex) {
+        self.member.witnessed = through.0;
+    }
+
     /// The owner's objection. If the log has changed since, the owner has yet to look at it.
-    fn objection(&self) -> Option<Outage> {
+    pub(super) fn objection(&self) -> Option<Outage> {
         let review = self.review.as_ref()?;
         let is_current = review.last == self.member.log().last();
-        if is_current { review.objection.clone() } else { Some(OutageKind::Unwitnessed.into()) }
+        let estranged = || {
+            let peer =
+                self.recovery.as_ref()?.would_erase(&self.member).find(|&peer| self.has_answered(peer))?;
+            Some(OutageKind::Estranged { peer: self.member.node_of(peer), index: self.pruned() }.into())
+        };
+        if is_current {
+            review.objection.clone().or_else(estranged)
+        } else {
+            Some(OutageKind::Unwitnessed.into())
+        }
     }
 
     /// Carries out an operator's order, if it is meant for this incarnation, and says how the replica stands.

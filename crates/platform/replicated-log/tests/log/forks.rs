@@ -101,3 +101,28 @@ fn start_forked_beside_a_majority(mut cluster: Cluster) {
     assert!(cluster.load_for(1000) < 100);
     assert!(is_estranged(&cluster, 0));
 }
+
+#[test]
+fn no_log_gives_way_in_a_cold_start_to_one_that_is_pruned_beyond_all_witnesses() {
+    for restarted in [0..2, 0..3] {
+        let mut cluster = fork(3000, 5, true);
+        let forked = cluster.disks[0].snapshot();
+        cluster.disks[0].wipe();
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.settle();
+        let witnessed = cluster.committed();
+        restarted.clone().for_each(|index| cluster.world.kill(node(index)));
+        cluster.disks[0].restore(&forked);
+        start_forked(&mut cluster);
+        restarted.skip(1).for_each(|index| cluster.start(index));
+        for index in cluster.all() {
+            cluster.world.call(node(index), |host: &mut Host, _| {
+                host.replica.object_to_cold_start(None);
+                host.replica.note_witnessed(witnessed);
+            });
+        }
+        cluster.world.run_for(Duration::from_secs(20));
+        assert!(is_estranged(&cluster, 0));
+        assert_eq!([1, 2].map(|index| cluster.metric(index, "log_pruned_index")), [0, 0]);
+    }
+}
