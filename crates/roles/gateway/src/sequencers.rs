@@ -38,6 +38,13 @@ struct Link {
 }
 
 impl Link {
+    /// Whether it does not say if the lease is held: it has long been silent, or tells of a lasting outage instead.
+    fn hides_the_lease(&self, now: Time) -> bool {
+        let outage = self.status.as_ref().and_then(|status| status.outage.as_ref());
+        self.unanswered_since.is_some_and(|since| now > since + GATEWAY_CALL_TIMEOUT / 4)
+            || outage.is_some_and(|outage| outage.kind.is_lasting())
+    }
+
     /// Its status, unless it has let a ping wait for longer than `timeout`.
     fn status(&self, now: Time, timeout: Duration) -> Option<&SequencerStatus> {
         let is_silent = self.unanswered_since.is_some_and(|since| now > since + timeout);
@@ -52,7 +59,7 @@ pub(crate) struct Sequencers {
     #[default(Periodic::new(SEQUENCER_STATUS_PERIOD))]
     ping_timer: Periodic,
     pub leader: Option<Leader>,
-    /// They renew the lease too, and are asked about it while no sequencer answers.
+    /// They renew the lease too, and are asked about it while no sequencer tells of it.
     archives: Vec<NodeId>,
     /// The uptime at the last question that was answered under the lease.
     leased_at: Option<Time>,
@@ -83,8 +90,7 @@ impl Sequencers {
         let now = io.now();
         if self.ping_timer.due(now) {
             self.pinged_at = (now, io.uptime());
-            let is_long_ago = |since| now > since + GATEWAY_CALL_TIMEOUT / 4;
-            if self.links.iter().all(|link| link.unanswered_since.is_some_and(is_long_ago)) {
+            if self.links.iter().all(|link| link.hides_the_lease(now)) {
                 let question = LeaseMessage::AskForRepeats(io.uptime().as_micros() as u64);
                 io.send_each(self.archives.iter().copied(), question);
             }

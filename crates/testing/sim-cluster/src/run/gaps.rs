@@ -195,6 +195,20 @@ fn a_repeat_needs_the_lease_but_no_sequencer_that_runs_or_has_room() -> Result<(
 }
 
 #[test]
+fn a_repeat_gets_its_results_while_most_sequencers_disks_are_empty() -> Result<(), Violation> {
+    let mut run = quiet_venue()?;
+    let (requests, sequencers) = (run.requests(0..2), run.cluster.of(Role::Sequencer));
+    let originals = run.send(&requests);
+    sequencers.iter().for_each(|&id| run.cluster.kill(id));
+    sequencers[1..].iter().for_each(|&id| run.cluster.drive(id).disk.wipe());
+    sequencers.iter().for_each(|&id| run.cluster.start(id));
+    run.cluster.world.run_for(Duration::from_secs(10));
+    assert!(originals.iter().all(Result::is_ok));
+    assert_eq!(run.send(&requests), originals);
+    Ok(())
+}
+
+#[test]
 fn a_repeat_gets_its_results_or_none_whichever_row_group_was_damaged() -> Result<(), Violation> {
     let (mut replayed, mut unavailable) = (0, 0);
     for tenths in [1, 3, 5] {
