@@ -6,8 +6,10 @@
 
 **Cause.** Placement kept the earlier number of each role, so that the replicas of a lost site move to the others.
 
-**Fix.** It keeps up to three that way. Beyond that it only fills a site that has none. A plain limit of three would have been wrong: a venue of five that replaced an `auto` machine would have shrunk to four.
+**Fix.** The plan records which hosts were `auto`, and beyond three only their replicas are placed again.
+
+Our first fix guessed instead, and refilled only a site that had none. An independent test of it, by a model, replaced an `auto` machine beside a named sequencer, and five shrank to four.
 
 **Test.** `added_replicas_that_are_taken_off_the_list_are_not_replaced_but_that_of_an_auto_machine_is`.
 
-**Cost.** A venue with more than three that gives up a whole site now has fewer, until more are listed.
+**Cost.** One more field in `plan.json`. Until `init` has written it, a new `auto` machine is taken to replace whichever has gone.

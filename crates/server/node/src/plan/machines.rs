@@ -59,8 +59,10 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         &mut list.nodes,
         &list.sites,
         &list.free_hosts,
+        &plan.auto_hosts,
         placed.map(|(id, at)| (at.host, id.role)),
     )?;
+    plan.auto_hosts.clone_from(&list.free_hosts);
     plan.mirrors = options.mirrors.or(plan.mirrors);
     let listed = list.hosts_of(Role::Mirror).len();
     ensure!(

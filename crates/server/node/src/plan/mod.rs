@@ -133,6 +133,9 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     leaving: Vec<NodeId>,
     sites: Vec<SiteMembers>,
+    /// The hosts that the last list marked `auto`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    auto_hosts: Vec<String>,
     /// The keys that the venue began with. They give it its name, so they stay when they are voided.
     keys: BTreeMap<u16, String>,
     /// Those that replace them since the last recovery that voided any.

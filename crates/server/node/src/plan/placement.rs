@@ -20,6 +20,7 @@ pub fn place(
     nodes: &mut Vec<(String, Role)>,
     sites: &Sites,
     free_hosts: &[String],
+    were_free: &[String],
     placed: impl Iterator<Item = (String, Role)>,
 ) -> anyhow::Result<()> {
     if free_hosts.is_empty() {
@@ -39,15 +40,18 @@ pub fn place(
         (own.clone().filter(|node| node.1 == role).count(), own.count())
     };
 
-    // A venue keeps its number of each, so those of a site that is taken off the list go to the others. But `auto` never
-    // chose more than three, so beyond those it only fills a site that has none. The number of archives is fixed.
+    // A plan from 0.5.0 does not say which hosts `were_free`. A new one is then taken to replace such a host.
+    let has_new_host = free_hosts.iter().any(|host| placed.iter().all(|node| node.0 != *host));
+    let was_free = |host| were_free.contains(host) || were_free.is_empty() && has_new_host;
+    let lost =
+        Vec::from_iter(placed.iter().filter(|node| was_free(&node.0) && !nodes.contains(node)).cloned());
+    // Those of an `auto` machine that is taken off the list go to the others. Named ones do only if too few would be left.
     for role in VOTING_ROLES {
-        let wanted = if placed.is_empty() { VOTING_SITES } else { count(&placed, role, None) };
-        for present in count(nodes, role, None)..wanted {
-            let has_room = |host: &&String| {
-                present < VOTING_SITES || role == Role::Archive || count(nodes, role, sites.of(host)) == 0
-            };
-            let host = free_hosts.iter().filter(has_room).min_by_key(|host| {
+        let before = if placed.is_empty() { VOTING_SITES } else { count(&placed, role, None) };
+        let present = count(nodes, role, None);
+        let least = if role == Role::Archive { before } else { VOTING_SITES };
+        for _ in present..(present + count(&lost, role, None)).max(least).min(before) {
+            let host = free_hosts.iter().min_by_key(|host| {
                 (
                     count(nodes, role, sites.of(host)),
                     load(nodes, host, role).0,
@@ -81,13 +85,20 @@ pub fn place(
 fn added_replicas_that_are_taken_off_the_list_are_not_replaced_but_that_of_an_auto_machine_is() {
     let before =
         ["east-1", "west-1", "far-1", "east-9", "west-9"].map(|host| (host.to_owned(), Role::Sequencer));
-    for (far, named, expected) in [("far-1", &before[..0], 3), ("far-2", &before[3..], 5)] {
+    let were_free = ["east-1", "west-1", "far-1"].map(String::from);
+    for (free_hosts, were_free, named, expected) in [
+        ("east-1 west-1 far-1", &were_free[..0], &before[..0], 3),
+        ("east-1 west-1 far-1 far-2", &were_free, &before[..0], 3),
+        ("east-1 west-1 far-2", &were_free, &before[3..], 5),
+        ("east-2 west-1 far-1", &were_free[..0], &before[3..], 5),
+        ("west-1 far-1", &were_free, &before[3..], 5),
+    ] {
         let (mut nodes, mut sites) = (named.to_vec(), Sites::default());
-        let free_hosts = ["east-1", "west-1", far].map(String::from);
+        let free_hosts = Vec::from_iter(free_hosts.split(' ').map(String::from));
         for host in free_hosts.iter().chain(named.iter().map(|(host, _)| host)) {
             sites.add(host, host.split('-').next().unwrap()).unwrap();
         }
-        place(&mut nodes, &sites, &free_hosts, before.iter().cloned()).unwrap();
+        place(&mut nodes, &sites, &free_hosts, were_free, before.iter().cloned()).unwrap();
         assert_eq!(nodes.iter().filter(|(_, role)| *role == Role::Sequencer).count(), expected);
     }
 }
