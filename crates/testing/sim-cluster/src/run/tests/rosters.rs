@@ -1,13 +1,14 @@
 //! The whole venue, while its logs excuse replicas, take them back and change their size.
 
 use keelhaul_protocol::{Formats, log::LogMessage};
+use keelhaul_replicated_log::operator;
 
 use super::*;
 
 const LOG_ROLES: [Role; 2] = [Role::Sequencer, Role::Ledger];
 
 #[test]
-fn after_a_minority_of_each_log_is_lost_restarts_and_power_cuts_need_no_operator() -> Result<(), Violation> {
+fn after_a_minority_of_each_log_is_lost_only_an_empty_disk_needs_an_operator() -> Result<(), Violation> {
     for seed in 0..4 {
         let mut run = Run::new(seed);
         run.store_faults.end(&run.cluster.store);
@@ -24,7 +25,13 @@ fn after_a_minority_of_each_log_is_lost_restarts_and_power_cuts_need_no_operator
             run.cluster.kill(id);
             match (seed as usize + turn) % 3 {
                 0 => run.cluster.drive(id).disk.restore(&old_disks[&id]),
-                1 => run.cluster.drive(id).disk.wipe(),
+                1 => {
+                    run.cluster.drive(id).disk.wipe();
+                    run.pass(Duration::from_secs(5))?;
+                    for (id, order) in operator::resume(&run.cluster.survey(id.role)).unwrap() {
+                        run.cluster.tell_replica(id, Some(order));
+                    }
+                }
                 _ => {}
             }
             run.wait(|run| (!run.cluster.report(id).is_ready()).then(|| format!("{id} has not come back")))?;
