@@ -136,7 +136,7 @@ impl Certifier {
     }
 
     /// Whether the mode calls for a certificate just now.
-    fn is_wanted(&self, now: Time) -> bool {
+    pub fn is_wanted(&self, now: Time) -> bool {
         match self.publish {
             Publish::Always => false,
             Publish::Overflow => now < self.overflows_until,

@@ -69,6 +69,8 @@ pub(crate) struct Composer {
     first_formats: Formats,
     pub certifier: Certifier,
     headers: HeaderFeed,
+    /// The last batch that another archive has said to be in the backup, and so could anchor.
+    pub anchorable_elsewhere: BatchNumber,
     bodies: BodyFeed,
     /// The parent of the last entry that was made, and when another may be made for it.
     offered: (Hash, Time),
@@ -86,6 +88,7 @@ impl Composer {
             first_formats: topology.formats,
             certifier: if formats.is_old() { Certifier::default() } else { Certifier::new(id, topology) },
             headers: HeaderFeed::new(id, topology),
+            anchorable_elsewhere: BatchNumber(0),
             bodies: BodyFeed::new(id, topology, formats, compression),
             offered: Default::default(),
             compared: Cursor::default(),
@@ -179,14 +182,18 @@ impl Composer {
         if self.offered.0 == standing.head.tip().hash && now < self.offered.1 {
             return Action::Wait(self.offered.1 - now);
         }
-        let needs_body = self.publishes(&standing.tip) && self.certificate(&standing.tip, now).is_none();
+        let wants_certificate = self.may_certify(&standing.tip) && self.certifier.is_wanted(now);
         let fills_entry = encoder.ready().saturating_sub(tip.cursor.offset) >= ENTRY_BYTES_MAX as u64;
         next_action(SlotState {
             slot: self.slot,
             slot_left: slot_end.saturating_sub(now),
             // Past the slot's end the head is stale, and it is read again first.
             slot_is_free: standing.head.next_slot_is_free() && now <= *slot_end + self.slot / 12,
-            body_is_ready: !needs_body || fills_entry || encoder.done().batch >= newest,
+            body_is_ready: match wants_certificate {
+                true => self.certificate(&standing.tip, now).is_some(),
+                false => !self.status.has_diverged && (fills_entry || encoder.done().batch >= newest),
+            },
+            lacks_headers: newest < self.anchorable_elsewhere,
             is_contested: standing.is_tip_skipped,
         })
     }

@@ -18,8 +18,10 @@ pub(crate) struct SlotState {
     pub slot_left: Duration,
     /// No pending append has taken the slot that an append sent now would get.
     pub slot_is_free: bool,
-    /// The stream has all that the next entry could carry.
+    /// The stream has all that the next entry could carry, or the certificate that is wanted is at hand.
     pub body_is_ready: bool,
+    /// Another archive could anchor later headers.
+    pub lacks_headers: bool,
     /// The last pending entry does not count, so somebody else competes for the ledger's queue.
     pub is_contested: bool,
 }
@@ -35,10 +37,10 @@ pub(crate) enum Action {
     Post,
 }
 
-/// A node that is still making its stream goes later, so that one with a fuller entry gets the slot.
+/// A node goes later for each thing that it lacks, so that one with a fuller entry gets the slot.
 pub(crate) fn next_action(state: SlotState) -> Action {
     let lead = (state.slot / LEADS_PER_SLOT).max(LEAD_MIN);
-    let lead = if state.body_is_ready { lead } else { lead / 2 };
+    let lead = lead / (1 + u32::from(!state.body_is_ready) + 2 * u32::from(state.lacks_headers));
     match state.slot_left.saturating_sub(lead) {
         _ if state.is_contested => Action::Post,
         _ if !state.slot_is_free => Action::Skip,
@@ -70,6 +72,7 @@ mod tests {
                 slot_left: ms(left_ms),
                 slot_is_free,
                 body_is_ready,
+                lacks_headers: false,
                 is_contested: false,
             };
             assert_eq!(next_action(SlotState { is_contested: true, ..state }), Action::Post, "{case}");

@@ -260,6 +260,11 @@ impl<N: Node> Node for Signing<N> {
             // On a thief's word it would prune what is not yet published.
             Message::Settlement(_) if from.role == Role::Poster && self.is_switched() => {}
             _ => {
+                if let Message::Archive(ArchiveMessage::Status(status)) = &message
+                    && let Some(((_, composer), backup)) = self.parts.as_mut().zip(status.backup)
+                {
+                    composer.anchorable_elsewhere = composer.anchorable_elsewhere.max(backup.headers);
+                }
                 if self.is_switched() {
                     self.postscripts
                         .iter_mut()

@@ -38,6 +38,9 @@ use crate::{
 /// How often it prunes, and tells the sequencers what they may prune.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
 
+/// An archive that has heard nothing of settlement for this long after its start goes by what it had saved.
+const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// The most annexes that the historian is fed in one turn. Each can take two reads of the disk.
 const TURN_ANNEXES: usize = 16;
 
@@ -69,6 +72,9 @@ pub struct Archive {
     historian: Historian,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
+    /// When it had its first turn, and how long ago that was at its last.
+    started_at: Option<Time>,
+    age: Duration,
     /// Whether all that the sequencers' leader has committed is durable here.
     catch_up: CatchUp<LogIndex>,
     executors_heartbeat: Periodic,
@@ -115,6 +121,8 @@ impl Archive {
             log_head: None,
             historian: Historian::new(store, id.index, topology.slot),
             settlement: None,
+            started_at: None,
+            age: Duration::ZERO,
             catch_up: CatchUp::default(),
             executors_heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS),
             heartbeat: Periodic::new(ARCHIVE_HEARTBEAT_PERIOD),
@@ -132,7 +140,7 @@ impl Archive {
             durable: self.storage.durable,
             rooted: self.storage.batches.rooted(),
             contested: self.storage.batches.contested(),
-            backlog_bytes: self.storage.batches.backlog_bytes(),
+            backlog_bytes: self.backlog_bytes(),
             is_current: self.catch_up.is_current(),
             is_whole: self.is_whole(),
             in_store: self.historian.stored(),
@@ -142,6 +150,15 @@ impl Archive {
             snapshot: self.backup.snapshot,
             limits: Some(self.limits()),
         }
+    }
+
+    /// Any amount may have been published while it was down. To count that would refuse brokers, or call for a certificate.
+    fn backlog_bytes(&self) -> u64 {
+        let own = self.storage.batches.backlog_bytes();
+        if self.settlement.is_some() || self.age >= SETTLEMENT_TIMEOUT {
+            return own;
+        }
+        self.peers.statuses().map(|(_, peer)| peer.backlog_bytes.min(own)).max().unwrap_or(0)
     }
 
     fn limits(&self) -> Limits {
@@ -219,12 +236,16 @@ impl Archive {
         }
         let published = self.settlement.insert(settlement).certified;
         let noted = self.storage.batches.publish(&mut self.files, published);
-        self.tolerate(noted).map(drop)
+        if self.tolerate(noted)?.is_some() && !self.disk_watch.is_exhausted() {
+            self.storage.batches.save_published(&mut self.files)?;
+        }
+        Ok(())
     }
 
     /// Does what is due by the clock, and says when more is.
     fn run_timers(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
+        self.age = now - *self.started_at.get_or_insert(now);
         // The next checkpoint is written before the last is deleted.
         self.disk_watch.advance(
             self.storage.checkpoints.newest.state().end,

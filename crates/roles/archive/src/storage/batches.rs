@@ -35,6 +35,8 @@ const SLOT_BYTES: u64 = 216;
 pub(crate) const HEADERS_MAX: u32 = 2048;
 /// The file that holds the newest contested batch, if there ever was one.
 const CONTESTED: &str = "contested";
+/// The file that holds the last transaction that is known to be published.
+const PUBLISHED: &str = "published";
 const HASHING: &str = "hashing cannot fail";
 
 /// A batch's slot in the file of headers.
@@ -123,6 +125,9 @@ pub(crate) struct Batches {
     open: OpenBatch,
     /// How many bytes of transactions are known to be on the base ledger.
     pub published_bytes: u64,
+    /// The last of them, which this archive may be yet to reach, and the same as it is on the disk.
+    published: Seq,
+    saved_published: Seq,
 }
 
 impl Batches {
@@ -136,6 +141,8 @@ impl Batches {
             count_at: Time::ZERO,
             open: OpenBatch::after(last.as_ref()),
             published_bytes,
+            published: Seq(0),
+            saved_published: Seq(0),
         }
     }
 
@@ -169,6 +176,9 @@ impl Batches {
             let batch = self.open.seal(entry.end.seq, &entry.annex);
             self.drafts.push_back(Draft { batch, log_hash: entry.end.hash, sealed_at: now });
             self.count_at = Time::ZERO;
+        }
+        if entry.end.seq <= self.published {
+            self.published_bytes = self.open.total_bytes;
         }
     }
 
@@ -229,7 +239,7 @@ impl Batches {
         save(files, &finished)
     }
 
-    /// Finishes the drafts whose headers were saved before a restart, and recalls what was contested.
+    /// Finishes the drafts whose headers were saved before a restart, and recalls what was contested and what was published.
     pub fn recover(&mut self, files: &mut Files) -> io::Result<()> {
         self.saved_contested = files.load(CONTESTED)?.unwrap_or_default();
         self.votes.contested = self.saved_contested;
@@ -237,6 +247,13 @@ impl Batches {
             && let Some(batch) = records::decode::<Batch>(files.intact(slots(number, 1), u64::MAX)?).next()
         {
             self.finish_as(&batch.header, "its file of headers")?;
+        }
+        self.saved_published = files.load(PUBLISHED)?.unwrap_or_default();
+        // Damage to the headers is found while the archive runs.
+        if self.saved_published > Seq(0)
+            && let Err(ReadError::Fatal(error)) = self.publish(files, self.saved_published)
+        {
+            return Err(error);
         }
         files.sync(ArchiveFile::Headers)
     }
@@ -292,7 +309,18 @@ impl Batches {
             Some(batch) => Some(batch),
             None => self.containing(files, published)?,
         };
-        self.published_bytes = batch.map_or(0, |batch| batch.total_bytes);
+        (self.published, self.published_bytes) = (published, batch.map_or(0, |batch| batch.total_bytes));
+        if published > self.open.before.1 {
+            self.published_bytes = self.open.total_bytes;
+        }
+        Ok(())
+    }
+
+    /// Keeps the backlog known through a restart while the base ledger is away.
+    pub fn save_published(&mut self, files: &mut Files) -> io::Result<()> {
+        if std::mem::replace(&mut self.saved_published, self.published) != self.published {
+            files.save(PUBLISHED, &self.published)?;
+        }
         Ok(())
     }
 }

@@ -177,6 +177,36 @@ fn the_backlog_and_the_release_follow_the_ledger() {
 }
 
 #[test]
+fn archives_that_restart_count_nothing_as_backlog_that_is_published() {
+    let mut rig = Rig::new(7, 600, Settings::small());
+    rig.play_out();
+    rig.world.kill(archive(0));
+    let settlement = SettlementProgress { certified: rig.script.headers[30].last, ..Default::default() };
+    rig.post(&settlement);
+    let backlog = rig.metric(1, "backlog_bytes");
+    rig.start(archive(0));
+    rig.world.run_for(Duration::from_secs(1));
+    assert_eq!(rig.metric(0, "backlog_bytes"), backlog, "its peers know");
+
+    rig.post(&settlement);
+    (0..3).for_each(|index| rig.start(archive(index)));
+    rig.world.run_for(Duration::from_secs(6));
+    assert_eq!(rig.metric(0, "backlog_bytes"), backlog, "its disk knows");
+}
+
+#[test]
+fn an_archive_that_catches_up_counts_nothing_as_backlog_that_is_published() {
+    let mut rig = Rig::new(7, 600, Settings::small());
+    rig.play(100);
+    rig.post(&SettlementProgress {
+        certified: rig.script.headers.last().unwrap().last,
+        ..Default::default()
+    });
+    rig.play_out();
+    assert_eq!(rig.metric(0, "backlog_bytes"), 0);
+}
+
+#[test]
 fn history_is_pruned_only_when_every_limit_allows() {
     let lenient = Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..Settings::small() };
     let pruned = |settings, released| {

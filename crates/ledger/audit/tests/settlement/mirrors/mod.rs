@@ -12,12 +12,13 @@ use keelhaul_ledger_format::Watermarks;
 use keelhaul_mirror::{BodyFile, Mirror, read_body_file};
 use keelhaul_protocol::{
     Formats, Role,
+    archive::{ArchiveMessage, ArchiveStatus, BackupEnd},
     keys::Epoch,
     ledger::Rewrite,
     mirror::{MirrorMessage, Publish},
     settlement::{BatchNumber, Header},
 };
-use keelhaul_sim_world::NetworkConditions;
+use keelhaul_sim_world::{Delivery, NetworkConditions};
 use rand::Rng;
 
 use crate::{
@@ -209,4 +210,39 @@ fn with_never_a_venue_from_0_4_publishes_only_its_old_batches() {
     let mut venue = Venue::with_formats(1, history, 3, Publish::Never, Formats::V0_4);
     venue.assert_settles("across the switch");
     assert_eq!(venue.included().certified.unwrap().after.batch.0, 2);
+}
+
+/// Has the other archives' messages come later than the first one's, and drops those that it gets from this role.
+fn bring_first_archive_nearest(venue: &mut Venue, unheard: Option<Role>) {
+    let nearest = node(Role::Archive, 0);
+    venue.stage.world.set_filter(move |from, to, _| match from.role {
+        role if Some(role) == unheard && to == nearest => Delivery::Drop,
+        Role::Archive if from != nearest => Delivery::Delay(Duration::from_millis(100)),
+        _ => Delivery::Pass,
+    });
+}
+
+#[test]
+fn the_nearest_archive_does_not_take_every_slot_while_it_reaches_no_mirror() {
+    let mut venue = Venue::new(1, small_history(1), 3, Publish::Never);
+    bring_first_archive_nearest(&mut venue, Some(Role::Mirror));
+    venue.run_for(SLOT * 3);
+    assert!(venue.included().published.batch.0 > 0);
+}
+
+#[test]
+fn the_nearest_archive_does_not_take_every_slot_while_it_has_no_new_headers() {
+    let history = History::new(bulky_traffic(60_000), [50_000].into_iter().chain(repeat(500)));
+    let mut venue = Venue::new(1, history.with_annexes_from(1), 0, Publish::Always);
+    venue.stage.start_archive_stuck_at(0, 1);
+    bring_first_archive_nearest(&mut venue, None);
+    for _ in 0..36 {
+        let headers = BatchNumber(venue.stage.shared.borrow().sealed as u64);
+        let status =
+            ArchiveStatus { backup: Some(BackupEnd { headers, ..Default::default() }), ..Default::default() };
+        let [from, to] = [1, 0].map(|index| node(Role::Archive, index));
+        venue.stage.world.send(from, to, ArchiveMessage::Status(status.into()).into());
+        venue.run_for(SLOT / 12);
+    }
+    assert!(venue.included().anchored.batch.0 > 1);
 }

@@ -37,6 +37,7 @@ pub struct StandIn {
 impl StandIn {
     fn look_up(&self, lookup: &Lookup) -> LookupResult {
         let Shared { sealed, ref settled, .. } = *self.shared.borrow();
+        let sealed = sealed.min(self.history.headers.len());
         match *lookup {
             Lookup::Headers { from, limit } => {
                 let headers = self.history.headers[..sealed].iter().skip(from.0 as usize - 1);
