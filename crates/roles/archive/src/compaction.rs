@@ -114,7 +114,12 @@ impl Compactor {
             || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
         if is_due && first < last {
             let (segments, threads) = (segments().cloned().collect(), merging_threads(storage, files));
-            self.task.start(compact(base.clone(), segments, registry.clone(), threads, files.share()));
+            let checkpoint = compact(base.clone(), segments, registry.clone(), threads, files.share());
+            let (moves, mut files) = (storage.moves.clone(), files.share());
+            self.task.start(async move {
+                moves.save(&mut files)?;
+                checkpoint.await
+            });
         }
     }
 }

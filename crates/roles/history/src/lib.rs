@@ -46,13 +46,14 @@ use keelhaul_protocol::{
     Formats, Hash, Report, Time,
     archive::{Lookup, LookupResult},
     chain::another_history,
-    history::{ExecutedBundle, StatementQuery, moment::MomentQuery},
+    history::{ExecutedBundle, Move, StatementQuery, moment::MomentQuery},
     timing::log_limited,
 };
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
 pub use readers::Asker;
 pub use salvage::{FileRole, Tables};
 pub use stored_bodies::StoredBodies;
+pub use view::page_of_moves;
 
 use crate::{
     annexes::Annexes, append::Ends, checker::TableChecker, index::fingerprint, merger::Merger,
@@ -112,6 +113,13 @@ impl Historian {
     pub fn safely_stored(&self) -> Seq {
         let doubted = self.checker.doubted.range(self.held.start..).next();
         doubted.map_or(self.stored(), |first| self.stored().min(Seq(first.0 - 1)))
+    }
+
+    /// Every move of an account up to a transaction, in no order, once that is stored. It makes no call to the store.
+    pub fn stored_moves(&self, through: Seq) -> Option<Vec<Move>> {
+        let catalog =
+            self.writer.catalog().filter(|it| it.stored() >= through && self.unconfirmed().is_none())?;
+        Some(catalog.carriers.moves().filter(|moved| moved.seq <= through).collect())
     }
 
     /// The last stored transaction and its fingerprint, if that is yet to be confirmed. Whatever the archive has pruned

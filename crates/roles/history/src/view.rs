@@ -18,6 +18,14 @@ use crate::{
     tail::Unstored,
 };
 
+/// The first of some moves, which are in order and end with a transaction, and the transaction up to which those are all.
+pub fn page_of_moves(moves: &[Move], through: Seq) -> (Vec<Move>, Seq) {
+    /// About 1.5 MB.
+    const PAGE_MOVES: usize = 100_000;
+    let (page, rest) = moves.split_at(moves.len().min(PAGE_MOVES));
+    (page.to_vec(), rest.first().map_or(through, |next| Seq(next.seq.0 - 1)))
+}
+
 pub(crate) struct HistoryView {
     pub files: ParquetFiles,
     pub catalog: Catalog,
@@ -51,17 +59,13 @@ impl HistoryView {
 
     /// The first moves of accounts in a span, in order, and the transaction up to which those are all.
     pub fn moves(&self, after: Seq, through: Seq) -> (Vec<Move>, Seq) {
-        /// About 1.5 MB.
-        const PAGE_MOVES: usize = 100_000;
         let unstored = self
             .unstored(|it| it.bundle.last() > after && it.is_administrative())
             .filter_map(|entry| entry.moved());
         let all = self.catalog.carriers.moves().chain(unstored);
         let mut moves = Vec::from_iter(all.filter(|moved| after < moved.seq && moved.seq <= through));
         moves.sort_unstable_by_key(|moved| moved.seq);
-        let end = moves.get(PAGE_MOVES).map_or(through, |next| Seq(next.seq.0 - 1));
-        moves.truncate(PAGE_MOVES);
-        (moves, end)
+        page_of_moves(&moves, through)
     }
 
     /// Up to `limit` transactions from a stored one on, and at least that one.

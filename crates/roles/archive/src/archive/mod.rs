@@ -202,6 +202,12 @@ impl Archive {
                 let anchored = self.settlement.as_ref().map_or(Seq(0), |settled| settled.anchored);
                 self.storage.batches.adopt(&mut self.files, &headers, anchored)?;
             }
+            ArchiveMessage::Lookup { id, lookup: Lookup::Moves { after, through } }
+                if after < self.storage.moves.after =>
+            {
+                let lacking = Lookup::Moves { after, through: through.min(self.storage.moves.after) };
+                self.historian.ask((from, id), lacking, io.now());
+            }
             ArchiveMessage::Lookup { id, lookup } if self.is_for_historian(&lookup) => {
                 self.historian.ask((from, id), lookup, io.now());
             }
@@ -372,9 +378,7 @@ impl Archive {
             Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => {
                 from <= self.storage.floor().seq && !self.historian.lacks(from)
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } | Lookup::Moment { .. } => {
-                true
-            }
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } => true,
             Lookup::Annexes { from, .. } => from <= self.storage.floor().batch,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,
@@ -399,12 +403,27 @@ impl Archive {
         // It stores nothing that a recovery could lose.
         let backed_up = self.backup.confirmed.position.seq;
         let due = self.historian.advance(backed_up, |first| self.storage.range_end(first), io.now());
+        self.complete_moves()?;
         for ((asker, id), result) in self.historian.take_answers() {
             io.send(asker, ArchiveMessage::LookupResult { id, result }.into());
         }
         // What it has just learnt of the store may make it want more, but damage is not read again at once.
         let wants_more = self.historian.wanted().is_some() && (is_fed || self.damaged_file.is_none());
         Ok(if wants_more || has_more_annexes { io.now() } else { due })
+    }
+
+    /// Takes the moves of accounts that it lacks from the store's index, unless a checkpoint is writing their file.
+    fn complete_moves(&mut self) -> io::Result<()> {
+        let moves = &mut self.storage.moves;
+        if moves.after > Seq(0)
+            && !self.compactor.task.is_busy()
+            && !self.disk_watch.is_exhausted()
+            && let Some(earlier) = self.historian.stored_moves(moves.after)
+        {
+            moves.complete(earlier);
+            moves.save(&mut self.files)?;
+        }
+        Ok(())
     }
 
     /// Gives the historian some of the annexes that it wants, and says whether there may be more.

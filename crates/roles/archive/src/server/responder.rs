@@ -226,9 +226,10 @@ impl Responder<'_> {
             Lookup::Transactions { from, limit } => {
                 self.entries(from.max(Seq(1)), limit, from, false)?.map(LookupResult::into_transactions)
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moves { .. } | Lookup::Moment { .. } => {
-                None
+            Lookup::Moves { after, through } => {
+                self.storage.moves.page(after, through).map(|(moves, end)| LookupResult::Moves(moves, end))
             }
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } => None,
         })
     }
 

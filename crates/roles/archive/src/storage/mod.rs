@@ -12,6 +12,7 @@ mod batch_ends;
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
 mod checkpoints;
+mod moves;
 pub(crate) mod pages;
 mod root_votes;
 pub(crate) mod segment;
@@ -39,6 +40,7 @@ use self::{
     batches::Batches,
     checkpoint::Manifest,
     checkpoints::Checkpoints,
+    moves::Moves,
     segment::{HistoryRecord, Segment, Tail, WritesRecord},
 };
 use crate::{
@@ -88,6 +90,7 @@ pub(crate) struct Storage {
     annex_key: AnnexKey,
     pub registry: Registry,
     pub batches: Batches,
+    pub moves: Moves,
     pub checkpoints: Checkpoints,
     /// The finished segments that are not pruned, oldest first and without gaps.
     pub finished: VecDeque<Segment>,
@@ -125,6 +128,7 @@ impl Storage {
             annex_key,
             registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
+            moves: Moves::load(files, manifest.position.seq)?,
             finished,
             writes_floor: floors.writes.min(manifest.position.index),
             is_short: floors.is_short,
@@ -363,7 +367,8 @@ impl Storage {
             (WritesRecord { end, previous: link.previous, sealed, writes }, self.tail.segment.block_bytes());
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
-        self.remember(Recent { change, bundle: entry.executed(), batch_ends: entry.batch_ends() });
+        let bundle = entry.executed().inspect(|bundle| self.moves.take(bundle));
+        self.remember(Recent { change, bundle, batch_ends: entry.batch_ends() });
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
         // A snapshot must follow the last batch that has no annex.

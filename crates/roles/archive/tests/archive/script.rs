@@ -34,6 +34,8 @@ pub struct Script {
     pub roots: Vec<ShardRoots>,
     /// How many streams each bundle opens besides, with the longest names that are allowed.
     new_streams_per_bundle: u64,
+    /// What the transactions do, if they do not set the date.
+    pub operation: Option<fn(u32) -> Operation>,
 }
 
 pub fn stream(number: usize) -> StreamId {
@@ -52,10 +54,13 @@ impl Script {
         extra: Packed<Write>,
         new_streams_per_bundle: u64,
     ) -> Self {
+        Self { new_streams_per_bundle, ..Self::default() }.written(seed, length, extra)
+    }
+
+    pub fn written(self, seed: u64, length: u64, extra: Packed<Write>) -> Self {
         let (mut rng, mut registry) = (ChaCha8Rng::seed_from_u64(seed), Registry::default());
         let (mut state, mut commitment) = (State::genesis(Shard::WHOLE), Commitment::new(Shard::WHOLE));
-        let mut script =
-            Self { positions: vec![Position::default()], new_streams_per_bundle, ..Self::default() };
+        let mut script = Self { positions: vec![Position::default()], ..self };
         let mut bundles = 0;
         for index in (1..=length).map(LogIndex) {
             let command = match rng.random_range(0..20) {
@@ -113,7 +118,9 @@ impl Script {
             let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
                 // After the switch the venue's would end a batch, which only seals do here.
                 by: BrokerId(rng.random::<u16>().max(crate::SWITCH_AT.is_some().into())),
-                operation: Operation::SetDate { date: Date(rng.random::<u32>() % Date::MAX.0) },
+                operation: self.operation.unwrap_or(|it| Operation::SetDate { date: Date(it % Date::MAX.0) })(
+                    rng.random(),
+                ),
             });
             Request::Submit { reference, transactions: transactions.collect(), recall: None }
         });

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{AccountId, BrokerId, Detail, Operation, Seq};
+use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     archive::{Lookup, LookupResult},
+    history::Move,
     log::Reference,
     settlement::SettlementProgress,
 };
@@ -13,7 +15,7 @@ use keelhaul_store::Condition;
 
 use crate::{
     rig::{ARCHIVES, Rig, archive},
-    script,
+    script::{self, Script},
 };
 
 fn forgetful_archives() -> Rig {
@@ -72,4 +74,65 @@ fn an_archive_that_was_emptied_answers_from_the_store_for_what_all_have_pruned()
     rig.start(archive(1));
     rig.settle();
     assert_remembers_everything(&mut rig, 1);
+}
+
+/// Forgetful archives, and a log in which each block's first transaction moves an account.
+fn moving_accounts() -> (Rig, Vec<Move>) {
+    const FROM: BrokerId = BrokerId(1);
+    const TO: BrokerId = BrokerId(2);
+    let mut script = Script::default();
+    script.operation =
+        Some(|it| Operation::SetAccount { account: AccountId(it), broker: Some(TO), class: None });
+    let (mut script, mut moves) = (script.written(8, 600, Default::default()), Vec::new());
+    for (block, before) in
+        script.blocks.iter_mut().zip(&script.positions).filter(|it| !it.0.outcomes.is_empty())
+    {
+        let Operation::SetAccount { account, .. } = script.history[before.seq.0 as usize].0.operation else {
+            unreachable!()
+        };
+        block.particulars.details = [(0, Detail::FormerBroker(FROM))].iter().collect();
+        moves.push(Move { seq: Seq(before.seq.0 + 1), account, from: FROM, to: TO });
+    }
+    let settings = Settings { history_bytes: 0, history_ms: 0, history_batches: 0, ..Settings::small() };
+    (Rig::playing(8, script, settings), moves)
+}
+
+fn assert_knows_moves(rig: &mut Rig, moves: &[Move]) {
+    for (after, through, expected) in
+        [(Seq(0), rig.position().seq, moves), (moves[4].seq, moves[9].seq, &moves[5..10])]
+    {
+        let found = rig.look_up(0, Lookup::Moves { after, through }).expect("it answers");
+        assert_eq!(found.unwrap_moves(), (expected.to_vec(), through));
+    }
+}
+
+#[test]
+fn the_moves_of_accounts_are_known_without_the_store_after_pruning_and_a_restart() {
+    let (mut rig, moves) = moving_accounts();
+    rig.play(400);
+    store_and_prune(&mut rig);
+    assert!(rig.metric(0, "pruned_seq") > 0);
+    rig.store.set_condition(Condition::Away);
+    rig.play_out();
+    rig.start(archive(0));
+    rig.settle();
+    assert_knows_moves(&mut rig, &moves);
+}
+
+#[test]
+fn an_archive_without_its_file_of_moves_needs_the_store_only_once() {
+    let (mut rig, moves) = moving_accounts();
+    rig.play_out();
+    store_and_prune(&mut rig);
+    rig.disks[0].remove("moves").unwrap();
+    rig.store.set_condition(Condition::Away);
+    rig.start(archive(0));
+    rig.settle();
+    assert!(rig.look_up(0, Lookup::Moves { after: Seq(0), through: moves[9].seq }).is_none());
+    for condition in [Condition::Healthy, Condition::Away] {
+        rig.store.set_condition(condition);
+        rig.start(archive(0));
+        rig.world.run_for(Duration::from_secs(5));
+        assert_knows_moves(&mut rig, &moves);
+    }
 }
