@@ -88,10 +88,10 @@ groups:
         annotations: { summary: "The base ledger holds other bytes than the venue makes, so only headers are posted." }
 
       - alert: KeelhaulSettlementStalled
-        expr: max(delta(keelhaul_final_height[5m])) == 0 and max(keelhaul_backlog_bytes) > 0
+        expr: max(delta(keelhaul_final_height[5m])) == 0 and max(keelhaul_backlog_bytes) > 0 or max(keelhaul_anchoring_stalled) > 0 or max(keelhaul_finality_stalled) > 0
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "Transactions wait for the base ledger, and no entry has become final for five minutes." }
+        annotations: { summary: "Transactions wait for the base ledger, and settlement has stood still for minutes." }
 
       - alert: KeelhaulBacklogFilling
         expr: max(keelhaul_backlog_bytes) / min(keelhaul_backlog_budget_bytes) > 0.75

@@ -165,7 +165,20 @@ tests:
         alertname: KeelhaulSettlementStalled
         exp_alerts:
           - exp_labels: { severity: page }
-            exp_annotations: { summary: "Transactions wait for the base ledger, and no entry has become final for five minutes." }
+            exp_annotations: { summary: "Transactions wait for the base ledger, and settlement has stood still for minutes." }
+
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_anchoring_stalled{node="archive-0"}', values: 1x20 0x60 }
+      - { series: 'keelhaul_finality_stalled{node="poster-0"}', values: 0x40 1x40 }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: KeelhaulSettlementStalled
+        exp_alerts: &stalled
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Transactions wait for the base ledger, and settlement has stood still for minutes." }
+      - { eval_time: 8m, alertname: KeelhaulSettlementStalled, exp_alerts: [] }
+      - { eval_time: 13m, alertname: KeelhaulSettlementStalled, exp_alerts: *stalled }
 
   - interval: 15s
     input_series:

@@ -9,6 +9,7 @@ mod idle_backoff;
 mod log_limiter;
 mod moving_average;
 mod periodic;
+mod stall;
 mod timeouts;
 
 pub use backoff::Backoff;
@@ -17,6 +18,7 @@ pub use idle_backoff::IdleBackoff;
 pub use log_limiter::LogLimiter;
 pub use moving_average::MovingAverage;
 pub use periodic::Periodic;
+pub use stall::Stall;
 pub use timeouts::*;
 
 /// The time since a node started. It decides when to try again, and never what is true.

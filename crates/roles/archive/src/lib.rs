@@ -12,6 +12,7 @@
 //! | `compaction` | makes the next checkpoint |
 //! | `retention` | says what may be pruned, here and in the log |
 //! | `scrub` | finds damage |
+//! | `stages` | notices when backing up, anchoring or storing stands still |
 //! | `backup` | keeps in the object store all that a recovery needs, and refills the disk from there |
 //! | `salvage` | reads what is left of the backup and of old disks, for `keelhaul recover` |
 //!
@@ -37,6 +38,7 @@ mod scrub;
 mod server;
 mod settings;
 mod site_watch;
+mod stages;
 mod storage;
 
 pub use keelhaul_history::annex_key;

@@ -292,7 +292,7 @@ impl Historian {
         assert!(self.writer.catalog().is_some() || self.tail.size_bytes() == 0, "the tail follows the store");
     }
 
-    /// Adds its metrics to a node's. A store that fails does not make the node unready, as that will pass.
+    /// Adds its metrics to a node's. One failure of the store does not make the node unready, as that may pass.
     pub fn report(&self, report: Report) -> Report {
         let runs = self.writer.catalog().map_or(0, |catalog| catalog.runs.len());
         report

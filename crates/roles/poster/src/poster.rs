@@ -1,12 +1,13 @@
 //! The role that carries the archives' entries to the base ledger, and the referee's order to halt back from it.
 
+use keelhaul_ledger_format::{BatchEnd, Cursor};
 use keelhaul_protocol::{
     Fatal, Formats, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::ArchiveMessage,
     ledger::{Append, LedgerMessage, Reply, Request},
     log::LogMessage,
     results::ResultMessage,
-    timing::{CatchUp, Periodic},
+    timing::{CatchUp, Periodic, Stall},
 };
 
 use crate::{
@@ -31,6 +32,8 @@ pub struct Poster {
     /// Whether the ledger answers, and a composer has compressed as much as is posted.
     catch_up: CatchUp<u64>,
     archive_contact: CatchUp<()>,
+    /// A large body takes many slots to become final, so its bytes count as progress too.
+    finality: Stall<(BatchEnd, Cursor)>,
     appends: u64,
     appends_rejected: u64,
 }
@@ -51,6 +54,7 @@ impl Poster {
             is_halt_in_log: false,
             catch_up: CatchUp::default(),
             archive_contact: CatchUp::default(),
+            finality: Stall::new(topology.slot),
             appends: 0,
             appends_rejected: 0,
         }
@@ -109,6 +113,11 @@ impl Node for Poster {
         let status = self.composer.as_ref().map(|composer| composer.status);
         self.catch_up.review(now, |&posted| status.is_none_or(|status| status.ready >= posted));
         self.archive_contact.review(now, |()| true);
+        if let Some(view) = &self.observer.watcher.view {
+            let (done, anchored) =
+                (view.standing.finalized.watermarks, view.standing.included.watermarks.anchored);
+            self.finality.review((done.published, done.cursor), done.published.seq < anchored.seq, now);
+        }
         if self.halt_timer.due(now) && !self.is_halt_in_log {
             // Only the leader takes a proposal, and it may be lost, so it is repeated until it shows in the log.
             for &order in &self.observer.watcher.halt_orders {
@@ -147,6 +156,9 @@ impl Node for Poster {
                 "it is compressing again what is already posted",
             )
             .not_ready_if(!self.catch_up.is_current(), "the base ledger does not answer it")
+            .not_ready_if(self.finality.is_stalled() && watcher.upheld.is_some(), "`final` stands still, as the venue is halted")
+            .not_ready_if(self.finality.is_stalled(), "`final` stands still, as no body or certificate reaches the base ledger: look at the archives and any mirrors")
+            .gauge("finality_stalled", "Whether `final` stands still while transactions wait.", self.finality.is_stalled())
             .counter("appends_total", "Entries that the base ledger accepted.", self.appends)
             .counter("appends_rejected_total", "Offers that the base ledger rejected.", self.appends_rejected)
             .gauge(

@@ -310,7 +310,7 @@ impl<N: Node> Node for Signing<N> {
         self.archive.reconfigure(topology);
     }
 
-    /// An outage of the ledger must not make an archive unhealthy, so the signer adds only metrics.
+    /// The archive itself says when anchoring has stalled, so the signer adds only metrics.
     fn report(&self) -> Report {
         let parts = self.parts.as_ref();
         let (skipped_count, status) = parts

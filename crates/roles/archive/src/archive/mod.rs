@@ -32,6 +32,7 @@ use crate::{
     server::{DeltaCache, Responder, Server},
     settings::Settings,
     site_watch::SiteWatch,
+    stages::Stages,
     storage::Storage,
 };
 
@@ -70,6 +71,7 @@ pub struct Archive {
     /// The last that one has said to be committed.
     log_head: Option<LogIndex>,
     historian: Historian,
+    stages: Stages,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
     /// When it had its first turn, and how long ago that was at its last.
@@ -120,6 +122,7 @@ impl Archive {
             log_pruned: None,
             log_head: None,
             historian: Historian::new(store, id.index, topology.slot),
+            stages: Stages::new(topology.slot),
             settlement: None,
             started_at: None,
             age: Duration::ZERO,
@@ -509,6 +512,8 @@ impl Node for Archive {
             self.keep_history(io)?,
             self.back_up(now, io)?,
         ];
+        let anchored = self.settlement.as_ref().map(|settled| settled.anchored);
+        self.stages.review(&self.status(), self.storage.batches.rooted_seq(), anchored, now);
         Ok(due.into_iter().fold(Time::MAX, Time::min))
     }
 
@@ -534,7 +539,8 @@ impl Node for Archive {
         let (is_current, batches) = (self.catch_up.is_current(), &self.storage.batches);
         let history_bytes: u64 = self.storage.segments().map(|segment| segment.history().end).sum();
         let damaged_file = self.damaged_file.as_deref().unwrap_or_default();
-        self.backup
+        let report = self
+            .backup
             .report(self.historian.report(self.disk_watch.report(Report::healthy())))
             .not_ready_if(self.refill.is_busy(), "it is refilling from the store")
             .not_ready_if(
@@ -589,6 +595,7 @@ impl Node for Archive {
                 "refills_total",
                 "Times that this archive was refilled from the store.",
                 self.refill_count,
-            )
+            );
+        self.stages.report(report)
     }
 }

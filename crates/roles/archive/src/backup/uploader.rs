@@ -212,7 +212,7 @@ impl Uploader {
         })
     }
 
-    /// A store that is away does not make the archive unready, as all else goes on. The wrong store does.
+    /// A store that is away makes the archive unready only once the backup has stalled. The wrong store does so at once.
     pub fn report(&self, report: Report) -> Report {
         report
             .not_ready_if(

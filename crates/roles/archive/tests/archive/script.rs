@@ -36,6 +36,8 @@ pub struct Script {
     new_streams_per_bundle: u64,
     /// What the transactions do, if they do not set the date.
     pub operation: Option<fn(u32) -> Operation>,
+    /// Whether the entry before the last ends a range, so that all can be stored.
+    pub ends_range: bool,
 }
 
 pub fn stream(number: usize) -> StreamId {
@@ -65,6 +67,7 @@ impl Script {
         for index in (1..=length).map(LogIndex) {
             let command = match rng.random_range(0..20) {
                 _ if index.0 == length => Command::Seal,
+                _ if index.0 + 1 == length && script.ends_range => Command::EndRange,
                 _ if Some(index.0) == crate::SWITCH_AT => Command::SwitchFormats,
                 0 | 1 => Command::Seal,
                 2 => Command::Nothing,

@@ -81,6 +81,7 @@ fn moving_accounts() -> (Rig, Vec<Move>) {
     const FROM: BrokerId = BrokerId(1);
     const TO: BrokerId = BrokerId(2);
     let mut script = Script::default();
+    script.ends_range = true;
     script.operation =
         Some(|it| Operation::SetAccount { account: AccountId(it), broker: Some(TO), class: None });
     let (mut script, mut moves) = (script.written(8, 600, Default::default()), Vec::new());
@@ -135,4 +136,25 @@ fn an_archive_without_its_file_of_moves_needs_the_store_only_once() {
         rig.world.run_for(Duration::from_secs(5));
         assert_knows_moves(&mut rig, &moves);
     }
+}
+
+#[test]
+fn an_archive_is_unhealthy_while_a_stage_stands_still_with_work_waiting() {
+    let (mut rig, _) = moving_accounts();
+    let reason_after = |rig: &mut Rig, seconds| {
+        rig.world.run_for(Duration::from_secs(seconds));
+        rig.world.report(archive(0)).unwrap().not_ready.unwrap_or_default()
+    };
+    rig.store.set_condition(Condition::Full);
+    assert_eq!(reason_after(&mut rig, 130), "", "no work waits");
+    rig.play(598);
+    rig.post(&SettlementProgress::default());
+    assert_eq!(reason_after(&mut rig, 60), "");
+    assert!(reason_after(&mut rig, 70).starts_with("`backed_up`"));
+    rig.store.set_condition(Condition::Healthy);
+    assert!(reason_after(&mut rig, 60).starts_with("`anchored`"));
+    rig.post(&SettlementProgress { anchored: rig.position().seq, ..SettlementProgress::default() });
+    assert!(reason_after(&mut rig, 130).starts_with("`stored`"));
+    rig.play(2);
+    assert_eq!(reason_after(&mut rig, 130), "");
 }

@@ -246,3 +246,15 @@ fn the_nearest_archive_does_not_take_every_slot_while_it_has_no_new_headers() {
     }
     assert!(venue.included().anchored.batch.0 > 1);
 }
+
+#[test]
+fn a_poster_is_unhealthy_while_too_few_mirrors_keep_anchored_batches_from_becoming_final() {
+    let mut venue = Venue::new(1, small_history(1), 3, Publish::Never);
+    let reason = |venue: &Venue| venue.stage.world.report(node(Role::Poster, 0)).unwrap().not_ready;
+    (0..2).for_each(|index| venue.kill_mirror(index));
+    venue.run_for(SLOT * 15);
+    assert!(reason(&venue).unwrap().starts_with("`final`"));
+    venue.start_mirror(0);
+    venue.run_for(SLOT * 20);
+    assert_eq!(reason(&venue), None);
+}
