@@ -27,3 +27,6 @@ refuses such a frame and closes the link.
 | executor | traces, findings | a resolver runs the rule itself if a trace is lost; findings come in pages |
 | clerk | requests, surveys | 6 MiB; 16,384 assets |
 | mirror | bodies | pages of 4 MiB |
+
+That reading found one more gap. A change of keys counted as 0 bytes, so some thousands of uncommitted ones, as when brokers renew during a stall of the log, made one proposal that no sequencer would decode.
+They now count, as `a_change_of_keys_counts_towards_the_size_of_a_proposal` checks. It was not shown on a real cluster.

@@ -109,7 +109,8 @@ impl Task {
         match self {
             Self::Submit { submission, .. } => submission.transactions.bytes().len() + 128,
             Self::FileRun(..) => 256,
-            _ => 0,
+            Self::SetKey(change, _) => 128 + size_of_val(&change.initial_venue_keys[..]),
+            Self::Barrier(_) | Self::Expiry(_) => 0,
         }
     }
 
@@ -131,4 +132,13 @@ impl Task {
             Self::Barrier(_) | Self::Expiry(_) => None,
         }
     }
+}
+
+#[test]
+fn a_change_of_keys_counts_towards_the_size_of_a_proposal() {
+    let change =
+        KeyChange { key: [1; 32], grant: None, author: [2; 32], initial_venue_keys: vec![[3; 32]; 2] };
+    let task = Task::SetKey(change, KeyProof::CLERK);
+    let encoded = keelhaul_clearing::Packed::<(Request, KeyProof)>::from_iter(task.request());
+    assert!(task.bytes() >= encoded.bytes().len());
 }
