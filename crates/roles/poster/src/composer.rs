@@ -88,11 +88,11 @@ impl Composer {
             first_formats: topology.formats,
             certifier: if formats.is_old() { Certifier::default() } else { Certifier::new(id, topology) },
             headers: HeaderFeed::new(id, topology),
-            anchorable_elsewhere: BatchNumber(0),
             bodies: BodyFeed::new(id, topology, formats, compression),
             offered: Default::default(),
             compared: Cursor::default(),
             status: StreamStatus::default(),
+            anchorable_elsewhere: BatchNumber(0),
         }
     }
 

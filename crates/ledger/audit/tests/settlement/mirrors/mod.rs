@@ -234,7 +234,11 @@ fn the_nearest_archive_does_not_take_every_slot_while_it_reaches_no_mirror() {
 fn the_nearest_archive_does_not_take_every_slot_while_it_has_no_new_headers() {
     let history = History::new(bulky_traffic(60_000), [50_000].into_iter().chain(repeat(500)));
     let mut venue = Venue::new(1, history.with_annexes_from(1), 0, Publish::Always);
-    venue.stage.start_archive_stuck_at(0, 1);
+    // It can anchor only one batch, as if it had then lost its way to the store.
+    let whole = venue.stage.history.clone();
+    Rc::make_mut(&mut venue.stage.history).headers.truncate(1);
+    venue.stage.start_archive(0);
+    venue.stage.history = whole;
     bring_first_archive_nearest(&mut venue, None);
     for _ in 0..36 {
         let headers = BatchNumber(venue.stage.shared.borrow().sealed as u64);

@@ -74,14 +74,6 @@ impl Stage {
         self.start_archive_with(index, archives_key());
     }
 
-    /// Starts one that can anchor only so many batches, as if it had then lost its way to the store.
-    pub fn start_archive_stuck_at(&mut self, index: u16, batches: usize) {
-        let whole = self.history.clone();
-        Rc::make_mut(&mut self.history).headers.truncate(batches);
-        self.start_archive(index);
-        self.history = whole;
-    }
-
     pub fn start_archive_with(&mut self, index: u16, key: SigningKey) {
         let id = node(Role::Archive, index);
         let archive = StandIn { shared: self.shared.clone(), history: self.history.clone() };
