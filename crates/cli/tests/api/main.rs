@@ -28,6 +28,7 @@ mod stopping;
 mod strikes;
 mod submit;
 mod submit_each;
+mod worst_inputs;
 
 use std::{
     path::Path,

@@ -33,7 +33,7 @@ pub async fn deaf_client(caller: &Caller) -> KeelhaulClient<Channel> {
     KeelhaulClient::new(endpoint.connect().await.unwrap())
 }
 
-fn peak_mib(venue: &Venue) -> u64 {
+pub fn peak_mib(venue: &Venue) -> u64 {
     let gateway = venue.manifest.nodes.iter().find(|node| node.name == "gateway-0").unwrap();
     let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.pid.unwrap())).unwrap();
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();

@@ -11,13 +11,15 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 
-use crate::{Submission, Submissions, SubmitEachRequest, SubmitRequest, Transaction};
+use crate::{AppliedFilesRequest, Submission, Submissions, SubmitEachRequest, SubmitRequest, Transaction};
 
 /// The largest request has for each transaction a group and its 16 members. This leaves a little over.
 const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
 /// The numbers of the fields that lead from `Submissions` to the members of a group or a `settle`: `submissions`,
 /// `request`, `txs`, `atomic` or `settle`, and `txs` or `items`.
 const NESTING: [&[u32]; 5] = [&[1], &[3], &[3], &[7, 29], &[1]];
+/// In a request that submits nothing, a byte can be a number of four, in a list that has doubled, and again in a copy.
+const LIST_FACTOR: usize = 12;
 
 /// Decodes a request. Its parts can take a hundred times what they did on the wire, so `make_room` is asked first.
 pub fn decode<In: Message + Default + 'static>(
@@ -30,11 +32,14 @@ pub fn decode<In: Message + Default + 'static>(
         kind if kind == TypeId::of::<SubmitEachRequest>() => &[&[1], NESTING[2], NESTING[3], NESTING[4]],
         _ => &[],
     };
+    let list_bytes = if nesting.is_empty() { bytes.len() * LIST_FACTOR } else { 0 };
+    let nesting =
+        if TypeId::of::<In>() == TypeId::of::<AppliedFilesRequest>() { &[&[2][..]] } else { nesting };
     let count = parts(&bytes, nesting).map_err(|error| Code::Malformed.because(error))?;
     if count > PARTS_MAX {
-        return Err(Code::TooLarge.because("this message holds too many transactions"));
+        return Err(Code::TooLarge.because("this message holds too many transactions or other items"));
     }
-    make_room(count * size_of::<Submission>().max(size_of::<Transaction>()))?;
+    make_room(list_bytes + count * size_of::<Submission>().max(size_of::<Transaction>()))?;
     In::decode(bytes).map_err(|error| Code::Malformed.because(error))
 }
 

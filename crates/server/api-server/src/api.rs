@@ -40,7 +40,7 @@ use crate::{
     deadline::Deadline,
     error_response::ErrorResponse,
     follower, grpc, grpc_health,
-    handlers::submit::Submitted,
+    handlers::submit::{Acknowledgement, Submitted, encode_results, item_count},
     http::{
         self,
         downloads::{Downloads, is_download},
@@ -252,6 +252,17 @@ enum Progress {
     Submitted(Submitted, Arc<Caller>),
 }
 
+async fn acknowledge(acknowledgement: Acknowledgement, caller: Arc<Caller>) -> (Response, Unsent) {
+    encode_results(item_count(&acknowledgement.0), move || {
+        let response = match caller.form {
+            Form::Typed => grpc::respond_once(grpc::encode(&acknowledgement.0), &caller.memory),
+            _ => http::submit::acknowledge(acknowledgement),
+        };
+        hand_over(response, caller)
+    })
+    .await
+}
+
 /// An answer, which counts against its caller until it has left.
 fn hand_over(response: Response, caller: Arc<Caller>) -> (Response, Unsent) {
     caller.memory.cover(response.body().size_hint().lower() as usize);
@@ -289,14 +300,10 @@ impl Routes for Api {
                 Progress::Answered(answer) => return answer,
                 Progress::Submitted(submitted, caller) => (submitted, caller),
             };
-            let response = match submitted.answer().await {
-                Ok((reply, _)) if caller.form == Form::Typed => {
-                    grpc::respond_once(grpc::encode(&reply), &caller.memory)
-                }
-                Ok(acknowledgement) => http::submit::acknowledge(acknowledgement),
-                Err(failure) => return refuse(failure, caller.form),
-            };
-            hand_over(response, caller)
+            match submitted.answer().await {
+                Ok(acknowledgement) => acknowledge(acknowledgement, caller).await,
+                Err(failure) => refuse(failure, caller.form),
+            }
         };
         answer.map(move |(mut response, unsent)| {
             if must_announce {

@@ -10,6 +10,8 @@ use tokio::time::timeout;
 
 use crate::memory::Reservation;
 
+/// A body up to this size is parsed in about a millisecond, and so on the spot.
+pub const QUICK_BYTES_MAX: usize = 256 << 10;
 /// A client that is still sending would miss an early answer, so its body is read away for this long.
 const DISCARD_TIME_MAX: Duration = Duration::from_secs(2);
 

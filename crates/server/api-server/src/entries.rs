@@ -4,6 +4,7 @@
 //! only an [`Excerpt`]. The venue sees everything.
 
 mod excerpt;
+mod lazy;
 
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Detail, Operation, Seq, SettledLeg, Status, json};
@@ -14,6 +15,7 @@ use keelhaul_protocol::{
 use rustc_hash::FxHashMap;
 
 use self::excerpt::{Excerpt, Reader};
+pub use self::lazy::LazyEntries;
 use crate::{
     caller::Form,
     directory::{Carriers, Known, for_each_range},
@@ -21,6 +23,9 @@ use crate::{
 
 /// An archive is asked for this many at a time, which take a few milliseconds to sort out.
 pub const STRETCH_ENTRIES_MAX: u64 = 8_192;
+/// So many entries are shown in about a millisecond, and so many of their accounts looked up. One `issue` may have 1,000.
+const QUICK_ENTRIES_MAX: usize = 1_000;
+pub const QUICK_PARTIES_MAX: usize = 20_000;
 
 /// Consecutive entries, sorted out by who may see them.
 #[derive(Default)]
@@ -35,6 +40,8 @@ pub struct Stretch {
     /// The places of each `set_price` that is `ok`. Every key may read marks, but a feed has them only if it asks.
     marks: Vec<u32>,
     carriers: Carriers,
+    /// How many accounts its entries name or touch, with repeats.
+    party_count: usize,
 }
 
 /// The entries of these bundles from one on.
@@ -43,35 +50,51 @@ pub fn entries_from(bundles: &[ExecutedBundle], from: Seq) -> impl Iterator<Item
 }
 
 impl Stretch {
-    /// Sorts out the entries from `first` on. All that they need must be `known`.
-    pub fn new(entries: Vec<Entry<'_>>, first: Seq, carriers: Carriers, known: &Known) -> Self {
-        let mut stretch = Self { first, entries: Vec::with_capacity(entries.len()), ..Self::default() };
-        for (place, entry) in (0..).zip(entries) {
-            assert_eq!(entry.seq, stretch.end(), "an archive gives consecutive entries");
-            let mut admit = |broker| {
-                if broker != BrokerId::VENUE {
-                    let places: &mut Vec<_> = stretch.visible.entry(broker).or_default();
-                    if places.last() != Some(&place) {
-                        places.push(place);
-                    }
+    /// One that is yet to get so many entries, from `first` on.
+    pub fn new(first: Seq, count: usize, carriers: Carriers) -> Self {
+        Self { first, entries: Vec::with_capacity(count), carriers, ..Self::default() }
+    }
+
+    /// Sorts out its next entries for about a millisecond, and says whether there may be more. All that they need must be `known`.
+    pub fn add_some<'a>(&mut self, mut entries: impl Iterator<Item = Entry<'a>>, known: &Known) -> bool {
+        let enough = self.party_count + QUICK_PARTIES_MAX;
+        entries.any(|entry| {
+            self.add(entry, known);
+            self.party_count > enough
+        })
+    }
+
+    fn add(&mut self, entry: Entry<'_>, known: &Known) {
+        let place = self.entries.len() as u32;
+        assert_eq!(entry.seq, self.end(), "an archive gives consecutive entries");
+        let mut admit = |broker| {
+            if broker != BrokerId::VENUE {
+                let places: &mut Vec<_> = self.visible.entry(broker).or_default();
+                if places.last() != Some(&place) {
+                    places.push(place);
                 }
-            };
-            admit(entry.transaction.by);
-            entry.moved().into_iter().for_each(|moved| admit(moved.from));
-            for_each_range(&entry, known, |(first, count)| {
-                first
-                    .range(count)
-                    .filter_map(|account| carriers.broker(account, &entry, known))
-                    .for_each(&mut admit)
-            });
-            stretch.public.extend((entry.audience() == Audience::Everyone).then_some(place));
-            let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
-            stretch.marks.extend((is_mark && entry.outcome.status == Status::Ok).then_some(place));
-            let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
-            let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
-            stretch.entries.push((entry, reference.as_ref().map(Reference::owned)));
-        }
-        Self { carriers, ..stretch }
+            }
+        };
+        admit(entry.transaction.by);
+        entry.moved().into_iter().for_each(|moved| admit(moved.from));
+        for_each_range(&entry, known, |(first, count)| {
+            self.party_count += count as usize;
+            first
+                .range(count)
+                .filter_map(|account| self.carriers.broker(account, &entry, known))
+                .for_each(&mut admit)
+        });
+        self.public.extend((entry.audience() == Audience::Everyone).then_some(place));
+        let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
+        self.marks.extend((is_mark && entry.outcome.status == Status::Ok).then_some(place));
+        let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
+        let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
+        self.entries.push((entry, reference.as_ref().map(Reference::owned)));
+    }
+
+    /// Whether all of it can be shown on a thread that serves everybody.
+    pub fn is_quick_to_show(&self) -> bool {
+        self.entries.len() <= QUICK_ENTRIES_MAX && self.party_count <= QUICK_PARTIES_MAX
     }
 
     pub fn len(&self) -> u64 {
@@ -192,6 +215,12 @@ fn encode(seq: Seq, Excerpt { transaction, outcome, reason, .. }: &Excerpt, form
     shown.tx = String::from_utf8(text).expect("JSON is text");
     shown.transaction = (form == Form::Typed).then(|| typed::transaction(transaction));
     shown
+}
+
+/// How many items of an answer take as long to encode as these entries.
+pub fn item_count(entries: &[rpc::LogEntry]) -> usize {
+    const BYTES_PER_ITEM: usize = 1 << 10;
+    entries.iter().map(|entry| size_bytes(entry).div_ceil(BYTES_PER_ITEM)).sum()
 }
 
 /// More than an entry takes, in JSON or in gRPC.

@@ -8,6 +8,7 @@ use keelhaul_protocol::{
     history::{Entry, ExecutedBundle},
     results::{READ_RECORDS_MAX, Read},
 };
+use tokio::task::yield_now;
 
 use crate::{
     directory::{Accounts, Carriers},
@@ -42,7 +43,11 @@ pub async fn stretch(service: &Service, from: Seq, count: u64) -> Result<Stretch
 /// Makes a stretch of entries that are at hand, from `first` on.
 pub async fn stretch_of(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Stretch, Failure> {
     let carriers = fill_directory(service, &entries).await?;
-    Ok(Stretch::new(entries, first, carriers, &service.directory().known()))
+    let (mut stretch, mut entries) = (Stretch::new(first, entries.len(), carriers), entries.into_iter());
+    while stretch.add_some(&mut entries, &service.directory().known()) {
+        yield_now().await;
+    }
+    Ok(stretch)
 }
 
 /// Learns the terms of every asset that these entries moved, and the broker of every account that they name or

@@ -19,7 +19,7 @@ use axum::{
     middleware::{Next, from_fn},
     response::Response,
 };
-use bytes::{Buf, BufMut, Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{
     FutureExt, Stream, StreamExt,
     future::{Either, select},
@@ -69,9 +69,9 @@ const SMALL_FRAME_BYTES: f64 = 256.0;
 const FRAME_WEIGHT: f64 = 1.0 / 256.0;
 
 /// Runs the call `Submit`.
-pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
+pub async fn submit(caller: &Arc<Caller>, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
     let bytes = only_message(request.body_mut(), caller).await?;
-    let mut message: rpc::SubmitRequest = rpc::decode(bytes, |bytes| caller.memory.add(bytes))?;
+    let mut message: rpc::SubmitRequest = decode(caller, bytes).await?;
     message.id = handlers::submit::id_of(message.id, request.headers())?;
     drop(request);
     handlers::submit::submit_message(caller, message).await
@@ -89,12 +89,11 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         return Ok(respond_each(answers, caller.clone()));
     }
     let bytes = only_message(&mut body, caller).await?;
-    let make_room = |bytes| memory.add(bytes);
     // Boxing each keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
             async {
-                let request = rpc::decode(bytes, make_room)?;
+                let request = decode(caller, bytes).await?;
                 let handler = || handlers::$module::$handler(caller, Clone::clone(&request));
                 caller.encode(vouched(caller, handler).await?, encode).await
             }
@@ -106,10 +105,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         ($module:ident::$handler:ident) => {
             async {
                 caller
-                    .encode(
-                        handlers::$module::$handler(caller, rpc::decode(bytes, make_room)?).await?,
-                        encode,
-                    )
+                    .encode(handlers::$module::$handler(caller, decode(caller, bytes).await?).await?, encode)
                     .await
             }
             .boxed()
@@ -118,17 +114,21 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     }
     let reply = match method {
         "Feed" => {
-            let batches = handlers::feed::open(caller, rpc::decode(bytes, make_room)?).boxed().await?;
+            let batches = handlers::feed::open(caller, decode(caller, bytes).await?).boxed().await?;
             return Ok(respond_each(batches, caller.clone()));
         }
-        "SubmitEach" => change!(submit_each::submit_message),
+        "SubmitEach" => {
+            let reply =
+                handlers::submit_each::submit_message(caller, decode(caller, bytes).await?).boxed().await?;
+            handlers::submit_each::encode(reply, encode).await
+        }
         "Query" => one!(query::query),
         "GetStream" => one!(reads::stream),
         "GetProof" => one!(reads::proof),
         "GetState" => one!(reads::state),
         "GetLog" => one!(log::log),
         "GetStreamEntry" => one!(log::by_reference),
-        "GetRequest" => one!(log::by_id),
+        "GetRequest" => return request_entries(caller, bytes).boxed().await,
         "GetTransaction" => one!(log::transaction),
         "GetStatement" => one!(books::statement),
         "GetAccount" => one!(books::account),
@@ -148,13 +148,13 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "FindAppliedFiles" => one!(file_runs::find_applied),
         "RecordFileRun" => change!(file_runs::record),
         "AddKey" => {
-            let request = rpc::decode(bytes, make_room)?;
+            let request = decode(caller, bytes).await?;
             encode(&handlers::keys::add_key(caller, &head.headers, request).boxed().await?)
         }
         "RevokeKey" => change!(keys::revoke_key),
         "RenewKey" => {
             let key = bearer(&head.headers).unwrap_or_default();
-            encode(&handlers::keys::renew_key(caller, key, rpc::decode(bytes, make_room)?).boxed().await?)
+            encode(&handlers::keys::renew_key(caller, key, decode(caller, bytes).await?).boxed().await?)
         }
         "ApproveKeys" => change!(keys::approve_keys),
         "ListKeys" => one!(keys::list_keys),
@@ -171,6 +171,25 @@ async fn only_message(body: &mut Incoming, caller: &Caller) -> Result<Bytes, Fai
     }
     bytes.advance(HEAD_BYTES);
     Ok(bytes)
+}
+
+/// A large message is decoded in its broker's turn, away from the threads that serve everybody.
+async fn decode<In: Message + Default + 'static>(caller: &Arc<Caller>, bytes: Bytes) -> Result<In, Failure> {
+    if bytes.len() <= body::QUICK_BYTES_MAX {
+        return rpc::decode(bytes, |bytes| caller.memory.add(bytes));
+    }
+    let owner = caller.clone();
+    Box::pin(caller.quota.compute(move || rpc::decode(bytes, |bytes| owner.memory.add(bytes)))).await
+}
+
+/// Runs the call `GetRequest`. Lists that are encoded one after another read as one, so its message can go in parts.
+async fn request_entries(caller: &Arc<Caller>, bytes: Bytes) -> Result<Response, Failure> {
+    let request: rpc::RequestLookup = decode(caller, bytes).await?;
+    let found = vouched(caller, || handlers::log::by_id(caller, request.clone())).await?;
+    let parts = || found.batches(caller).map(|entries| rpc::RequestEntries { entries });
+    let length = parts().fold(0, async |length, part| length + part.encoded_len()).await;
+    let data = stream::iter([head(length).to_vec()]).chain(parts().map(|part| part.encode_to_vec()));
+    Ok(respond(data.map(|bytes| Frame::data(bytes.into())).chain(stream::iter([success()]))))
 }
 
 /// How many bytes the message takes that these begin with, if they are enough to say.
@@ -289,11 +308,16 @@ impl Messages {
     }
 }
 
+fn head(length: usize) -> [u8; HEAD_BYTES] {
+    let mut head = [0; HEAD_BYTES];
+    head[1..].copy_from_slice(&(length as u32).to_be_bytes());
+    head
+}
+
 pub fn encode(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
-    bytes.put_u8(0);
-    bytes.put_u32(length as u32);
+    bytes.extend(head(length));
     message.encode(&mut bytes).expect("encoding into memory cannot fail");
     bytes.into()
 }

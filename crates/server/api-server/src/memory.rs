@@ -18,7 +18,7 @@ use std::sync::{
 use keelhaul_protocol::api::{Code, Failure};
 
 /// Enough for 0.8 s of half the peak with each transaction in a plain call of its own, and for 8 s in sessions.
-const BUDGET_BYTES: usize = 256 << 20;
+pub const BUDGET_BYTES: usize = 256 << 20;
 const OWN_BYTES: usize = BUDGET_BYTES / 8;
 /// With this, a broker that is alone can borrow all the rest of its budget.
 const POOL_BYTES: usize = (BUDGET_BYTES - OWN_BYTES) * 3 / 2;

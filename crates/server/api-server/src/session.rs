@@ -42,6 +42,8 @@ use crate::{
 const SESSION_BYTES: usize = 2 << 20;
 /// What a submission or a ping takes besides its transactions, be its answer a refusal.
 const ENVELOPE_BYTES: usize = 512;
+/// What the task of a submission that is not plain takes, besides its steps.
+const TASK_BYTES: usize = 1 << 10;
 /// The answers that are ready go in one message, which is closed at this size.
 const ANSWERS_BYTES: usize = 256 << 10;
 /// A few bytes make a submission, so a session also takes a turn after so many of those, which cost about this much.
@@ -241,7 +243,9 @@ impl Session {
                 let (service, deadline) = (self.caller.service.clone(), request.deadline(arrived_at));
                 let mut answering = async move {
                     let submitted = submit::submit(&service, &ticket.memory, request, arrived_at);
-                    let answer = deadline.keep(submitted.and_then(Submitted::answer)).await;
+                    let steps = Box::pin(deadline.keep(submitted.and_then(Submitted::answer)));
+                    let room = ticket.memory.add(TASK_BYTES + size_of_val(&*steps));
+                    let answer = std::future::ready(room).and_then(|()| steps).await;
                     ticket.finish(answer.map(|(reply, _)| Outcome::Made(reply.into())));
                 }
                 .boxed();

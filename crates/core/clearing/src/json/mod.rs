@@ -43,6 +43,11 @@ pub fn parse(json: &[u8], default_by: Option<BrokerId>) -> Result<Transaction, M
 pub struct Draft(Result<(Operation, Option<BrokerId>), Malformed>);
 
 impl Draft {
+    /// Whether it is already certain to be refused.
+    pub fn is_malformed(&self) -> bool {
+        self.0.is_err()
+    }
+
     /// The checked transaction, or what [`parse`] would have refused it for.
     pub fn finish(self, default_by: Option<BrokerId>) -> Result<Transaction, Malformed> {
         let transaction = self.unchecked(default_by)?;

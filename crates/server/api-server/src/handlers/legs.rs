@@ -9,9 +9,13 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     timing::GATEWAY_CALL_TIMEOUT,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    task::yield_now,
+    time::{Instant, timeout_at},
+};
 
 use crate::{
+    entries::QUICK_PARTIES_MAX,
     follower::Follower,
     memory::{ITEM_BYTES, Reservation},
     service::Service,
@@ -40,11 +44,17 @@ impl LegsWanted {
     ) -> Result<rpc::SubmitReply, Failure> {
         let first = reply.results.first().map_or(0, |result| result.seq);
         let add = async {
+            let mut unbroken = 0;
             for result in &mut reply.results {
                 let stretch = self.follower.stretch_with(Seq(result.seq)).await.ok()?;
                 let legs = stretch.legs(Seq(result.seq), self.broker, &self.service.directory().known());
                 memory.add(legs.len() * ITEM_BYTES).ok()?;
+                unbroken += legs.len();
                 result.legs = Some(rpc::Legs { legs });
+                if unbroken > QUICK_PARTIES_MAX {
+                    unbroken = 0;
+                    yield_now().await;
+                }
             }
             Some(())
         };

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     broker_quota::Work,
     caller::{Caller, Form},
-    entries::{self, STRETCH_ENTRIES_MAX},
+    entries::{self, LazyEntries, STRETCH_ENTRIES_MAX},
     fetch,
     service::{Service, stream_id},
     skipper::Skipper,
@@ -87,10 +87,11 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
         }
         let stretch = fetch::stretch(service, from, count).await?;
         skipper.note(&stretch);
-        let (is_quick, service, is_brief) = (count <= LIMIT_DEFAULT, service.clone(), request.brief);
+        let (is_quick, service, is_brief) = (stretch.is_quick_to_show(), service.clone(), request.brief);
         let fill = move || {
-            let known = service.directory().known();
             while !page.is_full {
+                // The threads that serve everybody may be waiting to add to it.
+                let known = service.directory().known();
                 match stretch.next_visible(broker, Seq(page.reply.next)) {
                     Some(seq) if is_brief => page.add(stretch.show_briefly(seq, broker, form, &known)),
                     Some(seq) => page.add(stretch.show(seq, broker, form, &known)),
@@ -104,7 +105,7 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
         };
         page = if is_quick { fill() } else { caller.quota.compute(fill).await }?;
     }
-    caller.count_items(page.reply.entries.len());
+    caller.count_items(entries::item_count(&page.reply.entries));
     Ok(page.reply)
 }
 
@@ -191,31 +192,28 @@ pub async fn by_reference(caller: &Caller, request: rpc::ReferenceRequest) -> Re
     entry(service, caller, seq).await?.ok_or_else(lost)
 }
 
-pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<rpc::RequestEntries, Failure> {
+pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<LazyEntries, Failure> {
     let reference = Reference::Id(caller.broker, request.id.parse()?);
     let min_seq = executed(&caller.service, Seq(0)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
     let not_found = || Code::NotFound.because("no request of this broker with that id has been applied");
     let (mut from, through) = find(service, &reference, min_seq).await?.ok_or_else(not_found)?;
-    let mut shown = Vec::new();
+    let mut found = LazyEntries::default();
     while from <= through {
         // Most requests are short, and an archive's own files give a long one whole.
-        let count = if shown.is_empty() { LIMIT_DEFAULT } else { REQUEST_TRANSACTIONS_MAX as u64 };
+        let count = if found.is_empty() { LIMIT_DEFAULT } else { REQUEST_TRANSACTIONS_MAX as u64 };
         let bundles = fetch::bundles(service, from, count, from).await?;
         let is_own = |entry: &Entry| entry.reference.map(Reference::plain) == Some(reference.borrowed());
         let own: Vec<_> = entries::entries_from(&bundles, from).take_while(is_own).collect();
-        if own.is_empty() && shown.is_empty() {
+        if own.is_empty() && found.is_empty() {
             return Err(lost());
         }
         let stretch = fetch::stretch_of(service, own, from).await?;
-        let known = service.directory().known();
-        shown.extend(
-            (from.0..stretch.end().0).map(|seq| stretch.show(Seq(seq), caller.broker, caller.form, &known)),
-        );
         from = stretch.end();
+        found.push(stretch, &caller.memory)?;
         if bundles.last().is_none_or(|bundle| from <= bundle.last()) {
             break;
         }
     }
-    Ok(rpc::RequestEntries { entries: shown })
+    Ok(found)
 }

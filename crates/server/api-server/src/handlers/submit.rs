@@ -33,6 +33,8 @@ use crate::{
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
 const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
+/// Four times the largest transaction. No more is decoded as one, since a list takes ten times as much in memory.
+const TRANSACTION_BYTES_MAX: usize = 256 << 10;
 
 /// A request whose form and permissions are in order.
 pub struct CheckedRequest {
@@ -251,8 +253,16 @@ fn unreadable(error: impl std::fmt::Display) -> Malformed {
 fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malformed>> {
     std::iter::from_fn(move || {
         (!bytes.is_empty()).then(|| {
-            let (transaction, rest) = postcard::take_from_bytes::<Transaction>(bytes).map_err(unreadable)?;
-            bytes = rest;
+            let window = &bytes[..bytes.len().min(TRANSACTION_BYTES_MAX)];
+            let (transaction, rest) = postcard::take_from_bytes::<Transaction>(window).map_err(|error| {
+                let is_cut = window.len() < bytes.len() && error == postcard::Error::DeserializeUnexpectedEnd;
+                if is_cut {
+                    unreadable("it is longer than any transaction may be")
+                } else {
+                    unreadable(error)
+                }
+            })?;
+            bytes = &bytes[window.len() - rest.len()..];
             Ok(transaction)
         })
     })
@@ -285,6 +295,23 @@ pub fn acknowledge(results: &Results, provenance: &Provenance, packed: bool) -> 
         reason: reasons(*seq, 1).next().map(|(_, reason)| reason),
     });
     SubmitReply { results: results.collect(), timing, replayed, ..SubmitReply::default() }
+}
+
+/// How many results and legs an answer has.
+pub fn item_count(reply: &SubmitReply) -> usize {
+    reply.results.iter().map(|result| 1 + result.legs.as_ref().map_or(0, |legs| legs.legs.len())).sum()
+}
+
+/// Encodes an answer of so many results and legs, a large one away from the threads that serve everybody. It takes no
+/// permit, since a call that has had its effect must not be refused. Its broker's memory bounds how many there are.
+pub async fn encode_results<T: Send + 'static>(
+    item_count: usize,
+    encode: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if item_count <= REQUEST_TRANSACTIONS_MAX {
+        return encode();
+    }
+    tokio::task::spawn_blocking(encode).await.expect("encoding into memory cannot fail")
 }
 
 fn timing_message(timing: Timing) -> RequestTiming {
@@ -392,6 +419,7 @@ pub async fn submit(
             (answer, None) => Ok(answer),
         }
     };
+    memory.add(size_of_val(&with_more))?;
     let (reply, timing) = Box::pin(with_more).await?;
     Ok(Submitted::Answered(Box::new((SubmitReply { warning, ..reply }, timing))))
 }

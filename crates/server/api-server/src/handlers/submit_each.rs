@@ -35,7 +35,12 @@ pub async fn answer_each(
     Ok(SubmitEachReply { answers: answers.collect() })
 }
 
-/// The same for a gRPC call.
+pub async fn encode<T: Send + 'static>(reply: SubmitEachReply, encode: fn(&SubmitEachReply) -> T) -> T {
+    let count = reply.answers.iter().flat_map(|answer| &answer.reply).map(submit::item_count).sum();
+    submit::encode_results(count, move || encode(&reply)).await
+}
+
+/// As [`answer_each`], for a gRPC call.
 pub async fn submit_message(
     caller: &Caller,
     SubmitEachRequest { requests }: SubmitEachRequest,

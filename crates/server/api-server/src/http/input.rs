@@ -3,6 +3,7 @@
 use std::{fmt, sync::Arc};
 
 use axum::{
+    body::Bytes,
     extract::{FromRequestParts, Path, Query, Request},
     http::{header::CONTENT_ENCODING, request::Parts},
 };
@@ -15,14 +16,18 @@ use serde::{
 };
 
 use crate::{
-    body::{self, RequestBody},
+    body::{self, QUICK_BYTES_MAX, RequestBody},
     caller::Caller,
     deadline::Deadline,
     error_response::ErrorResponse,
 };
 
-/// A body up to this size is parsed in about a millisecond, and so on the spot.
-const QUICK_BYTES_MAX: usize = 256 << 10;
+/// What is parsed from a body takes at most so many times its size. The worst is a list of zeros.
+const PARSED_FACTOR: usize = 3;
+/// Far more than the longest field, which is a rule's module.
+const STRING_BYTES_MAX: usize = 1 << 20;
+/// So much is kept of each end of a parser's message, which repeats whatever it did not expect.
+const MESSAGE_END_BYTES: usize = 200;
 
 /// The query string. A parameter that a route does not know is refused, so that a mistyped filter cannot pass for none.
 pub struct Parameters<T>(pub T);
@@ -37,16 +42,17 @@ pub fn malformed(problem: impl fmt::Display) -> ErrorResponse {
 pub async fn body<T: DeserializeOwned + Send + 'static>(
     request: &mut Request,
 ) -> Result<(Arc<Caller>, T), Failure> {
-    let caller: Arc<Caller> =
-        request.extensions_mut().remove().expect("every call with a body has been authenticated");
-    body_of(&caller, request).await.map(|body| (caller, body))
+    let caller = caller_of(request);
+    let body = digest(&caller, bytes_of(&caller, request).await?, Ok).await?;
+    Ok((caller, body))
 }
 
-/// The same, for a request that has not passed the router.
-pub async fn body_of<T: DeserializeOwned + Send + 'static>(
-    caller: &Caller,
-    request: &mut Request<impl RequestBody>,
-) -> Result<T, Failure> {
+pub fn caller_of(request: &mut Request) -> Arc<Caller> {
+    request.extensions_mut().remove().expect("every call with a body has been authenticated")
+}
+
+/// A body that is yet to be parsed.
+pub async fn bytes_of(caller: &Caller, request: &mut Request<impl RequestBody>) -> Result<Bytes, Failure> {
     let reading = async {
         let bytes = body::read(request.body_mut(), MESSAGE_BYTES_MAX, &caller.memory).await;
         if bytes.is_err() {
@@ -58,14 +64,53 @@ pub async fn body_of<T: DeserializeOwned + Send + 'static>(
     if request.uri().query().is_some_and(|query| !query.trim_matches('&').is_empty()) {
         return Err(Code::Malformed.because("this call takes no query parameter"));
     }
-    let bytes = match request.headers().get(CONTENT_ENCODING) {
-        Some(encoding) => Box::pin(super::encoding::decode(caller, encoding.clone(), bytes)).await?,
-        None => bytes,
-    };
-    let is_quick = bytes.len() <= QUICK_BYTES_MAX;
-    let body =
-        if is_quick { parse(&bytes) } else { Box::pin(caller.quota.compute(move || parse(&bytes))).await };
-    body.map_err(Failure::for_good)
+    match request.headers().get(CONTENT_ENCODING) {
+        Some(encoding) => Box::pin(super::encoding::decode(caller, encoding.clone(), bytes)).await,
+        None => Ok(bytes),
+    }
+}
+
+/// Parses a body, and gives what `reduce` makes of it, which must take no more memory than the body did. A large one is
+/// parsed, reduced and dropped in its broker's turn, away from the threads that serve everybody.
+pub async fn digest<Parsed: DeserializeOwned, T: Send + 'static>(
+    caller: &Caller,
+    bytes: Bytes,
+    reduce: impl FnOnce(Parsed) -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    if bytes.len() <= QUICK_BYTES_MAX {
+        return reduce(parse(&bytes).map_err(Failure::for_good)?);
+    }
+    let memory = caller.quota.memory.clone();
+    Box::pin(caller.quota.compute(move || {
+        ensure_strings_are_short(&bytes).map_err(Failure::for_good)?;
+        let _room = memory.reserve(bytes.len() * PARSED_FACTOR)?;
+        reduce(parse(&bytes).map_err(Failure::for_good)?)
+    }))
+    .await
+}
+
+/// The parser would quote a misplaced string in its error, at up to six times the length, and copy that at every level.
+fn ensure_strings_are_short(json: &[u8]) -> Result<(), Failure> {
+    let (mut bytes, mut start) = (json.iter().enumerate(), None);
+    while let Some((place, byte)) = bytes.next() {
+        match (byte, start) {
+            (b'\\', _) => _ = bytes.next(),
+            (b'"', None) => start = Some(place),
+            (b'"', Some(first)) if place - first > STRING_BYTES_MAX => {
+                let problem = format!("the string at byte {first} has over 1 MiB, which no field takes");
+                return Err(Code::Malformed.because(problem));
+            }
+            (b'"', Some(_)) => start = None,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn shortened(message: String) -> String {
+    let head = message.floor_char_boundary(MESSAGE_END_BYTES);
+    let tail = message.ceil_char_boundary(message.len().saturating_sub(MESSAGE_END_BYTES));
+    if head < tail { format!("{}...{}", &message[..head], &message[tail..]) } else { message }
 }
 
 pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
@@ -76,7 +121,7 @@ pub fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
     if !text.trim_start().starts_with('{') {
         return Err(Code::Malformed.because("the body must be a JSON object"));
     }
-    serde_json::from_str(text).map_err(|error| Code::Malformed.because(error))
+    serde_json::from_str(text).map_err(|error| Code::Malformed.because(shortened(error.to_string())))
 }
 
 impl<T: DeserializeOwned, State: Send + Sync> FromRequestParts<State> for Parameters<T> {
@@ -127,7 +172,7 @@ impl Visitor<'_> for WholeVisitor {
     }
 }
 
-/// A request's transactions. Only one more is kept than it may hold.
+/// A request's transactions. Only one more is kept than it may hold, and none after the first that is malformed.
 pub struct Drafts(pub Vec<Draft>);
 
 impl<'de> Deserialize<'de> for Drafts {
@@ -144,7 +189,7 @@ impl<'de> Visitor<'de> for Drafts {
     }
 
     fn visit_seq<List: SeqAccess<'de>>(mut self, mut list: List) -> Result<Self, List::Error> {
-        while self.0.len() <= REQUEST_TRANSACTIONS_MAX {
+        while self.0.len() <= REQUEST_TRANSACTIONS_MAX && !self.0.last().is_some_and(Draft::is_malformed) {
             let in_place = |error| de::Error::custom(format_args!("txs[{}]: {error}", self.0.len()));
             let Some(draft) = list.next_element().map_err(in_place)? else { return Ok(self) };
             self.0.push(draft);

@@ -6,6 +6,7 @@ pub mod downloads;
 mod encoding;
 mod feed;
 mod input;
+mod output;
 pub mod snapshots;
 pub mod submit;
 mod table;
@@ -15,18 +16,20 @@ use axum::{
     body::Bytes,
     extract::{Request, State},
     http::{StatusCode, header::CONTENT_TYPE},
-    response::{IntoResponse, Response},
+    response::Response,
     routing::{MethodRouter, get, post},
 };
 use keelhaul_api_types as rpc;
 use keelhaul_http_server::Coalesced;
-use keelhaul_protocol::api::{Code, Failure};
-use serde::{Deserialize, Serialize};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    results::VENUE_QUERY_ACCOUNTS_MAX,
+};
+use serde::Deserialize;
 use utoipa::OpenApi;
 
 use crate::{
     api::bearer,
-    caller::Caller,
     error_response::{ErrorBody, ErrorResponse},
     handlers,
     metrics::{PrometheusPage, prometheus_page},
@@ -34,6 +37,7 @@ use crate::{
     vouching::vouched,
 };
 use input::Whole;
+use output::Reply;
 
 /// Those under `/v1` find their caller among the request's extensions.
 pub fn routes(service: Service) -> Router {
@@ -60,11 +64,6 @@ pub fn routes(service: Service) -> Router {
 type SharedMetrics = Coalesced<Result<PrometheusPage, Failure>>;
 type Answer<T> = Result<Json<T>, ErrorResponse>;
 
-/// An answer that may be large.
-async fn encode(caller: &Caller, reply: impl Serialize + Send + 'static) -> Result<Response, ErrorResponse> {
-    Ok(caller.encode(reply, |reply| Json(reply).into_response()).await?)
-}
-
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct QueryBody {
@@ -80,17 +79,23 @@ struct QueryBody {
 #[utoipa::path(post, path = "/v1/query", request_body = rpc::QueryRequest,
     responses((status = OK, body = rpc::QueryReply)))]
 async fn query(mut request: Request) -> Result<Response, ErrorResponse> {
-    let (caller, body) = input::body::<QueryBody>(&mut request).await?;
-    let numbers = |list: Vec<Whole<u32>>| list.into_iter().map(|number| number.0).collect();
-    let request = rpc::QueryRequest {
-        accounts: numbers(body.accounts),
-        min_seq: body.min_seq.map(|seq| seq.0),
-        assets: numbers(body.assets.unwrap_or_default()),
-        after_asset: body.after_asset.map(|asset| asset.0),
-        limit: body.limit.map(|limit| limit.0),
-        generation: body.generation,
+    let caller = input::caller_of(&mut request);
+    // One more than any list may hold is enough to refuse it.
+    let numbers = |list: Vec<Whole<u32>>| {
+        list.iter().take(VENUE_QUERY_ACCOUNTS_MAX + 1).map(|number| number.0).collect()
     };
-    encode(&caller, vouched(&caller, || handlers::query::query(&caller, request.clone())).await?).await
+    let reduce = move |body: QueryBody| {
+        Ok(rpc::QueryRequest {
+            accounts: numbers(body.accounts),
+            min_seq: body.min_seq.map(|seq| seq.0),
+            assets: numbers(body.assets.unwrap_or_default()),
+            after_asset: body.after_asset.map(|asset| asset.0),
+            limit: body.limit.map(|limit| limit.0),
+            generation: body.generation,
+        })
+    };
+    let request = input::digest(&caller, input::bytes_of(&caller, &mut request).await?, reduce).await?;
+    vouched(&caller, || handlers::query::query(&caller, request.clone())).await?.respond(&caller).await
 }
 
 #[derive(Deserialize)]

@@ -16,15 +16,13 @@ use serde::{
 };
 use serde_json::value::RawValue;
 
-use super::{
-    Answer,
-    input::{self, Drafts, Whole},
-};
+use super::input::{self, Drafts, Whole};
 use crate::{
-    caller::Caller,
+    caller::{Caller, WriteAccess},
+    error_response::ErrorResponse,
     handlers::{
         submit::{self, Acknowledgement, CheckedRequest, Submitted},
-        submit_each::{REQUESTS_MAX, answer_each},
+        submit_each::{self, REQUESTS_MAX, answer_each},
     },
 };
 
@@ -42,7 +40,7 @@ struct SubmitBody {
 }
 
 impl SubmitBody {
-    fn check(self, caller: &Caller) -> Result<CheckedRequest, Failure> {
+    fn check(self, access: WriteAccess) -> Result<CheckedRequest, Failure> {
         let envelope = rpc::SubmitRequest {
             id: self.id,
             take: self.take.map(|take| take.0),
@@ -53,8 +51,8 @@ impl SubmitBody {
             dry_run: self.dry_run,
             ..Default::default()
         };
-        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked(Some(caller.broker)));
-        submit::pack(caller.write_access()?, envelope, transactions)
+        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked(Some(access.broker)));
+        submit::pack(access, envelope, transactions)
     }
 }
 
@@ -63,10 +61,11 @@ impl SubmitBody {
     params(("Idempotency-Key" = Option<String>, Header, format = "uuid", description = "In place of `id` in the body.")),
     responses((status = OK, body = rpc::SubmitReply)))]
 pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
-    let mut body: SubmitBody = input::body_of(caller, &mut request).await?;
-    body.id = submit::id_of(body.id, request.headers())?;
-    drop(request);
-    let checked = body.check(caller)?.ensure_ready(&caller.service).await?;
+    let bytes = input::bytes_of(caller, &mut request).await?;
+    let (headers, access) = (request.into_parts().0.headers, caller.write_access());
+    let check =
+        move |body: SubmitBody| SubmitBody { id: submit::id_of(body.id, &headers)?, ..body }.check(access?);
+    let checked = input::digest(caller, bytes, check).await?.ensure_ready(&caller.service).await?;
     submit::submit(&caller.service, &caller.memory, checked, caller.arrived_at).await
 }
 
@@ -85,13 +84,17 @@ struct SubmitEachBody {
 /// If the call itself is refused, none of them was taken.
 #[utoipa::path(post, path = "/v1/submissions", request_body = rpc::SubmitEachRequest,
     responses((status = OK, body = rpc::SubmitEachReply)))]
-pub async fn submit_each(mut request: Request) -> Answer<rpc::SubmitEachReply> {
-    let (caller, SubmitEachBody { requests }) = input::body(&mut request).await?;
+pub async fn submit_each(mut request: Request) -> Result<Response, ErrorResponse> {
+    let caller = input::caller_of(&mut request);
+    let bytes = input::bytes_of(&caller, &mut request).await?;
     submit::ensure_no_idempotency_key(request.headers())?;
     drop(request);
-    caller.write_access()?;
-    let checked = requests.0.into_iter().map(|body| body?.check(&caller)).collect();
-    Ok(Json(answer_each(&caller, checked).await?))
+    let access = caller.write_access()?;
+    let check = move |SubmitEachBody { requests }| {
+        Ok(requests.0.into_iter().map(|body| body?.check(access)).collect())
+    };
+    let checked = input::digest(&caller, bytes, check).await?;
+    Ok(submit_each::encode(answer_each(&caller, checked).await?, |reply| Json(reply).into_response()).await)
 }
 
 /// Each is parsed by itself, so that a malformed one harms no other. Only one more is kept than a call may hold.

@@ -9,8 +9,8 @@ use serde::Deserialize;
 use utoipa::{IntoParams, OpenApi};
 
 use super::{
-    encode,
     input::{Name, Parameters},
+    output::Reply,
 };
 use crate::{caller::Caller, error_response::ErrorResponse, handlers, vouching::vouched};
 
@@ -45,7 +45,8 @@ macro_rules! table {
                 let request = $request;
                 let handler = || handlers::$module::$handler(&caller, Clone::clone(&request));
                 let is_read = stringify!($method) == "get";
-                encode(&caller, if is_read { vouched(&caller, handler).await } else { handler().await }?).await
+                let reply = if is_read { vouched(&caller, handler).await } else { handler().await }?;
+                reply.respond(&caller).await
             }
         })*
 

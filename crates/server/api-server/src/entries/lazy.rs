@@ -1,0 +1,72 @@
+//! An answer's entries, shown only as fast as its client reads them.
+//!
+//! An `issue` of a few bytes is shown with up to a thousand legs, so one request's entries can come to hundreds of megabytes.
+
+use std::{sync::Arc, time::Instant};
+
+use futures_util::{Stream, stream};
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{GROUP_MOVEMENTS_MAX, Movement, Seq};
+use keelhaul_http_server::Traffic;
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    history::Entry,
+};
+
+use super::{Stretch, size_bytes};
+use crate::{
+    caller::Caller,
+    memory::{BUDGET_BYTES, Reservation},
+};
+
+/// A batch is closed at this size, and takes under a millisecond.
+const BATCH_BYTES: usize = 256 << 10;
+
+/// Consecutive entries, all of which their caller sees.
+#[derive(Default)]
+pub struct LazyEntries {
+    stretches: Vec<Arc<Stretch>>,
+    held_bytes: usize,
+}
+
+impl LazyEntries {
+    pub fn is_empty(&self) -> bool {
+        self.stretches.is_empty()
+    }
+
+    /// Adds the next entries, which count against `memory`, as does a batch of them.
+    pub fn push(&mut self, stretch: Stretch, memory: &Reservation) -> Result<(), Failure> {
+        let member_bytes = stretch.entries.len() * GROUP_MOVEMENTS_MAX * size_of::<Movement>();
+        let bytes = stretch.weight() as usize * size_of::<Entry>() + member_bytes + BATCH_BYTES;
+        self.stretches.push(Arc::new(stretch));
+        self.held_bytes += bytes;
+        if self.held_bytes > BUDGET_BYTES * 3 / 4 {
+            let first = self.stretches[0].first;
+            return Err(Code::TooLarge.because(format_args!(
+                "it was applied, but has too many legs for one answer: read the log from {first} on"
+            )));
+        }
+        memory.add(bytes)
+    }
+
+    /// All of them, in batches that are not empty. Others have their turns in between.
+    pub fn batches(&self, caller: &Arc<Caller>) -> impl Stream<Item = Vec<rpc::LogEntry>> + Send + use<> {
+        let first = self.stretches.first().map_or(Seq(0), |stretch| stretch.first);
+        let start = (self.stretches.clone(), caller.clone(), first, None);
+        stream::unfold(start, async |(stretches, caller, mut next, last_cost)| {
+            let stretch = stretches.iter().find(|stretch| stretch.holds(next))?;
+            if let Some(cost) = last_cost {
+                caller.connection.take_turn(Traffic::History, cost).await;
+            }
+            let (mut entries, mut bytes, began) = (Vec::new(), 0, Instant::now());
+            while bytes < BATCH_BYTES && stretch.holds(next) {
+                let entry =
+                    stretch.show(next, caller.broker, caller.form, &caller.service.directory().known());
+                bytes += size_bytes(&entry);
+                entries.push(entry);
+                next = Seq(next.0 + 1);
+            }
+            Some((entries, (stretches, caller, next, Some(began.elapsed()))))
+        })
+    }
+}
