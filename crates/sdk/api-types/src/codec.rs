@@ -74,6 +74,19 @@ mod tests {
     }
 
     #[test]
+    fn the_lists_of_a_read_are_counted_before_they_are_built() {
+        let files = vec![Default::default(); PARTS_MAX + 1];
+        assert_eq!(refusal(&AppliedFilesRequest { files, ..Default::default() }), Some(Code::TooLarge));
+        let (query, mut room) = (crate::QueryRequest { accounts: vec![0; 1_000], ..Default::default() }, 0);
+        let make_room = |bytes| {
+            room = bytes;
+            Ok(())
+        };
+        decode::<crate::QueryRequest>(query.encode_to_vec().into(), make_room).unwrap();
+        assert!(room >= size_of_val(&*query.accounts));
+    }
+
+    #[test]
     fn the_largest_request_is_decoded_and_a_swarm_of_empty_parts_is_not() {
         let cases =
             [(8_000, 16, None), (PARTS_MAX, 0, Some(Code::TooLarge)), (1, PARTS_MAX, Some(Code::TooLarge))];

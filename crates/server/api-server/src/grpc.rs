@@ -173,13 +173,21 @@ async fn only_message(body: &mut Incoming, caller: &Caller) -> Result<Bytes, Fai
     Ok(bytes)
 }
 
-/// A large message is decoded in its broker's turn, away from the threads that serve everybody.
 async fn decode<In: Message + Default + 'static>(caller: &Arc<Caller>, bytes: Bytes) -> Result<In, Failure> {
-    if bytes.len() <= body::QUICK_BYTES_MAX {
-        return rpc::decode(bytes, |bytes| caller.memory.add(bytes));
-    }
     let owner = caller.clone();
-    Box::pin(caller.quota.compute(move || rpc::decode(bytes, |bytes| owner.memory.add(bytes)))).await
+    decode_with(caller, bytes, move |bytes| owner.memory.add(bytes)).await
+}
+
+/// A large message is decoded in its broker's turn, away from the threads that serve everybody.
+pub async fn decode_with<In: Message + Default + 'static>(
+    caller: &Caller,
+    bytes: Bytes,
+    make_room: impl FnOnce(usize) -> Result<(), Failure> + Send + 'static,
+) -> Result<In, Failure> {
+    if bytes.len() <= body::QUICK_BYTES_MAX {
+        return rpc::decode(bytes, make_room);
+    }
+    Box::pin(caller.quota.compute(move || rpc::decode(bytes, make_room))).await
 }
 
 /// Runs the call `GetRequest`. Lists that are encoded one after another read as one, so its message can go in parts.

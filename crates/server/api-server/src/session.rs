@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, poll, stream};
-use keelhaul_api_types::{self as rpc, Answer, Answers, Submission, Submissions, SubmitReply, answer};
+use keelhaul_api_types::{Answer, Answers, Submission, Submissions, SubmitReply, answer};
 use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::Traffic;
@@ -32,7 +32,7 @@ use tokio::{
 
 use crate::{
     caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
-    grpc::{ARRIVAL_PRECISION, Messages},
+    grpc::{ARRIVAL_PRECISION, Messages, decode_with},
     handlers::submit::{self, Submitted},
     inbox::Recipient,
     memory::Reservation,
@@ -147,8 +147,10 @@ impl Session {
         let mut pace = Pace { unchecked_items: 0, resumed_at: self.caller.arrived_at };
         while let Some((bytes, arrived_at)) = messages.next(memory).await? {
             service.ensure_running()?;
-            let decoded = quota.memory.reserve_with(0, self.is_venues)?;
-            let Submissions { submissions, ping, ping_id } = rpc::decode(bytes, |bytes| decoded.add(bytes))?;
+            let decoded = Arc::new(quota.memory.reserve_with(0, self.is_venues)?);
+            let room = decoded.clone();
+            let decoding = pin!(decode_with(&self.caller, bytes, move |bytes| room.add(bytes)));
+            let Submissions { submissions, ping, ping_id } = messages.read_during(memory, decoding).await?;
             if ping {
                 service.inbox().push(Recipient::Session(self.ticket(ping_id)?), Call::Ping, arrived_at);
             }

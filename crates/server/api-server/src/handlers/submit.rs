@@ -33,8 +33,8 @@ use crate::{
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
 const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
-/// Four times the largest transaction. No more is decoded as one, since a list takes ten times as much in memory.
-const TRANSACTION_BYTES_MAX: usize = 256 << 10;
+/// No more than this is decoded as one transaction, since a list takes ten times as much in memory.
+const TRANSACTION_BYTES_MAX: usize = 4 * keelhaul_rules::limits::MODULE_BYTES_MAX;
 
 /// A request whose form and permissions are in order.
 pub struct CheckedRequest {
@@ -439,4 +439,13 @@ async fn ensure_unused(service: &Service, broker: BrokerId, id: RequestId) -> Re
 pub async fn submit_message(caller: &Caller, request: SubmitRequest) -> Result<Submitted, Failure> {
     let request = check_message(&caller.service, caller.write_access()?, request).await?;
     submit(&caller.service, &caller.memory, request, caller.arrived_at).await
+}
+
+#[test]
+fn a_packed_group_of_a_million_members_is_refused_before_it_is_built() {
+    let transfer = unpack(&[1, 0, 0, 10, 11, 1, 1]).next().unwrap().unwrap();
+    let members = transfer.movements().iter().cycle().take(1 << 20).copied().collect();
+    let group =
+        postcard::to_stdvec(&Transaction { operation: Operation::Atomic(members), ..transfer }).unwrap();
+    assert!(unpack(&group).next().unwrap().is_err_and(|fault| fault.problem.contains("longer than any")));
 }
