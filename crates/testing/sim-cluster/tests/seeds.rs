@@ -145,7 +145,7 @@ fn the_seed_that_lost_requests_beside_a_damaged_log_passes() {
     assert_eq!(simulate(2_081_000_904).failure.map(|failure| failure.to_string()), None);
 }
 
-/// The cause is unknown, and this seed no longer leads to it.
+/// It no longer leads to that race, which has a test of its own in the archive's `backup::salvage`.
 #[test]
 fn the_seed_on_which_recover_refused_a_whole_backup_passes() {
     assert_eq!(simulate(81_000_959).failure.map(|failure| failure.to_string()), None);

@@ -1,6 +1,6 @@
 //! Reading what is left of the backup, for a recovery.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
@@ -19,20 +19,36 @@ use crate::{
 };
 
 /// As many consecutive pieces as are read side by side.
-pub(crate) struct Pieces(Vec<Place>);
+pub(crate) struct Pieces {
+    ends: Vec<Place>,
+    /// All that the backup had when it was listed, in order.
+    listed: Arc<[Place]>,
+}
 
 impl Pieces {
     /// Their entries, in order and each once.
     pub fn read(&self, store: &VenueStore) -> io::Result<Vec<HistoryRecord>> {
         let backup = store.backup();
-        let read = |&end: &Place| io::Result::Ok(Piece::get(&*backup, end)?.as_ref().map(entries_of));
         let mut records = Vec::<HistoryRecord>::new();
-        for entries in in_parallel(&*backup, &self.0, read) {
-            records.extend(entries?.unwrap_or_default());
+        for entries in in_parallel(&*backup, &self.ends, |&end| self.entries_up_to(end, &*backup)) {
+            records.extend(entries?);
         }
         records.sort_by_key(|record| record.end.index);
         records.dedup_by_key(|record| record.end.index);
         Ok(records)
+    }
+
+    /// A live venue may have replaced the piece by a shorter one, which follows one that was not listed.
+    fn entries_up_to(&self, mut end: Place, backup: &dyn Store) -> io::Result<Vec<HistoryRecord>> {
+        let mut entries = Vec::new();
+        while let Some(piece) = Piece::get(backup, end)? {
+            entries.extend(entries_of(&piece));
+            if piece.start >= end || self.listed.binary_search(&piece.start).is_ok() {
+                break;
+            }
+            end = piece.start;
+        }
+        Ok(entries)
     }
 }
 
@@ -47,13 +63,15 @@ pub(crate) fn survey(store: &VenueStore) -> io::Result<Remains> {
     let mut pages = layout::list_pages(&*backup)?;
     let mut missed = survey_snapshots(&*backup, &mut remains)?;
     survey_writes(&*backup, &mut remains)?;
-    let (places, mut covered) = (Place::list(&*backup)?, (layout::start(&*backup)?, 0));
+    let (places, mut covered) = (Arc::<[Place]>::from(Place::list(&*backup)?), (layout::start(&*backup)?, 0));
     let (mut page_count, mut damaged_end) = (0, Vec::new());
-    for pieces in places.chunks(PARALLEL_CALLS).map(|places| Pieces(places.to_vec())) {
+    for pieces in
+        places.chunks(PARALLEL_CALLS).map(|ends| Pieces { ends: ends.to_vec(), listed: places.clone() })
+    {
         let read = |&end: &Place| {
             io::Result::Ok(Piece::get(&*backup, end)?.map(|it| (span_of(&entries_of(&it)), it)))
         };
-        for (place, piece) in pieces.0.iter().zip(in_parallel(&*backup, &pieces.0, read)) {
+        for (place, piece) in pieces.ends.iter().zip(in_parallel(&*backup, &pieces.ends, read)) {
             let Some((span, piece)) = piece? else {
                 // A live venue may just have pruned it.
                 if place.history >= (layout::start(&*backup)?, 0) {
@@ -188,4 +206,34 @@ fn a_snapshot_may_fill_a_gap_unless_a_later_one_precedes_the_gap() {
     ];
     assert_eq!(keys.map(|key| remains.may_fill_gap(key, Seq(90))), [false, false, true, true]);
     assert_eq!(keys.map(|key| remains.may_fill_gap(key, Seq(89))), [true; 4]);
+}
+
+#[test]
+fn a_piece_that_is_replaced_by_a_shorter_one_after_the_survey_leaves_no_gap() {
+    use keelhaul_protocol::{Timestamp, archive::BackupEnd, log::Command};
+    let store = VenueStore::simulated(&Default::default());
+    let (mut history, mut offsets) = (Vec::new(), vec![0]);
+    for index in 1..=3 {
+        let mut record = HistoryRecord::of_command(Command::Seal, Timestamp(0));
+        record.end.index = LogIndex(index);
+        crate::records::append(&mut history, ArchiveFile::History(LogIndex(0)), 0, &record);
+        offsets.push(history.len());
+    }
+    let put = |after: usize, last: usize| {
+        let [start, next] = [after, last].map(|entry| (LogIndex(0), offsets[entry] as u64));
+        let piece = Piece {
+            start: Place { history: start, ..Place::default() },
+            end: BackupEnd { next, ..BackupEnd::default() },
+            history: history[offsets[after]..offsets[last]].to_vec().into(),
+            finished: None,
+            headers: Bytes::new(),
+        };
+        piece.put(&*store.backup()).unwrap();
+    };
+    put(0, 3);
+    let mut remains = survey(&store).unwrap();
+    (0..3).for_each(|after| put(after, after + 1));
+    for index in (1..=3).map(LogIndex) {
+        assert_eq!(remains.next_record(|end| end.index >= index).unwrap().unwrap().end.index, index);
+    }
 }
