@@ -114,6 +114,9 @@ pub struct Plan {
     /// The stores that the venue has moved from, until they are marked as left.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stores_to_leave: Vec<String>,
+    /// The other names that its store has had. A node that still goes by one heeds only a mark under that name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    store_spellings: Vec<String>,
     /// It outlives every rotation, as the objects that it proves are kept for ever.
     store_key: String,
     /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.

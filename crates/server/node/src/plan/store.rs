@@ -28,7 +28,7 @@ impl Plan {
         let config = self.store_config()?;
         if change == Some(StoreChange::Move) {
             ensure_no_archive_uses(&Config { store: before.clone(), ..config })?;
-            self.stores_to_leave.push(before);
+            self.stores_to_leave.extend(self.store_spellings.drain(..).chain([before]));
             return self.found_store();
         }
         let after = &config.store;
@@ -37,11 +37,18 @@ impl Plan {
             "the venue's store is {before}, not {after}. To move it, stop the archives and add --move-store. If this \
              plan and that store are copies, as for a drill, add --store-is-copy"
         );
+        ensure!(
+            change.is_none() || !are_one_store(&before, after),
+            "{after} is no copy, but another name for {before}"
+        );
         let standing =
             config.open_store()?.patient().standing().with_context(|| format!("cannot read {after}"))?;
         ensure!(matches!(standing, Standing::Ours | Standing::Left), "{after}: {standing}");
         if change.is_some() {
             self.stores_to_leave.clear();
+            self.store_spellings.clear();
+        } else {
+            self.store_spellings.push(before);
         }
         self.found_store()
     }

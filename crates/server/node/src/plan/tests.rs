@@ -706,3 +706,20 @@ fn a_replacement_takes_over_its_predecessors_name_though_a_lower_one_is_free() {
         .map(|hosts| try_init(&dir, &MACHINES.replace("seq[1-3]", hosts), &[]).unwrap());
     assert_eq!(address(&read(&plan, "sequencer-2"), "sequencer-1"), "seq5.example.com:7401");
 }
+
+#[test]
+fn a_move_shuts_out_the_files_with_every_name_that_the_store_has_had() {
+    let dir = TempDir::new().unwrap();
+    let first = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    let name = |name: &str, store_change| {
+        let store = Some(keelhaul_store::Location::Folder(dir.path().join(name)));
+        let plan =
+            init(&dir.path().join("machines.txt"), dir.path(), &Options { store, store_change, ..moving() });
+        plan.map(|plan| read(&plan, "archive-0"))
+    };
+    std::os::unix::fs::symlink("store", dir.path().join("alias")).unwrap();
+    assert!(name("alias", Some(StoreChange::Copy)).is_err_and(|it| it.to_string().contains("no copy")));
+    let (second, third) = (name("alias", None).unwrap(), name("other", Some(StoreChange::Move)).unwrap());
+    let backs_up = |config: Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
+    assert_eq!([first, second, third].map(backs_up), [false, false, true]);
+}
