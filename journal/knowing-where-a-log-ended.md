@@ -23,3 +23,14 @@ Only a second sync before each acknowledgement would close that. A folder from a
 If the lost header is that of a pruned entry, no peer need have it, so a sequencer that starts gives up the rest of that file. It then counts as an empty disk, and `recover` reports a possible loss.
 
 **A seed moved.** Seed 81000959, in which `recover` refused a whole backup, stopped failing while this was built. Nothing here was aimed at it, and the order of events has probably only shifted. Its passing does not show that bug to be fixed.
+
+## What a test of the fix found
+
+An independent test of this change, by a model, found four more faults. The first three have tests in `lost_ends.rs`.
+
+| fault | fix |
+|---|---|
+| A damaged mark was taken for none, so a disk that had lost it and its end was whole. | The metadata notes that a mark was made. If that cannot be read, the disk is not whole. |
+| Deleting the mark did not accept a loss, as the headers beyond a bad sector raised it again. | They no longer raise a mark that was deleted. |
+| A bad sector hid from `recover` how far a log was committed, and so that another was an old copy. | It reads that from the salvaged entries too. |
+| After an accepted loss, a ledger kept a checkpoint beyond its log, and never served. | It applies the log again (`a_checkpoint_beyond_the_end_of_the_log_is_given_up`). So does one that has lost its end and could have copied it back. |

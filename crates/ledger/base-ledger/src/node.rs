@@ -372,6 +372,7 @@ impl Node for Ledger {
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         self.disk_watch.advance(0, [], io);
         let wake = self.replica.advance(io)?;
+        self.state.stay_within(self.replica.last())?;
         self.track_leadership(io);
         let has_applied = self.apply(io)?;
         let wake = wake.min(self.serve_reads(io)?);

@@ -126,6 +126,11 @@ impl StateMachine {
         }
     }
 
+    /// Forgets what was applied if the log no longer has it all, since other entries may take its place.
+    pub fn stay_within(&mut self, last: LogIndex) -> Result<(), Fatal> {
+        if self.applied() > last { self.start_again("it is beyond the end of the log") } else { Ok(()) }
+    }
+
     fn start_again(&mut self, reason: &str) -> Result<(), Fatal> {
         self.state = self.files.discard(reason)?;
         self.saved = self.applied();

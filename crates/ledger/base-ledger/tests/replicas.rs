@@ -353,3 +353,19 @@ fn damage_to_any_file_of_the_checkpoint_changes_no_answer() {
         assert_eq!((cluster.final_chain(), notes(&mut cluster)), before, "{name}");
     }
 }
+
+#[test]
+fn a_checkpoint_beyond_the_end_of_the_log_is_given_up() {
+    use keelhaul_disk::Disk;
+    let mut cluster = Cluster::new(5, NO_REWRITES);
+    cluster.world.run_for(200 * SLOT);
+    let before = cluster.ask(Request::Head).head.slot;
+    for index in 0..cluster.disks.len() {
+        cluster.world.kill(replica(index));
+        let disk = &mut cluster.disks[index];
+        let last_file = disk.list().unwrap().into_iter().rfind(|name| name.starts_with("log-")).unwrap();
+        [&last_file, "high-water"].into_iter().for_each(|name| disk.remove(name).unwrap());
+    }
+    (0..cluster.disks.len()).for_each(|index| cluster.start(index));
+    assert!(cluster.ask(Request::Head).head.slot < before / 2);
+}

@@ -21,13 +21,15 @@ pub struct StoppedLog {
     log: Log,
     flaw_at_end: Option<String>,
     salvaged: BTreeMap<Position, Bytes>,
+    /// What the salvaged entries show to be committed.
+    committed: u64,
 }
 
 impl StoppedLog {
     /// Opens a log for reading, which changes nothing on its disk.
     pub fn open(mut disk: Box<dyn Disk>) -> io::Result<Self> {
         let log = Log::inspect_remains(disk.share())?;
-        Ok(Self { flaw_at_end: flaw_at_end(&log, &mut *disk)?, log, salvaged: BTreeMap::new() })
+        Ok(Self { flaw_at_end: flaw_at_end(&log, &mut *disk)?, log, salvaged: BTreeMap::new(), committed: 0 })
     }
 
     /// The same, but it also gives the entries that lie beyond a lost header. A user's payload can be made to look like
@@ -36,8 +38,11 @@ impl StoppedLog {
         let mut stopped = Self::open(disk.share())?;
         for name in disk.list()?.iter().filter_map(|name| Name::parse(name)) {
             let segment = Segment::read(&mut *disk, name)?;
-            let at = |index| Position { index, ..name.first };
-            stopped.salvaged.extend(segment.hidden().filter_map(|it| Some((at(it.index), it.slot.payload?))));
+            for hidden in segment.hidden() {
+                let position = Position { index: hidden.index, ..name.first };
+                stopped.committed = stopped.committed.max(hidden.slot.committed);
+                stopped.salvaged.extend(hidden.slot.payload.map(|payload| (position, payload)));
+            }
         }
         Ok(stopped)
     }
@@ -135,7 +140,7 @@ impl StoppedLog {
 
     /// What its files show to be committed. More may be.
     pub fn committed(&self) -> LogIndex {
-        LogIndex(self.log.committed())
+        LogIndex(self.log.committed().max(self.committed))
     }
 
     /// Reads it all, and says what is damaged.

@@ -31,6 +31,8 @@ pub struct Metadata {
     pub roster: Option<Roster>,
     /// Whether this disk has ever held all that it had to, as it does when its replica joins.
     pub is_whole: bool,
+    /// Whether it then got a high-water mark. Older releases read this as part of `is_whole`, and clear it.
+    pub has_mark: bool,
     pub lives: BTreeMap<Peer, Life>,
 }
 
@@ -50,7 +52,16 @@ impl Metadata {
                 && generation > newest.generation
             {
                 let pruned = Position { term: pruned_term, index };
-                newest = Self { generation, term, vote, pruned, roster, is_whole: whole != 0, ..newest };
+                newest = Self {
+                    generation,
+                    term,
+                    vote,
+                    pruned,
+                    roster,
+                    is_whole: whole != 0,
+                    has_mark: whole > 1,
+                    ..newest
+                };
             }
         }
         Ok(Self { lives: lives.newest, ..newest })
@@ -59,8 +70,15 @@ impl Metadata {
     pub fn save(&mut self, disk: &mut dyn Disk) -> io::Result<()> {
         self.generation += 1;
         let (name, mut bytes) = (FILES[(self.generation % 2) as usize], Vec::new());
-        let Self { generation, term, vote, pruned, roster, is_whole, .. } = *self;
-        let mut numbers = vec![generation, term, vote, pruned.term, pruned.index, is_whole.into()];
+        let Self { generation, term, vote, pruned, roster, is_whole, has_mark, .. } = *self;
+        let mut numbers = vec![
+            generation,
+            term,
+            vote,
+            pruned.term,
+            pruned.index,
+            u64::from(is_whole) << u8::from(has_mark),
+        ];
         numbers.extend(roster.into_iter().flat_map(Roster::to_words));
         mirrored::append(&mut bytes, &numbers);
         for (&id, life) in &self.lives {

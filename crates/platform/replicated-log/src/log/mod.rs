@@ -25,7 +25,10 @@ use keelhaul_disk::{Disk, OverlayDisk};
 use serde::{Deserialize, Serialize};
 
 use self::{
-    high_water::HighWater, metadata::Metadata, scrub::Scrubber, tail_cache::TailCache,
+    high_water::{Found, HighWater},
+    metadata::Metadata,
+    scrub::Scrubber,
+    tail_cache::TailCache,
     write_behind::WriteBehind,
 };
 pub use self::{
@@ -104,13 +107,16 @@ impl Log {
     }
 
     fn list(mut disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
-        let metadata = Metadata::load(&mut *disk)?;
+        let (mut metadata, high_water) = (Metadata::load(&mut *disk)?, HighWater::load(&mut *disk)?);
+        if metadata.has_mark && high_water.found == Found::Damaged {
+            (metadata.is_whole, metadata.has_mark) = (false, false);
+        }
         let names = disk.list()?;
         let names = names.iter().filter_map(|name| Name::parse(name));
         let segments = BTreeMap::from_iter(names.map(|name| (name.first.index, name)));
         Ok(Self {
             scrubber: Scrubber::new(&*disk, segments.keys().next_back().copied()),
-            high_water: HighWater::load(&mut *disk)?,
+            high_water,
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
@@ -233,11 +239,12 @@ impl Log {
         let last = self.last();
         self.high_water.lower(&mut self.disk, last)?;
         self.raise_high_water()?;
-        if std::mem::replace(&mut self.metadata.is_whole, true) {
-            Ok(())
-        } else {
-            self.metadata.save(&mut self.disk)
+        if self.metadata.is_whole && self.metadata.has_mark {
+            return Ok(());
         }
+        self.high_water.create(&mut self.disk)?;
+        (self.metadata.is_whole, self.metadata.has_mark) = (true, true);
+        self.metadata.save(&mut self.disk)
     }
 
     /// The last entry that is gone.
@@ -560,9 +567,12 @@ impl Log {
             // The file stays as it is, and the next entry goes into another.
             self.last_segment_bytes = u64::MAX;
             // What was committed is no torn write that may be dropped, though the mark may not have got so far.
-            let committed = self.position(hidden.slot.committed).unwrap_or_default();
-            self.high_water.raise(&mut self.disk, committed)?;
-            HighWater::sync(&mut self.disk)?;
+            // But an operator deletes the mark to accept a loss.
+            if !(self.metadata.has_mark && self.high_water.found == Found::Missing) {
+                let committed = self.position(hidden.slot.committed).unwrap_or_default();
+                self.high_water.raise(&mut self.disk, committed)?;
+                HighWater::sync(&mut self.disk)?;
+            }
         } else {
             (self.last_segment_bytes, self.zeros_end) = (segment.offset(end), 0);
             self.disk.truncate(&segment.name.text(), self.last_segment_bytes)?;

@@ -130,3 +130,36 @@ fn a_replica_is_healthy_only_once_it_has_an_old_file_back() {
         assert_eq!(StoppedLog::open(disk.share()).unwrap().find_damage().unwrap(), [""; 0]);
     }
 }
+
+#[test]
+fn a_log_whose_high_water_mark_is_damaged_too_is_not_whole() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    stop_and_damage(&mut cluster, 0, Damage::Zeroed);
+    cluster.disks[0].write("high-water", 0, &[0; 512]).unwrap();
+    let log = StoppedLog::open(cluster.disks[0].share()).unwrap();
+    assert!(!log.is_whole() && !log.shows_its_end());
+    cluster.all().for_each(|index| cluster.start(index));
+    cluster.settle();
+    assert!(StoppedLog::open(cluster.disks[0].share()).unwrap().is_whole());
+}
+
+#[test]
+fn a_bad_sector_does_not_hide_how_far_a_salvaged_log_was_committed() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    cluster.load_for(100);
+    let committed = cluster.committed();
+    stop_and_damage(&mut cluster, 0, Damage::EarlySector);
+    assert!(StoppedLog::salvage(cluster.disks[0].share()).unwrap().committed() >= committed);
+}
+
+#[test]
+fn copies_of_a_log_with_a_bad_sector_go_on_once_their_marks_are_deleted() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    stop_and_damage(&mut cluster, 0, Damage::EarlySector);
+    cluster.disks[0].remove("high-water").unwrap();
+    let survivor = cluster.disks[0].snapshot();
+    cluster.disks.iter().for_each(|disk| disk.restore(&survivor));
+    cluster.history.take();
+    cluster.all().for_each(|index| cluster.start(index));
+    cluster.settle();
+}
