@@ -14,6 +14,7 @@ We thought of telling gateways when the lease ends. That needs a new message, an
 Our first version stopped repeats while the sequencers' disks were exhausted, as such a sequencer answered no ping. Now it answers, and names no leader.
 It also stopped them while every sequencer was down, which the operator's check forbids. A gateway that hears no sequencer now asks the archives, which renew the lease too.
 An independent test of this fix, by a model, then found no repeats beside empty disks, whose outage hides the lease. The archives are asked then too (`a_repeat_gets_its_results_while_most_sequencers_disks_are_empty`).
+It also found that archives vouched by a copy of the store, though they saw the successor on the ledger. Now they do not (`an_old_venue_without_sequencers_answers_no_repeat_once_its_archives_see_a_successor`).
 
 **Tests.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease` and `a_repeat_needs_the_lease_but_no_sequencer_that_runs_or_has_room`.
 

@@ -90,6 +90,13 @@ impl Observer {
         view.map_or(wake, |view| wake.min(self.fork_checker.advance(&view.standing.tip.watermarks, io)))
     }
 
+    pub(crate) fn names_another_generation(&self, topology: &Topology) -> bool {
+        self.watcher
+            .view
+            .as_ref()
+            .is_some_and(|view| view.standing.tip.generation != topology.generation_name)
+    }
+
     /// What is known of the ledger's newest header.
     pub fn fork_check(&self) -> Option<ForkCheck> {
         self.fork_checker.result()

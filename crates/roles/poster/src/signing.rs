@@ -85,6 +85,11 @@ impl Io for Loopback<'_> {
 }
 
 impl<N: Node> Signing<N> {
+    /// Whether the base ledger was last seen to name another generation.
+    pub fn is_superseded(&self) -> bool {
+        self.parts.as_ref().is_some_and(|(observer, _)| observer.names_another_generation(&self.topology))
+    }
+
     /// Wraps the archive `id`, of which `formats_of` says whether its log has passed the switch.
     pub fn new(
         archive: N,
@@ -220,13 +225,14 @@ impl Signer {
         Some(Request::Post { body: notice.encode(), stamp: 0 })
     }
 
-    fn objection(&self, Observer { watcher, .. }: &Observer, topology: &Topology) -> Option<&'static str> {
+    fn objection(&self, observer: &Observer, topology: &Topology) -> Option<&'static str> {
+        let watcher = &observer.watcher;
         if watcher.key()?.has_retired(self.key.public()) {
             return Some("its signing key has been replaced, so it needs its newest file");
         } else if watcher.key()?.key != self.key.public() {
             return Some("the base ledger has published another venue's key");
         }
-        let is_superseded = watcher.view.as_ref()?.standing.tip.generation != topology.generation_name;
+        let is_superseded = observer.names_another_generation(topology);
         is_superseded.then_some("the base ledger names another generation of this venue")
     }
 

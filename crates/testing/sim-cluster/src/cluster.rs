@@ -224,7 +224,10 @@ impl Cluster {
                 let signing = Signing::new(archive, Archive::formats, id, topology, signer)
                     .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry)
                     .with_auditors(Archive::registry);
-                world.start(id, Leaseholder::archive(signing, id, topology, destination));
+                world.start(
+                    id,
+                    Leaseholder::archive(signing, Signing::is_superseded, id, topology, destination),
+                );
             }
             Role::Clerk => world.start(id, Clerk::new(id, topology, move || halt_key.clerk_proof().into())),
             Role::Poster => world.start(id, Poster::new(id, topology, compression)),

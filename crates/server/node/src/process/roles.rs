@@ -83,7 +83,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry)
                     .with_auditors(Archive::registry);
-                Ok(Leaseholder::archive(signing, id, &topology, store))
+                Ok(Leaseholder::archive(signing, Signing::is_superseded, id, &topology, store))
             };
             process.host(start, no_api)
         }

@@ -46,6 +46,8 @@ pub struct Leaseholder<N> {
     /// Only a sequencer has one.
     lease: Option<Lease>,
     hear_store_clock: fn(&mut N, Timestamp, &dyn Io),
+    /// Whether an archive has seen a successor on the ledger. The store's word then counts for nothing, as it may be a copy.
+    is_superseded: fn(&N) -> bool,
     /// Once it has stopped for good, when to tell the others so again.
     stopped: Option<Periodic>,
 }
@@ -132,16 +134,31 @@ impl Leaseholder<Sequencer> {
             questions: Vec::new(),
             disk,
         };
-        let holder = Self::archive(node, id, topology, store);
+        let holder = Self::archive(node, |_| false, id, topology, store);
         Self { lease: Some(lease), hear_store_clock: Sequencer::hear_store_clock, ..holder }
     }
 }
 
 impl<N> Leaseholder<N> {
     /// Wraps the archive that has this name.
-    pub fn archive(node: N, id: NodeId, topology: &Topology, store: VenueStore) -> Self {
+    pub fn archive(
+        node: N,
+        is_superseded: fn(&N) -> bool,
+        id: NodeId,
+        topology: &Topology,
+        store: VenueStore,
+    ) -> Self {
         let (topology, store) = (topology.clone(), StoreCheck::new(id, store, topology.slot));
-        Self { node, id, topology, store, lease: None, hear_store_clock: |_, _, _| {}, stopped: None }
+        Self {
+            node,
+            id,
+            topology,
+            store,
+            lease: None,
+            hear_store_clock: |_, _, _| {},
+            is_superseded,
+            stopped: None,
+        }
     }
 
     /// The node inside.
@@ -167,6 +184,7 @@ impl<N> Leaseholder<N> {
     fn on_lease_message(&mut self, from: NodeId, message: LeaseMessage, io: &mut dyn Io) {
         let (now, term) = (io.uptime(), self.term());
         match (message, &mut self.lease) {
+            (LeaseMessage::AskForRepeats(_), _) if (self.is_superseded)(&self.node) => {}
             (LeaseMessage::Ask(id) | LeaseMessage::AskForRepeats(id), lease) => {
                 let own = lease.as_ref().map(|lease| lease.left(lease.own_end, now));
                 let left = own.unwrap_or(self.store_end().saturating_sub(now));

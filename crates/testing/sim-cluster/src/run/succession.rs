@@ -4,7 +4,9 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_clearing::{BrokerId, json};
 use keelhaul_gateway::Submission;
 use keelhaul_ledger_format::{BatchEnd, Succession};
-use keelhaul_protocol::{NodeId, Time, ledger::Rewrite, settlement::GenerationName, timing::lease_term};
+use keelhaul_protocol::{
+    NodeId, RequestId, Time, ledger::Rewrite, log::Reference, settlement::GenerationName, timing::lease_term,
+};
 use keelhaul_recovery::{BaseLedger, Recovered, Rehearsal};
 use keelhaul_store::{Condition, MemoryStore};
 
@@ -412,4 +414,26 @@ fn a_recovery_that_dies_at_any_of_its_waits_is_finished_by_the_next_which_waits_
     assert!(death_count > 10 && recovered.generation > 5);
     venue.assert_was_silent_from(ended);
     venue.assert_successor_works(store, recovered);
+}
+
+#[test]
+fn an_old_venue_without_sequencers_answers_no_repeat_once_its_archives_see_a_successor() {
+    let mut venue = Venue::new(SLOT);
+    let cluster = &mut venue.run.cluster;
+    cluster.meanwhile.pop();
+    cluster.pause(5 * SECOND);
+    cluster.take_replies();
+    let Call::Submit(payment) = payment() else { unreachable!() };
+    let id = RequestId::new(cluster.world.wall_clock().0, 1);
+    let request = Submission { reference: Some(Reference::Id(BrokerId::VENUE, id)), ..payment };
+    let is_acknowledged = |venue: &mut Venue| {
+        venue.run.cluster.pause(6 * SECOND);
+        venue.run.cluster.call_and_wait(Call::Submit(request.clone())).is_ok()
+    };
+    assert!(is_acknowledged(&mut venue));
+    venue.set_sequencers_paused(true);
+    assert!(is_acknowledged(&mut venue));
+    let copy = venue.copy_store();
+    venue.recover(&copy, true).unwrap();
+    assert!(!is_acknowledged(&mut venue));
 }
