@@ -8,6 +8,7 @@ use std::{
         unix::fs::{MetadataExt, PermissionsExt},
     },
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
 use anyhow::{Context, ensure};
@@ -20,6 +21,9 @@ const BUFFER_BYTES: usize = 1 << 18;
 
 /// What a shell reports for a program that a closed pipe has ended.
 const CLOSED_PIPE_EXIT_CODE: i32 = 141;
+
+/// The exit code for a result that cannot be printed. A command sets it if its 1 is a finding.
+pub static UNPRINTED_EXIT_CODE: OnceLock<u8> = OnceLock::new();
 
 /// Prints a line of the command's result.
 macro_rules! say {
@@ -41,7 +45,7 @@ pub fn print(text: &str) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(CLOSED_PIPE_EXIT_CODE),
         Err(error) => {
             remark!("keelhaul: cannot print: {error}");
-            std::process::exit(1)
+            std::process::exit(UNPRINTED_EXIT_CODE.get().map_or(1, |&code| code.into()))
         }
     }
 }

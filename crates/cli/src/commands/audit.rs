@@ -76,6 +76,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    _ = crate::output::UNPRINTED_EXIT_CODE.set(2);
     Ok(check(&args).unwrap_or_else(|error| {
         remark!("keelhaul: {error:#}");
         ExitCode::from(2)

@@ -54,6 +54,7 @@ pub enum Fact {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    _ = crate::output::UNPRINTED_EXIT_CODE.set(2);
     match verify(&args) {
         Err(error) if matches!(error.downcast_ref(), Some(Error::Unchecked(_) | Error::TooOld(_))) => {
             remark!("keelhaul: {error:#}");

@@ -51,6 +51,20 @@ fn an_audit_whose_state_file_has_reached_the_batch_finds_the_same_again() {
 }
 
 #[test]
+fn a_result_that_cannot_be_printed_is_no_finding_against_the_venue() {
+    let mut venue = Venue::start(&[]);
+    venue.submit(workload().setup());
+    venue.wait_until_final();
+    assert!(venue.run("prove --account 7 --asset 1 --batch 1 --out proof.json").status.success());
+    for arguments in [&["audit"][..], &["verify", "proof.json"]] {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(venue.folder.path()).args(arguments).args(["--cluster", "venue/cluster.json"]);
+        command.stdout(std::fs::File::create("/dev/full").unwrap());
+        assert_fails(command.output().unwrap(), 2, "cannot print");
+    }
+}
+
+#[test]
 fn prove_does_not_wait_for_a_batch_that_a_halted_venue_will_not_post() {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
     venue.submit(workload.setup());
