@@ -33,6 +33,8 @@ type Error struct {
 	Message string
 	// RetryAfter is the wait that the venue asked for, if any.
 	RetryAfter time.Duration
+	// Next is the number that the API gave with it, to go on from, or else 0.
+	Next uint64
 	// ID is the id of the request, if the call was a submission.
 	ID string
 	// Applied has the results of the first transactions, if the request went in pieces.
@@ -112,6 +114,7 @@ func failureOf(err error, trailer metadata.MD) *Error {
 	failure := failureFrom(&pb.Error{
 		Code:         text("keelhaul-code"),
 		Message:      explain(err),
+		Next:         proto.Uint64(number("keelhaul-next")),
 		Fits:         proto.Uint32(uint32(number("keelhaul-fits"))),
 		Final:        proto.Bool(text("keelhaul-final") == "true"),
 		RetryAfterMs: proto.Uint32(uint32(number("keelhaul-retry-after-ms"))),
@@ -126,6 +129,7 @@ func failureFrom(told *pb.Error) *Error {
 	failure := unknown(told.GetMessage())
 	if slices.Contains(refusals, told.GetCode()) {
 		failure.kind, failure.Code, failure.fits, failure.final = ErrRefused, told.Code, int(told.GetFits()), told.GetFinal()
+		failure.Next = told.GetNext()
 		failure.RetryAfter = time.Duration(told.GetRetryAfterMs()) * time.Millisecond
 	}
 	if failure.Code == "recovered" {

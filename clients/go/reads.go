@@ -71,24 +71,37 @@ func (c *Client) DryRun(ctx context.Context, txs ...*pb.Transaction) (*pb.Submit
 	return pb.NewKeelhaulClient(reader{c.gateways}).Submit(ctx, &pb.SubmitRequest{Txs: txs, DryRun: proto.Bool(true)})
 }
 
-// Statement gives all the pages of a statement. Each opens with the balances that the one before closed with.
-func (c *Client) Statement(ctx context.Context, request *pb.StatementRequest) iter.Seq2[*pb.Statement, error] {
+// Statement gives all the pages of a statement. Each opens with the balances that the one before closed with, unless
+// the account was with another broker in between.
+func (c *Client) Statement(ctx context.Context, whole *pb.StatementRequest) iter.Seq2[*pb.Statement, error] {
 	return func(yield func(*pb.Statement, error) bool) {
-		request := proto.CloneOf(request)
+		request, last := proto.CloneOf(whole), whole.To
+		var returnsAt uint64
 		for {
 			page, err := c.GetStatement(ctx, request)
-			if !yield(page, err) || err != nil || page.Next == nil {
+			request.Generation = nil
+			var refusal *Error
+			if errors.As(err, &refusal) && refusal.Code == "forbidden" && refusal.Next > 0 && returnsAt == 0 {
+				request.To, returnsAt = proto.Uint64(refusal.Next-1), refusal.Next
+				continue
+			}
+			if !yield(page, err) || err != nil || page.Next == nil && returnsAt == 0 {
 				return
 			}
-			request.From, request.Generation = page.Next, nil
-			if request.To == nil {
+			if last == nil {
 				// The end is fixed, or the statement of a busy account would never reach it.
 				latest, err := c.Query(ctx, &pb.QueryRequest{})
 				if err != nil {
 					yield(nil, err)
 					return
 				}
-				request.To = &latest.Seq
+				last = &latest.Seq
+			}
+			if request.From = page.Next; page.Next == nil {
+				request.From, returnsAt = proto.Uint64(returnsAt), 0
+			}
+			if returnsAt == 0 {
+				request.To = last
 			}
 		}
 	}

@@ -134,17 +134,31 @@ class AsyncClient(BaseClient):
     ) -> AsyncGenerator[Statement, None]:
         """The pages of an account's statement: from `first` to `last`, or for one business `day`.
 
-        Each page opens with the balances that the one before closed with. `generation` is as for `log`.
+        Each page opens with the balances that the one before closed with, unless the account was with another broker
+        in between. `generation` is as for `log`.
         """
-        given = {"from": first, "to": last, "date": day}
-        parameters: dict[str, Any] = {name: value for name, value in given.items() if value is not None}
-        while parameters["from"] is not None:
-            page = await self._read(f"/v1/accounts/{account:d}/statement?{urlencode(parameters)}", None, generation)
+        returns_at: int | None = None
+        while True:
+            given = {"from": first, "to": last if returns_at is None else returns_at - 1, "date": day}
+            parameters = urlencode({name: value for name, value in given.items() if value is not None})
+            try:
+                page = await self._read(f"/v1/accounts/{account:d}/statement?{parameters}", None, generation)
+            except Refused as refusal:
+                if refusal.code != "forbidden" or refusal.next is None or returns_at is not None:
+                    raise
+                returns_at, generation = refusal.next, None
+                continue
             yield answers.statement(page)
-            parameters["from"], generation = page.get("next"), None
-            if parameters["from"] is not None and "to" not in parameters:
+            generation = None
+            if page.get("next") is not None:
+                first = int(page["next"])
+            elif returns_at is not None:
+                first, returns_at = returns_at, None
+            else:
+                return
+            if last is None:
                 # The end is fixed, or the statement of a busy account would never reach it.
-                parameters["to"] = (await self.query([], latest=True)).seq
+                last = (await self.query([], latest=True)).seq
 
     async def account(self, account: int) -> Account:
         """An account's record, with its authorities and its balances."""

@@ -53,7 +53,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         loop {
             let page = match client.statement(request.clone()).await {
                 Err(Failure { code: Code::Forbidden, next: Some(next), .. }) if returns_at.is_none() => {
-                    (request.to, returns_at) = (Some(next - 1), Some(next));
+                    (request.to, request.generation, returns_at) = (Some(next - 1), None, Some(next));
                     continue;
                 }
                 page => page?,

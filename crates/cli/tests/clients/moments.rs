@@ -26,3 +26,19 @@ async fn each_client_reads_every_page_of_its_accounts_and_positions_at_a_past_mo
     let due = format!("{} {} {}", 55_999, 999 * FUNDS + 3 * 55_000, 3 * 55_000);
     assert!(answers.iter().all(|answer| *answer == due), "{answers:?}");
 }
+
+/// The Rust client gives one page at a time.
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_gives_every_stretch_of_an_account_that_left_and_came_back() {
+    Language::all();
+    let venue = Venue::start(1, false);
+    let mut txs = vec![json!({"op": "set_feature_level", "by": 0, "level": 2})];
+    for broker in [2, 1, 2, 1] {
+        txs.push(json!({"op": "set_account", "by": 0, "account": 5, "broker": broker}));
+        txs.push(json!({"op": "issue", "by": 0, "asset": 1, "first": 5, "amount": 1}));
+    }
+    venue.submit(&txs);
+    for client in start_all(&venue.manifest).iter().filter(|client| client.language != Language::Rust) {
+        assert_eq!(client.ask("statement 5").await, format!("3 3 {}", FUNDS + 4), "{:?}", client.language);
+    }
+}

@@ -108,19 +108,32 @@ public final class Client implements AutoCloseable {
         return reply;
     }
 
-    /** Gives all the pages of a statement. Each opens with the balances that the one before closed with. */
+    /**
+     * Gives all the pages of a statement. Each opens with the balances that the one before closed with, unless the
+     * account was with another broker in between.
+     */
     public void statement(StatementRequest request, Consumer<Statement> pages) throws Refused {
         StatementRequest.Builder rest = request.toBuilder();
-        Statement page;
-        do {
-            page = read(KeelhaulGrpc.getGetStatementMethod(), rest.build());
-            pages.accept(page);
-            rest.setFrom(page.getNext()).clearGeneration();
-            if (page.hasNext() && !rest.hasTo()) {
+        while (true) {
+            try {
+                Statement page = read(KeelhaulGrpc.getGetStatementMethod(), rest.build());
+                pages.accept(page);
+                if (!page.hasNext()) {
+                    return;
+                }
+                rest.setFrom(page.getNext()).clearGeneration();
+            } catch (Refused refusal) {
+                if (!refusal.code().equals("forbidden") || refusal.next() == 0) {
+                    throw refusal;
+                }
+                statement(rest.clearGeneration().clone().setTo(refusal.next() - 1).build(), pages);
+                rest.setFrom(refusal.next());
+            }
+            if (!rest.hasTo()) {
                 // The end is fixed, or the statement of a busy account would never reach it.
                 rest.setTo(read(KeelhaulGrpc.getQueryMethod(), QueryRequest.getDefaultInstance()).getSeq());
             }
-        } while (page.hasNext());
+        }
     }
 
     /** Reads instructions, reservations and orders. */

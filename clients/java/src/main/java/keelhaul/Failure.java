@@ -6,13 +6,18 @@ import java.time.Duration;
 import java.util.Set;
 
 /** Why one copy of a request failed. With {@code too_large}, the first {@code fits} transactions would be taken. */
-record Failure(String code, String message, Duration retryAfter, int fits, boolean blamesContents, Recovery recovery) {
+record Failure(
+        String code, String message, Duration retryAfter, int fits, boolean blamesContents, Recovery recovery, long next) {
     /** A code that is not listed here promises nothing. */
     private static final Set<String> REFUSALS = Set.of(
             "malformed", "too_large", "unauthenticated", "forbidden", "not_found", "pruned", "id_conflict", "expired",
             "overloaded", "settlement_backlog", "unavailable", "halted", "storage_full", "recovered");
 
     private static final String UNIMPLEMENTED = "the gateway, or something in between, does not know this call: ";
+
+    Failure(String code, String message, Duration retryAfter, int fits, boolean blamesContents, Recovery recovery) {
+        this(code, message, retryAfter, fits, blamesContents, recovery, 0);
+    }
 
     static Failure unknown(String message) {
         return new Failure("outcome_unknown", message, Duration.ZERO, 0, false, null);
@@ -36,13 +41,15 @@ record Failure(String code, String message, Duration retryAfter, int fits, boole
         String kept = trailers.get(key("keelhaul-kept-through"));
         boolean isRecovered = kept != null && kept.matches("[0-9]{1,18}");
         Recovery recovery = isRecovered ? new Recovery(trailers.get(Gateways.GENERATION), Long.parseLong(kept)) : null;
-        return new Failure(code, status.getDescription(), retryAfter, number(trailers, "keelhaul-fits"), isFinal, recovery);
+        String next = trailers.get(key("keelhaul-next"));
+        return new Failure(code, status.getDescription(), retryAfter, number(trailers, "keelhaul-fits"), isFinal, recovery,
+                next != null && next.matches("[0-9]{1,18}") ? Long.parseLong(next) : 0);
     }
 
     static Failure of(keelhaul.v1.Error told) {
         Recovery recovery = told.hasKeptThrough() ? new Recovery(told.getGeneration(), told.getKeptThrough()) : null;
         Duration retryAfter = Duration.ofMillis(told.getRetryAfterMs());
-        return new Failure(told.getCode(), told.getMessage(), retryAfter, told.getFits(), told.getFinal(), recovery);
+        return new Failure(told.getCode(), told.getMessage(), retryAfter, told.getFits(), told.getFinal(), recovery, told.getNext());
     }
 
     /** A status that is not a gateway's, with all that led to it. Its own description is often just "io exception". */

@@ -29,10 +29,17 @@ public abstract sealed class KeelhaulException extends Exception {
     /** The call added nothing to the sequence, and never will. It is the only way for a read to fail. */
     public static final class Refused extends KeelhaulException {
         private final Duration retryAfter;
+        private final long next;
 
         Refused(Failure failure) {
             super(failure.isRefusal() ? failure.code() : "unavailable", failure.message(), failure);
             retryAfter = failure.retryAfter();
+            next = failure.next();
+        }
+
+        /** The number that the API gave with it, to go on from, or zero. */
+        public long next() {
+            return next;
         }
 
         /** The wait that the venue asked for, or zero. */
