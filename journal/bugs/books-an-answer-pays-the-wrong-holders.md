@@ -14,3 +14,5 @@ We did not have the command make the transfers itself. Each can fail alone, so i
 **Test.** `a_payment_whose_holders_have_changed_leaves_its_issuers_cash_to_the_next` and `no_answer_sends_a_coupon_to_later_holders_or_covers_a_later_coupon` in [open_day.rs](../../crates/cli/tests/api/open_day.rs), and [the seeded year](../../crates/cli/tests/api/open_day/year.rs).
 
 **Cost.** Each run lists the holders of every late payment, funded or not.
+
+**What an independent test of the fix found,** by a model. The advice to transfer hid a `declare` by hand that had redeemed the bond, so both are now shown. And `owed` guessed the holders of a close to come, so it is now empty until then, and `--paid` is not taken. The test is `nothing_is_owed_by_transfers_until_the_last_close_has_come`.

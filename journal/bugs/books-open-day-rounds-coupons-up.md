@@ -15,8 +15,9 @@
 |---|---|
 | Round down, or to the nearest | 3,000,000 then gets 9,999. No rate of 12 digits suits both that holding and the large one. |
 | Take the excess back by transfers | They cannot depend on the `declare`'s result, and fail for a frozen holder. |
-| A third feature level | It would stop old programs cleanly, which a field cannot. But a venue at level 2 could not pay such a bond at all until it had activated the level. |
+| The field at level 2, refused while a node of an older version is up | We did this first. An independent test, by a model, brought back an older referee that had been down, and it halted the venue over a true batch. Two builds can also share a version. |
+| Level 3, activated only by the operator | A venue at level 2 could not pay such a bond until then. |
 
 **Tests.** `a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly` in [open_day.rs](../../crates/cli/tests/api/open_day.rs), and a property test in [schedule.rs](../../crates/core/clearing/src/schedule.rs).
 
-**Cost.** A new encoding of a transaction, and a new table. Release 0.5.0 decodes neither, so a gateway refuses the field while such a node is up. It cannot protect an auditor, or a node that is down.
+**Cost.** Feature level 3, with a new encoding and a new table. `open-day --confirm` activates it the first time that it needs `per`, and older nodes and auditors stop there.

@@ -15,3 +15,5 @@ A row for each listing in the index is simpler, but lost: old runs lack it, and 
 **Test.** `a_first_payment_that_a_plain_set_date_passed_stays_listed_whatever_the_agent_declares` in [open_day.rs](../../crates/cli/tests/api/open_day.rs), and [the seeded year](../../crates/cli/tests/api/open_day/year.rs).
 
 **Cost.** In each run, two reads for each past date on which such a bond would have paid. `dated` keeps those few.
+
+**What an independent test of the fix found,** by a model. 2b2a973a opened days on the stream `open-day`, so all its payments seemed missed. That name now counts too. The test is `a_day_that_was_opened_on_the_former_stream_has_no_missed_payment`.

@@ -14,3 +14,5 @@ Holding up all younger ones would cost a round trip for each instruction whose r
 **Test.** `an_older_instruction_that_is_freed_as_the_securities_arrive_gets_them`, in [the clerks' simulated tests](../../crates/testing/sim-cluster/src/run/clerks/tests.rs).
 
 **Cost.** Such a younger instruction waits for one read.
+
+**What an independent test of the fix found,** by a model. An older instruction that an `issue` had funded stayed parked while that balance was read, and was passed. A younger rival now waits for that read too. The test is `an_older_instruction_that_an_issue_funds_goes_before_one_that_a_transfer_funds`.

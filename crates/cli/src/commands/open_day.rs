@@ -74,14 +74,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if !args.json {
             report::before(&plan);
         }
-        // A venue that is being upgraded refuses `per`, which must be known before the new date suspends any bond.
-        let exact = plan
-            .payments
-            .iter()
-            .map(|it| it.declaration())
-            .find(|it| matches!(it, Operation::DeclarePer { .. }));
-        if exact.is_some() {
-            client.dry_run(&stream::by_venue(exact)).await?;
+        let level = plan.payments.iter().map(|it| it.declaration().level()).max();
+        if let Some(level) = level.filter(|&it| it > FeatureLevel::SECOND && status.feature_level < it.0.into()) {
+            remark!("note: to pay these exactly, --confirm activates feature level {level}, which stops older releases");
+            // A gateway refuses even the dry run while an older node is up.
+            let raise = stream::by_venue([Operation::SetFeatureLevel { level }]);
+            match args.confirm {
+                true => _ = client.submit(raise).await?,
+                false => _ = client.dry_run(&raise).await?,
+            }
         }
         if args.confirm {
             carry_out(&client, &mut plan, &stream)

@@ -401,6 +401,8 @@ async fn a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly(
     let holdings = [(21, 3_000_000), (22, 10_000_000_199), (23, 3_000_000_000_000)];
     venue.apply(&[bond(2, 10, monthly)[0].clone(), issue(1, 10, 1 << 50)]).await;
     venue.apply(&holdings.map(|(account, held)| issue(2, account, held))).await;
+    let early = json!([{"op": "declare", "asset": 2, "rate": 1, "per": 300}]);
+    crate::assert_refused(venue.broker(0, 0).submit("early", 1, early).await, 400, "malformed");
     let before = [venue.cash_of(21).await, venue.cash_of(22).await, venue.cash_of(23).await];
     for (date, coupons, faces) in [("2028-01-15", 1, 0), ("2028-02-15", 2, 1)] {
         assert_eq!(venue.open_day(&format!("{date} --confirm")).0, 0);
@@ -495,4 +497,26 @@ async fn a_payment_whose_holders_have_changed_leaves_its_issuers_cash_to_the_nex
     venue.apply(&[issue(2, 21, 1), issue(1, 11, COUPON)]).await;
     let listed = json!([[2, COUPON, "in_doubt"], [3, COUPON, "declared"]]);
     assert_eq!(venue.open_day("2028-01-15 --confirm"), (2, listed, json!([])));
+}
+
+#[tokio::test]
+async fn nothing_is_owed_by_transfers_until_the_last_close_has_come() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 11, json!({"frequency": 12}))).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm").0, 2);
+    venue.apply(&[json!({"op": "declare", "by": 1, "asset": 2, "rate": 0}), issue(2, 21, 1_000)]).await;
+    let shown = String::from_utf8(venue.run("open-day 2028-01-15 --cluster cluster.json")).unwrap();
+    assert!(shown.contains("declared in transaction") && shown.contains("holders have changed"), "{shown}");
+    let question = venue.questions("2028-02-15").remove(0);
+    assert_eq!(venue.open_day(&format!("2028-02-15 --confirm --paid {question}")).0, 2);
+}
+
+#[tokio::test]
+async fn a_day_that_was_opened_on_the_former_stream_has_no_missed_payment() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 10, json!({}))).await;
+    let opening =
+        [json!({"op": "set_date", "date": "2028-01-15"})].into_iter().chain(by_hand(2, "2028-01-15", None));
+    venue.broker(0, 0).submit("open-day", 1, opening.collect()).await.unwrap();
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([]), json!([])));
 }

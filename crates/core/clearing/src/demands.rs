@@ -1,6 +1,6 @@
 //! What the transactions of one request ask of the venue between them.
 
-use crate::{FeatureLevel, Operation, Packed, Transaction};
+use crate::{FeatureLevel, Packed, Transaction};
 
 /// The most items and accounts that one request's operations of level 2 may go through. A few bytes can name a thousand
 /// accounts, and all that they do must fit in one block.
@@ -16,8 +16,6 @@ pub struct Demands {
     /// The highest that they set.
     pub raised: FeatureLevel,
     steps: u32,
-    /// Whether one is a `declare` with `per`, which release 0.5.0 cannot decode.
-    pub states_per: bool,
 }
 
 impl Demands {
@@ -29,7 +27,6 @@ impl Demands {
             self.highest = self.highest.max(level);
             self.presumed = if level > self.raised { self.presumed.max(level) } else { self.presumed };
             self.steps = self.steps.saturating_add(transaction.operation.steps());
-            self.states_per |= matches!(transaction.operation, Operation::DeclarePer { .. });
         }
         self.raised = transaction.level_after(self.raised);
     }

@@ -17,8 +17,10 @@ impl FeatureLevel {
     pub const FIRST: Self = Self(1);
     /// Brings reservations, instructions, events and orders.
     pub const SECOND: Self = Self(2);
+    /// Brings the field `per` of a `declare`.
+    pub const THIRD: Self = Self(3);
     /// The highest level that this release knows. It knows all below too.
-    pub const SUPPORTED: Self = Self::SECOND;
+    pub const SUPPORTED: Self = Self::THIRD;
 
     /// Fails unless this release can work at this level.
     #[inline]

@@ -146,6 +146,7 @@ impl Transaction {
             Operation::ListBond { accrual: Accrual { first_coupon: Some(_), .. }, .. } => {
                 ("first_coupon", String::new())
             }
+            Operation::DeclarePer { .. } => ("per", String::new()),
             Operation::ListBond { .. } => ("coupon_hundredths", String::new()),
             ref operation => ("op", format!("is `{}`, which ", operation.name())),
         };

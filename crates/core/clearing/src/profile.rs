@@ -23,6 +23,7 @@ const LEVEL_1: Profile = Profile {
     steps: 1,
 };
 const LEVEL_2: Profile = Profile { level: FeatureLevel::SECOND, ..LEVEL_1 };
+const LEVEL_3: Profile = Profile { level: FeatureLevel::THIRD, ..LEVEL_1 };
 
 impl Profile {
     const fn venue_only(self) -> Self {
@@ -92,7 +93,7 @@ impl Operation {
             Self::Announce { .. } | Self::Declare { .. } | Self::CutOff { .. } | Self::Strike { .. } => {
                 LEVEL_2.public()
             }
-            Self::DeclarePer { .. } => LEVEL_2.venue_only().public(),
+            Self::DeclarePer { .. } => LEVEL_3.venue_only().public(),
             // Such a range is only where to look. It concerns the accounts that it turns out to touch.
             Self::PayHolders { count, .. } | Self::FillOrders { count, .. } => LEVEL_2.steps(count),
         }

@@ -59,14 +59,6 @@ impl Overview {
         self.ensure_known(format_args!("feature level {level}"), |report| report.feature_level_max < level)
     }
 
-    /// Refuses a `declare` with `per` while a node is up that could not decode it, and would so diverge.
-    pub fn ensure_ready_for_per(&self) -> Result<(), Failure> {
-        let own = Report::healthy().version;
-        self.ensure_known("the field `per`", |report| {
-            report.version != own && report.version.starts_with("0.5.0")
-        })
-    }
-
     fn ensure_known(
         &self,
         what: impl std::fmt::Display,
@@ -97,28 +89,4 @@ pub struct NodeView {
     pub is_up: bool,
     /// Its last report. One that is down is neither ready nor a leader.
     pub report: Report,
-}
-
-#[test]
-fn the_field_per_is_refused_only_while_a_node_that_cannot_decode_it_is_up() {
-    let node = |index, is_up, report| NodeView { id: NodeId { role: Role::Resolver, index }, is_up, report };
-    for is_up in [false, true] {
-        let old = Report { version: "0.5.0-dev".into(), ..Report::healthy() };
-        let overview = Overview {
-            nodes: vec![node(0, true, Report::healthy()), node(1, is_up, old)],
-            has_heard_all_reports: true,
-            is_connected: true,
-            outage: None,
-            first_formats: Formats::V0_5,
-            progress: Progress::default(),
-            settled: None,
-            rooted: BatchNumber(0),
-            stored: Seq(0),
-            backed_up: Seq(0),
-            knows_store: true,
-            backlog_bytes: 0,
-            backlog_budget_bytes: 0,
-        };
-        assert_eq!(overview.ensure_ready_for_per().err().map(|it| it.code), is_up.then_some(Code::Forbidden));
-    }
 }

@@ -18,6 +18,8 @@ use super::{
     plan::{Bond, READS_AT_ONCE},
 };
 
+/// The stream on which earlier builds opened days.
+const FORMER_STREAM: &str = "open-day";
 /// No index says when level 2 began, so this much of the log's beginning is searched for that.
 const FIRST_ENTRIES: u64 = 10_000;
 
@@ -32,7 +34,8 @@ pub async fn find(client: &Client, mut bonds: Vec<&mut Bond>, today: Date) -> an
     let openings = stream::iter(&dates).map(|&date| opening_of(client, any, date));
     let openings: Vec<_> = openings.buffered(READS_AT_ONCE).try_collect().await?;
 
-    let is_plain = |entry: &LogEntry| !entry.stream().ends_with(OPEN_DAY_STREAM);
+    let is_plain =
+        |entry: &LogEntry| !entry.stream().ends_with(OPEN_DAY_STREAM) && entry.stream() != FORMER_STREAM;
     let mut passed = BTreeSet::new();
     for (date, opening) in dates.into_iter().zip(openings).rev().filter(|it| is_plain(&it.1)) {
         if !had_level_2(client, Seq(opening.seq)).await? {

@@ -168,6 +168,11 @@ impl Plan {
         let late = self.payments.iter_mut().filter(|it| it.payment.due <= today && is_wanted(it));
         let compare = async |due: &mut Due| {
             if let Some(owed) = holders::owed_if_changed(client, due, today, now).await? {
+                // Until the last of its dates has come, nobody knows all the holders, so no transfers can have paid them.
+                if due.dates.last() > Some(&today) {
+                    (due.state, due.holders_changed, due.owed) = (State::InDoubt, true, Some(Vec::new()));
+                    return Ok(());
+                }
                 due.amount = Amount(owed.iter().fold(0, |sum, it| it.amount.saturating_add(sum)));
                 (due.holders_changed, due.owed) = (true, Some(owed));
                 if due.state != State::Paid {

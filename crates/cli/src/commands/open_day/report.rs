@@ -5,6 +5,8 @@ use keelhaul_clearing::Status;
 use super::plan::{Due, Plan, State, kind};
 
 const ROWS_MAX: usize = 25;
+const HOLDERS_CHANGED: &str =
+    "its holders have changed, so once the day is open, transfer what --json lists as owed";
 
 pub fn before(plan: &Plan) {
     let Plan { today, date, payments, short, .. } = plan;
@@ -75,9 +77,11 @@ fn print_payments(rows: &[&Due]) {
     print_table(
         "Were these paid by hand? Answer each with --paid QUESTION or --unpaid QUESTION:",
         asked.iter().map(|it| match it.other_declares.is_empty() {
-            _ if it.holders_changed => format!(
-                "{:>24}  its holders have changed: transfer what --json lists as owed, and give --paid",
-                it.question.to_string()
+            true if it.holders_changed => format!("{:>24}  {HOLDERS_CHANGED}", it.question.to_string()),
+            false if it.holders_changed => format!(
+                "{:>24}  declared in transaction {}. Only if that did not pay it: {HOLDERS_CHANGED}",
+                it.question.to_string(),
+                it.other_declares.join(", ")
             ),
             true => format!("{:>24}  its date has passed", it.question.to_string()),
             false => format!(

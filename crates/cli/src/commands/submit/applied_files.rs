@@ -27,7 +27,7 @@ pub const NEW_NAME: &str =
 pub fn can_be_found(status: &StatusReply) -> bool {
     let mut asked =
         status.nodes.iter().filter(|node| node.up && ["gateway", "resolver"].contains(&&*node.role));
-    asked.all(|node| node.feature_level_max >= FeatureLevel::SUPPORTED.0.into())
+    asked.all(|node| node.feature_level_max >= FeatureLevel::SECOND.0.into())
 }
 
 pub fn ensure_can_be_found(status: &StatusReply, run: &Run<'_>) -> anyhow::Result<()> {

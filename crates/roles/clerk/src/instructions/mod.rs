@@ -413,7 +413,10 @@ impl Instructions {
         let before = self.wanted.len();
         self.wanted.extend(needed.filter(|&fact| !facts.knows(fact)));
         let can_settle = || trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none());
-        if self.wanted.len() > before || (self.would_overtake(seed) && can_settle()) {
+        let is_contested =
+            |&(cell, net): &(Cell, i64)| net < 0 && self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH);
+        let has_rival = || self.would_overtake(seed) || trial.result.iter().flatten().any(is_contested);
+        if self.wanted.len() > before || (can_settle() && has_rival()) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));
             self.wanted.extend(basic.filter(|&fact| !facts.knows(fact)));
             self.await_facts(seed);

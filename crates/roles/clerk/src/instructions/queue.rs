@@ -242,6 +242,13 @@ impl Queue {
         self.debtors.range((cell, Age::MIN)..=(cell, Age::MAX)).map(|(&(_, age), _)| age)
     }
 
+    /// Whether one of a balance's first few debtors is older than this one, and may be funded by a gain that is yet to be read.
+    pub fn may_have_funded_rival(&self, cell: Cell, age: Age, few: usize) -> bool {
+        let is_unread = |&(cell, net): &(Cell, i64)| net < 0 && self.unread_gains.contains(&cell);
+        let mut older = self.debtors_of(cell).take(few).take_while(|&it| it < age);
+        !self.unread_gains.is_empty() && older.any(|it| self.parked[&it].nets.iter().any(is_unread))
+    }
+
     fn watchers_of(&self, fact: Fact, only_patient: bool) -> impl Iterator<Item = Age> {
         self.watchers.range((fact, only_patient, Age::MIN)..=(fact, true, Age::MAX)).map(|&(.., age)| age)
     }

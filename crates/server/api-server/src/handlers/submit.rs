@@ -59,9 +59,6 @@ impl CheckedRequest {
             overview.ensure_ready_for(self.level)?;
             may_have_old_nodes = overview.first_formats.is_old();
         }
-        if self.demands.states_per {
-            Box::pin(service.overview()).await?.ensure_ready_for_per()?;
-        }
         let needed = self.demands.level_needed(may_have_old_nodes);
         if !service.level().has_reached(needed) {
             // It must not wait for itself.

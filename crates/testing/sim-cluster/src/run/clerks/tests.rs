@@ -425,3 +425,14 @@ fn an_older_instruction_that_is_freed_as_the_securities_arrive_gets_them() {
         venue.finish();
     }
 }
+
+#[test]
+fn an_older_instruction_that_an_issue_funds_goes_before_one_that_a_transfer_funds() {
+    let mut venue = Venue::new(0);
+    let waiting =
+        [issue(FUND, 1, 100), issue(CASH, 4, 9), instruct(1, 2, 100, 9, ""), instruct(1, 3, 100, 9, "")];
+    assert_eq!(venue.holdings_after(waiting), [100, 0, 0]);
+    let funds = [issue(CASH, 2, 9), op("transfer", "from=4 to=3 asset=1 amount=9")];
+    assert_eq!(venue.holdings_after(funds), [0, 100, 0]);
+    venue.finish();
+}
