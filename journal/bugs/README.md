@@ -193,33 +193,82 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 ## The bugs of 0.5
 
 - [An agent's own event wiped out a coupon](books-agents-own-event-wipes-out-a-coupon.md)
+- [An operator's answer paid the wrong holders, or covered a coupon that nobody had paid](books-an-answer-pays-the-wrong-holders.md)
+- [One buyer's blocked instructions held up everybody's](books-blocked-instructions-starve-the-rest.md)
 - [A late coupon was paid to an account that held none of the bond at the close](books-coupon-goes-to-later-holders.md)
+- [At level 2, an outage of the store stops feeds, the log and lookups](books-feed-and-log-stop-without-the-store.md)
+- [A mistyped date made `open-day` exit as if the day were open](books-open-day-exits-as-if-open.md)
 - [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
+- [A coupon paid large holders more than the bond's terms give](books-open-day-rounds-coupons-up.md)
+- [A redemption that was paid by transfers left the bond with its holders](books-paid-redemption-leaves-the-bond-trading.md)
+- [A plain `set_date` hid a bond's first payment from `open-day`](books-plain-set-date-hides-a-first-coupon.md)
 - [The statement of an account that changed brokers did not add up](books-statement-of-a-moved-account-is-wrong.md)
+- [A younger instruction took what an older one was free to take](books-younger-instruction-overtakes.md)
+- [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
+- [`export` could never succeed over 10 Mbit/s](clients-export-never-ends-on-a-slow-line.md)
+- [Behind HAProxy, Go called a paid request refused](clients-go-refuses-a-paid-request-behind-haproxy.md)
 - [A resend without its id was called refused, though the request was paid](clients-go-resend-refuses-a-paid-request.md)
+- [An interrupted `transfer` hid its id](clients-interrupted-transfer-hides-its-id.md)
+- [Java called a payment that never left unknown](clients-java-unsent-payment-is-unknown.md)
+- [The guide's nginx lost streams with a slash](clients-nginx-loses-streams-with-a-slash.md)
+- [A gateway of 0.4 gave wrong answers to newer options](clients-old-gateway-ignores-symbol-and-marks.md)
+- [Python's `log` never ended beside a busy venue](clients-python-log-never-ends.md)
 - [Python's `minor_units` gave a wrong amount if `decimals` was NumPy's](clients-python-minor-units-wraps-around.md)
 - [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
 - [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
 - [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
+- [`transfer --id` called a paid request `unavailable`](clients-repeat-with-id-is-refused-though-paid.md)
+- [The Rust client ignored the wait that it was asked for](clients-rust-ignores-the-wait-it-is-asked-for.md)
 - [`submit` refused a file, and applied hundreds of its lines](clients-submit-applies-lines-of-a-refused-file.md)
 - [`submit` paid most of a file, and then called a line malformed](clients-submit-applies-part-of-a-malformed-file.md)
+- [A file of long lines could not be run again](clients-submit-cannot-rerun-large-settles.md)
 - [Two runs of equal files both said "Confirmed", and one had applied nothing](clients-submit-confirms-a-run-that-applied-nothing.md)
+- [`submit` crawled over a round trip of 0.6 s](clients-submit-crawls-beyond-half-a-second.md)
+- [An edit of a piped file was paid again](clients-submit-forgets-a-pipes-last-line.md)
+- [`submit` held a pipe's lines back](clients-submit-holds-back-a-pipe.md)
+- [The venue's key paid a broker's named file again](clients-submit-other-key-repays-a-named-file.md)
+- [`submit`'s summary overwrote its results](clients-submit-overwrites-its-results-on-stdout.md)
 - [A finished file was paid again as the beginning of a corrected one](clients-submit-pays-a-finished-beginning-again.md)
+- [Before `activate 2`, every edit of a finished file was paid again](clients-submit-repays-edits-before-activation.md)
 - [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)
+- [`prove` waited for ever at a halted venue](core-prove-waits-for-ever-at-a-halt.md)
+- [`verify` proved a balance that the referee had found false](core-verify-proves-a-balance-that-the-referee-found-false.md)
 - [Calls that a resolver abandoned while looking ahead stopped it for up to a minute](exec-abandoned-calls-are-free.md)
 - [A dry run of a slow rule stopped every broker's payments for over 200 ms](exec-dry-run-stops-a-resolver.md)
 - [A broker whose earlier calls had trapped could stop the venue for 20 s, and was not struck](exec-failed-calls-buy-a-long-stall.md)
 - [A slow request right behind the venue's first `set_rule` could not be struck](exec-first-rule-cannot-be-struck.md)
 - [An honest file sent with the venue's key was struck at every resend](exec-honest-file-is-struck-for-ever.md)
+- [One request of trapping calls suspended an honest rule for everybody](exec-late-traps-suspend-an-honest-rule.md)
+- [One request that moves accounts stops backup and settlement for good](exec-moving-accounts-stops-settlement-for-good.md)
 - [A small dry run got `too_large` if the resolver lost its core during a call that trapped](exec-pause-cuts-a-dry-run-short.md)
 - [A few small requests put the referee minutes behind](exec-referee-runs-calls-that-were-never-made.md)
 - [A resolver that restarted after a strike gave an acknowledged number to another payment](exec-restart-after-a-strike-forks-the-resolvers.md)
 - [Slow calls in small requests raised their broker's bound on calls in flight](exec-slow-calls-earn-room.md)
 - [After a strike the venue was at level 2, yet refused every request of that level](exec-strike-loses-the-feature-level.md)
+- [The watchdog could sleep through a call of native code](exec-watchdog-sleeps-through-a-call.md)
+- [A crowded port took a connection for idle while its first call was being parsed](gateway-call-is-pushed-out-while-parsed.md)
+- [A day that had closed was called open](gateway-closed-day-is-called-open.md)
 - [Many empty requests on a stream ended their session](gateway-empty-requests-end-a-session.md)
+- [The repeat of a level 2 request needed a majority](gateway-level-2-repeat-needs-majority.md)
+- [Looking up a large request stopped the gateway](gateway-lookup-by-id-stops-gateway.md)
 - [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
+- [A revoked key read new, unpublished transactions](gateway-revoked-key-reads-bodies.md)
+- [A restored venue forks if it starts while the base ledger is away](gateway-serves-a-restored-venue-unchecked.md)
+- [Dry runs in sessions passed a broker's limit of memory](gateway-session-dry-runs-pass-memory-limit.md)
+- [A small body made a gateway hold gigabytes](gateway-small-bodies-take-gigabytes.md)
+- [Sequencers that are taken off the list come back on `auto` machines](log-auto-venue-cannot-shrink.md)
+- [An empty successor can fork a log that has excused a replica](log-empty-successor-forks-beside-an-excused-replica.md)
+- [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
+- [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)
+- [One sequencer's folder from another history overwrites the true log](log-one-foreign-folder-overwrites-the-log.md)
+- [`resume` drops acknowledged payments if a surviving disk has a bad sector](log-resume-calls-a-damaged-disk-whole.md)
+- [A sequencer that is listed but not started costs a spare](log-unstarted-newcomer-costs-a-spare.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)
+- [`audit` passed a venue that was halted for a false root](more-audit-passes-a-halted-venue.md)
+- [A bad sector takes back final entries of the base ledger](more-bad-sector-takes-back-final-entries.md)
+- [A correction changed a charge, and told nobody](more-correction-hides-a-changed-charge.md)
 - [gRPC's `SubmitEach` ignored an idempotency key, and paid a repeat again](more-grpc-batch-ignores-idempotency-key.md)
+- [A replica is healthy without an old file of its log](more-healthy-without-an-old-log-file.md)
 - [`recover` missed a lost file of the tables behind one that it could not read](more-k11-missing-file-behind-an-unreadable-one.md)
 - [A folder of the store on a missing mount was listed as empty](more-k11-missing-mount-is-an-empty-backup.md)
 - [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-k20-submit-skips-todays-equal-file.md)
@@ -230,10 +279,36 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`recover` applied a request that had been refused, under an acknowledged payment's number](more-recover-applies-refused-requests.md)
 - [`recover` took a mirror's one failed answer for a missing body](more-recover-takes-a-busy-mirror-for-a-gap.md)
 - [Revoking a key whose renewal a recovery had lost left the older key renewable](more-revoking-a-lost-renewal-spares-the-old-key.md)
+- [The Rust client forgot its own writes](more-rust-forgets-its-own-writes.md)
+- [The Rust client's query missed pieces that it had confirmed](more-rust-query-misses-confirmed-pieces.md)
 - [Splitting a stopped file let lines in a paused gateway be paid twice](more-shortened-file-lets-lines-be-paid-twice.md)
+- [The clerks never worked after a recovery with a gap](ops-clerks-never-work-after-a-gap.md)
+- [A move left the old store open under its earlier name](ops-move-misses-the-stores-earlier-spelling.md)
 - [`init` took `east` and `East` for two sites](outside-init-takes-one-site-for-two.md)
+- [A former agent still got an asset's whole register](record-former-agent-gets-the-register.md)
+- [A second recovery forgot that ids were lost, and an applied one was called `expired`](recover-applied-id-expires-after-second-gap.md)
+- [`recover` says that nothing was lost beside a log whose end is damaged](recover-damaged-end-is-called-whole.md)
 - [Setting up a drill shut the live venue out of its store](recover-drill-shuts-the-true-store.md)
+- [Two recoveries left an id on the second half of its request](recover-half-an-id-gives-conflict.md)
+- [A payment that a recovery lost was called final](recover-lost-number-is-called-final.md)
 - [A mirror that refilled while the index was rebuilt kept its bodies without annexes](recover-mirror-refills-without-annexes.md)
+- [An old copy of a mirror's folder kept `recover` from asking that mirror](recover-old-copy-hides-a-running-mirror.md)
+- [After a take-over, the old venue acknowledges resends of payments that were not kept](recover-old-venue-acknowledges-resends.md)
+- [A rehearsal refused a whole backup](recover-rehearsal-misses-a-replaced-piece.md)
 - [`recover` passed over a rescued disk because of its name, and dropped acknowledged payments](recover-skips-folders-by-their-name.md)
+- [From old copies of the logs, `recover` called a struck request certain](recover-struck-request-is-called-certain.md)
+- [`recover` failed at its last step over a dead link, or over two folders of one name](recover-trips-over-links-and-names.md)
+- [Nodes advised `recover` while the archives only refilled](refilling-archives-are-called-a-loss.md)
+- [An auditor was told to renew its key, and then refused](settle-auditors-key-cannot-be-renewed.md)
+- [Every node is healthy while settlement stands still](settle-healthy-while-nothing-moves.md)
+- [A mirror vouched for a file that held another batch](settle-mirror-keeps-a-misplaced-body.md)
+- [One archive with little to offer wins every slot](settle-one-archive-wins-every-slot.md)
+- [An audit in ranges left out mirrors' keys](settle-range-audit-hides-mirror-keys.md)
+- [An archive that restarts reports published bytes as backlog](settle-restart-inflates-backlog.md)
+- [A resumed audit reported an empty chain](settle-resumed-audit-reports-empty-chain.md)
+- [The status told every broker what the others were doing](status-names-other-brokers.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
+- [The first `up` after `activate 2` added no clerks](upgrade-first-up-adds-no-clerks.md)
 - [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
+- [A second `init` shuts out sequencers that still vote](upgrade-second-init-shuts-out-voters.md)
+- [A store that 2b2a973a wrote could not be read](upgrade-store-without-coupons-cannot-be-read.md)
