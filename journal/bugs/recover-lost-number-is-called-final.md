@@ -8,8 +8,8 @@
 
 **Fix.** A transaction's number, a statement's `to`, and the end of a batch or a body are checked too.
 
-**What nearly went wrong.** The command and three clients fixed a statement's `to` at the present end before the first page, and sent it with the caller's old generation. A kept `from` would then have got `recovered`. They now fix the end after the first page.
+**What nearly went wrong.** The command and three clients fixed a statement's `to` at the present end before the first page, and sent it with the caller's old generation. A kept `from` would then have got `recovered`. They now fix the end after the first page. But an independent test of this fix, by a model, showed that the clients which brokers have installed then failed. So `to` is checked only in a statement without `from`.
 
 **Test.** The test of saved positions in `operations/recovery/keys.rs`.
 
-**Cost.** A program that sends a `to` of the new generation with the name of the old one gets `recovered`.
+**Cost.** A lost `to` beside a kept `from` still gives the new history, since a gateway cannot tell when it was learnt.

@@ -139,7 +139,8 @@ class AsyncClient(BaseClient):
         """
         returns_at: int | None = None
         while True:
-            given = {"from": first, "to": last if returns_at is None else returns_at - 1, "date": day}
+            to = last if returns_at is None else returns_at - 1
+            given = {"from": None if first == 1 else first, "to": to, "date": day}
             parameters = urlencode({name: value for name, value in given.items() if value is not None})
             try:
                 page = await self._read(f"/v1/accounts/{account:d}/statement?{parameters}", None, generation)
