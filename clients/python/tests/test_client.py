@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from aiohttp import ClientTimeout
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
-from keelhaul import AlreadyApplied, Client, OutcomeUnknown, Refused, Replayed, Result, Stream, tx
+from keelhaul import AlreadyApplied, AsyncClient, Client, OutcomeUnknown, Refused, Replayed, Result, Stream, tx
 
 # (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (loop (br_if 0 (i32.const 0))) (i64.const 0))
 LOOPING_RULE = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoNAQsAA0BBAA0AC0IACw=="
@@ -69,6 +69,17 @@ class Calls(ClusterTest):
         for count, _ in enumerate(client.log(first.seq)):
             self.assertLess(count, 5)
             client.submit(failing)
+
+    def test_the_log_has_all_that_was_acknowledged_though_a_resolver_lags(self) -> None:
+        client, query = self.client(), AsyncClient.query
+        stale = client.query([], latest=True)
+        results = client.submit([tx.transfer(10, 11, asset=1, amount=100 * FUNDS)] * 2_500)
+
+        async def lagging(self: AsyncClient, accounts: list[int], *, latest: bool = False) -> object:
+            return await query(self, accounts, latest=True) if latest else stale
+
+        with patch.object(AsyncClient, "query", lagging):
+            self.assertEqual(len(list(client.log(results[0].seq))), len(results))
 
     def test_an_account_is_read_in_pages_or_for_some_assets(self) -> None:
         txs: list[tx.Transaction] = [{"op": "open_accounts", "first": 70, "count": 1, "broker": 1}]

@@ -251,14 +251,16 @@ class AsyncClient(BaseClient):
         await self.close()
 
     async def _log_pages(self, first: int, generation: str | None) -> AsyncGenerator[list[Any], None]:
-        # The end is fixed first, or the reader of a busy venue would never reach it.
-        last = (await self.query([])).seq
-        while True:
-            page = await self._read(f"/v1/log?from={first:d}", None, generation)
-            yield page["entries"]
-            if not first < int(page["next"]) <= last:
-                return
-            first, generation = int(page["next"]), None
+        # The end is fixed, or the reader of a busy venue would never reach it. Only a majority knows the true one,
+        # so what a resolver has is read first.
+        for latest in False, True:
+            last = (await self.query([], latest=latest)).seq
+            while first <= last or generation is not None:
+                page = await self._read(f"/v1/log?from={first:d}", None, generation)
+                yield page["entries"]
+                if int(page["next"]) == first:
+                    return
+                first, generation = int(page["next"]), None
 
     async def _read(self, path: str, body: dict[str, Any] | None = None, generation: str | None = None) -> Any:
         encoded = None if body is None else encode(body).encode()
