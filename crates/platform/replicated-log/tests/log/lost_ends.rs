@@ -163,3 +163,16 @@ fn copies_of_a_log_with_a_bad_sector_go_on_once_their_marks_are_deleted() {
     cluster.all().for_each(|index| cluster.start(index));
     cluster.settle();
 }
+
+#[test]
+fn a_log_without_its_end_does_not_take_the_word_of_one_replica_that_has_restarted_too() {
+    let (mut cluster, [put_back, damaged, _]) = Cluster::after_a_loss(0);
+    let old_disk = cluster.disks[put_back].snapshot();
+    cluster.load_for(100);
+    cluster.all().for_each(|index| cluster.world.kill(node(index)));
+    cluster.disks[put_back].restore(&old_disk);
+    let name = last_file(&cluster.disks[damaged]);
+    cluster.disks[damaged].remove(&name).unwrap();
+    [put_back, damaged].into_iter().for_each(|index| cluster.start(index));
+    cluster.assert_stands_still();
+}
