@@ -5,7 +5,8 @@ The rehearsal passed, `--confirm` failed after it had taken the store, and the r
 
 **Cause.** The step that moves old folders away asked whether each exists, which follows links, so the dead link stayed in the new folder's place. And it dropped `data/` from each name, so two folders got one target.
 
-**Fix.** A link is moved like a folder, and a name that is taken gets `-other` added. A dead link above the nodes' folders is refused before anything changes.
+**Fix.** A link is moved like a folder, and a name that another folder has taken gets `-other` added. A dead link above the nodes' folders is refused before anything changes.
+Our first version stepped round anything that lay at the target. CI caught that: a fault test puts an obstacle there to stop a recovery halfway, and it was no longer stopped. The test is unchanged.
 
 **Tests.** `recovery::survivors` in the `operations` tests.
 

@@ -177,11 +177,11 @@ fn replace_folders(plan: &Plan, old: &[Folder], records: &Path, recovered: &Reco
     let nodes = || [Role::Archive, Role::Sequencer].into_iter().flat_map(|role| plan.nodes(role));
     let homes = || nodes().flat_map(|id| folders::homes(plan, id).into_iter().map(move |home| (id, home)));
     let paths = homes().map(|(_, home)| home).chain(old.iter().map(|folder| dir.join(&folder.name)));
-    let mut moved = BTreeSet::new();
+    let (mut moved, mut targets) = (BTreeSet::new(), BTreeSet::new());
     for path in paths.filter(|path| (path.exists() || path.is_symlink()) && moved.insert(path.clone())) {
         let name = path.strip_prefix(dir)?;
         let mut kept = records.join(name.strip_prefix("data").unwrap_or(name));
-        while kept.symlink_metadata().is_ok() {
+        while !targets.insert(kept.clone()) {
             kept.as_mut_os_string().push("-other");
         }
         fs::create_dir_all(kept.parent().unwrap_or(records))?;
