@@ -11,7 +11,7 @@
 | Give denials a constructor that needs proof of a barrier. | `Code::NotFound` is public, so a handler could still forget. |
 | Run the handler again after a barrier. | A denial costs a round of the log and a second read. Handlers must change nothing. |
 
-**The choice** is the last, in `vouching.rs`. The tables of HTTP and gRPC apply it to each read, so a new handler gets it without asking. In the second run a task-local floor raises every `min_seq` to the barrier. Handlers simply say what they see.
+**The choice** is the last, in `vouching.rs`. The tables of HTTP and gRPC apply it to each read, so a new handler gets it without asking. In the second run a task-local floor raises every `min_seq` to the barrier. Handlers simply say what they see. Two refusals are exempt, as no later state can change them: one by the key alone, and one of a statement across another broker's time. An independent test, by a model, found that the second had come to need a majority.
 
 The same place checks the key again as the answer leaves. If the gateway has heard of a later version of the keys than it knows, it waits a second for it, and then says `unavailable`. Other gateways' word on that counts only while this one is out of touch, or a stolen gateway's file could stop everybody's reads.
 

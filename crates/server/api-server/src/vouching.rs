@@ -38,11 +38,12 @@ pub async fn vouched<T, Answer: Future<Output = Result<T, Failure>>>(
 }
 
 /// Whether a failure says "not there", "not yours" or "not yet", and a later state could say otherwise.
+/// A `forbidden` with a `next` tells of an account's past moves, which stay true.
 fn is_denial(failure: &Failure) -> bool {
     !failure.is_final
         && matches!(
             (failure.code, failure.next),
-            (Code::NotFound | Code::Forbidden, _) | (Code::Unavailable, Some(_))
+            (Code::NotFound, _) | (Code::Forbidden, None) | (Code::Unavailable, Some(_))
         )
 }
 
@@ -54,4 +55,11 @@ pub async fn ensure_key_holds(caller: &Caller) -> Result<(), Failure> {
         );
     }
     caller.service.authenticate(&caller.key).map(drop)
+}
+
+#[test]
+fn a_refusal_that_follows_from_the_past_or_the_key_needs_no_majority() {
+    let forbidden = || Code::Forbidden.because("");
+    assert!(is_denial(&forbidden()));
+    assert!(!is_denial(&forbidden().with_next(7)) && !is_denial(&forbidden().for_good()));
 }
