@@ -12,6 +12,7 @@ mod input;
 mod levels;
 mod pipe;
 mod recent_files;
+mod request_size;
 mod stopped_versions;
 
 use std::{
@@ -36,9 +37,6 @@ use crate::{
 
 /// One is under way, and the next is ready.
 const REQUESTS_QUEUED: usize = 2;
-/// Requests grow while they are answered within this time, and shrink when they take twice as long.
-const DELAY_TARGET: Duration = Duration::from_secs(2);
-const REQUEST_TRANSACTIONS_MIN: usize = 64;
 /// A request ends with the line that takes it past this.
 const REQUEST_BYTES_TARGET: usize = 256 << 10;
 
@@ -143,7 +141,7 @@ async fn apply(
         added: 0,
     };
     let sent = async {
-        sender.send(lines.by_ref().take(applied as usize), |_, _| REQUEST_TRANSACTIONS_MAX).await?;
+        sender.send(lines.by_ref().take(applied as usize), |_, _, _| REQUEST_TRANSACTIONS_MAX).await?;
         sender.added = 0;
         let count = sender.progress.position();
         ensure!(
@@ -154,7 +152,7 @@ async fn apply(
         if lines.peek().is_some_and(Result::is_ok) {
             run.begin().await?;
         }
-        sender.send(lines, next_size).await
+        sender.send(lines, request_size::next).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
@@ -170,7 +168,7 @@ async fn apply(
             "stopped with at least {applied} transactions applied (to go on from there, give --stream {name})"
         )
     })?;
-    last.inspect(|(_, last)| run.ended_with(last));
+    last.inspect(|(_, last)| run.ended_with(confirmed, last));
     let seconds = began.elapsed().as_secs_f64();
     let Sender { succeeded, unreported, added, .. } = sender;
     if confirmed == 0 {
@@ -217,9 +215,9 @@ impl Sender<'_> {
     async fn send(
         &mut self,
         mut lines: impl Iterator<Item = Line>,
-        next_size: impl Fn(usize, Duration) -> usize,
+        next_size: impl Fn(usize, usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
-        let (mut in_flight, mut size) = (VecDeque::new(), REQUEST_TRANSACTIONS_MIN);
+        let (mut in_flight, mut size) = (VecDeque::new(), request_size::FIRST);
         let is_dry = || self.pipe.is_some_and(Pipe::is_dry);
         loop {
             // No result waits for a line that has yet to be written.
@@ -248,7 +246,7 @@ impl Sender<'_> {
                 }
                 anyhow!(failure).context(format!("lines {first} to {last}"))
             })?;
-            size = next_size(size, sent_at.elapsed());
+            size = next_size(size, results.len(), sent_at.elapsed());
             self.progress.inc(results.len() as u64);
             self.added += if results.replayed { 0 } else { count };
             self.succeeded += results.iter().filter(|(_, outcome)| outcome.status == Status::Ok).count();
@@ -291,15 +289,4 @@ fn next_request(
         }
     }
     Ok(first.map(|first| (first..=last, packer.take())))
-}
-
-fn next_size(size: usize, delay: Duration) -> usize {
-    let size = if delay < DELAY_TARGET {
-        size + size / 4
-    } else if delay > 2 * DELAY_TARGET {
-        size - size / 4
-    } else {
-        size
-    };
-    size.clamp(REQUEST_TRANSACTIONS_MIN, REQUEST_TRANSACTIONS_MAX)
 }

@@ -28,6 +28,8 @@ pub struct Run<'a> {
     pub broker: BrokerId,
     /// How many transactions its stream has applied.
     pub applied: u64,
+    /// How many lines it has, and the last of them.
+    pub end: Option<(u64, Transaction)>,
     /// Whether its stream is named after these contents, and no other version of the file has used it.
     pub is_only_version: bool,
     /// Whether a run on its stream is unfinished.
@@ -111,6 +113,7 @@ impl<'a> Run<'a> {
             file,
             broker,
             applied,
+            end: survey.last.clone().map(|last| (survey.count, last)),
             is_only_version,
             has_begun: false,
             claims_name: args.stream.is_some() && applied == 0,
@@ -136,8 +139,8 @@ impl<'a> Run<'a> {
     /// Fails if a file that claims to be new has many lines of one that it has not been compared with yet.
     pub async fn ensure_unlike_recent_files(&mut self) -> anyhow::Result<()> {
         if let Some(snapshot) = self.snapshot.filter(|_| self.claims_to_be_new) {
-            let lines = snapshot.lines(self.broker)?;
-            self.compared_through = recent_files::ensure_unlike(self, lines, self.compared_through).await?;
+            self.compared_through =
+                recent_files::ensure_unlike(self, snapshot, self.compared_through).await?;
         }
         Ok(())
     }
@@ -195,7 +198,8 @@ impl<'a> Run<'a> {
     }
 
     /// A pipe's last line is known only once all are sent.
-    pub fn ended_with(&mut self, last: &Transaction) {
+    pub fn ended_with(&mut self, count: u64, last: &Transaction) {
+        self.end = Some((count, last.clone()));
         self.file.last = digest_of_line(Some(last)).to_vec().into();
     }
 

@@ -4,18 +4,15 @@
 //! that is only a beginning of the stopped one leaves that run unfinished.
 
 use keelhaul_client::rpc::{AppliedFilesRequest, EarlierRun, FileRun};
-use keelhaul_protocol::{
-    api::REQUEST_TRANSACTIONS_MAX,
-    file_runs::{FILE_VERSIONS_MAX, parse_name},
-};
+use keelhaul_protocol::file_runs::{FILE_VERSIONS_MAX, parse_name};
 
-use super::{doubtful_runs::ask_about, earlier_runs::Run};
+use super::{doubtful_runs::ask_about, earlier_runs::Run, request_size};
 
-/// Whether each unfinished version is this one, begins otherwise, ends alike or is a beginning of it.
+/// Whether this version has passed all that the others can have sent, or each of those is this one, begins otherwise, ends
+/// alike or is a beginning of it.
 pub async fn are_replaced(run: &Run<'_>) -> anyhow::Result<bool> {
     let Run { client, survey, file, .. } = run;
-    // No request reaches further than this beyond what was applied.
-    if survey.count >= run.applied + REQUEST_TRANSACTIONS_MAX as u64 {
+    if run.end.as_ref().is_some_and(|(count, _)| *count >= request_size::reach(run.applied)) {
         return Ok(true);
     }
     // Every answer lists the stream's unfinished versions in the same order.
@@ -23,7 +20,7 @@ pub async fn are_replaced(run: &Run<'_>) -> anyhow::Result<bool> {
         |it: &EarlierRun| !it.finished && it.stream == file.stream && it.broker == run.whose(&it.stream);
     let matches = |runs: Vec<EarlierRun>| runs.into_iter().filter(is_version).map(|it| it.same_file);
     let mut replaced = Vec::from_iter(matches(client.earlier_runs(file.clone()).await?));
-    let (Some(first), Some(last), true) = (&survey.first, &survey.last, replaced.contains(&false)) else {
+    let (Some(first), Some((_, last)), true) = (&survey.first, &run.end, replaced.contains(&false)) else {
         return Ok(!replaced.contains(&false));
     };
     let mut add = |more: Vec<bool>| replaced.iter_mut().zip(more).for_each(|(it, more)| *it |= more);

@@ -279,3 +279,48 @@ async fn a_file_of_the_longest_lines_can_be_run_again() {
         assert_eq!(String::from_utf8(venue.read("told")).unwrap().lines().count(), count);
     }
 }
+
+#[tokio::test]
+async fn a_small_file_may_share_a_standing_payment_with_a_large_one_but_not_be_a_piece_of_it() {
+    let venue = Venue::funded().await;
+    // Lines 101, 201 and so on are the sampled ones, and the fee is among them twice.
+    let (mut large, fee) = (Vec::from_iter(1..=1_501), 9_000);
+    (large[200], large[300]) = (fee, fee);
+    venue.write_payments(&large);
+    venue.run(&submit("file"));
+    for (first, standing) in [(2_000, 501), (3_000, fee)] {
+        let mut small = Vec::from_iter(first..first + 90);
+        small[40] = standing;
+        venue.write_payments(&small);
+        venue.run(&submit("file"));
+    }
+    for piece in [&large[660..750], &large[795..910]] {
+        venue.write_payments(piece);
+        assert!(venue.refusal(&submit("file")).contains("many of the lines"));
+    }
+}
+
+#[tokio::test]
+async fn a_stopped_run_is_finished_from_a_pipe_or_a_file_or_by_a_mended_and_grown_version() {
+    let venue = Venue::funded().await;
+    let succeeds = |is_piped: bool, words: &str| {
+        let source = if is_piped { "/dev/stdin" } else { "file" };
+        let mut run =
+            venue.command(&submit(&format!("{source} {words}"))).stdin(Stdio::piped()).spawn().unwrap();
+        _ = run.stdin.take().unwrap().write_all(&venue.read("file"));
+        run.wait().unwrap().success()
+    };
+    for (first, was_piped, is_piped) in [(1_000, true, false), (3_000, false, true), (5_000, false, false)] {
+        let mut amounts = Vec::from_iter(first..first + 1_000);
+        venue.write_payments(&amounts);
+        assert!(!succeeds(was_piped, &format!("--stream {first} --results /dev/full")));
+        if was_piped == is_piped {
+            amounts[900] = 7_000;
+            amounts.push(7_001);
+            venue.write_payments(&amounts);
+        }
+        assert!(succeeds(is_piped, &format!("--stream {first}")));
+        venue.write_payments(&[first - 1]);
+        venue.run(&submit("file"));
+    }
+}
