@@ -51,5 +51,6 @@ We meant to list those files from the registry, but it keeps only hashes of stre
 
 - An older file that is changed at both ends is a new file, and so is a piece that falls between the sampled lines. A broker is not told the last line of a file on the venue's stream, as that may be another's.
 - A second, equal file on the same business date and within 12 hours is taken for a rerun. The two are the same bytes, and a rerun must succeed.
+- A version that adds fewer lines than one request can hold may leave a run open that it has in fact completed.
 - A shorter version still ends a stopped run if both are pipes, or if its last line equals that run's last.
 - 0.4's `submit` asks none of this, and the venue cannot tell its `Begin` from one whose user gave the name.

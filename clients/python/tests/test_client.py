@@ -81,6 +81,14 @@ class Calls(ClusterTest):
         with patch.object(AsyncClient, "query", lagging):
             self.assertEqual(len(list(client.log(results[0].seq))), len(results))
 
+    def test_a_stream_behind_a_proxy_goes_on_after_a_request_beyond_the_feature_level(self) -> None:
+        with patch("keelhaul.gateways.Gateways._is_proxied", return_value=True):
+            stream = self.client().stream("behind-a-proxy")
+            with self.assertRaisesRegex(Refused, "feature level 2"):
+                stream.submit([tx.order(10, asset=1, units=7)])
+            stream.submit([tx.transfer(10, 11, asset=1, amount=100 * FUNDS)])
+        self.assertEqual(stream.next, 2)
+
     def test_an_account_is_read_in_pages_or_for_some_assets(self) -> None:
         txs: list[tx.Transaction] = [{"op": "open_accounts", "first": 70, "count": 1, "broker": 1}]
         for asset in 73, 71, 72:

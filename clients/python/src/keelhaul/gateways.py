@@ -358,7 +358,8 @@ class Gateways:
 
     def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any, is_proxied: bool) -> None:
         if isinstance(answer, Refused):
-            request.unrefused -= not is_proxied
+            # A stream's doubt never expires. Its `malformed` means a feature level that no copy has found in force.
+            request.unrefused -= not is_proxied or (request.is_on_stream and answer.code == "malformed")
             if answer.code in OVERLOAD:
                 self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
         inbox.put(place, answer)

@@ -2,7 +2,7 @@
 //!
 //! A session's submissions are handed over one by one, as plain calls.
 
-use std::{future::poll_fn, io};
+use std::{future::poll_fn, io, time::Duration};
 
 use axum::{
     Json, Router,
@@ -57,6 +57,15 @@ impl Relay {
 
     /// A gateway of 0.4 names no generation.
     pub async fn of_release(real: &Manifest, count: usize, is_0_4: bool) -> Self {
+        Self::serve(real, count, is_0_4, Duration::ZERO).await
+    }
+
+    /// Every call but a submission takes this much longer.
+    pub async fn distant(real: &Manifest, delay: Duration) -> Self {
+        Self::serve(real, 1, false, delay).await
+    }
+
+    async fn serve(real: &Manifest, count: usize, is_0_4: bool, delay: Duration) -> Self {
         let (held, copies) = mpsc::unbounded_channel();
         let gateway = real.gateways[0].clone();
         let router = Router::new().fallback(async move |request: Request| {
@@ -69,6 +78,7 @@ impl Relay {
             };
             let call = Call { gateway, head, body };
             if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path()) {
+                tokio::time::sleep(delay).await;
                 let mut response = call.deliver().await;
                 if is_0_4 {
                     response.headers_mut().remove("keelhaul-generation");
@@ -170,7 +180,7 @@ impl Call {
             if ![429, 503, 504].contains(&status) {
                 return response;
             }
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
 
@@ -207,9 +217,20 @@ impl HeldCopy {
         self.refuse_as(failure.code.name(), failure);
     }
 
-    /// Over HTTP a wait of whole seconds is given only in the header, and any other only in the body.
     pub fn refuse_as(self, code: &'static str, failure: Failure) {
-        let response = if self.call.is_grpc() {
+        let response = self.refusal(code, failure);
+        _ = self.answer.send(response);
+    }
+
+    /// Answers as a gateway does that has noticed a proxy.
+    pub fn refuse_as_proxied(self, failure: Failure) {
+        let response = self.refusal(failure.code.name(), failure);
+        _ = self.answer.send(([("keelhaul-proxied", "true")], response).into_response());
+    }
+
+    /// Over HTTP a wait of whole seconds is given only in the header, and any other only in the body.
+    fn refusal(&self, code: &'static str, failure: Failure) -> Response {
+        if self.call.is_grpc() {
             let mut status = rpc::status_of(failure);
             status.metadata_mut().insert("keelhaul-code", code.parse().unwrap());
             status.into_http::<Body>()
@@ -221,7 +242,6 @@ impl HeldCopy {
             error.retry_after_ms.take_if(|_| seconds.is_some());
             let advice = seconds.map(|seconds| [(header::RETRY_AFTER, seconds)]);
             (status, advice, Json(json!({"error": error}))).into_response()
-        };
-        _ = self.answer.send(response);
+        }
     }
 }

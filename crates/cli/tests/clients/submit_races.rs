@@ -17,11 +17,17 @@ fn line(days: u16) -> Transaction {
 }
 
 fn submit_through(relay: &Relay, dir: &TempDir, lines: &[Transaction]) -> Command {
+    let mut command = submit_unnamed(relay, dir, lines);
+    command.args(["--stream", "day"]);
+    command
+}
+
+fn submit_unnamed(relay: &Relay, dir: &TempDir, lines: &[Transaction]) -> Command {
     fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
     let mut file = fs::File::create(dir.path().join("file")).unwrap();
     lines.iter().try_for_each(|line| files::write_transaction(&mut file, line)).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
-    command.args(["submit", "file", "--stream", "day", "--cluster", "cluster.json"]).current_dir(dir);
+    command.args(["submit", "file", "--cluster", "cluster.json"]).current_dir(dir);
     command
 }
 
@@ -74,4 +80,20 @@ async fn a_distant_senders_requests_grow() {
     };
     let output = tokio::select! { output = command.output() => output.unwrap(), _ = delay => unreachable!() };
     assert!(output.status.success() && requests < 8, "{requests} requests: {output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_distant_sender_compares_a_file_with_eight_earlier_ones() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let submit = async |relay: &mut Relay, days: Vec<u16>| {
+        let mut command = submit_unnamed(relay, &dir, &Vec::from_iter(days.into_iter().map(line)));
+        tokio::select! { output = command.output() => output.unwrap(), _ = relay.pass_all() => unreachable!() }
+    };
+    let mut near = Relay::start(&venue.manifest, 1).await;
+    for first in (1..160).step_by(20) {
+        assert!(submit(&mut near, Vec::from_iter(first..first + 20)).await.status.success());
+    }
+    let mut far = Relay::distant(&venue.manifest, Duration::from_millis(320)).await;
+    let output = submit(&mut far, Vec::from_iter(2..20)).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("many of the lines"), "{output:?}");
 }

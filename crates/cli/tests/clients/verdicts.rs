@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use axum::{Router, extract::Request};
+use futures_util::{StreamExt, future::join_all};
 use keelhaul_clearing::BrokerId;
 use keelhaul_client::{Client, Code, Failure, OnRefusal, Options};
+use tokio::net::TcpListener;
 
 use crate::{
     driver::{Driver, Language},
@@ -154,4 +156,44 @@ async fn a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request() {
         let answer = tokio::select! { it = answer.next() => it, never = proxy.pass_all() => never };
         assert_eq!(verdict(&answer), Verdict::Unknown, "{language:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_overloaded_repeat_of_a_proxy_is_waited_out() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    for &language in languages.iter().filter(|it| **it != Language::Rust) {
+        let mut proxy = Relay::start(&venue.manifest, 1).await;
+        let client = Driver::start(language, &proxy.manifest, TIMEOUT, false);
+        let mut answer = client.send("submit - 1 2 1");
+        let copy = proxy.next().await;
+        copy.call.deliver().await;
+        copy.refuse_as_proxied(Code::Overloaded.because("scripted"));
+        let answer = tokio::select! { it = answer.next() => it, never = proxy.pass_all() => never };
+        assert_eq!(verdict(&answer), Verdict::Results, "{language:?}");
+    }
+}
+
+/// A proxy can repeat only a call whose answer has not begun.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rust_client_gives_a_proxy_no_payment_that_it_could_repeat() {
+    let venue = Venue::start(1, false);
+    let (heard, mut pieces) = tokio::sync::mpsc::unbounded_channel();
+    let silent = Router::new().fallback(async move |request: Request| {
+        let mut body = request.into_body().into_data_stream();
+        _ = heard.send(Vec::new());
+        while let Some(Ok(piece)) = body.next().await {
+            _ = heard.send(piece.to_vec());
+        }
+        std::future::pending::<()>().await;
+    });
+    let (listener, mut manifest) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), venue.manifest.clone());
+    manifest.gateways = vec![format!("http://{}", listener.local_addr().unwrap())];
+    tokio::spawn(axum::serve(listener, silent).into_future());
+    let client = Driver::start(Language::Rust, &manifest, Duration::from_secs(1), false);
+    let payments = 1_000;
+    while pieces.is_empty() {
+        client.ask(format!("submit - 1 2{}", " 1".repeat(payments))).await;
+    }
+    let bytes: usize = std::iter::from_fn(|| pieces.try_recv().ok()).map(|it| it.len()).sum();
+    assert!(bytes < payments, "{bytes} bytes left before any answer");
 }

@@ -324,3 +324,13 @@ async fn a_stopped_run_is_finished_from_a_pipe_or_a_file_or_by_a_mended_and_grow
         venue.run(&submit("file"));
     }
 }
+
+#[tokio::test]
+async fn a_short_file_with_one_earlier_line_needs_no_name_if_that_is_under_a_third() {
+    let venue = Venue::funded().await;
+    for amounts in [[1, 2, 3, 4], [5, 2, 6, 5]] {
+        venue.write_payments(&amounts);
+        venue.run(&submit("file"));
+    }
+    assert_eq!(venue.paid().await, 28);
+}
