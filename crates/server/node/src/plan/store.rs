@@ -80,8 +80,11 @@ impl Plan {
         }
         let config = self.store_config()?;
         self.save()?;
-        for store in self.stores_to_leave.drain(..).filter(|store| *store != config.store) {
-            _ = Config { store, ..config.clone() }.open_store().map(|store| store.patient().leave());
+        let names = Vec::from_iter(self.stores_to_leave.drain(..).filter(|store| *store != config.store));
+        // A name that leads nowhere on this machine may still lead to the store on another.
+        for (way, name) in names.iter().flat_map(|way| std::iter::repeat(way).zip(&names)) {
+            let store = Config { store: way.clone(), ..config.clone() }.open_store();
+            _ = store.map(|store| store.at(name).patient().leave());
         }
         Ok(())
     }

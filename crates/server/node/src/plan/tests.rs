@@ -719,7 +719,12 @@ fn a_move_shuts_out_the_files_with_every_name_that_the_store_has_had() {
     };
     std::os::unix::fs::symlink("store", dir.path().join("alias")).unwrap();
     assert!(name("alias", Some(StoreChange::Copy)).is_err_and(|it| it.to_string().contains("no copy")));
-    let (second, third) = (name("alias", None).unwrap(), name("other", Some(StoreChange::Move)).unwrap());
+    let link = || std::os::unix::fs::symlink("store", dir.path().join("not-everywhere")).unwrap();
+    link();
+    let [second, third] = ["not-everywhere", "alias"].map(|it| name(it, None).unwrap());
+    std::fs::remove_file(dir.path().join("not-everywhere")).unwrap();
+    let last = name("other", Some(StoreChange::Move)).unwrap();
+    link();
     let backs_up = |config: Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
-    assert_eq!([first, second, third].map(backs_up), [false, false, true]);
+    assert_eq!([first, second, third, last].map(backs_up), [false, false, false, true]);
 }
