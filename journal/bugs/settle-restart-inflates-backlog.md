@@ -10,8 +10,9 @@
 
 **Tests.** `archives_that_restart_count_nothing_as_backlog_that_is_published` and `an_archive_that_catches_up_counts_nothing_as_backlog_that_is_published`, in `crates/roles/archive/tests/archive/main.rs`.
 
-**Cost.** One small synced write a slot. After all archives restart while the ledger is away, the budget is not enforced for 5 s.
+**Cost.** One small synced write a slot. If a gateway and all archives restart together while the ledger is away, it does not enforce the budget for 5 s.
 
 **What failed.** A first draft saved nothing, and counted from where the archive caught up. Each restart during an outage of the ledger would have granted a new budget, and two archives could have echoed a stale figure to each other for ever.
+The second reported 0 while it could not tell. An independent test of the fix, by a model, then had 46,500 payments taken past the budget. Such an archive now reports `BACKLOG_UNKNOWN`, and a gateway keeps its last figure.
 
 **What remains.** An archive that was down for long overstates the backlog if the ledger is away and every other archive has restarted since.

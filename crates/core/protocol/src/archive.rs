@@ -224,6 +224,11 @@ pub struct ArchiveStatus {
     pub limits: Option<Limits>,
 }
 
+impl ArchiveStatus {
+    /// The `backlog_bytes` of an archive that cannot tell yet. No transaction is so small, and it makes no older gateway refuse.
+    pub const BACKLOG_UNKNOWN: u64 = 1;
+}
+
 /// How far the sequence may run ahead of the work that is done in the background.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Limits {

@@ -171,8 +171,9 @@ impl ClusterView {
         self.stored = informed.map(|(status, _)| status.in_store).max().or(self.stored);
         let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
         self.backed_up = fresh.clone().map(|(status, _)| status.backed_up).min().unwrap_or_default();
-        let furthest = fresh.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
-        self.backlog_bytes = furthest.map_or(0, |(status, _)| status.backlog_bytes);
+        let knowing = fresh.filter(|(status, _)| status.backlog_bytes != ArchiveStatus::BACKLOG_UNKNOWN);
+        let furthest = knowing.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
+        self.backlog_bytes = furthest.map_or(self.backlog_bytes, |(status, _)| status.backlog_bytes);
         let percent = if self.is_backlog_full { RELEASE_PERCENT } else { 100 };
         let (backlog_bytes, budget_bytes) = (self.backlog_bytes, self.backlog_budget_bytes);
         let is_full = backlog_bytes > budget_bytes.saturating_mul(percent) / 100;

@@ -161,7 +161,11 @@ impl Archive {
         if self.settlement.is_some() || self.age >= SETTLEMENT_TIMEOUT {
             return own;
         }
-        self.peers.statuses().map(|(_, peer)| peer.backlog_bytes.min(own)).max().unwrap_or(0)
+        self.peers
+            .statuses()
+            .map(|(_, peer)| peer.backlog_bytes.min(own))
+            .max()
+            .unwrap_or(ArchiveStatus::BACKLOG_UNKNOWN)
     }
 
     fn limits(&self) -> Limits {

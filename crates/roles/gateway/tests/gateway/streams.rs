@@ -56,7 +56,12 @@ fn the_brake_holds_until_the_backlog_is_well_down_and_lets_repeats_through() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10]).unwrap();
     let braked = Err((Code::SettlementBacklog, None));
-    for (backlog_bytes, expected) in [(1_001, braked.clone()), (950, braked), (850, Ok(vec![2]))] {
+    for (backlog_bytes, expected) in [
+        (1_001, braked.clone()),
+        (keelhaul_protocol::archive::ArchiveStatus::BACKLOG_UNKNOWN, braked.clone()),
+        (950, braked),
+        (850, Ok(vec![2])),
+    ] {
         scene.model.borrow_mut().backlog_bytes = backlog_bytes;
         scene.world.run_for(ms(200));
         assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
