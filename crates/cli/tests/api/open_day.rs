@@ -414,6 +414,18 @@ async fn a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly(
     }
 }
 
+#[tokio::test]
+async fn one_request_cannot_both_activate_level_3_and_use_it() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 10, json!({}))).await;
+    let raise = json!({"op": "set_feature_level", "level": 3});
+    let declare = json!({"op": "declare", "asset": 2, "rate": 1, "per": 300});
+    let both = venue.broker(0, 0).submit("both", 1, json!([raise, declare])).await;
+    crate::assert_refused(both, 400, "malformed");
+    venue.apply(&[raise, announce(2, "2028-01-14")]).await;
+    venue.apply(&[declare]).await;
+}
+
 #[test]
 fn a_mistyped_command_does_not_exit_as_if_the_day_were_open() {
     for (words, code) in

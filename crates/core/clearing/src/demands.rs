@@ -11,7 +11,7 @@ pub const REQUEST_STEPS_MAX: u32 = 32_000;
 pub struct Demands {
     /// The highest level of their operations.
     highest: FeatureLevel,
-    /// The highest that none of them has set by the time that it is used.
+    /// The highest that is above level 2, or that none of them has set by the time that it is used.
     presumed: FeatureLevel,
     /// The highest that they set.
     pub raised: FeatureLevel,
@@ -25,7 +25,9 @@ impl Demands {
         let level = transaction.operation.level();
         if level > FeatureLevel::FIRST {
             self.highest = self.highest.max(level);
-            self.presumed = if level > self.raised { self.presumed.max(level) } else { self.presumed };
+            if level > self.raised.min(FeatureLevel::SECOND) {
+                self.presumed = self.presumed.max(level);
+            }
             self.steps = self.steps.saturating_add(transaction.operation.steps());
         }
         self.raised = transaction.level_after(self.raised);
@@ -54,6 +56,7 @@ impl Demands {
     ///
     /// While the venue `may_have_old_nodes`, a request cannot both set a level and use it. A resolver that could not
     /// decode it would leave it out, and so diverge without ever meeting the level that would have stopped it.
+    /// Any venue may have nodes that know only level 2, so that always holds for the later levels.
     pub fn level_needed(&self, may_have_old_nodes: bool) -> FeatureLevel {
         if may_have_old_nodes { self.highest } else { self.presumed }
     }
