@@ -520,7 +520,14 @@ async fn nothing_is_owed_by_transfers_until_the_last_close_has_come() {
     let shown = String::from_utf8(venue.run("open-day 2028-01-15 --cluster cluster.json")).unwrap();
     assert!(shown.contains("declared in transaction") && shown.contains("holders have changed"), "{shown}");
     let question = venue.questions("2028-02-15").remove(0);
-    assert_eq!(venue.open_day(&format!("2028-02-15 --confirm --paid {question}")).0, 2);
+    let plan: Value =
+        serde_json::from_slice(&venue.run("open-day 2028-02-15 --json --cluster cluster.json")).unwrap();
+    assert_eq!(plan["payments"][0].get("owed"), None);
+    for _ in 0..2 {
+        assert_eq!(venue.open_day(&format!("2028-02-15 --confirm --paid {question}")).0, 2);
+    }
+    let question = venue.questions("2028-02-15").remove(0);
+    assert_eq!(venue.open_day(&format!("2028-02-15 --confirm --paid {question}")).0, 0);
 }
 
 #[tokio::test]

@@ -25,6 +25,7 @@ pub async fn read(client: &Client, since: Seq, at: Seq) -> anyhow::Result<HashMa
 pub struct Question {
     pub asset: AssetId,
     pub seq: Seq,
+    /// It is 0 while the holders are not all known, and an answer to that covers nothing.
     pub dates: usize,
 }
 

@@ -59,7 +59,7 @@ pub struct Due {
     /// Whether it is in doubt because others hold the bond than at the close before its date.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub holders_changed: bool,
-    /// If so, what each holder of that close is owed.
+    /// If so, what each holder of that close is owed, once the last of its dates has come.
     #[serde(skip_serializing_if = "Option::is_none")]
     owed: Option<Vec<Owed>>,
     #[serde(skip)]
@@ -170,7 +170,7 @@ impl Plan {
             if let Some(owed) = holders::owed_if_changed(client, due, today, now).await? {
                 // Until the last of its dates has come, nobody knows all the holders, so no transfers can have paid them.
                 if due.dates.last() > Some(&today) {
-                    (due.state, due.holders_changed, due.owed) = (State::InDoubt, true, Some(Vec::new()));
+                    (due.state, due.holders_changed, due.question.dates) = (State::InDoubt, true, 0);
                     return Ok(());
                 }
                 due.amount = Amount(owed.iter().fold(0, |sum, it| it.amount.saturating_add(sum)));
