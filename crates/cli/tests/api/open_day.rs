@@ -539,3 +539,24 @@ async fn a_day_that_was_opened_on_the_former_stream_has_no_missed_payment() {
     venue.broker(0, 0).submit("open-day", 1, opening.collect()).await.unwrap();
     assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([]), json!([])));
 }
+
+#[tokio::test]
+async fn a_set_date_on_the_former_stream_hides_no_coupon() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 10, json!({}))).await;
+    let opening = json!([{"op": "set_date", "date": "2028-01-15"}]);
+    venue.broker(0, 0).submit("open-day", 1, opening).await.unwrap();
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (2, json!([[2, COUPON, "in_doubt"]]), json!([])));
+}
+
+#[tokio::test]
+async fn a_plain_set_date_does_not_reopen_what_the_former_stream_paid_later() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 10, json!({"frequency": 12}))).await;
+    venue.apply(&[json!({"op": "set_date", "date": "2028-01-15"})]).await;
+    venue.apply(&by_hand(2, "2028-01-15", None)).await;
+    let opening =
+        [json!({"op": "set_date", "date": "2028-02-15"})].into_iter().chain(by_hand(2, "2028-02-15", None));
+    venue.broker(0, 0).submit("open-day", 1, opening.collect()).await.unwrap();
+    assert_eq!(venue.open_day("2028-02-16 --confirm"), (0, json!([]), json!([])));
+}

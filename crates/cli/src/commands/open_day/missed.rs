@@ -2,14 +2,17 @@
 //!
 //! The table of coupons has nothing of those. But the log says who moved the date, and the books say who held the bond then.
 
-use std::{collections::BTreeSet, pin::pin};
+use std::{
+    collections::{BTreeSet, HashMap},
+    pin::pin,
+};
 
 use anyhow::Context;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keelhaul_clearing::{AssetId, Date, FeatureLevel, Seq};
+use keelhaul_clearing::{AssetId, BrokerId, Date, FeatureLevel, Seq};
 use keelhaul_client::{
     Client,
-    rpc::{HoldersRequest, LogEntry},
+    rpc::{CouponHistory, HoldersRequest, LogEntry},
 };
 use keelhaul_protocol::history::moment::OPEN_DAY_STREAM;
 
@@ -24,18 +27,28 @@ const FORMER_STREAM: &str = "open-day";
 const FIRST_ENTRIES: u64 = 10_000;
 
 /// Gives each of these bonds the date of its first payment that was missed.
-pub async fn find(client: &Client, mut bonds: Vec<&mut Bond>, today: Date) -> anyhow::Result<()> {
+pub async fn find(
+    client: &Client,
+    bonds: Vec<&mut Bond>,
+    histories: &HashMap<AssetId, CouponHistory>,
+    today: Date,
+) -> anyhow::Result<()> {
     let Some(any) = bonds.first().map(|it| it.asset).filter(|_| today != Date::default()) else {
         return Ok(());
     };
     let first_day: Date = opening_of(client, any, Date(1)).await?.date.parse().map_err(anyhow::Error::msg)?;
+    let starts = stream::iter(&bonds).map(|it| formerly_settled(client, histories.get(&it.asset)));
+    let starts: Vec<_> = starts
+        .buffered(READS_AT_ONCE)
+        .map_ok(|it| it.unwrap_or(first_day).max(first_day))
+        .try_collect()
+        .await?;
     let mut dates = BTreeSet::new();
-    bonds.iter().for_each(|it| dates.extend(it.schedule.dates(first_day, today)));
+    bonds.iter().zip(&starts).for_each(|(it, &start)| dates.extend(it.schedule.dates(start, today)));
     let openings = stream::iter(&dates).map(|&date| opening_of(client, any, date));
     let openings: Vec<_> = openings.buffered(READS_AT_ONCE).try_collect().await?;
 
-    let is_plain =
-        |entry: &LogEntry| !entry.stream().ends_with(OPEN_DAY_STREAM) && entry.stream() != FORMER_STREAM;
+    let is_plain = |entry: &LogEntry| !entry.stream().ends_with(OPEN_DAY_STREAM);
     let mut passed = BTreeSet::new();
     for (date, opening) in dates.into_iter().zip(openings).rev().filter(|it| is_plain(&it.1)) {
         if !had_level_2(client, Seq(opening.seq)).await? {
@@ -43,8 +56,8 @@ pub async fn find(client: &Client, mut bonds: Vec<&mut Bond>, today: Date) -> an
         }
         passed.insert(date);
     }
-    for bond in &mut bonds {
-        for date in bond.schedule.dates(first_day, today).filter(|date| passed.contains(date)) {
+    for (bond, start) in bonds.into_iter().zip(starts) {
+        for date in bond.schedule.dates(start, today).filter(|date| passed.contains(date)) {
             if !holders::entitled(client, bond.issuer, holders::at_close_before(bond.asset, date))
                 .await?
                 .is_empty()
@@ -55,6 +68,21 @@ pub async fn find(client: &Client, mut bonds: Vec<&mut Bond>, today: Date) -> an
         }
     }
     Ok(())
+}
+
+/// The date on which an earlier build last declared a bond's payments.
+async fn formerly_settled(client: &Client, history: Option<&CouponHistory>) -> anyhow::Result<Option<Date>> {
+    let Some(history) = history else { return Ok(None) };
+    for declare in history.other_declares.iter().rev() {
+        let entries = client.entries(Seq(declare.seq), 1).await?.entries;
+        let entry =
+            entries.first().with_context(|| format!("the log does not show transaction {}", declare.seq))?;
+        let by = entry.transaction.as_ref().and_then(|it| it.by);
+        if entry.stream() == FORMER_STREAM && by == Some(BrokerId::VENUE.0.into()) {
+            return entry.date.parse().map(Some).map_err(anyhow::Error::msg);
+        }
+    }
+    Ok(None)
 }
 
 /// The `set_date` that reached or passed a date.

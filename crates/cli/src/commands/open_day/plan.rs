@@ -144,7 +144,7 @@ impl Plan {
         let mut histories =
             if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
         let is_new = |bond: &&mut Bond| histories.get(&bond.asset).is_none_or(|it| it.settled_by.is_none());
-        missed::find(client, bonds.iter_mut().filter(is_new).collect(), today).await?;
+        missed::find(client, bonds.iter_mut().filter(is_new).collect(), &histories, today).await?;
         let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
             let history = histories.remove(&bond.asset).unwrap_or_default();
             Due::of(bond, &history, after, date, answers)
