@@ -122,6 +122,16 @@ async fn a_broker_that_holds_all_that_it_may_leaves_another_room_for_fifty_sessi
     assert!(hoard.len() == 127 && others.len() >= 50, "{} and {}", hoard.len(), others.len());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_brokers_idle_sessions_do_not_shut_out_anothers_large_request() {
+    let venue = Venue::funded().await;
+    let _hoard = all_the_sessions(&venue.broker(1, 0)).await;
+    let request = json!({"stream": "desk", "first": 1, "txs": [transfer(20, 21, 5)]});
+    let body = request.to_string() + &" ".repeat(30 << 20);
+    let reply = venue.broker(2, 0).call(Method::POST, "/v1/transactions", body).await.unwrap();
+    assert_eq!(reply["results"][0]["status"], "ok");
+}
+
 #[tokio::test]
 async fn sessions_and_feeds_end_when_their_key_is_revoked_or_expires() {
     let venue = Venue::funded().await;

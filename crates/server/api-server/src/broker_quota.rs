@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::spawn_blocking,
-    time::timeout,
+    time::{Instant, timeout_at},
 };
 
 use crate::{
@@ -38,6 +38,8 @@ const FEEDS_MAX: u32 = 16;
 const VENUE_FACTOR: u32 = 8;
 /// Leaves most of the promised 5 s for the work itself.
 const WAIT_MAX: Duration = Duration::from_millis(1_500);
+/// Memory for work that finds no room in its broker's budget. Only running work holds it, so idle clients cannot use it up.
+pub const SPARE_BYTES: usize = 96 << 20;
 
 /// What a broker needs a permit for.
 #[derive(Clone, Copy)]
@@ -60,19 +62,21 @@ pub enum Work {
 /// The permission to do some work. It ends with its last copy.
 pub type Permit = Arc<OwnedSemaphorePermit>;
 
-#[derive(Default)]
+#[derive(smart_default::SmartDefault)]
 pub struct BrokerQuotas {
     by_broker: Mutex<FxHashMap<BrokerId, Arc<BrokerQuota>>>,
     venues_readers: OnceLock<Arc<BrokerQuota>>,
     pool: Pool,
+    #[default(Arc::new(Semaphore::new(SPARE_BYTES)))]
+    spare: Arc<Semaphore>,
 }
 
 impl BrokerQuotas {
     pub fn of(&self, broker: BrokerId) -> Arc<BrokerQuota> {
         // The venue borrows from nobody, so that it can always stop an abuse.
         let new = || match broker {
-            BrokerId::VENUE => BrokerQuota::new(VENUE_FACTOR, Pool::default()),
-            _ => BrokerQuota::new(1, self.pool.clone()),
+            BrokerId::VENUE => BrokerQuota::new(VENUE_FACTOR, Pool::default(), &self.spare),
+            _ => BrokerQuota::new(1, self.pool.clone(), &self.spare),
         };
         lock(&self.by_broker).entry(broker).or_insert_with(new).clone()
     }
@@ -83,7 +87,7 @@ impl BrokerQuotas {
         if grant.broker == BrokerId::VENUE && !grant.may_write() {
             return self
                 .venues_readers
-                .get_or_init(|| BrokerQuota::new(VENUE_FACTOR, Pool::default()))
+                .get_or_init(|| BrokerQuota::new(VENUE_FACTOR, Pool::default(), &self.spare))
                 .clone();
         }
         self.of(grant.broker)
@@ -99,10 +103,12 @@ pub struct BrokerQuota {
     lookups: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
+    /// The free bytes of [`SPARE_BYTES`], which all brokers share.
+    spare: Arc<Semaphore>,
 }
 
 impl BrokerQuota {
-    fn new(factor: u32, pool: Pool) -> Arc<Self> {
+    fn new(factor: u32, pool: Pool, spare: &Arc<Semaphore>) -> Arc<Self> {
         let permits = |count: u32| Arc::new(Semaphore::new((count * factor) as usize));
         Arc::new(Self {
             memory: Memory::new(pool),
@@ -113,6 +119,7 @@ impl BrokerQuota {
             lookups: permits(LOOKUPS_MAX),
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
+            spare: spare.clone(),
         })
     }
 
@@ -127,10 +134,7 @@ impl BrokerQuota {
             Work::Computing => (&self.threads, 1),
             Work::Listening => (&self.feeds, 1),
         };
-        let permit =
-            timeout(WAIT_MAX, permits.clone().acquire_many_owned(count)).await.ok().and_then(Result::ok);
-        let permit = permit.ok_or_else(|| Code::Overloaded.because("too many costly calls are under way"))?;
-        Ok(Arc::new(permit))
+        acquire(permits, count, Instant::now() + WAIT_MAX).await
     }
 
     /// Does long work under a permit, away from the threads that serve everybody.
@@ -138,13 +142,40 @@ impl BrokerQuota {
         &self,
         work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        let permit = self.permit(Work::Computing).await?;
-        let with_permit = move || {
-            let _permit = permit;
-            work()
-        };
-        spawn_blocking(with_permit).await.expect("bad input never panics")
+        run_holding(self.permit(Work::Computing).await?, work).await
     }
+
+    /// The same, for work that takes `bytes` while it runs: from the broker's budget, or else in its turn from the spare.
+    pub async fn compute_with_memory<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let deadline = Instant::now() + WAIT_MAX;
+        let permit = self.permit(Work::Computing).await?;
+        match self.memory.reserve(bytes) {
+            Ok(room) => run_holding((room, permit), work).await,
+            Err(_) => run_holding((acquire(&self.spare, bytes as u32, deadline).await?, permit), work).await,
+        }
+    }
+}
+
+async fn acquire(permits: &Arc<Semaphore>, count: u32, deadline: Instant) -> Result<Permit, Failure> {
+    let permit =
+        timeout_at(deadline, permits.clone().acquire_many_owned(count)).await.ok().and_then(Result::ok);
+    permit.map(Arc::new).ok_or_else(|| Code::Overloaded.because("too many costly calls are under way"))
+}
+
+/// Keeps `held` until the work has ended, even if its caller has gone.
+async fn run_holding<T: Send + 'static>(
+    held: impl Send + 'static,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    let holding = move || {
+        let _held = held;
+        work()
+    };
+    spawn_blocking(holding).await.expect("bad input never panics")
 }
 
 #[cfg(test)]
@@ -168,7 +199,7 @@ mod tests {
 
     #[tokio::test]
     async fn reads_that_wait_for_a_majority_do_not_hold_up_those_that_need_none() {
-        let quota = BrokerQuota::new(1, Pool::default());
+        let quota = BrokerQuotas::default().of(BrokerId(1));
         let _waiting = quota.permit(Work::ReadingLatest(usize::MAX)).await.unwrap();
         assert!(quota.permit(Work::ReadingLatest(1)).now_or_never().is_none());
         assert!(matches!(quota.permit(Work::Reading(usize::MAX)).now_or_never(), Some(Ok(_))));

@@ -65,6 +65,10 @@ impl Carriers {
         }
     }
 
+    pub fn size_bytes(&self) -> usize {
+        self.runs.capacity() * size_of::<(Accounts, BrokerId)>()
+    }
+
     /// Who carried an account of one of the entries, after that entry.
     pub fn broker(&self, account: AccountId, entry: &Entry, known: &Known) -> Option<BrokerId> {
         if entry.may_precede_opening(account) {
@@ -137,6 +141,7 @@ impl Directory {
         }
         drop(known);
         carriers.runs.sort_by_key(|&((first, _), _)| first);
+        carriers.runs.shrink_to_fit();
     }
 }
 

@@ -101,13 +101,18 @@ impl Stretch {
         self.entries.len() as u64
     }
 
-    /// How many plain entries take as much memory. A payment to a range of holders may keep thousands of legs.
+    /// How many plain entries take as much memory. A payment to a range of holders may keep thousands of legs,
+    /// and an `issue` the brokers of a thousand accounts.
     pub fn weight(&self) -> u64 {
         let legs = self.entries.iter().map(|(entry, _)| match &entry.detail {
             Some(Detail::Recorded(recorded)) => recorded.legs.len() + entry.transaction.items().len(),
             _ => entry.transaction.items().len(),
         });
-        self.len() + (legs.sum::<usize>() * size_of::<SettledLeg>() / size_of::<Entry>()) as u64
+        let places = self.visible.values().map(Vec::capacity).sum::<usize>();
+        let bytes = legs.sum::<usize>() * size_of::<SettledLeg>()
+            + places * size_of::<u32>()
+            + self.carriers.size_bytes();
+        self.len() + (bytes / size_of::<Entry>()) as u64
     }
 
     pub fn holds(&self, seq: Seq) -> bool {

@@ -17,6 +17,7 @@ use serde::{
 
 use crate::{
     body::{self, QUICK_BYTES_MAX, RequestBody},
+    broker_quota::SPARE_BYTES,
     caller::Caller,
     deadline::Deadline,
     error_response::ErrorResponse,
@@ -24,6 +25,7 @@ use crate::{
 
 /// What is parsed from a body takes at most so many times its size. The worst is a list of zeros.
 const PARSED_FACTOR: usize = 3;
+const _: () = assert!(MESSAGE_BYTES_MAX * PARSED_FACTOR <= SPARE_BYTES);
 /// Far more than the longest field, which is a rule's module.
 const STRING_BYTES_MAX: usize = 1 << 20;
 /// So much is kept of each end of a parser's message, which repeats whatever it did not expect.
@@ -80,10 +82,8 @@ pub async fn digest<Parsed: DeserializeOwned, T: Send + 'static>(
     if bytes.len() <= QUICK_BYTES_MAX {
         return reduce(parse(&bytes).map_err(Failure::for_good)?);
     }
-    let memory = caller.quota.memory.clone();
-    Box::pin(caller.quota.compute(move || {
+    Box::pin(caller.quota.compute_with_memory(bytes.len() * PARSED_FACTOR, move || {
         ensure_strings_are_short(&bytes).map_err(Failure::for_good)?;
-        let _room = memory.reserve(bytes.len() * PARSED_FACTOR)?;
         reduce(parse(&bytes).map_err(Failure::for_good)?)
     }))
     .await
