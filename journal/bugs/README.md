@@ -202,7 +202,9 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A coupon paid large holders more than the bond's terms give](books-open-day-rounds-coupons-up.md)
 - [A redemption that was paid by transfers left the bond with its holders](books-paid-redemption-leaves-the-bond-trading.md)
 - [A plain `set_date` hid a bond's first payment from `open-day`](books-plain-set-date-hides-a-first-coupon.md)
+- [The guide's recipe recorded two coupons as paid, and paid nobody](books-recipe-records-an-empty-owed-list-as-paid.md)
 - [The statement of an account that changed brokers did not add up](books-statement-of-a-moved-account-is-wrong.md)
+- [A `set_date` on a stream named `open-day` hid a coupon](books-stream-named-open-day-hides-a-coupon.md)
 - [A younger instruction took what an older one was free to take](books-younger-instruction-overtakes.md)
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
 - [`export` could never succeed over 10 Mbit/s](clients-export-never-ends-on-a-slow-line.md)
@@ -211,24 +213,30 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An interrupted `transfer` hid its id](clients-interrupted-transfer-hides-its-id.md)
 - [Java called a payment that never left unknown](clients-java-unsent-payment-is-unknown.md)
 - [The guide's nginx lost streams with a slash](clients-nginx-loses-streams-with-a-slash.md)
+- [Three clients gave no statement of an account that had come back](clients-no-statement-of-a-returned-account.md)
 - [A gateway of 0.4 gave wrong answers to newer options](clients-old-gateway-ignores-symbol-and-marks.md)
+- [Python's `log()` ended early while a resolver lagged](clients-python-log-ends-early.md)
 - [Python's `log` never ended beside a busy venue](clients-python-log-never-ends.md)
 - [Python's `minor_units` gave a wrong amount if `decimals` was NumPy's](clients-python-minor-units-wraps-around.md)
 - [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
 - [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
 - [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
+- [Behind a proxy, one refused request jammed a Python stream](clients-refusal-behind-a-proxy-jams-a-stream.md)
 - [`transfer --id` called a paid request `unavailable`](clients-repeat-with-id-is-refused-though-paid.md)
 - [The Rust client ignored the wait that it was asked for](clients-rust-ignores-the-wait-it-is-asked-for.md)
 - [`submit` refused a file, and applied hundreds of its lines](clients-submit-applies-lines-of-a-refused-file.md)
 - [`submit` paid most of a file, and then called a line malformed](clients-submit-applies-part-of-a-malformed-file.md)
 - [A file of long lines could not be run again](clients-submit-cannot-rerun-large-settles.md)
+- [A completed run stayed unfinished](clients-submit-completed-run-stays-unfinished.md)
 - [Two runs of equal files both said "Confirmed", and one had applied nothing](clients-submit-confirms-a-run-that-applied-nothing.md)
 - [`submit` crawled over a round trip of 0.6 s](clients-submit-crawls-beyond-half-a-second.md)
+- [A distant `submit` waited 10 s, and compared no lines](clients-submit-far-away-compares-nothing.md)
 - [An edit of a piped file was paid again](clients-submit-forgets-a-pipes-last-line.md)
 - [`submit` held a pipe's lines back](clients-submit-holds-back-a-pipe.md)
 - [The venue's key paid a broker's named file again](clients-submit-other-key-repays-a-named-file.md)
 - [`submit`'s summary overwrote its results](clients-submit-overwrites-its-results-on-stdout.md)
 - [A finished file was paid again as the beginning of a corrected one](clients-submit-pays-a-finished-beginning-again.md)
+- [`submit` refused a new file for one standing payment](clients-submit-refuses-a-file-for-one-common-line.md)
 - [Before `activate 2`, every edit of a finished file was paid again](clients-submit-repays-edits-before-activation.md)
 - [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)
 - [`prove` waited for ever at a halted venue](core-prove-waits-for-ever-at-a-halt.md)
@@ -251,13 +259,16 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Many empty requests on a stream ended their session](gateway-empty-requests-end-a-session.md)
 - [The repeat of a level 2 request needed a majority](gateway-level-2-repeat-needs-majority.md)
 - [Looking up a large request stopped the gateway](gateway-lookup-by-id-stops-gateway.md)
+- [Others' idle sessions shut out a large request](gateway-others-sessions-shut-out-a-large-request.md)
 - [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
 - [A revoked key read new, unpublished transactions](gateway-revoked-key-reads-bodies.md)
 - [A restored venue forks if it starts while the base ledger is away](gateway-serves-a-restored-venue-unchecked.md)
 - [Dry runs in sessions passed a broker's limit of memory](gateway-session-dry-runs-pass-memory-limit.md)
 - [A small body made a gateway hold gigabytes](gateway-small-bodies-take-gigabytes.md)
+- [Unread lookups passed the limit of memory](gateway-unread-lookups-pass-memory-limit.md)
 - [Sequencers that are taken off the list come back on `auto` machines](log-auto-venue-cannot-shrink.md)
 - [An empty successor can fork a log that has excused a replica](log-empty-successor-forks-beside-an-excused-replica.md)
+- [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
 - [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)
 - [One sequencer's folder from another history overwrites the true log](log-one-foreign-folder-overwrites-the-log.md)
@@ -284,6 +295,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Splitting a stopped file let lines in a paused gateway be paid twice](more-shortened-file-lets-lines-be-paid-twice.md)
 - [The clerks never worked after a recovery with a gap](ops-clerks-never-work-after-a-gap.md)
 - [A move left the old store open under its earlier name](ops-move-misses-the-stores-earlier-spelling.md)
+- [`audit` and `verify` called the venue wrong when their own disk was full](outside-audit-cries-wrong-at-a-full-disk.md)
 - [`init` took `east` and `East` for two sites](outside-init-takes-one-site-for-two.md)
 - [A former agent still got an asset's whole register](record-former-agent-gets-the-register.md)
 - [A second recovery forgot that ids were lost, and an applied one was called `expired`](recover-applied-id-expires-after-second-gap.md)
@@ -310,5 +322,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
 - [The first `up` after `activate 2` added no clerks](upgrade-first-up-adds-no-clerks.md)
 - [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
+- [After an upgrade, one plain `set_date` made paid coupons due again](upgrade-one-plain-day-owes-paid-coupons-again.md)
+- [An older resolver diverged at a request that both activated level 3 and used it](upgrade-raise-and-per-in-one-request-diverge.md)
 - [A second `init` shuts out sequencers that still vote](upgrade-second-init-shuts-out-voters.md)
 - [A store that 2b2a973a wrote could not be read](upgrade-store-without-coupons-cannot-be-read.md)

@@ -214,7 +214,10 @@ fn assign(
         let clashes = |port: u16, other: &Endpoint| {
             other.host.eq_ignore_ascii_case(&host) && other.port.abs_diff(port) < Endpoint::PORTS
         };
-        let port = ports.find(|&port| !endpoints.values().any(|other| clashes(port, other)));
+        // A replica that is off the list runs on until its log has let it go.
+        let leavers = unlisted.iter().filter(|(id, _)| LOG_ROLES.contains(&id.role));
+        let taken = endpoints.iter().chain(leavers);
+        let port = ports.find(|&port| !taken.clone().any(|(_, other)| clashes(port, other)));
         let port = port.with_context(|| format!("{host} has too few ports from {base_port} on"))?;
         let id = if role == Role::Executor {
             let executors = endpoints.iter().filter(|(id, _)| id.role == role);

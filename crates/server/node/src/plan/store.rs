@@ -91,8 +91,11 @@ impl Plan {
 
     /// Whether the store shows that no sequencer or archive has ever started.
     pub(crate) fn has_never_run(&self) -> bool {
-        let read = || anyhow::Ok(Leases::read(&self.store_config()?.open_store()?.patient().for_reading(0))?);
-        read().is_ok_and(|leases| leases.is_empty())
+        let read = || {
+            let store = self.store_config()?.open_store()?.patient();
+            anyhow::Ok(store.standing()? == Standing::Ours && Leases::read(&store.for_reading(0))?.is_empty())
+        };
+        read().unwrap_or(false)
     }
 
     fn store_config(&self) -> anyhow::Result<Config> {

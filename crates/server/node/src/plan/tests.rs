@@ -728,3 +728,27 @@ fn a_move_shuts_out_the_files_with_every_name_that_the_store_has_had() {
     let backs_up = |config: Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
     assert_eq!([first, second, third, last].map(backs_up), [false, false, false, true]);
 }
+
+fn with_sequencers(count: usize, others: &str) -> String {
+    format!("127.0.9.1 gateway resolver executor archive poster ledger sequencer*{count} {others}")
+}
+
+#[test]
+fn a_newcomer_does_not_get_the_port_of_a_replica_that_is_leaving() {
+    let dir = TempDir::new().unwrap();
+    try_init(&dir, &with_sequencers(5, ""), &[]).unwrap().mark_begun().unwrap();
+    try_init(&dir, &with_sequencers(3, ""), &[]).unwrap();
+    let plan = try_init(&dir, &with_sequencers(3, "executor"), &[]).unwrap();
+    let ports = std::collections::BTreeSet::from_iter(plan.endpoints().values().map(|it| it.port));
+    assert_eq!((plan.leaving().len(), ports.len()), (2, plan.endpoints().len()));
+}
+
+#[test]
+fn a_store_that_is_not_mounted_does_not_show_that_the_venue_never_began() {
+    let dir = TempDir::new().unwrap();
+    try_init(&dir, &with_sequencers(3, ""), &[]).unwrap();
+    fs::remove_dir_all(dir.path().join("store")).unwrap();
+    fs::create_dir(dir.path().join("store")).unwrap();
+    let refusal = try_init(&dir, &with_sequencers(5, ""), &[]).map(drop).unwrap_err();
+    assert!(refusal.contains("whether the venue has begun"), "{refusal}");
+}

@@ -1,0 +1,18 @@
+# What the fixes of 0.5 cost
+
+We timed the main job at `2b2a973a` and at `7b2f34bf`, in turn, three times each, on a machine of 32 cores that ran nothing else. The later commit also has the rest of 0.5.0.
+
+    benchmarks/in-turn.py --driver $K --check-last $K
+
+That offers `market` at 80,000 a second over 3,000,000 accounts for 24 s. No run had a refusal or an unknown outcome, and each equalled serial execution.
+
+| | `2b2a973a` | `7b2f34bf` |
+|---|---|---|
+| median, ms | 4.3, 4.5, 4.4 | 4.7, 4.5, 4.4 |
+| p99, ms | 9.9, 9.7, 9.2 | 10.9, 10.1, 9.5 |
+| longest, ms | 29, 21, 19 | 25, 20, 26 |
+| the whole run's processor time, s | 419, 439, 430 | 452, 440, 438 |
+
+The median p99 is 4% higher, and the processor time 2.5%. The ranges overlap, and the host was busier during the worst run, so three runs cannot tell that from noise. We did not time any fix by itself.
+
+The larger costs are in availability, and [each bug's page](bugs/README.md#the-bugs-of-05) has its own.
