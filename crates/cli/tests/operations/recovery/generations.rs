@@ -216,6 +216,10 @@ fn an_isolated_venues_last_acknowledgement_precedes_its_successors_first() {
         let (stop, began) = (stop, Instant::now());
         assert_eq!(kept(&recover(&spare, " --confirm --take-over")), 1_000);
         let ended = Instant::now();
+        // Until the ledgers know the successor's addresses, they believe the old nodes of the same names.
+        for config in LEDGERS.map(|name| format!("config/{name}.toml")) {
+            fs::rename(spare.path().join(&config), venue.path(&config)).unwrap();
+        }
         let _nodes = Vec::from_iter(others().map(|name| {
             let files =
                 format!("node --config config/{name}.toml --data-dir data/{name} --log-file {name}.log");
