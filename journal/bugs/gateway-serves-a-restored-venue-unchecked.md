@@ -11,7 +11,7 @@ An operator's word, `gateway.start_unchecked`, takes the place of the timeout. I
 
 **Tests.** `without_the_ledger_a_start_needs_an_operators_word_or_another_gateway_serving`, and `ledger_returns_to_a_fork` in the operator's check. The tests that need a fork now give that word.
 CI then failed `an_isolated_venues_last_acknowledgement_precedes_its_successors_first`. Its ledgers kept the old nodes' addresses, so its successor had never reached them, and had served only by that timeout.
-The test now gives the ledgers their new files, as the guide does. Its assertions and limits are the same.
+The test now gives the ledgers their new files, as the guide does. Its assertions and limits are the same, and a model that had not written the change read it and found it as strict.
 
 **Cost.** If every node restarts during an outage of the ledger, trading waits for the ledger or for an operator. An independent check showed that restarting every archive, poster and gateway is enough, even in turn,
 and that a surviving gateway's old report can still start a restored venue. Both are known issues.
