@@ -15,7 +15,7 @@ Other roles keep 64 MiB. Refusing the request, or ending all authorities with on
 **Cost.** A resolver or an archive can make a peer buffer 4 GiB, and a large block holds up its link while it travels. No format changes, but a node of an earlier release
 refuses such a frame and closes the link.
 
-**What remains.** Nothing bounds a block. By calculation, one request that ends some 430 million authorities passes 4 GiB.
+**Later,** [a bound on moves](exec-block-of-over-4-gib.md) kept a block under 4 GiB.
 
 **The other messages,** by reading:
 

@@ -30,6 +30,9 @@ const BUNDLE_BYTES: usize = 512 << 10;
 const BUNDLE_PRICE: Duration = Duration::from_millis(8);
 /// Or at so many calls to rules, whose price is only a guess until some have been answered.
 const BUNDLE_CALLS: u32 = 512;
+/// A bundle never gives more accounts another broker. Each move may end 65,536 authorities, which take ten bytes each in the
+/// bundle's block, and a block can neither travel nor be stored unless it is under 4 GiB.
+pub(crate) const BUNDLE_MOVES_MAX: u32 = 6_000;
 /// A busy gateway proposes so many bundles in the time of one commit, but within these bounds. More would hardly shorten
 /// the wait, and each costs the leader a packet and a wake-up.
 const BUNDLES_PER_COMMIT: u32 = 3;
@@ -197,14 +200,18 @@ impl<Ticket> Proposer<Ticket> {
     fn take_bundle(&mut self, horizon: Time) -> Vec<Job<Ticket>> {
         let (mut jobs, mut price, mut calls, mut bytes) =
             (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
+        let (mut moves, moves_of) = (0, |job: &Job<Ticket>| job.reservation.map_or(0, |it| it.moves()));
         while price < BUNDLE_PRICE
             && calls < BUNDLE_CALLS
             && bytes < BUNDLE_BYTES
-            && let Some(job) = self.unsent.pop_front_if(|job| job.arrived_at <= horizon)
+            && let Some(job) = self
+                .unsent
+                .pop_front_if(|job| job.arrived_at <= horizon && moves + moves_of(job) <= BUNDLE_MOVES_MAX)
         {
             price += job.reservation.map_or(Duration::ZERO, |reservation| reservation.price);
             calls += job.reservation.map_or(0, |reservation| reservation.calls());
             bytes += job.task.bytes();
+            moves += moves_of(&job);
             jobs.push(job);
         }
         jobs

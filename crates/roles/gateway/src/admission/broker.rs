@@ -38,6 +38,11 @@ impl Reservation {
         self.size.calls
     }
 
+    /// How many accounts it may give another broker.
+    pub fn moves(&self) -> u32 {
+        self.size.moves
+    }
+
     pub(super) const URGENT: Self = Self {
         size: Size { movements: 0, ..Size::EMPTY_REQUEST },
         rules_version: 0,

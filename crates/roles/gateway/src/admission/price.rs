@@ -46,6 +46,8 @@ pub(super) struct Size {
     pub movements: u32,
     /// Calls to rules.
     pub calls: u32,
+    /// The accounts that may get another broker.
+    pub moves: u32,
 
     /// The longest that all of the calls can take.
     pub worst: Duration,
@@ -57,7 +59,7 @@ impl AddAssign for Size {
     fn add_assign(&mut self, other: Self) {
         self.movements += other.movements;
         self.calls += other.calls;
-
+        self.moves += other.moves;
         self.worst += other.worst;
         self.risk += other.risk;
     }
@@ -67,7 +69,7 @@ impl SubAssign for Size {
     fn sub_assign(&mut self, other: Self) {
         self.movements -= other.movements;
         self.calls -= other.calls;
-
+        self.moves -= other.moves;
         self.worst -= other.worst;
         self.risk -= other.risk;
     }
@@ -76,7 +78,7 @@ impl SubAssign for Size {
 impl Size {
     /// That of a request with nothing in it.
     pub const EMPTY_REQUEST: Self =
-        Self { movements: 1, calls: 0, worst: Duration::ZERO, risk: Duration::ZERO };
+        Self { movements: 1, calls: 0, moves: 0, worst: Duration::ZERO, risk: Duration::ZERO };
 }
 
 /// The price of a request without its calls.
@@ -203,6 +205,8 @@ impl AssetRules {
     /// The size of some transactions with one more.
     pub(super) fn add(&self, mut size: Size, transaction: &Transaction) -> Size {
         size.movements += transaction.operation.steps();
+        size.moves +=
+            u32::from(matches!(transaction.operation, Operation::SetAccount { broker: Some(_), .. }));
         if matches!(transaction.operation, Operation::Settle { .. } | Operation::Capture { .. }) {
             size += self.calls_of_unknown_assets(transaction.operation.steps());
         }
@@ -219,7 +223,7 @@ impl AssetRules {
             let is_vetted =
                 self.can_be_struck || self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
             let risk = if is_vetted { size.risk } else { size.risk.max(worst) };
-            Size { movements: 0, calls: 1, worst: size.worst.max(worst), risk }
+            Size { calls: 1, worst: size.worst.max(worst), risk, ..size }
         })
     }
 }

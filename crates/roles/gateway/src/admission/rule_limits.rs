@@ -20,7 +20,7 @@ use super::{
     price::{Size, called_assets},
     submission_of,
 };
-use crate::{call::Submission, job::Job};
+use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
 
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
@@ -98,6 +98,9 @@ impl<Ticket> Admission<Ticket> {
                 ));
             }
             size = self.rules.add(size, &transaction);
+            if size.moves > BUNDLE_MOVES_MAX {
+                return Err(too_large(fits));
+            }
             if is_venues {
                 is_bulk &= transaction.movements().is_empty();
                 size.risk = Duration::ZERO;

@@ -7,6 +7,7 @@ mod ids;
 mod keys;
 mod load;
 mod model;
+mod moves;
 mod overload;
 mod shares;
 mod stalls;
