@@ -64,6 +64,8 @@ pub(crate) struct Record {
     pauses: AtomicUsize,
     /// Whether it speaks HTTP/2.
     pub is_multiplexed: AtomicBool,
+    /// Whether it speaks HTTP/1.1, and its present answer goes on until the client hangs up.
+    pub has_endless_answer: AtomicBool,
     is_dismissed: AtomicBool,
     /// It is far below 0 once the connection is closed, and no longer counts in any account.
     held_bytes: AtomicIsize,
@@ -88,6 +90,7 @@ impl Connection {
             open_requests: 0.into(),
             pauses: 0.into(),
             is_multiplexed: false.into(),
+            has_endless_answer: false.into(),
             is_dismissed: false.into(),
             held_bytes: 0.into(),
             meter: Meter::default(),

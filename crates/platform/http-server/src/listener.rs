@@ -18,7 +18,7 @@ use futures_util::FutureExt;
 use hyper::{
     Request, Version,
     body::Incoming,
-    header::{CONNECTION, HeaderValue},
+    header::{CONNECTION, CONTENT_TYPE, HeaderValue},
     service::service_fn,
 };
 use hyper_util::{
@@ -237,11 +237,16 @@ async fn serve_requests(
             if !is_multiplexed && open_request.connection.is_dismissed() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
+            if !is_multiplexed
+                && response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "text/event-stream")
+            {
+                open_request.connection.0.has_endless_answer.store(true, Relaxed);
+            }
             Ok(response.map(|body| open_request.answer(body, traffic, unsent)))
         }
     });
     let mut server = Builder::new(TokioExecutor::new());
-    server.http1().max_buf_size(HTTP1_BUFFER_BYTES);
+    server.http1().max_buf_size(HTTP1_BUFFER_BYTES).half_close(true);
     server
         .http2()
         .max_concurrent_streams(STREAMS_PER_CONNECTION_MAX)

@@ -64,6 +64,10 @@ impl Connection {
         Window(self.clone())
     }
 
+    pub(crate) fn owes_http1_answer(&self) -> bool {
+        self.0.meter.owes_answer.load(Relaxed) && !self.0.is_multiplexed.load(Relaxed)
+    }
+
     fn note_flush(&self) {
         let meter = &self.0.meter;
         let mut released = meter.unflushed_bytes.swap(0, Relaxed);
@@ -113,6 +117,7 @@ impl Drop for OpenRequest {
         let connection = &self.connection;
         if connection.0.open_requests.fetch_sub(1, Relaxed) == 1 {
             connection.0.meter.received_bytes.store(0, Relaxed);
+            connection.0.has_endless_answer.store(false, Relaxed);
         }
         connection.release(REQUEST_BYTES);
     }
@@ -247,6 +252,12 @@ impl<S: Socket> AsyncWrite for MeteredSocket<S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(Pin::new(&mut self.socket).poll_flush(context))?;
         self.connection.note_flush();
+        // The library reads nothing while it answers, and so would notice a hang-up only two writes later.
+        if self.connection.0.has_endless_answer.load(Relaxed)
+            && Pin::new(&mut self.socket).poll_read(context, &mut ReadBuf::new(&mut [0])).is_ready()
+        {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         Poll::Ready(Ok(()))
     }
 

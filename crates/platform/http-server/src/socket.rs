@@ -56,7 +56,7 @@ struct NextRead {
     paid_requests: u32,
     /// When it asked for its turn, if it has.
     asked_at: Option<Instant>,
-    /// Whether it is the first, or has had to queue.
+    /// Whether it has had to queue behind a crowd.
     may_be_late: bool,
 }
 
@@ -77,8 +77,8 @@ impl Gate {
         let unpaid = requests.wrapping_sub(replace(&mut next.paid_requests, requests));
         let cost = next.opening_cost.unwrap_or(BYTE_COST * next.bytes as u32 + REQUEST_COST * unpaid);
         let has_come = record.turns.ask(class, flow, cost, || Waiter::Reader(self.clone()));
-        (next.asked_at, next.may_be_late) =
-            (Some(Instant::now()), next.opening_cost.take().is_some() || !has_come);
+        (next.asked_at, next.opening_cost) = (Some(Instant::now()), None);
+        next.may_be_late = !has_come && record.turns.is_crowded(class);
         has_come
     }
 
@@ -143,11 +143,13 @@ impl GatedReader {
                 return Poll::Pending;
             }
         }
-        let next = &mut *lock(&self.gate.next);
-        if next.may_be_late && self.is_abandoned() {
-            self.gate.is_open.store(true, Relaxed);
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        let may_be_late = lock(&self.gate.next).may_be_late;
+        if may_be_late && !self.gate.connection.owes_http1_answer() && self.is_abandoned() {
+            // It may have closed only its sending side, and then reads the farewell.
+            self.gate.connection.close("its client hung up while it waited in a crowd");
+            return Poll::Pending;
         }
+        let next = &mut *lock(&self.gate.next);
         self.gate.connection.0.has_unread.store(false, Release);
         Poll::Ready(Ok((next.bytes, next.asked_at.take().expect("a turn is asked for"))))
     }
@@ -170,6 +172,9 @@ impl AsyncRead for GatedReader {
             return Pin::new(&mut this.socket).poll_read(context, buffer);
         } else if connection.is_paused() {
             return Poll::Pending;
+        } else if connection.0.has_endless_answer.load(Relaxed) {
+            let bytes = ready!(this.socket.poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
+            return if bytes == 0 || this.is_abandoned() { Poll::Ready(Ok(())) } else { Poll::Pending };
         }
         ready!(this.throttle.poll(context));
         let ((allowed, asked_at), before) = (ready!(this.poll_turn())?, buffer.filled().len());

@@ -23,6 +23,8 @@ use crate::{Owner, Routes, Traffic, fair_queue::FairQueue, lock, socket::Gate};
 const LAP: Duration = Duration::from_micros(500);
 /// So many waiting reads keep a thread busy for longer than a call usually takes.
 const CONGESTED: usize = 512;
+/// So many take several laps.
+const CROWDED: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Class {
@@ -95,6 +97,10 @@ impl Turns {
     /// Whether so many wait that more connections would only make the wait longer.
     pub fn is_congested(&self) -> bool {
         lock(&self.lines).iter().any(|line| line.queue.len() >= CONGESTED)
+    }
+
+    pub fn is_crowded(&self, class: Class) -> bool {
+        lock(&self.lines)[class as usize].queue.len() >= CROWDED
     }
 
     /// Begins lap after lap while anybody waits, but none while the routes have no room.

@@ -2,6 +2,7 @@
 
 mod closing;
 mod crowds;
+mod half_closed;
 mod pipelining;
 mod rig;
 mod turns;
