@@ -1,7 +1,7 @@
 //! `keelhaul export`: one consistent prefix of the sequence, as a file.
 
 mod balances;
-mod page_size;
+pub(super) mod page_size;
 
 use std::path::PathBuf;
 

@@ -6,27 +6,29 @@
 //! applied unless all before it in the stream are this file's.
 
 mod applied_files;
+mod applied_lines;
 mod doubtful_runs;
+mod earlier_files;
 mod earlier_runs;
 mod input;
 mod levels;
 mod pipe;
-mod recent_files;
+mod repeated_lines;
 mod request_size;
 mod stopped_versions;
 
 use std::{
     collections::VecDeque,
     ops::RangeInclusive,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, anyhow, ensure};
 use earlier_runs::Run;
 use input::{Line, Snapshot, Survey};
-use keelhaul_clearing::{BrokerId, Operation, Packed, Packer, Status, Transaction, files};
-use keelhaul_client::{Client, Code, Stream};
+use keelhaul_clearing::{BrokerId, Operation, Outcome, Packed, Packer, Seq, Status, Transaction, files};
+use keelhaul_client::Code;
 use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, file_runs::parse_name};
 use pipe::Pipe;
 
@@ -43,7 +45,7 @@ const REQUEST_BYTES_TARGET: usize = 256 << 10;
 /// Submit a transactions file, in its order
 ///
 /// Each line is applied once, however often the command is interrupted and run again. A file that may or may not be
-/// an earlier one, as it begins or ends alike, or comes again on a later day, is refused until it has a name.
+/// an earlier one, as it repeats its lines, or comes again on a later day, is refused until it has a name.
 #[derive(clap::Args)]
 pub struct Args {
     /// The transactions, as JSON Lines
@@ -73,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let survey = Survey::of_beginning(first.as_ref())?;
             let mut run = Run::choose(&args, &survey, None, &client, &status).await?;
             let unreported =
-                apply(&args, &client, &mut run, first.map(Ok).into_iter().chain(lines), Some(&pipe)).await?;
+                apply(&args, &mut run, first.map(Ok).into_iter().chain(lines), Some(&pipe)).await?;
             finish(&args, &run, unreported).await
         });
     }
@@ -86,13 +88,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let mut run = Run::choose(&args, &survey, Some(&snapshot), &client, &status).await?;
         if args.stream.is_none() {
             applied_files::ensure_can_be_found(&status, &run)?;
-            applied_files::ensure_unambiguous(&client, &run, &snapshot, broker, &args).await?;
-            run.ensure_unlike_recent_files().await?;
+            applied_files::ensure_unambiguous(&mut run, &snapshot, &status, args.cluster.timeout()).await?;
         }
         let ensure_current = || snapshot.ensure_current(&survey, args.stream.is_some());
         ensure_current()?;
         let name = run.stream().to_owned();
-        let unreported = apply(&args, &client, &mut run, snapshot.lines(broker)?, None).await?;
+        let unreported = apply(&args, &mut run, snapshot.lines(broker)?, None).await?;
         ensure_current().with_context(|| format!("to apply only what is new, give --stream {name}"))?;
         finish(&args, &run, unreported).await
     })
@@ -116,7 +117,6 @@ async fn finish(args: &Args, run: &Run<'_>, unreported: u64) -> anyhow::Result<(
 /// Gives the number of those whose results the venue could not repeat.
 async fn apply(
     args: &Args,
-    client: &Client,
     run: &mut Run<'_>,
     lines: impl Iterator<Item = Line>,
     pipe: Option<&Pipe>,
@@ -128,31 +128,31 @@ async fn apply(
     let lines = lines.inspect(|line| last = line.as_ref().ok().filter(|_| total.is_none()).cloned());
     let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse().peekable();
     let began = Instant::now();
-    let output = args.results.as_deref().map(Output::create).transpose()?;
-    let (stream, progress) = (client.serial_stream(&name, 1), progress_bar(total));
     let mut sender = Sender {
-        stream,
         pipe,
-        progress,
-        output,
+        progress: progress_bar(total),
+        output: None,
+        path: args.results.as_deref(),
+        unwritten: Vec::new(),
         may_skip: run.is_only_version,
         succeeded: 0,
         unreported: 0,
         added: 0,
     };
     let sent = async {
-        sender.send(lines.by_ref().take(applied as usize), |_, _, _| REQUEST_TRANSACTIONS_MAX).await?;
+        sender.compare(run, lines.by_ref().take(applied as usize)).await?;
         sender.added = 0;
         let count = sender.progress.position();
         ensure!(
             count == applied,
             "the stream has applied {applied} transactions, and this file has only {count}"
         );
+        sender.open_output()?;
         // A run that stops before this holds up no other file.
         if lines.peek().is_some_and(Result::is_ok) {
             run.begin().await?;
         }
-        sender.send(lines, request_size::next).await
+        sender.send(run, lines, request_size::next).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
@@ -198,10 +198,12 @@ async fn apply(
 }
 
 struct Sender<'a> {
-    stream: Stream,
     pipe: Option<&'a Pipe>,
     progress: indicatif::ProgressBar,
+    /// It is opened only once the applied lines have proved to be this file's, so that a refusal keeps their results.
     output: Option<Output<'a>>,
+    path: Option<&'a Path>,
+    unwritten: Vec<(Seq, Outcome)>,
     /// Whether the stream's name shows that its used numbers were these lines, should the venue be unable to compare them.
     may_skip: bool,
     succeeded: usize,
@@ -211,20 +213,58 @@ struct Sender<'a> {
 }
 
 impl Sender<'_> {
+    /// Gets the results of lines that the stream has applied, and fails if it has applied others.
+    async fn compare(&mut self, run: &Run<'_>, mut lines: impl Iterator<Item = Line>) -> anyhow::Result<()> {
+        let mut held = Vec::new();
+        loop {
+            while held.len() < REQUEST_TRANSACTIONS_MAX {
+                if self.pipe.is_some_and(Pipe::is_dry) {
+                    if !held.is_empty() {
+                        break;
+                    }
+                    // The pipe's writer may be waiting for these results.
+                    if !self.unwritten.is_empty() {
+                        self.open_output()?;
+                    }
+                }
+                let Some(line) = lines.next() else { break };
+                held.push(line?);
+            }
+            if held.is_empty() {
+                return Ok(());
+            }
+            match applied_lines::results(run.client, run.stream(), self.progress.position() + 1, &held).await
+            {
+                Some(results) => {
+                    held.drain(..results.len());
+                    self.take_results(&results)?;
+                }
+                None => self.send(run, held.drain(..).map(Ok), |_, _, _| REQUEST_TRANSACTIONS_MAX).await?,
+            }
+        }
+    }
+
     /// Sends the stream's next transactions, and waits for all their results.
     async fn send(
         &mut self,
+        run: &Run<'_>,
         mut lines: impl Iterator<Item = Line>,
         next_size: impl Fn(usize, usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
         let (mut in_flight, mut size) = (VecDeque::new(), request_size::FIRST);
-        let is_dry = || self.pipe.is_some_and(Pipe::is_dry);
+        let (pipe, mut reach) = (self.pipe, self.progress.position());
+        let stream = run.client.serial_stream(run.stream(), reach + 1);
+        let is_dry = || pipe.is_some_and(Pipe::is_dry);
         loop {
             // No result waits for a line that has yet to be written.
             while (in_flight.is_empty() || in_flight.len() < REQUESTS_QUEUED && !is_dry())
                 && let Some((numbers, request)) = next_request(&mut lines, size, is_dry)?
             {
-                in_flight.push_back((numbers, request.len() as u64, self.stream.submit(request)));
+                reach += request.len() as u64;
+                if pipe.is_some() && reach > run.applied {
+                    run.record_reach(reach).await?;
+                }
+                in_flight.push_back((numbers, request.len() as u64, stream.submit(request)));
             }
             let Some((numbers, count, results)) = in_flight.pop_front() else { return Ok(()) };
             // It could not leave until the one before it was answered.
@@ -247,13 +287,31 @@ impl Sender<'_> {
                 anyhow!(failure).context(format!("lines {first} to {last}"))
             })?;
             size = next_size(size, results.len(), sent_at.elapsed());
-            self.progress.inc(results.len() as u64);
             self.added += if results.replayed { 0 } else { count };
-            self.succeeded += results.iter().filter(|(_, outcome)| outcome.status == Status::Ok).count();
-            if let Some(output) = &mut self.output {
-                output.write_all(results, |out, (seq, outcome)| files::write_result(out, seq, outcome))?;
-            }
+            self.take_results(&results)?;
         }
+    }
+
+    fn take_results(&mut self, results: &[(Seq, Outcome)]) -> anyhow::Result<()> {
+        self.progress.inc(results.len() as u64);
+        self.succeeded += results.iter().filter(|(_, outcome)| outcome.status == Status::Ok).count();
+        if self.path.is_some() {
+            self.unwritten.extend(results);
+        }
+        self.write_results()
+    }
+
+    fn open_output(&mut self) -> anyhow::Result<()> {
+        if self.output.is_none() {
+            self.output = self.path.map(Output::create).transpose()?;
+        }
+        self.write_results()
+    }
+
+    fn write_results(&mut self) -> anyhow::Result<()> {
+        let Some(output) = &mut self.output else { return Ok(()) };
+        output
+            .write_all(self.unwritten.drain(..), |out, (seq, outcome)| files::write_result(out, seq, outcome))
     }
 }
 

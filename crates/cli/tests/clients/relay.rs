@@ -200,6 +200,10 @@ impl Call {
 }
 
 impl HeldCopy {
+    pub fn size_bytes(&self) -> usize {
+        self.call.body.len()
+    }
+
     pub fn is_shared(&self) -> bool {
         SHARED.contains(&self.call.head.uri.path())
     }

@@ -95,5 +95,30 @@ async fn a_distant_sender_compares_a_file_with_eight_earlier_ones() {
     }
     let mut far = Relay::distant(&venue.manifest, Duration::from_millis(320)).await;
     let output = submit(&mut far, Vec::from_iter(2..20)).await;
-    assert!(String::from_utf8_lossy(&output.stderr).contains("many of the lines"), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("this file repeats"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rerun_sends_few_of_the_applied_lines_again_and_still_finds_any_change() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let mut submit = async |lines: &[Transaction]| {
+        let (mut command, mut sent) = (submit_through(&relay, &dir, lines), 0);
+        let count = async {
+            loop {
+                let copy = relay.next().await;
+                sent += copy.size_bytes();
+                copy.pass().await;
+            }
+        };
+        let output = command.args(["--results", "told"]).output();
+        let output = tokio::select! { output = output => output.unwrap(), _ = count => unreachable!() };
+        (output.status.success(), sent, fs::read(dir.path().join("told")).unwrap())
+    };
+    let mut lines = Vec::from_iter((0..5_000).map(|place| line(1 + place % 300)));
+    let (first, again) = (submit(&lines).await, submit(&lines).await);
+    assert!(first.0 && again.0 && first.2 == again.2);
+    assert!(again.1 < first.1 / 4, "{} bytes count against the broker's share again", again.1);
+    lines[3_333] = line(301);
+    assert!(!submit(&lines).await.0);
 }

@@ -2,10 +2,7 @@
 //!
 //! The registry forgets streams and runs, and a recovery can lose them. It must then say "I cannot tell", and not "none".
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -19,19 +16,16 @@ use crate::{
     streams::is_named_after,
 };
 
-/// How many of the streams that were used last are offered for comparison.
-const LATEST_STREAMS: usize = 32;
-
 impl Registry {
     /// Every unfinished run that may have lines of `reader`'s, and every finished one that may have begun or ended with this
     /// line, each with its stream's last transaction. Those with the line count as the same file. The gateway shows a broker no
-    /// name of the venue's. The digest of no line asks instead for the streams that were used last.
+    /// name of the venue's. The digest of no line asks instead for the streams of `by`.
     pub fn doubtful_runs(&self, reader: BrokerId, by: BrokerId, line: Digest) -> Vec<(EarlierRun, u64)> {
         let is_venue = reader == BrokerId::VENUE;
-        let by = if is_venue { by } else { reader };
         if line == digest_of_line(None) {
-            return self.latest_streams(&BTreeSet::from([reader, by]));
+            return self.streams_of(by, reader);
         }
+        let by = if is_venue { by } else { reader };
         let owners = BTreeSet::from([by, BrokerId::VENUE]);
         // The last line of a file of the venue's may be anybody's, so no broker may test a guess of it.
         let is_own = |owner| is_venue || owner == reader;
@@ -63,19 +57,21 @@ impl Registry {
         known.chain(forgotten).map(with_last_use).collect()
     }
 
-    /// The latest comes first. Only those of remembered runs have a name, but the log has that of any other.
-    fn latest_streams(&self, owners: &BTreeSet<BrokerId>) -> Vec<(EarlierRun, u64)> {
-        let runs = owners.iter().filter_map(|it| self.file_runs.lists.get(it)).flat_map(|runs| runs.iter());
+    /// Only those of remembered runs have a name, but the log has that of any other. Of the venue's, a broker gets those of
+    /// files that began with its own line.
+    fn streams_of(&self, owner: BrokerId, reader: BrokerId) -> Vec<(EarlierRun, u64)> {
+        let is_own = [owner, BrokerId::VENUE].contains(&reader);
+        let runs = self.file_runs.lists.get(&owner).into_iter().flat_map(|runs| runs.iter());
+        let runs = runs.filter(|it| is_own || owner == BrokerId::VENUE && it.run.first_by == reader);
         let named = BTreeMap::from_iter(runs.map(|it| (StreamKey::of(&it.run.stream), &it.run.stream.name)));
-        let streams = owners.iter().flat_map(|&owner| self.streams.kept.range(StreamKey::all_of(owner)));
-        let mut streams = Vec::from_iter(streams.filter(|(_, kept)| kept.is_in_history()));
-        streams.sort_unstable_by_key(|(_, kept)| Reverse(kept.last_used));
-        let latest = streams.into_iter().take(LATEST_STREAMS).map(|(key, kept)| {
-            let name = named.get(&key).copied().cloned().unwrap_or_default();
-            let stream = StreamId { broker: key.broker(), name };
+        let streams = self.streams.kept.range(StreamKey::all_of(owner));
+        let shown = streams.filter(|(key, kept)| kept.is_in_history() && (is_own || named.contains_key(key)));
+        let listed = shown.map(|(key, kept)| {
+            let stream =
+                StreamId { broker: owner, name: named.get(&key).copied().cloned().unwrap_or_default() };
             (EarlierRun { stream, is_same_file: false, is_finished: true }, kept.last_used.0)
         });
-        latest.collect()
+        listed.collect()
     }
 
     /// Whether a file that began with this line may have finished on a stream of `owner`'s, and be known no more.

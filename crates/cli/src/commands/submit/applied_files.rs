@@ -2,19 +2,19 @@
 //!
 //! Such a file may be the old one again, or a new one with the same payments. Only its sender knows, so it needs a name.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, TimeDelta, Utc};
-use keelhaul_clearing::{BrokerId, FeatureLevel};
+use keelhaul_clearing::FeatureLevel;
 use keelhaul_client::{
     Client,
-    rpc::{AppliedFilesRequest, FileVersion, LogEntry, StatusReply},
+    rpc::{AppliedFilesRequest, LogEntry, StatusReply},
 };
-use keelhaul_protocol::file_runs::{FILE_VERSIONS_MAX, digest_of_line, stream_name};
 
 use super::{
-    Args, doubtful_runs,
-    earlier_runs::{Run, other_key},
-    input::Snapshot,
+    doubtful_runs, earlier_files::EarlierFiles, earlier_runs::Run, input::Snapshot,
+    repeated_lines::Comparison,
 };
 
 /// An equal file that comes later than this may be the next day's, even if nobody has moved the business date.
@@ -25,9 +25,14 @@ pub const NEW_NAME: &str =
 
 /// Whether the gateways and resolvers can tell which files are applied. Those of 0.4 cannot.
 pub fn can_be_found(status: &StatusReply) -> bool {
+    is_understood(status, FeatureLevel::SECOND)
+}
+
+/// Whether the releases of the gateways and resolvers all know a level.
+pub fn is_understood(status: &StatusReply, level: FeatureLevel) -> bool {
     let mut asked =
         status.nodes.iter().filter(|node| node.up && ["gateway", "resolver"].contains(&&*node.role));
-    asked.all(|node| node.feature_level_max >= FeatureLevel::SECOND.0.into())
+    asked.all(|node| node.feature_level_max >= level.0.into())
 }
 
 pub fn ensure_can_be_found(status: &StatusReply, run: &Run<'_>) -> anyhow::Result<()> {
@@ -42,46 +47,33 @@ pub fn ensure_can_be_found(status: &StatusReply, run: &Run<'_>) -> anyhow::Resul
 
 /// Fails unless a file without a name is surely new, or surely the one that its stream has applied.
 pub async fn ensure_unambiguous(
-    client: &Client,
-    run: &Run<'_>,
+    run: &mut Run<'_>,
     snapshot: &Snapshot<'_>,
-    broker: BrokerId,
-    args: &Args,
+    status: &StatusReply,
+    timeout: Duration,
 ) -> anyhow::Result<()> {
-    let (survey, failure) = (run.survey, "cannot ask about earlier files");
-    let Some(first_by) = survey.first.as_ref().map(|first| first.by.0.into()) else { return Ok(()) };
-    let first = digest_of_line(survey.first.as_ref());
-    let find = async |files| {
-        let (first, doubted_brokers) = (first.to_vec().into(), Vec::new());
-        client
-            .applied_files(AppliedFilesRequest { first_by, first, files, doubted_brokers })
-            .await
-            .context(failure)
-    };
+    if run.survey.count == 0 {
+        return Ok(());
+    }
     if run.applied > 0 {
-        return ensure_same_day(client, run, &find(Vec::new()).await?.date).await;
+        let (first_by, first) = (run.file.first_by, run.file.first.clone());
+        let found = run.client.applied_files(AppliedFilesRequest { first_by, first, ..Default::default() });
+        return ensure_same_day(
+            run.client,
+            run,
+            &found.await.context("cannot ask about earlier files")?.date,
+        )
+        .await;
     }
-    let verdict = doubtful_runs::ensure_none_after_running_ones(run, args.cluster.timeout()).await;
-    // Only this search can give the name of a finished file that had none, and only it finds one that 0.4 applied.
-    let whole = FileVersion { name: stream_name(survey.owner, &survey.contents), count: survey.count };
-    let found = find(vec![whole]).await?;
-    let (mut files, mut lengths) = (found.files, found.stream_lengths);
-    lengths.retain(|length| (1..survey.count).contains(length));
-    for beginnings in snapshot.beginnings(broker, &lengths)?.chunks(FILE_VERSIONS_MAX) {
-        files.extend(find(beginnings.to_vec()).await?.files);
+    let doubts = doubtful_runs::after_running_ones(run, timeout).await?;
+    let mut comparison = Comparison::new(run, snapshot, EarlierFiles::new(status), timeout)?;
+    // It comes before the verdict on finished runs, as only it can give the name of a file that had none.
+    if doubts.iter().all(|it| it.finished) {
+        comparison.ensure_new(run).await?;
     }
-    files.retain(|file| file.stream != run.stream() && !run.given_up.contains(&file.stream));
-    let Some(file) = files.iter().max_by_key(|file| file.count) else { return verdict };
-    ensure!(file.broker == run.whose(&file.stream), other_key(file.broker));
-    let (count, stream) = (file.count, &file.stream);
-    ensure!(
-        count < survey.count,
-        "this file was applied under a name. For its results, give --stream {stream}. {NEW_NAME}"
-    );
-    bail!(
-        "this file begins with all {count} transactions of one that was applied. To apply only those after them, give \
-         --stream {stream}. {NEW_NAME}"
-    )
+    doubtful_runs::ensure_none(run, &doubts)?;
+    run.comparison = Some(comparison);
+    Ok(())
 }
 
 async fn ensure_same_day(client: &Client, run: &Run<'_>, today: &str) -> anyhow::Result<()> {

@@ -6,12 +6,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_clearing::{BrokerId, Transaction};
+use keelhaul_clearing::BrokerId;
 use keelhaul_client::{
     Client,
     rpc::{AppliedFilesRequest, EarlierRun},
 };
-use keelhaul_protocol::file_runs::{digest_of_line, name_of_forgotten};
+use keelhaul_protocol::file_runs::{Digest, digest_of_line, name_of_forgotten, parse_name};
 
 use super::{
     applied_files::NEW_NAME,
@@ -27,7 +27,7 @@ const STANDSTILL_POLLS: u32 = 30;
 async fn ask(client: &Client, survey: &Survey) -> anyhow::Result<Vec<EarlierRun>> {
     let mut doubts = Vec::new();
     for line in survey.last.iter().filter(|_| survey.last != survey.first).chain(&survey.first) {
-        doubts.extend(ask_about(client, survey, line).await?);
+        doubts.extend(ask_about(client, survey, line.by, digest_of_line(Some(line))).await?);
     }
     Ok(doubts)
 }
@@ -36,11 +36,12 @@ async fn ask(client: &Client, survey: &Survey) -> anyhow::Result<Vec<EarlierRun>
 pub async fn ask_about(
     client: &Client,
     survey: &Survey,
-    line: &Transaction,
+    by: BrokerId,
+    line: Digest,
 ) -> anyhow::Result<Vec<EarlierRun>> {
     let request = AppliedFilesRequest {
-        first_by: line.by.0.into(),
-        first: digest_of_line(Some(line)).to_vec().into(),
+        first_by: by.0.into(),
+        first: line.to_vec().into(),
         files: Vec::new(),
         doubted_brokers: survey.brokers.iter().copied().chain([0]).collect(),
     };
@@ -65,6 +66,9 @@ pub async fn names_once_given_up(
     name: &str,
 ) -> anyhow::Result<Vec<String>> {
     let doubts = ask(client, survey).await?;
+    if !doubts.iter().any(|it| it.stream == name && !it.finished) {
+        return Ok(Vec::new());
+    }
     let alike = doubts.iter().filter(|it| it.same_file);
     let marks =
         alike.clone().filter(|it| it.stream == name).map(|it| name_of_forgotten(BrokerId(it.broker as u16)));
@@ -72,14 +76,38 @@ pub async fn names_once_given_up(
     Ok(marks.chain([name.to_owned()]).filter(is_unmarked).collect())
 }
 
-/// Whether a like file has begun. This decides, as it is asked once the run's own beginning is in the log.
-pub async fn has_rival(run: &Run<'_>) -> anyhow::Result<bool> {
-    Ok(others(run).await?.iter().any(|it| it.same_file))
+/// Ends once this run, whose beginning is in the log, is the only unfinished one without a name. Of any two, the later sees the
+/// earlier, so no file passes one whose lines it could not yet be compared with. If both see each other, both step back.
+pub async fn take_turn(run: &Run<'_>, timeout: Duration) -> anyhow::Result<()> {
+    let (deadline, mut rivals) = (Instant::now() + timeout, others(run).await?);
+    ensure!(
+        rivals.iter().all(|it| !it.same_file),
+        "a file that begins or ends as this one does was submitted at the same moment, so this run has sent nothing. \
+         If the other was refused too, or is another file, give --stream {}",
+        run.stream()
+    );
+    // A broker is not told the names of the venue's runs.
+    let may_be_unnamed = |it: &EarlierRun| it.stream.is_empty() || parse_name(&it.stream).is_some();
+    while rivals.iter().any(|it| !it.finished && may_be_unnamed(it)) {
+        ensure!(
+            Instant::now() < deadline,
+            "other files kept beginning. {NEW_NAME}, such as {}",
+            run.stream()
+        );
+        run.withdraw().await;
+        let mut stopped = after_running_ones(run, deadline.saturating_duration_since(Instant::now())).await?;
+        stopped.retain(|it| !it.finished);
+        ensure_none(run, &stopped)?;
+        tokio::time::sleep(POLL_PAUSE.mul_f64(rand::random::<f64>() * rivals.len() as f64)).await;
+        run.record_beginning().await?;
+        rivals = others(run).await?;
+    }
+    Ok(())
 }
 
-/// Waits until the runs that are under way now have finished or stopped, and fails if any doubt is left. Of those that begin
-/// later only like ones count, as this file was read before they sent anything.
-pub async fn ensure_none_after_running_ones(run: &Run<'_>, timeout: Duration) -> anyhow::Result<()> {
+/// Waits until the runs that are under way now have finished or stopped, and gives the doubts that are left. Of those that
+/// begin later only like ones count, as this file was read before they sent anything.
+pub async fn after_running_ones(run: &Run<'_>, timeout: Duration) -> anyhow::Result<Vec<EarlierRun>> {
     let is_running = |run: &EarlierRun| !run.finished && !is_forgotten(run);
     let (mut doubts, deadline, mut unchanged) = (others(run).await?, Instant::now() + timeout, 0);
     let awaited = Vec::from_iter(doubts.iter().filter(|run| is_running(run)).cloned());
@@ -96,11 +124,11 @@ pub async fn ensure_none_after_running_ones(run: &Run<'_>, timeout: Duration) ->
         });
         unchanged = if doubts == before { unchanged + 1 } else { 0 };
     }
-    ensure_none(run, &doubts)
+    Ok(doubts)
 }
 
 /// Fails if there is any such run, and says how to go on.
-fn ensure_none(run: &Run<'_>, doubts: &[EarlierRun]) -> anyhow::Result<()> {
+pub fn ensure_none(run: &Run<'_>, doubts: &[EarlierRun]) -> anyhow::Result<()> {
     let is_others = |doubt: &EarlierRun| doubt.broker != run.whose(&doubt.stream);
     let likeliest = doubts.iter().max_by_key(|it| {
         let is_known_alike = it.same_file && !is_forgotten(it);

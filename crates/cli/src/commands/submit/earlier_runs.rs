@@ -14,7 +14,8 @@ use keelhaul_protocol::file_runs::{digest_of_line, name_of_forgotten, parse_lost
 use super::{
     Args, applied_files, doubtful_runs,
     input::{Snapshot, Survey},
-    recent_files, stopped_versions,
+    repeated_lines::Comparison,
+    stopped_versions,
 };
 
 /// One run of `submit`, among the others.
@@ -37,16 +38,14 @@ pub struct Run<'a> {
     has_begun: bool,
     /// Whether its stream is unused and has a name of the user's.
     claims_name: bool,
-    /// Whether its stream is unused, and the user has not said that the file is new.
-    claims_to_be_new: bool,
+    /// There is one if its stream is unused, and the user has not said that the file is new.
+    pub comparison: Option<Comparison>,
     /// The streams whose finished runs do not count against it, as the user has just given those up.
     pub given_up: Vec<String>,
     /// Whether the venue lacks or has to change its record of this file, even if no line is new.
     is_record_stale: bool,
     /// Whether no other run has sent anything on its stream.
     is_first: bool,
-    /// It is unlike the recent files, as they stood after this transaction.
-    compared_through: u64,
 }
 
 impl<'a> Run<'a> {
@@ -117,13 +116,12 @@ impl<'a> Run<'a> {
             is_only_version,
             has_begun: false,
             claims_name: args.stream.is_some() && applied == 0,
-            claims_to_be_new: args.stream.is_none() && applied == 0,
+            comparison: None,
             given_up,
             is_record_stale,
             is_unfinished,
             is_first,
             snapshot,
-            compared_through: 0,
         })
     }
 
@@ -136,13 +134,19 @@ impl<'a> Run<'a> {
         stream_of(self.broker, name.to_owned()).broker.0.into()
     }
 
-    /// Fails if a file that claims to be new has many lines of one that it has not been compared with yet.
-    pub async fn ensure_unlike_recent_files(&mut self) -> anyhow::Result<()> {
-        if let Some(snapshot) = self.snapshot.filter(|_| self.claims_to_be_new) {
-            self.compared_through =
-                recent_files::ensure_unlike(self, snapshot, self.compared_through).await?;
-        }
-        Ok(())
+    /// Whether lines that a stream has applied count against this file.
+    pub fn must_differ_from(&self, stream: &str) -> bool {
+        stream != self.stream() && self.given_up.iter().all(|it| it != stream)
+    }
+
+    pub async fn record_beginning(&self) -> Result<(), Failure> {
+        self.client.record_run(Change::Begin(self.file.clone())).await
+    }
+
+    /// A pipe's length is not known, so it says how far each request goes before it sends that.
+    pub async fn record_reach(&self, number: u64) -> Result<(), Failure> {
+        let last = stopped_versions::digest_of_reach(number).to_vec().into();
+        self.client.record_run(Change::Begin(FileRun { last, ..self.file.clone() })).await
     }
 
     /// Makes this version of an unfinished file known at once, which holds up nothing that the earlier one does not.
@@ -156,19 +160,16 @@ impl<'a> Run<'a> {
             return Ok(());
         }
         let failure = "cannot begin, and has sent none of the new lines";
-        self.client.record_run(Change::Begin(self.file.clone())).await.context(failure)?;
-        // Each run asks after its beginning is in the log. So of any two, the later sees the earlier.
-        if self.claims_to_be_new && doubtful_runs::has_rival(self).await.context(failure)? {
-            self.withdraw().await;
-            bail!(
-                "a file that begins or ends as this one does was submitted at the same moment, so this run has sent nothing. \
-                 If the other was refused too, or is another file, give --stream {}",
-                self.stream()
-            );
-        }
-        if let Err(refusal) = self.ensure_unlike_recent_files().await {
-            self.withdraw().await;
-            return Err(refusal);
+        self.record_beginning().await.context(failure)?;
+        if let Some(mut comparison) = self.comparison.take() {
+            let verdict = async {
+                doubtful_runs::take_turn(self, comparison.timeout).await?;
+                comparison.ensure_new(self).await
+            };
+            if let Err(refusal) = verdict.await {
+                self.withdraw().await;
+                return Err(refusal);
+            }
         }
         if self.claims_name {
             let runs = earlier_runs(self.client, &self.file, self.survey).await.context(failure)?;
@@ -190,7 +191,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    async fn withdraw(&self) {
+    pub async fn withdraw(&self) {
         // A request may have been split, and only a later piece refused.
         if self.is_first && self.client.stream_next(self.stream()).await == Ok(1) {
             _ = self.client.record_run(Change::Finish(self.file.clone())).await;
@@ -207,7 +208,7 @@ impl<'a> Run<'a> {
     pub async fn finish(&self) -> anyhow::Result<()> {
         let lacks_record = if self.has_begun { self.snapshot.is_none() } else { self.is_record_stale };
         if lacks_record {
-            self.client.record_run(Change::Begin(self.file.clone())).await?;
+            self.record_beginning().await?;
         }
         if (self.has_begun || self.is_record_stale)
             && (!self.is_unfinished || stopped_versions::are_replaced(self).await?)

@@ -139,3 +139,19 @@ async fn a_finished_file_is_not_paid_again_with_both_ends_edited_however_it_was_
         assert!(venue.start_run("file", &other, "").wait().unwrap().success(), "seed {seed}");
     }
 }
+
+#[tokio::test]
+async fn of_files_that_begin_together_the_new_ones_are_applied_and_only_one_of_those_with_one_middle() {
+    let (venue, mut unused) = (Venue::funded().await, AMOUNT_MIN..);
+    for seed in 0..SEEDS {
+        let middle = Lines::from_iter(unused.by_ref().take(20));
+        let runs = [0, 1, 2, 3].map(|path| {
+            let mut lines = Lines::from_iter(unused.by_ref().take(2));
+            lines.splice(1..1, middle.iter().copied().filter(|_| path < 2));
+            venue.start_run(&path.to_string(), &lines, "")
+        });
+        let [one, other, new @ ..] = runs.map(|mut run| run.wait().unwrap().success());
+        venue.places(seed);
+        assert!(one != other && new == [true; 2], "seed {seed}: {one} {other} {new:?}");
+    }
+}

@@ -283,7 +283,6 @@ async fn a_file_of_the_longest_lines_can_be_run_again() {
 #[tokio::test]
 async fn a_small_file_may_share_a_standing_payment_with_a_large_one_but_not_be_a_piece_of_it() {
     let venue = Venue::funded().await;
-    // Lines 101, 201 and so on are the sampled ones, and the fee is among them twice.
     let (mut large, fee) = (Vec::from_iter(1..=1_501), 9_000);
     (large[200], large[300]) = (fee, fee);
     venue.write_payments(&large);
@@ -296,7 +295,7 @@ async fn a_small_file_may_share_a_standing_payment_with_a_large_one_but_not_be_a
     }
     for piece in [&large[660..750], &large[795..910]] {
         venue.write_payments(piece);
-        assert!(venue.refusal(&submit("file")).contains("many of the lines"));
+        assert!(venue.refusal(&submit("file")).contains("this file repeats"));
     }
 }
 
@@ -333,4 +332,48 @@ async fn a_short_file_with_one_earlier_line_needs_no_name_if_that_is_under_a_thi
         venue.run(&submit("file"));
     }
     assert_eq!(venue.paid().await, 28);
+}
+
+#[tokio::test]
+async fn two_lines_in_a_row_of_any_earlier_file_need_a_name_whichever_key_sent_it() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[r#"{"op":"issue","by":0,"asset":1,"first":10,"count":1,"amount":1000000000}"#]);
+    venue.run(&submit("file"));
+    let ways = ["", " --as 1 --stream own", " --stream venues"];
+    for (first, words) in [1_000, 2_000, 3_000].into_iter().zip(ways) {
+        venue.write_payments(&Vec::from_iter(first..first + 900));
+        venue.run(&submit(&format!("file{words}")));
+    }
+    for amount in 1..40 {
+        venue.write_payments(&[amount, amount + 100]);
+        venue.run(&submit("file"));
+    }
+    for shared in [1_333, 2_333, 3_333] {
+        venue.write_payments(&Vec::from_iter((5_000..5_050).chain([shared, shared + 1]).chain(6_000..6_050)));
+        for words in ["file", "file --as 1"] {
+            assert!(venue.refusal(&submit(words)).contains("a new name with --stream"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn giving_up_a_finished_run_does_not_pay_its_file_again() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2]);
+    venue.run(&submit("file --stream monday"));
+    venue.refusal(&submit("file --abandon monday"));
+    assert_eq!(venue.paid().await, 3);
+}
+
+#[tokio::test]
+async fn a_refused_rerun_keeps_the_file_of_results() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&Vec::from_iter(1..=200));
+    venue.run(&submit("file --stream monday --results told"));
+    let told = venue.read("told");
+    for changed in [Vec::from_iter(2..=201), Vec::from_iter((1..200).chain([9])), vec![1]] {
+        venue.write_payments(&changed);
+        venue.refusal(&submit("file --stream monday --results told"));
+        assert!(venue.read("told") == told);
+    }
 }

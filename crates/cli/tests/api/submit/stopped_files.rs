@@ -136,3 +136,22 @@ async fn a_run_that_stops_before_its_first_new_line_holds_up_no_other_file() {
     venue.run(&submit("file"));
     assert_eq!(venue.paid().await, 9);
 }
+
+#[tokio::test]
+async fn a_run_that_stopped_near_its_end_is_finished_by_a_file_that_covers_all_that_it_sent() {
+    let venue = Venue::funded().await;
+    for (first, source) in [(1_000, "/dev/stdin"), (2_000, "file")] {
+        let mut lines = Vec::from_iter((first..first + 150).map(|amount| payment(1, amount)));
+        venue.write("file", &[&lines.join("\n")]);
+        let mut command = venue.command(&submit(&format!("{source} --stream {first} --results /dev/full")));
+        let mut stopped = command.stdin(Stdio::piped()).spawn().unwrap();
+        _ = stopped.stdin.take().unwrap().write_all(&venue.read("file"));
+        assert!(!stopped.wait().unwrap().success());
+        lines[148] = payment(1, first + 500);
+        lines.push(payment(1, first + 501));
+        venue.write("file", &[&lines.join("\n")]);
+        venue.run(&submit(&format!("file --stream {first}")));
+        venue.write("file", &[&payment(1, first + 502)]);
+        venue.run(&submit("file"));
+    }
+}

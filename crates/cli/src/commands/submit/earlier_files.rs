@@ -1,0 +1,210 @@
+//! The lines that earlier files have applied, as the log has them.
+//!
+//! The venue lists each stream's last transaction. That entry has the stream's name and length, so a file is read backwards.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keelhaul_clearing::{Amount, BrokerId, FeatureLevel, Outcome, Seq, files};
+use keelhaul_client::{
+    Client, Entry,
+    rpc::{AppliedFilesRequest, EarlierRun, LogEntry, StatusReply},
+};
+use keelhaul_protocol::file_runs::{digest_of_line, parse_name};
+
+use super::{applied_files::is_understood, earlier_runs::Run};
+use crate::commands::export::page_size::PageSize;
+
+pub const LOOKUPS_AT_ONCE: usize = 16;
+/// A shorter stretch is not worth the two lookups that let it be read briefly.
+const BRIEF_ENTRIES_MIN: u64 = 1_000;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct EarlierFile {
+    pub broker: u32,
+    /// The lines whose stream the log does not show to this key count as one file, with an empty name.
+    pub stream: String,
+}
+
+impl EarlierFile {
+    fn has(&self, entry: &LogEntry) -> bool {
+        let by = entry.transaction.as_ref().map(|it| it.by());
+        entry.stream() == self.stream && (self.broker == 0 || by == Some(self.broker))
+    }
+}
+
+/// How many lines each file has applied.
+type Lengths = HashMap<EarlierFile, u64>;
+
+pub struct EarlierFiles {
+    /// Nodes of 0.5.0 list no streams, so all the log is read.
+    are_listed: bool,
+    /// The last transactions of the streams that have been read.
+    read: HashSet<u64>,
+    scanned_through: u64,
+}
+
+impl EarlierFiles {
+    pub fn new(status: &StatusReply) -> Self {
+        Self {
+            are_listed: is_understood(status, FeatureLevel::THIRD),
+            read: HashSet::new(),
+            scanned_through: 0,
+        }
+    }
+
+    /// Shows `visit` each line, and its number, of the files that may have lines of this run's brokers.
+    pub async fn read(
+        &mut self,
+        run: &Run<'_>,
+        mut visit: impl FnMut(&EarlierFile, u64, &Entry),
+    ) -> anyhow::Result<Lengths> {
+        let (client, mut lengths) = (run.client, Lengths::new());
+        let mut unlisted_through = if self.are_listed { 0 } else { client.query_at(&[], None).await?.seq };
+        let mut streams = streams(run).await?;
+        streams.retain(|it| self.are_listed && self.read.insert(it.last_seq));
+        let ends = stream::iter(&streams).map(|it| entry_at(client, it.last_seq));
+        let ends: Vec<_> = ends.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+        for (used, end) in streams.into_iter().zip(ends) {
+            match end.and_then(|it| it.stream.zip(it.number)) {
+                // A broker sees no stream of the venue's, and a recovery may have lost which it was.
+                None => unlisted_through = unlisted_through.max(used.last_seq),
+                Some((stream, length)) => {
+                    let is_file = stream == used.stream || parse_name(&stream).is_some();
+                    if is_file && run.must_differ_from(&stream) {
+                        let file = EarlierFile { broker: used.broker, stream };
+                        read_backwards(run, &file, length, used.last_seq, &mut visit).await?;
+                        lengths.insert(file, length);
+                    }
+                }
+            }
+        }
+        let unlisted = self.scan(run, unlisted_through, &mut visit).await?;
+        Ok(lengths.into_iter().chain(unlisted).collect())
+    }
+
+    /// Reads the log itself, for the lines that no listed stream leads to.
+    async fn scan(
+        &mut self,
+        run: &Run<'_>,
+        last: u64,
+        visit: &mut impl FnMut(&EarlierFile, u64, &Entry),
+    ) -> anyhow::Result<Lengths> {
+        let (mut lengths, mut size) = (Lengths::new(), PageSize::new());
+        while self.scanned_through < last {
+            let from = Seq(self.scanned_through + 1);
+            let page =
+                size.read(last - self.scanned_through, |limit| run.client.entries(from, limit)).await?;
+            ensure!(page.next > from.0, "the log does not show transaction {from}");
+            self.scanned_through = page.next - 1;
+            let is_wanted = |it: &&LogEntry| match &it.stream {
+                Some(stream) => !self.are_listed && run.must_differ_from(stream),
+                None => it.id.is_none(),
+            };
+            for shown in page.entries.iter().filter(is_wanted) {
+                if shown.transaction.as_ref().is_some_and(|it| run.survey.brokers.contains(&it.by())) {
+                    let broker = shown.stream.as_ref().map_or(BrokerId::VENUE.0.into(), |it| run.whose(it));
+                    let file = EarlierFile { broker, stream: shown.stream().to_owned() };
+                    let length = lengths.entry(file.clone()).or_default();
+                    *length += 1;
+                    visit(&file, *length, &decoded(shown)?);
+                }
+            }
+        }
+        Ok(lengths)
+    }
+}
+
+/// The streams of the file's brokers and of the venue.
+async fn streams(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {
+    let list = |broker| {
+        let first = digest_of_line(None).to_vec().into();
+        run.client.applied_files(AppliedFilesRequest {
+            first_by: broker,
+            first,
+            files: Vec::new(),
+            doubted_brokers: vec![broker],
+        })
+    };
+    let brokers = run.survey.brokers.iter().copied().filter(|&it| it != 0).chain([0]);
+    Ok(stream::iter(brokers).map(list).buffered(LOOKUPS_AT_ONCE).map_ok(|it| it.doubts).try_concat().await?)
+}
+
+/// Reads the `left` lines that a file has up to transaction `last`.
+async fn read_backwards(
+    run: &Run<'_>,
+    file: &EarlierFile,
+    mut left: u64,
+    mut last: u64,
+    visit: &mut impl FnMut(&EarlierFile, u64, &Entry),
+) -> anyhow::Result<()> {
+    let (client, mut size, mut is_sparse, mut start) = (run.client, PageSize::new(), false, 1);
+    let mut can_look_up = file.broker == run.whose(&file.stream);
+    while left > 0 && last >= start {
+        let reach = (last + 1 - start).min(if is_sparse { u64::MAX } else { left });
+        let read =
+            async |count| anyhow::Ok((count, lines_among(client, file, last + 1 - count, last).await?));
+        let (count, lines) = size.read(reach, read).await?;
+        lines.iter().for_each(|(number, entry)| visit(file, *number, entry));
+        // The log does not tell a stream of the venue's from a broker's of the same name, so the numbers may be of either.
+        let is_regular = lines.iter().map(|it| it.0).rev().eq((1..=left).rev().take(lines.len()));
+        let was_sparse = std::mem::replace(&mut is_sparse, lines.is_empty() || !is_regular);
+        last -= count;
+        if !is_sparse {
+            left -= lines.len() as u64;
+        } else if was_sparse && can_look_up {
+            // A file may have grown over days. Without the lookups, the log between its pieces is read too.
+            let [first, latest] = [1, left].map(|number| client.stream_entry(&file.stream, number));
+            match tokio::try_join!(first, latest) {
+                Ok((first, latest)) => (start, last) = (first.seq, last.min(latest.seq)),
+                Err(_) => can_look_up = false,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A file's lines among these transactions, with their numbers.
+async fn lines_among(
+    client: &Client,
+    file: &EarlierFile,
+    first: u64,
+    last: u64,
+) -> anyhow::Result<Vec<(u64, Entry)>> {
+    // Brief entries are several times quicker. They say nothing of their streams, so the ends must show that all are the file's.
+    let mut offset = None;
+    if last - first >= BRIEF_ENTRIES_MIN {
+        let (one, other) = tokio::try_join!(entry_at(client, first), entry_at(client, last))?;
+        let [one, other] = [one, other].map(|it| it.filter(|it| file.has(it)).map(|it| it.seq - it.number()));
+        offset = one.filter(|_| one == other);
+    }
+    let (mut lines, mut from) = (Vec::new(), first);
+    while from <= last {
+        let next = if let Some(offset) = offset {
+            let page = client.log(Seq(from), last + 1 - from).await?;
+            lines.extend(page.entries.into_iter().map(|it| (it.seq.0 - offset, it)));
+            page.next.0
+        } else {
+            let page = client.entries(Seq(from), last + 1 - from).await?;
+            for shown in page.entries.iter().filter(|it| it.seq <= last && file.has(it)) {
+                lines.push((shown.number(), decoded(shown)?));
+            }
+            page.next
+        };
+        ensure!(next > from, "the log does not show transaction {from}");
+        from = next;
+    }
+    Ok(lines)
+}
+
+async fn entry_at(client: &Client, seq: u64) -> anyhow::Result<Option<LogEntry>> {
+    Ok(client.entries(Seq(seq), 1).await?.entries.into_iter().find(|it| it.seq == seq))
+}
+
+fn decoded(entry: &LogEntry) -> anyhow::Result<Entry> {
+    let (_, transaction) =
+        files::read_lines(entry.tx.as_bytes()).next().context("an entry has no transaction")??;
+    let status = entry.status.parse().ok().context("the cluster is newer than this program")?;
+    Ok(Entry { seq: Seq(entry.seq), transaction, outcome: Outcome { status, amount: Amount(entry.amount) } })
+}

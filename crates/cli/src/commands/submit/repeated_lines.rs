@@ -1,0 +1,147 @@
+//! Whether a file repeats lines of an earlier one, by a comparison with every line that those have applied.
+//!
+//! Unrelated files share lone lines, by chance or as standing payments. Anything more needs a name, and so does a file that
+//! cannot be compared.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::Duration,
+};
+
+use anyhow::{anyhow, bail, ensure};
+use keelhaul_clearing::{Operation, Status};
+use keelhaul_client::Entry;
+use keelhaul_protocol::file_runs::{Digest, digest_of_line};
+
+use super::{
+    applied_files::NEW_NAME,
+    earlier_files::{EarlierFile, EarlierFiles},
+    earlier_runs::{Run, other_key},
+    input::Snapshot,
+};
+
+/// Lone lines are no coincidence if they make up one in so many of either file.
+const SHARED_ONE_IN: u64 = 3;
+
+pub struct Comparison {
+    lines: Vec<Digest>,
+    earlier: EarlierFiles,
+    pub timeout: Duration,
+}
+
+/// The lines of an earlier file that the new one has too, by their numbers, each with whether it made a payment.
+type Shared = BTreeMap<u64, (Digest, bool)>;
+
+impl Comparison {
+    pub fn new(
+        run: &Run<'_>,
+        snapshot: &Snapshot<'_>,
+        earlier: EarlierFiles,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
+        let lines = snapshot.lines(run.broker)?.map(|line| Ok(digest_of_line(Some(&line?.1))));
+        Ok(Self { lines: lines.collect::<anyhow::Result<_>>()?, earlier, timeout })
+    }
+
+    /// A later call reads only the files that have been sent, or have grown, since the last.
+    pub async fn ensure_new(&mut self, run: &Run<'_>) -> anyhow::Result<()> {
+        let (mut copies, mut shared) = (HashMap::<Digest, u64>::new(), HashMap::<EarlierFile, Shared>::new());
+        self.lines.iter().for_each(|&line| *copies.entry(line).or_default() += 1);
+        let visit = |file: &EarlierFile, number, entry: &Entry| {
+            let line = digest_of_line(Some(&entry.transaction));
+            if copies.contains_key(&line) {
+                shared.entry(file.clone()).or_default().insert(number, (line, has_paid(entry)));
+            }
+        };
+        let own_name = format!("{NEW_NAME}, such as {}", run.stream());
+        let lengths = tokio::time::timeout(self.timeout, self.earlier.read(run, visit))
+            .await
+            .unwrap_or_else(|_| Err(anyhow!("that takes longer than --timeout")))
+            .map_err(|cause| {
+                anyhow!("cannot compare this file with the earlier ones ({cause:#}). {own_name}")
+            })?;
+
+        let repeated = shared.iter().filter(|(file, shared)| self.repeats(shared, lengths[file], &copies));
+        let begins_with = |file, shared: &Shared| {
+            shared.len() as u64 == lengths[file]
+                && self.lines.starts_with(&Vec::from_iter(shared.values().map(|it| it.0)))
+        };
+        let nearest = repeated.max_by_key(|&(file, shared)| (begins_with(file, shared), shared.len()));
+        let Some((file, shared)) = nearest else { return Ok(()) };
+        let (EarlierFile { broker, stream }, length) = (file, lengths[file]);
+        ensure!(*broker == run.whose(stream), other_key(*broker));
+        ensure!(
+            !stream.is_empty() && begins_with(file, shared),
+            "this file repeats {} of the lines of one that was applied. If it is an edit of that file, put only the lines \
+             that are not yet applied in a file, and give that a name{}. {own_name}",
+            shared.len(),
+            if stream.is_empty() {
+                String::new()
+            } else {
+                format!(", or add them to that file and give --stream {stream}")
+            }
+        );
+        ensure!(
+            length < run.survey.count,
+            "this file was applied under a name. For its results, give --stream {stream}. {NEW_NAME}"
+        );
+        bail!(
+            "this file begins with all {length} transactions of one that was applied. To apply only those after them, give \
+             --stream {stream}. {NEW_NAME}"
+        )
+    }
+
+    fn repeats(&self, shared: &Shared, length: u64, copies: &HashMap<Digest, u64>) -> bool {
+        let mut times = HashMap::<Digest, u64>::new();
+        shared.values().for_each(|&(line, _)| *times.entry(line).or_default() += 1);
+        let count: u64 = times.iter().map(|(line, &times)| times.min(copies[line])).sum();
+        let in_a_row = |(number, &(line, has_paid)): (&u64, &(Digest, bool))| {
+            shared.get(&(number + 1)).filter(|next| has_paid && next.1).map(|next| [line, next.0])
+        };
+        let pairs: HashSet<_> = shared.iter().filter_map(in_a_row).collect();
+        count * SHARED_ONE_IN >= length.min(self.lines.len() as u64)
+            || !pairs.is_empty() && self.lines.windows(2).any(|pair| pairs.contains(pair))
+    }
+}
+
+/// Whether it moved or promised something, as it would a second time.
+fn has_paid(entry: &Entry) -> bool {
+    use Operation::*;
+    let pays = match entry.transaction.operation {
+        Move(_)
+        | Atomic(_)
+        | Issue { .. }
+        | Retire { .. }
+        | Reserve { .. }
+        | Release { .. }
+        | Capture { .. }
+        | Instruct { .. }
+        | Order { .. }
+        | Declare { .. }
+        | DeclarePer { .. } => true,
+        SetAuthority { .. }
+        | OpenAccounts { .. }
+        | ListAsset { .. }
+        | ListBond { .. }
+        | SetPrice { .. }
+        | SetDate { .. }
+        | SetFrozen { .. }
+        | InstallRule { .. }
+        | SetRule { .. }
+        | SetDateLimit { .. }
+        | SetFeatureLevel { .. }
+        | SetAccount { .. }
+        | SetAsset { .. }
+        | SetOpenLimit { .. }
+        | SetHold { .. }
+        | Cancel { .. }
+        | Settle { .. }
+        | Announce { .. }
+        | PayHolders { .. }
+        | WithdrawOrder { .. }
+        | CutOff { .. }
+        | Strike { .. }
+        | FillOrders { .. } => false,
+    };
+    pays && entry.outcome.status == Status::Ok
+}
