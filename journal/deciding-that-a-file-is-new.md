@@ -47,9 +47,24 @@ We meant to list those files from the registry, but it keeps only hashes of stre
 | Refuse on any common line | Daily files share standing payments. A test of recovery showed that even the rule of a third must leave out files of one line. |
 | Refuse while the log cannot be read | The loss of the archives would then stop every file without a name. |
 
+## Comparing every line
+
+Sampling only moved the border: testers passed it with a ninth file, the other key, a short piece and a file begun at the same moment. Each time, a comparison that was not made counted as "new". The rule is now that it never does.
+
+- **Every line of every earlier file is read.** The venue lists the last transaction of each stream, and the log has the rest. Where streams are not listed or shown, as by 0.5.0, after a gap, or to a broker of the venue's files, the log itself is read. If that fails or outlasts `--timeout`, the file needs a name.
+- **Unnamed files take turns.** After its beginning is in the log, a run steps back if it sees any other, and tries again after a random pause. So all that it must be compared with is applied by then.
+
+That deleted the samples, their weights and second samples, the limits of 8 files and 32 streams, the warning with which a run went on uncompared, and the command's search by streams' lengths.
+
+We wanted any common line to need a name, which alone would leave no edit unnoticed. But the two halves of 200,000 lines of `plain`, `market` and `depository`, on 2,000 accounts, share 1,102, 1,021 and 809 lines that were `ok`.
+No two of those were neighbours in both halves. So no rule can both refuse every repeated line and take every ordinary file, and two payments in a row is the least that shows a copy. The third stays for files that were sorted anew.
+
+It costs a read of all earlier files for each new unnamed one, and a lookup for each stream. Without an archive, such a file waits and then needs a name.
+
 ## What is left
 
-- An older file that is changed at both ends is a new file, and so is a piece that falls between the sampled lines. A broker is not told the last line of a file on the venue's stream, as that may be another's.
+- Lone lines under a third pass as standing payments. A broker is not shown the venue's unnamed or mixed files, as it would have to read its whole log for every file.
+- Two runs of one file share a record. If one steps back just as the other sends its first request, a third file can begin beside them.
 - A second, equal file on the same business date and within 12 hours is taken for a rerun. The two are the same bytes, and a rerun must succeed.
 - A version that adds fewer lines than one request can hold may leave a run open that it has in fact completed.
 - A shorter version still ends a stopped run if both are pipes, or if its last line equals that run's last.

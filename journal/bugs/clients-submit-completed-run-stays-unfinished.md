@@ -13,3 +13,6 @@
 **Cost.** The bound does not cover a stopped run of 0.5.0, which had several requests under way, or a suspended command that later goes on.
 
 **What failed, and what is left.** A pipe's run, or a mended and longer file's, that stopped within one request of its end still needs `--abandon`. The record has no length, and to end it on a guess could pay lines twice.
+
+**The second fix.** A pipe now records how far each request goes before it sends that, which costs a round trip for each. A file ends a stopped version whose last line it has just once, at or after the applied ones.
+The test is `a_run_that_stopped_near_its_end_is_finished_by_a_file_that_covers_all_that_it_sent`. A file whose last line was changed still needs `--abandon`. Its length could take the last line's place in the record, but the check between two keys needs that line.

@@ -13,3 +13,6 @@
 **Cost.** See [the design](../deciding-that-a-file-is-new.md#what-it-costs).
 
 **What failed, and what is left.** We had argued that nothing short of remembering every line could help. The log does remember them. A file older than the last eight that is changed at both ends is still paid again. Eight of our tests relied on a like file's being taken for new, and now use files that are.
+
+**The third fix.** Independent tests, by models, passed the samples with older files, the other key's and simultaneous ones. [Every line is now compared](../deciding-that-a-file-is-new.md#comparing-every-line).
+The tests are `two_lines_in_a_row_of_any_earlier_file_need_a_name_whichever_key_sent_it` and `of_files_that_begin_together_the_new_ones_are_applied_and_only_one_of_those_with_one_middle`.
