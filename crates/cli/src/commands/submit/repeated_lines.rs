@@ -92,6 +92,10 @@ impl Comparison {
     }
 
     fn repeats(&self, shared: &Shared, length: u64, copies: &HashMap<Digest, u64>) -> bool {
+        if length == 1 {
+            // Anywhere else it is a lone line.
+            return shared.values().any(|it| self.lines.first() == Some(&it.0));
+        }
         let mut times = HashMap::<Digest, u64>::new();
         shared.values().for_each(|&(line, _)| *times.entry(line).or_default() += 1);
         let count: u64 = times.iter().map(|(line, &times)| times.min(copies[line])).sum();
