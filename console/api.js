@@ -36,7 +36,11 @@ export async function call(path, body) {
   }
   if (path.startsWith("v1/")) session.isDemo = response.headers.has("keelhaul-demo");
   if (answer.error) throw answer.error;
-  if (path === "v1/status") Object.assign(session, { broker: answer.broker, status: answer });
+  if (path === "v1/status") {
+    // The last transaction that is known to be executed, whether or not the log ends there.
+    answer.reached = answer.executed ?? answer.executed_at_least;
+    Object.assign(session, { broker: answer.broker, status: answer });
+  }
   return answer;
 }
 

@@ -28,7 +28,7 @@ function record(status) {
   samples.push({
     at,
     status,
-    rate: before ? (1000 * Math.max(status.executed - before.status.executed, 0)) / (at - before.at) : null,
+    rate: status.executed && before?.status.executed ? (1000 * Math.max(status.executed - before.status.executed, 0)) / (at - before.at) : null,
     refused: span?.refusalRate() || null,
     median: span?.waitMs(0.5) ?? null,
     p99: span?.waitMs(0.99) ?? null,

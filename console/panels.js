@@ -42,9 +42,9 @@ const STALL_MS = 120_000;
 let progress = {};
 
 // Why nothing more can become final, if that is so.
-function settlementStop({ nodes, executed, anchored, final }) {
+function settlementStop({ nodes, reached, anchored, final }) {
   const count = counter(nodes);
-  if (progress.anchored !== anchored || progress.final !== final || final === executed) progress = { anchored, final, since: Date.now() };
+  if (progress.anchored !== anchored || progress.final !== final || final === reached) progress = { anchored, final, since: Date.now() };
   if (2 * count("ledger", (node) => node.up) <= count("ledger", () => true)) return "most of the base ledger is down";
   const stopped = ["executor", "poster"].find((role) => count(role, (node) => node.up) === 0);
   if (stopped) return `no ${stopped} is running`;
@@ -84,8 +84,8 @@ const timeToDrain = (seconds) =>
 export function showStages(status) {
   const stage = (name, place) => {
     const isKnown = name in status;
-    const behind = BigInt(status.sequenced) - BigInt(status[name] ?? 0);
-    const lag = place === 0 || !isKnown ? "" : behind === 0n ? "level" : `${whole(behind)} behind`;
+    const behind = BigInt(status.sequenced ?? 0) - BigInt(status[name] ?? 0);
+    const lag = place === 0 || !isKnown || !status.sequenced ? "" : behind === 0n ? "level" : `${whole(behind)} behind`;
     const heading = html("h3", {}, name, html("small", {}, lag));
     const number = html("b", { id: `stage-${name}` }, isKnown ? whole(status[name]) : "unknown");
     return html("li", {}, heading, number, html("span", { class: "quiet" }, STAGES[name]));

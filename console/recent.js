@@ -72,7 +72,7 @@ function batchRow({ number, first, last, root }, status) {
 export async function showRecent(status) {
   // The health line says when the cluster is in trouble. These panels just keep what they last showed.
   const [accounts, headers] = await Promise.allSettled([
-    fetchEntries(Number(status.executed)).then(() => status.broker !== 0 && activeAccounts()),
+    fetchEntries(Number(status.reached)).then(() => status.broker !== 0 && activeAccounts()),
     status.batch ? fetchBatches(status.batch) : [],
   ]);
   const headings = ["seq", "time (UTC)", "operation", "asset", "accounts", "result", "amount"];

@@ -15,6 +15,6 @@
 
 The same place checks the key again as the answer leaves. If the gateway has heard of a later version of the keys than it knows, it waits a second for it, and then says `unavailable`. Other gateways' word on that counts only while this one is out of touch, or a stolen gateway's file could stop everybody's reads.
 
-**What it does not do.** A right that a handler *grants* from the state still needs its own barrier, and there is one: an agent's right to the register. A gateway that hears from no resolver and no other gateway still gives its status to any key that it knew. Refusing would blind the console whenever both resolvers are down. Calls without a key are not checked, since strangers could then fill the log with barriers.
+**What it does not do.** A right that a handler *grants* from the state still needs its own barrier, and there is one: an agent's right to the register. Calls without a key are not checked, since strangers could then fill the log with barriers.
 
 `every_read.rs` walks both descriptions of the API, and fails if either gains a read that it has no values for.

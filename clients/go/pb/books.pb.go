@@ -158,7 +158,7 @@ type StatementRequest struct {
 	Date *string `protobuf:"bytes,4,opt,name=date,proto3,oneof" json:"date,omitempty"`
 	// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000.
 	Limit *uint64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
-	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
 	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1927,6 +1927,9 @@ type StatusReply struct {
 	Sequenced uint64 `protobuf:"varint,2,opt,name=sequenced,proto3" json:"sequenced,omitempty"`
 	// Has its result.
 	Executed uint64 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`
+	// Given if this gateway cannot tell where the log ends, as in an outage. More may have been acknowledged. JSON then
+	// leaves out the last two, and here they are only lower bounds too.
+	ExecutedAtLeast *uint64 `protobuf:"varint,62,opt,name=executed_at_least,json=executedAtLeast,proto3,oneof" json:"executed_at_least,omitempty"`
 	// Its batch's header is on the base ledger. This and the next three are left out by a gateway that has not been able
 	// to look there since it started.
 	Anchored *uint64 `protobuf:"varint,4,opt,name=anchored,proto3,oneof" json:"anchored,omitempty"`
@@ -2017,6 +2020,13 @@ func (x *StatusReply) GetSequenced() uint64 {
 func (x *StatusReply) GetExecuted() uint64 {
 	if x != nil {
 		return x.Executed
+	}
+	return 0
+}
+
+func (x *StatusReply) GetExecutedAtLeast() uint64 {
+	if x != nil && x.ExecutedAtLeast != nil {
+		return *x.ExecutedAtLeast
 	}
 	return 0
 }
@@ -4058,34 +4068,36 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\a_memberB\t\n" +
 	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
-	"\rStatusRequest\"\xa9\a\n" +
+	"\rStatusRequest\"\xf0\a\n" +
 	"\vStatusReply\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelhaul.v1.NodeStatusR\x05nodes\x12\x1c\n" +
 	"\tsequenced\x18\x02 \x01(\x04R\tsequenced\x12\x1a\n" +
-	"\bexecuted\x18\x03 \x01(\x04R\bexecuted\x12\x1f\n" +
-	"\banchored\x18\x04 \x01(\x04H\x00R\banchored\x88\x01\x01\x12!\n" +
-	"\tpublished\x18\x05 \x01(\x04H\x01R\tpublished\x88\x01\x01\x12!\n" +
-	"\tcertified\x18= \x01(\x04H\x02R\tcertified\x88\x01\x01\x12\x19\n" +
-	"\x05final\x18\x06 \x01(\x04H\x03R\x05final\x88\x01\x01\x12\x1d\n" +
-	"\achecked\x18< \x01(\x04H\x04R\achecked\x88\x01\x01\x12\x16\n" +
+	"\bexecuted\x18\x03 \x01(\x04R\bexecuted\x12/\n" +
+	"\x11executed_at_least\x18> \x01(\x04H\x00R\x0fexecutedAtLeast\x88\x01\x01\x12\x1f\n" +
+	"\banchored\x18\x04 \x01(\x04H\x01R\banchored\x88\x01\x01\x12!\n" +
+	"\tpublished\x18\x05 \x01(\x04H\x02R\tpublished\x88\x01\x01\x12!\n" +
+	"\tcertified\x18= \x01(\x04H\x03R\tcertified\x88\x01\x01\x12\x19\n" +
+	"\x05final\x18\x06 \x01(\x04H\x04R\x05final\x88\x01\x01\x12\x1d\n" +
+	"\achecked\x18< \x01(\x04H\x05R\achecked\x88\x01\x01\x12\x16\n" +
 	"\x06stored\x18\x1e \x01(\x04R\x06stored\x12\x1b\n" +
 	"\tbacked_up\x18( \x01(\x04R\bbackedUp\x12(\n" +
-	"\rstore_unknown\x18) \x01(\bH\x05R\fstoreUnknown\x88\x01\x01\x12#\n" +
+	"\rstore_unknown\x18) \x01(\bH\x06R\fstoreUnknown\x88\x01\x01\x12#\n" +
 	"\rbacklog_bytes\x18\a \x01(\x04R\fbacklogBytes\x120\n" +
 	"\x14backlog_budget_bytes\x18\b \x01(\x04R\x12backlogBudgetBytes\x12,\n" +
-	"\x0fbacklog_seconds\x18\t \x01(\x04H\x06R\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
+	"\x0fbacklog_seconds\x18\t \x01(\x04H\aR\x0ebacklogSeconds\x88\x01\x01\x12\x1a\n" +
 	"\brewrites\x18\n" +
 	" \x01(\x04R\brewrites\x12\x1b\n" +
-	"\x06halted\x18\v \x01(\x04H\aR\x06halted\x88\x01\x01\x12-\n" +
-	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\bR\x05batch\x88\x01\x01\x121\n" +
+	"\x06halted\x18\v \x01(\x04H\bR\x06halted\x88\x01\x01\x12-\n" +
+	"\x05batch\x18\f \x01(\v2\x12.keelhaul.v1.BatchH\tR\x05batch\x88\x01\x01\x121\n" +
 	"\ahottest\x18\r \x03(\v2\x17.keelhaul.v1.HotAccountR\ahottest\x12\x16\n" +
 	"\x06broker\x18\x0e \x01(\rR\x06broker\x12\x1b\n" +
-	"\x06outage\x18\x0f \x01(\tH\tR\x06outage\x88\x01\x01\x12#\n" +
+	"\x06outage\x18\x0f \x01(\tH\n" +
+	"R\x06outage\x88\x01\x01\x12#\n" +
 	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevel\x12#\n" +
 	"\n" +
-	"generation\x182 \x01(\tH\n" +
-	"R\n" +
-	"generation\x88\x01\x01B\v\n" +
+	"generation\x182 \x01(\tH\vR\n" +
+	"generation\x88\x01\x01B\x14\n" +
+	"\x12_executed_at_leastB\v\n" +
 	"\t_anchoredB\f\n" +
 	"\n" +
 	"_publishedB\f\n" +

@@ -24,12 +24,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.cluster.run(async |client, status| {
+    args.cluster.run(async |client, _| {
         let last = args.to.unwrap_or(u64::MAX);
-        let mut feed = client
-            .saved_in(args.generation.clone())
-            .feed(Seq(args.from.unwrap_or(status.executed + 1)))
-            .with_marks(args.marks);
+        let from = match args.from {
+            Some(from) => from,
+            None => client.query_at(&[], None).await?.seq + 1,
+        };
+        let mut feed = client.saved_in(args.generation.clone()).feed(Seq(from)).with_marks(args.marks);
         while feed.position().0 <= last {
             let mut text = String::new();
             for entry in feed.next_entries().await?.iter().filter(|entry| entry.seq <= last) {

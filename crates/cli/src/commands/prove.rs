@@ -143,6 +143,9 @@ async fn await_root(args: &Args) -> anyhow::Result<(Client, u64, Option<Batch>)>
     let deadline = Instant::now() + ROOT_TIMEOUT;
     let mut status = client.status().await?;
     let executed = status.executed;
+    if status.executed_at_least.is_some() {
+        remark!("The gateway cannot tell where the log ends, so this may prove an earlier state.");
+    }
     while status.batch.as_ref().is_none_or(|batch| batch.last < executed) {
         if Instant::now() > deadline {
             remark!("Transaction {executed} has no state root yet, so this proves an earlier state.");

@@ -19,7 +19,7 @@ pub struct Args {
     /// The first transaction [default: 1]
     #[arg(long, value_name = "SEQ")]
     from: Option<u64>,
-    /// The generation in which --from was learnt, or else --to, as `status` shows it. Fail if a recovery has not kept that position
+    /// The generation in which --from and --to were learnt, as `status` shows it. Fail if a recovery has not kept both
     #[arg(long, value_name = "NAME")]
     generation: Option<String>,
     /// The last transaction [default: all that was acknowledged]

@@ -69,9 +69,13 @@ fn print_nodes(nodes: &[NodeStatus], feature_level: u32) {
 fn print_stages(status: &StatusReply) {
     let has = |role: &str| status.nodes.iter().any(|node| node.role == role && node.up);
     let heard = |seq| Some(seq).filter(|_| !status.store_unknown());
+    let doubt = if status.executed_at_least.is_some() { "unknown, at least " } else { "" };
+    say!(
+        "sequenced  {doubt}{}\nexecuted   {doubt}{}",
+        HumanCount(status.sequenced),
+        HumanCount(status.executed)
+    );
     let stages = [
-        ("sequenced", Some(status.sequenced)),
-        ("executed", Some(status.executed)),
         ("anchored", status.anchored),
         ("published", status.published),
         ("certified", status.certified),

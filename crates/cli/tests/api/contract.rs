@@ -59,7 +59,7 @@ async fn bad_requests_are_explained_and_add_nothing(caller: &Caller) {
     assert_refused(caller.get("/v1/log?from=x").await, 400, "malformed");
     assert_refused(caller.get("/v1/nothing").await, 404, "not_found");
     assert_refused(caller.get("/v1/query").await, 405, "not_found");
-    assert_eq!(caller.get("/v1/status").await.unwrap()["sequenced"], "6");
+    assert_eq!(caller.stage("sequenced").await, 6);
 }
 
 async fn typed_grpc_means_the_same_as_json(caller: &Caller) {

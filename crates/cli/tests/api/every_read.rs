@@ -16,9 +16,8 @@ const ACCOUNT: u32 = 40;
 const ASSET: u32 = 3;
 const DAY: &str = "2027-01-04";
 const SECRET_AMOUNT: u64 = 777_777_777;
-/// These calls change something, or read only what the command `submit` has recorded.
-const NOT_WALKED: &str = "Submit SubmitEach Session AddKey RevokeKey RenewKey ApproveKeys RecordFileRun ListFileRuns \
-                          FindAppliedFiles";
+/// These calls change something.
+const NOT_WALKED: &str = "Submit SubmitEach Session AddKey RevokeKey RenewKey ApproveKeys RecordFileRun";
 
 #[derive(Debug, PartialEq)]
 enum Answer {
@@ -53,6 +52,13 @@ async fn private_venue() -> Venue {
     venue.broker(0, 0).submit("set-up", 5, txs).await.unwrap();
     assert_eq!(venue.broker(2, 1).get("/v1/assets/2/holders?at=7").await.unwrap()["all_brokers"], true);
     venue
+}
+
+fn deafen_second_gateway(venue: &mut Venue, roles: &[Role]) {
+    let to = NodeId { role: Role::Gateway, index: 1 };
+    let unheard = venue.cluster.nodes().into_iter().filter(|&node| roles.contains(&node.role) && node != to);
+    let cuts = unheard.map(|from| Cut { from, to }).collect();
+    venue.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
 }
 
 fn fund(asset: u32) -> Value {
@@ -102,7 +108,14 @@ async fn over_http(caller: &Caller, template: &str, news: &News) -> Answer {
         _ => part.into(),
     };
     let url = caller.url.clone() + &Vec::from_iter(template.split('/').map(fill)).join("/");
-    let send = async || caller.http().get(&url).bearer_auth(&caller.key).send().await.unwrap();
+    let request = || match template {
+        "/v1/query" => caller.http().post(&url).json(&json!({"accounts": [ACCOUNT], "min_seq": 0})),
+        "/v1/transactions" => {
+            caller.http().post(&url).json(&json!({"dry_run": true, "txs": [transfer(ACCOUNT, 10, 1)]}))
+        }
+        _ => caller.http().get(&url),
+    };
+    let send = async || request().bearer_auth(&caller.key).send().await.unwrap();
     let mut response = until(async || Some(send().await).filter(|it| it.status() != 429)).await;
     let status = response.status().as_u16();
     let body = match template {
@@ -118,11 +131,14 @@ async fn over_http(caller: &Caller, template: &str, news: &News) -> Answer {
     }
 }
 
-/// The answer to each `GET` of the OpenAPI description, and to each read of the protobuf description.
+/// The answer to each read of the OpenAPI description and of the protobuf description.
 async fn walk(caller: &Caller, news: &News) -> BTreeMap<String, Answer> {
     let client = &KeelhaulClient::connect(caller.url.clone()).await.unwrap();
     let description = caller.get("/openapi.json").await.unwrap();
-    let paths = description["paths"].as_object().unwrap().iter().filter(|(_, it)| !it["get"].is_null());
+    let is_read = |(path, it): &(&String, &Value)| {
+        !it["get"].is_null() || ["/v1/query", "/v1/transactions"].contains(&path.as_str())
+    };
+    let paths = description["paths"].as_object().unwrap().iter().filter(is_read);
     let mut calls =
         Vec::from_iter(paths.map(|(path, _)| (path.clone(), over_http(caller, path, news).boxed_local())));
     macro_rules! over_grpc {
@@ -169,6 +185,8 @@ async fn walk(caller: &Caller, news: &News) -> BTreeMap<String, Answer> {
         get_proof ProofRequest { account: ACCOUNT, asset: ASSET }
         get_state StateRequest {}
         list_keys ListKeysRequest {}
+        list_file_runs FileRun { stream: "desk".into(), contents: vec![0; 16].into(), first: vec![0; 16].into(), first_by: 1 }
+        find_applied_files AppliedFilesRequest { first: vec![0; 16].into(), first_by: 1 }
     }
     let (names, calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
     let lines = include_str!("../../../sdk/api-types/proto/keelhaul.proto").lines();
@@ -193,6 +211,9 @@ async fn on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has
         Answer::Shown(_) | Answer::Unsure => false,
     });
     assert_eq!(answers, BTreeMap::new());
+    let status = agent.get("/v1/status").await.unwrap();
+    assert_eq!([status.get("sequenced"), status.get("executed")], [None; 2]);
+    assert!(status["executed_at_least"].is_string() && status["outage"].is_string());
     // Its issuer has been frozen on the other side.
     let register = agent.call_once(Method::GET, "/v1/assets/2/holders?at=7", String::new()).await;
     assert_refused(register, 503, "unavailable");
@@ -200,14 +221,21 @@ async fn on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has
 
 #[tokio::test]
 async fn no_read_serves_a_revoked_key_at_a_gateway_that_hears_no_resolver() {
+    assert_revoked_key_gets_nothing_without(&[Role::Resolver]).await;
+}
+
+#[tokio::test]
+async fn no_read_serves_a_revoked_key_at_a_gateway_that_hears_no_resolver_and_no_gateway() {
+    assert_revoked_key_gets_nothing_without(&[Role::Resolver, Role::Gateway]).await;
+}
+
+async fn assert_revoked_key_gets_nothing_without(roles: &[Role]) {
     let mut venue = private_venue().await;
     let operator = venue.broker(0, 0);
     let key = operator.post("/v1/keys", json!({"broker": 0, "read_only": true})).await.unwrap();
     let thief = Caller { key: key["key"].as_str().unwrap().into(), ..venue.broker(0, 1) };
     thief.get("/v1/assets/1").await.unwrap();
-    let resolvers = venue.cluster.nodes().into_iter().filter(|node| node.role == Role::Resolver);
-    let cuts = resolvers.map(|from| Cut { from, to: NodeId { role: Role::Gateway, index: 1 } }).collect();
-    venue.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
+    deafen_second_gateway(&mut venue, roles);
     until(async || thief.call_once(Method::GET, "/v1/assets/1", String::new()).await.err()).await;
     let path = format!("/v1/keys/{}", key["id"].as_str().unwrap());
     // A repeat confirms it with `not_found`.
@@ -248,4 +276,69 @@ async fn no_read_shows_a_broker_the_business_of_another() {
         Some(secrets_shown_to(1).await).filter(|shown| own.iter().all(|&it| shown.contains_key(it)))
     })
     .await;
+}
+
+#[tokio::test]
+async fn after_a_take_over_the_old_venue_shows_only_its_status_and_queries_with_min_seq() {
+    let venue = private_venue().await;
+    let news = make_news(&venue).await;
+    let spare = TempDir::new().unwrap();
+    let plan = std::fs::read(venue.dir.path().join("plan.json")).unwrap();
+    let mut plan: Value = serde_json::from_slice(&plan).unwrap();
+    plan["store"] = format!("file://{}/store", venue.dir.path().display()).into();
+    std::fs::write(spare.path().join("plan.json"), plan.to_string()).unwrap();
+    let mut recover = std::process::Command::new(PROGRAM);
+    let done =
+        recover.args(["recover", "--confirm", "--take-over", "--dir"]).arg(spare.path()).output().unwrap();
+    assert!(done.status.success(), "{done:?}");
+    let mut answers = walk(&venue.broker(1, 0), &news).await;
+    answers.retain(|_, answer| *answer != Answer::Unsure);
+    assert_eq!(Vec::from_iter(answers.into_keys()), ["/v1/query", "/v1/status", "getstatus", "query"]);
+}
+
+#[tokio::test]
+async fn every_position_from_another_generation_gets_recovered() {
+    // The venue has no record of this one, and so has kept nothing of it.
+    const FOREIGN: &str = "ffffffffffffffffffffffffffffffff";
+    let venue = private_venue().await;
+    let News { seq, batch, .. } = make_news(&venue).await;
+    let caller = venue.broker(0, 0);
+    let paths = format!(
+        "log?from=3 feed?from=3 feed/next?from=3 accounts/10/statement?from=3 accounts/10/statement?to=3 \
+         accounts/10/statement?from=1&to=3 positions?at=3 positions?after=3-0-0-all accounts?at=3 assets/1/holders?at=3 \
+         coupons?at=3 coupons?since=3 transactions/{seq} batches/{batch} bodies/{batch}"
+    );
+    for path in paths.split_whitespace() {
+        let status = until(async || {
+            let request = caller.http().get(format!("{}/v1/{path}", caller.url)).bearer_auth(&caller.key);
+            let status = request.header("Keelhaul-Generation", FOREIGN).send().await.unwrap().status();
+            Some(status.as_u16()).filter(|status| ![429, 503].contains(status))
+        });
+        assert_eq!(status.await, 409, "{path}");
+    }
+    let mut client = KeelhaulClient::connect(caller.url.clone()).await.unwrap();
+    macro_rules! over_grpc {
+        ($($method:ident $request:ident { $($field:ident: $value:expr),* })*) => {$(
+            let code = until(async || {
+                #[allow(clippy::needless_update, reason = "some requests have more fields")]
+                let mut request = caller.grpc($request { $($field: $value,)* ..Default::default() });
+                request.metadata_mut().insert("keelhaul-generation", FOREIGN.parse().unwrap());
+                let Err(status) = client.$method(request).await else { panic!("{} is served", stringify!($method)) };
+                status.metadata().get("keelhaul-code").cloned().filter(|it| it != "unavailable" && it != "overloaded")
+            });
+            assert_eq!(code.await, "recovered", stringify!($method));
+        )*};
+    }
+    over_grpc! {
+        query QueryRequest { min_seq: Some(3) }
+        get_log LogRequest { from: 3 }
+        feed FeedRequest { from: 3 }
+        get_statement StatementRequest { account: 10, from: Some(1), to: Some(3) }
+        list_positions PositionsRequest { at: Some(3) }
+        list_holders HoldersRequest { asset: 1, at: Some(3) }
+        list_accounts AccountsRequest { at: Some(3) }
+        list_coupons CouponsRequest { since: 3 }
+        get_transaction TransactionRequest { seq: seq }
+        get_batch BatchRequest { number: batch }
+    }
 }

@@ -30,14 +30,14 @@ async fn costly_calls_are_refused_to_the_broker_that_makes_too_many() {
 async fn a_brokers_modules_are_never_checked(flooder: &Caller) {
     let mut client = KeelhaulClient::connect(flooder.url.clone()).await.unwrap();
     let operation = Some(Operation::InstallRule(InstallRule { rule: 1, wasm: vec![0; 60_000].into() }));
-    let before = flooder.get("/v1/status").await.unwrap()["sequenced"].clone();
+    let before = flooder.stage("sequenced").await;
     for count in [1, 100] {
         let txs = vec![Transaction { by: None, operation: operation.clone() }; count];
         let refusal =
             client.submit(flooder.grpc(SubmitRequest { txs, ..Default::default() })).await.unwrap_err();
         assert_eq!(failure_of(&refusal).unwrap().code, Code::Forbidden);
     }
-    assert_eq!(flooder.get("/v1/status").await.unwrap()["sequenced"], before);
+    assert_eq!(flooder.stage("sequenced").await, before);
 }
 
 async fn reads_wait_behind_the_same_brokers_only(flooder: &Caller, other: &Caller) {

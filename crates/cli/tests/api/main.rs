@@ -142,6 +142,11 @@ impl Caller {
         self.call(Method::GET, path, String::new()).await
     }
 
+    /// A stage of the status, once the gateway can tell.
+    async fn stage(&self, name: &str) -> u64 {
+        until(async || self.get("/v1/status").await.unwrap()[name].as_str()?.parse().ok()).await
+    }
+
     async fn post(&self, path: &str, body: Value) -> Result<Value, Refused> {
         self.call(Method::POST, path, body.to_string()).await
     }

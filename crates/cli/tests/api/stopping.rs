@@ -35,9 +35,7 @@ async fn on_sigterm_a_gateway_answers_what_it_has_taken_and_takes_nothing_new() 
         }
         answered
     };
-    let executed = async || {
-        witness.get("/v1/status").await.unwrap()["executed"].as_str().unwrap().parse::<u64>().unwrap()
-    };
+    let executed = async || witness.stage("executed").await;
     let gateway = venue.manifest.nodes.iter().find(|node| node.name == "gateway-0").unwrap();
     let signal = async {
         until(async || (executed().await > 300).then_some(())).await;

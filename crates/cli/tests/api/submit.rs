@@ -16,7 +16,7 @@ use crate::{Venue, assert_refused, transfer, until};
 
 impl Venue {
     async fn executed(&self) -> u64 {
-        self.broker(0, 0).get("/v1/status").await.unwrap()["executed"].as_str().unwrap().parse().unwrap()
+        self.broker(0, 0).stage("executed").await
     }
 
     fn write(&self, name: &str, lines: &[&str]) {

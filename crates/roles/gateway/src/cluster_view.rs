@@ -235,6 +235,12 @@ impl ClusterView {
         hearsay.fold(self.progress.keys_version, u64::max)
     }
 
+    /// Whether a resolver, or else the gateway that took it, would tell this `gateway` of a revocation.
+    pub fn hears_of_revocations(&self, gateway: NodeId, now: Time) -> bool {
+        let is_heard = |id| self.reports.get(&id).is_some_and(|&(_, at)| now < at + REPORT_TIMEOUT);
+        self.has_resolver(now) || self.topology.of(Role::Gateway).all(|id| id == gateway || is_heard(id))
+    }
+
     /// Whether a leader is in touch, and has committed nothing after this entry.
     pub fn log_ends_by(&self, index: LogIndex, now: Time) -> bool {
         self.sequencers.present_head(now).is_some_and(|head| head <= index)

@@ -31,6 +31,8 @@ pub struct KeyProgress {
     pub version: u64,
     /// The latest that it has heard to exist.
     pub heard_version: u64,
+    /// Whether there could be a later one without its hearing so.
+    pub is_cut_off: bool,
 }
 
 pub(crate) struct Keys {

@@ -122,7 +122,12 @@ impl Sequencers {
 
     /// Whether no recovery can have ended yet. One waits out the lease, and then a call's deadline.
     pub fn had_lease_lately(&self, io: &dyn Io) -> bool {
-        self.leased_at.is_some_and(|at| io.uptime() < at + GATEWAY_CALL_TIMEOUT)
+        io.uptime() < self.unreplaced_until()
+    }
+
+    /// The uptime until which that is so.
+    pub fn unreplaced_until(&self) -> Time {
+        self.leased_at.map_or(Time::ZERO, |at| at + GATEWAY_CALL_TIMEOUT)
     }
 
     /// Learns who leads. True if that is news.

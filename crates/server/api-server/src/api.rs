@@ -184,6 +184,7 @@ impl Api {
             quota,
             memory,
             generation,
+            needs_lease: crate::vouching::needs_lease(path),
             item_count: 0.into(),
             arrived_at: deadline.arrived_at,
         })

@@ -62,6 +62,8 @@ pub struct Caller {
     pub arrived_at: Instant,
     /// The generation that its header names.
     pub generation: Option<String>,
+    /// Whether its read is refused by a venue that a recovery may have replaced.
+    pub needs_lease: bool,
 }
 
 /// A call that has begun to answer, and since when its key has been no good.

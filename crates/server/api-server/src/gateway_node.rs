@@ -65,6 +65,7 @@ impl Node for GatewayNode {
         }
         self.key_check.publish(self.gateway.key_progress());
         self.time.set_key_time(self.gateway.key_time());
+        self.time.set_unreplaced_until(self.gateway.unreplaced_until());
         deliver(self.gateway.take_replies());
         Ok(due)
     }

@@ -59,10 +59,11 @@ impl KeyCheck {
             .map_err(|_| unsure("is out of touch with the cluster"))
     }
 
-    /// Whether the gateway knows, within some time, every change that it has by now heard to exist.
+    /// Whether the gateway knows, within some time, every change that it has by now heard to exist, and would hear of more.
     pub async fn learns_what_it_heard_of(&self, within: Duration) -> bool {
-        let KeyProgress { version, heard_version, .. } = *self.progress.borrow();
-        version >= heard_version || self.reaches(within, |progress| progress.version >= heard_version).await
+        let first = *self.progress.borrow();
+        let has_learnt = |it: &KeyProgress| it.version >= first.heard_version && !it.is_cut_off;
+        has_learnt(&first) || self.reaches(within, has_learnt).await
     }
 
     /// Whether the backup in the store reaches an entry of the log within some time.

@@ -178,6 +178,10 @@ impl Service {
             .ok_or_else(|| Code::Unavailable.because("this gateway has yet to learn the time"))
     }
 
+    pub fn may_be_replaced(&self) -> bool {
+        self.shared.time.may_be_replaced()
+    }
+
     /// What a key that is shown anew allows. It is `None` if the key may have been added since this gateway last heard.
     /// One from before a recovery is admitted only `to_renew` it.
     pub fn admit_at_once(

@@ -19,11 +19,12 @@ pub struct VenueTime {
     /// What it was when the machine started.
     origin_ms: AtomicI64,
     key_time_ms: AtomicU64,
+    unreplaced_until_ms: AtomicU64,
 }
 
 impl Default for VenueTime {
     fn default() -> Self {
-        Self { origin_ms: UNKNOWN.into(), key_time_ms: 0.into() }
+        Self { origin_ms: UNKNOWN.into(), key_time_ms: 0.into(), unreplaced_until_ms: 0.into() }
     }
 }
 
@@ -39,6 +40,15 @@ impl VenueTime {
 
     pub fn key_time(&self) -> Timestamp {
         Timestamp(self.key_time_ms.load(Relaxed))
+    }
+
+    pub fn set_unreplaced_until(&self, uptime: Time) {
+        self.unreplaced_until_ms.store(uptime.as_millis() as u64, Relaxed);
+    }
+
+    /// Whether the lease was last known to hold so long ago that a recovery may have ended.
+    pub fn may_be_replaced(&self) -> bool {
+        uptime().as_millis() as u64 >= self.unreplaced_until_ms.load(Relaxed)
     }
 
     pub fn now(&self) -> Option<Timestamp> {

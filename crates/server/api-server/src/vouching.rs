@@ -1,17 +1,22 @@
 //! What every read passes on its way out, so that no handler has to remember that its view may be stale.
 //!
 //! What a resolver has is true on either side of a partition. That something is missing, or is not the caller's, may have
-//! stopped being true on the other side, and so may the caller's key.
+//! stopped being true on the other side, and so may the caller's key. After a take-over, even what it has may not have been kept.
 
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_protocol::{
+    api::{Code, Failure},
+    timing::READ_BARRIER_TIMEOUT,
+};
+use tokio::time::{Instant, sleep};
 
-use crate::caller::Caller;
+use crate::{caller::Caller, grpc};
 
 /// A gateway that reaches a resolver learns a change of keys well within this time of hearing that there is one.
 const KEYS_WAIT_MAX: Duration = Duration::from_secs(1);
+const LEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 tokio::task_local! {
     static FLOOR: Seq;
@@ -33,8 +38,14 @@ pub async fn vouched<T, Answer: Future<Output = Result<T, Failure>>>(
         let latest = caller.service.latest().await?;
         answer = FLOOR.scope(latest, handler()).await;
     }
-    ensure_key_holds(caller).await?;
+    ensure_current(caller).await?;
     answer
+}
+
+/// Only the status and a query with `min_seq` are promised whatever has become of the sequencers. Neither shows a request.
+pub fn needs_lease(path: &str) -> bool {
+    !matches!(path, "/v1/status" | "/v1/query")
+        && !matches!(path.strip_prefix(grpc::PREFIX), Some("GetStatus" | "Query"))
 }
 
 /// Whether a failure says "not there", "not yours" or "not yet", and a later state could say otherwise.
@@ -47,12 +58,27 @@ fn is_denial(failure: &Failure) -> bool {
         )
 }
 
-/// Fails unless the caller's key has outlived every change of keys that this gateway has heard of.
-pub async fn ensure_key_holds(caller: &Caller) -> Result<(), Failure> {
+/// Fails unless the caller's key has outlived every change of keys that this gateway has heard of, and no recovery can
+/// have replaced the venue.
+pub async fn ensure_current(caller: &Caller) -> Result<(), Failure> {
+    // A gateway that has just started or woken has yet to hear of the lease.
+    let deadline = Instant::now() + READ_BARRIER_TIMEOUT;
+    while caller.needs_lease && caller.service.may_be_replaced() {
+        if Instant::now() >= deadline {
+            return Err(Code::Unavailable.because(
+                "this gateway hears no node that holds the lease, so a recovery may have replaced this venue",
+            ));
+        }
+        sleep(LEASE_POLL_PERIOD).await;
+    }
     if !caller.service.key_check().learns_what_it_heard_of(KEYS_WAIT_MAX).await {
-        return Err(
-            Code::Unavailable.because("the keys have changed, and no resolver has told this gateway how")
-        );
+        // An operator gets no status either, and needs this much to end the outage.
+        let nodes = caller.service.overview().await?.nodes;
+        let silent = Vec::from_iter(nodes.iter().filter(|node| !node.is_up).map(|node| node.id.to_string()));
+        let silent = if silent.is_empty() { "none".into() } else { silent.join(", ") };
+        return Err(Code::Unavailable.because(format_args!(
+            "no resolver tells this gateway which keys are revoked. Nodes that it does not hear: {silent}"
+        )));
     }
     caller.service.authenticate(&caller.key).map(drop)
 }

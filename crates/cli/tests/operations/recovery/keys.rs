@@ -227,8 +227,9 @@ fn while_the_store_is_away_no_revocation_is_confirmed_and_positions_from_then_ge
     let up_to = |to: u64| api.get(&key, &format!("accounts/1/statement?to={to}&generation={first}"));
     assert_eq!(up_to(3_000)["status"], 200);
     api.assert_recovered(up_to(3_001), 3_000);
-    let onwards = format!("accounts/1/statement?from=3001&to=3010&generation={first}");
-    assert_eq!(api.get(&key, &onwards)["status"], 200);
+    let between = |to: u64| api.get(&key, &format!("accounts/1/statement?from=9&to={to}&generation={first}"));
+    assert_eq!(between(3_000)["status"], 200);
+    api.assert_recovered(between(3_005), 3_000);
     await_settlement(&api.connection, 3_010);
     for (seq, status) in [(1, 200), (3_010, 409)] {
         let batch = api.get(&key, &format!("transactions/{seq}"))["batch"].to_string().replace('"', "");

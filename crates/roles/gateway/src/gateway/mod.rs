@@ -219,6 +219,11 @@ impl<Ticket> Gateway<Ticket> {
         self.keys.time
     }
 
+    /// The uptime until which no recovery can have replaced this venue.
+    pub fn unreplaced_until(&self) -> Time {
+        self.cluster.sequencers.unreplaced_until()
+    }
+
     /// How far it knows the keys, and how far they would survive the loss of every disk.
     pub fn key_progress(&self) -> KeyProgress {
         self.keys.progress
@@ -377,6 +382,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         }
         self.keys.progress.version = self.keys.version();
         self.keys.progress.heard_version = self.cluster.heard_keys_version(now);
+        self.keys.progress.is_cut_off = !self.cluster.hears_of_revocations(self.id, now);
         if self.keys.announced != self.keys.version() {
             self.announce_keys(now, io);
         }

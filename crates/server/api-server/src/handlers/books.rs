@@ -136,8 +136,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     let date = date.map_err(|problem| Code::Malformed.because(format_args!("`date` {problem}")))?;
     let limit = request.limit.unwrap_or(LINES_DEFAULT).clamp(1, STATEMENT_LINES_MAX.into()) as u32;
     let (account, from) = (AccountId(request.account), Seq(request.from.unwrap_or(1).max(1)));
-    // Whoever goes on from a saved position may well have learnt its `to` just now.
-    let last_seen = if request.from.is_some() { from.0 - 1 } else { request.to.unwrap_or(0) };
+    let last_seen = request.to.unwrap_or(0).max(from.0 - 1);
     caller.ensure_kept(request.generation.as_deref(), last_seen).await?;
     let wanted = Seq(request.to.unwrap_or(u64::MAX));
 

@@ -15,7 +15,7 @@ use crate::{
     entries::{Stretch, size_bytes},
     follower::Follower,
     service::Service,
-    vouching::ensure_key_holds,
+    vouching::ensure_current,
 };
 
 /// A quiet feed says this often that it is alive, and checks its key whenever it says anything.
@@ -55,6 +55,7 @@ pub async fn open(
         with_permit: caller.with_permit(Work::Listening).await?,
     };
     feed.with_permit.ensure_informed(Seq(0)).await?;
+    ensure_current(caller).await?;
     let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker, request.marks), feed.next));
     Ok(stream::unfold(Some((feed, fetch)), async |state| {
         let (mut feed, mut fetching) = state?;
@@ -79,7 +80,7 @@ pub async fn open(
             }
         };
         feed.heartbeat_due = Instant::now() + HEARTBEAT_PERIOD;
-        let batch = feed.caller.service.ensure_running().and(ensure_key_holds(&feed.caller).await).and(batch);
+        let batch = feed.caller.service.ensure_running().and(ensure_current(&feed.caller).await).and(batch);
         let rest = batch.is_ok().then_some((feed, fetching));
         Some((batch, rest))
     }))

@@ -233,6 +233,7 @@ pub async fn accounts(caller: &Caller, request: rpc::AccountsRequest) -> Result<
 }
 
 pub async fn coupons(caller: &Caller, request: rpc::CouponsRequest) -> Result<rpc::CouponsReply, Failure> {
+    caller.ensure_kept(None, request.since).await?;
     caller.require_venue()?;
     let paging = Paging { at: request.at, date: None, after: None, limit: None, generation: None };
     let reading = Reading::begin(caller, paging, LIMIT_MAX).await?;

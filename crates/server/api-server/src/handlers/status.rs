@@ -11,7 +11,6 @@ use keelhaul_protocol::{
     archive::Lookup,
     results::Read,
     settlement::{BatchNumber, Header, SettlementProgress},
-    timing::READ_BARRIER_TIMEOUT,
 };
 use tokio::time::timeout;
 
@@ -42,8 +41,7 @@ pub async fn executed_with_doubt(service: &Service, wanted: Seq) -> Result<(Seq,
 
 pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
     let broker = caller.broker;
-    let reached =
-        timeout(READ_BARRIER_TIMEOUT, executed(&caller.service, Seq(0))).await.ok().and_then(Result::ok);
+    let reached = caller.service.latest().await.ok();
     let service = &caller.with_permit(STATUS_WORK).await?;
     let overview = service.overview().await?;
     let (progress, settled) = (&overview.progress, overview.settled.as_ref());
@@ -64,6 +62,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         nodes: overview.nodes.into_iter().map(|node| describe_node(node, broker)).collect(),
         sequenced: progress.sequenced.max(executed).0,
         executed: executed.0,
+        executed_at_least: reached.is_none().then_some(executed.0),
         anchored: anchored.map(|seq| seq.0),
         published: published.map(|seq| seq.0),
         certified: certified.map(|seq| seq.0),
