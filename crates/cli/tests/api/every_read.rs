@@ -232,7 +232,7 @@ async fn no_read_serves_a_revoked_key_at_a_gateway_that_hears_no_resolver_and_no
 async fn assert_revoked_key_gets_nothing_without(roles: &[Role]) {
     let mut venue = private_venue().await;
     let operator = venue.broker(0, 0);
-    let key = operator.post("/v1/keys", json!({"broker": 0, "read_only": true})).await.unwrap();
+    let key = operator.post("/v1/keys", json!({"broker": 0})).await.unwrap();
     let thief = Caller { key: key["key"].as_str().unwrap().into(), ..venue.broker(0, 1) };
     thief.get("/v1/assets/1").await.unwrap();
     deafen_second_gateway(&mut venue, roles);
