@@ -24,6 +24,8 @@ use serde::{Deserialize, Serialize};
 pub use crate::keyring::Keyring;
 use crate::{
     Hash, Timestamp,
+    chain::ChainHash,
+    log::{LogIndex, receipts::LogReceipt},
     settlement::{BatchNumber, GenerationName},
 };
 
@@ -226,6 +228,11 @@ impl HaltKey {
     fn signature(&self, batch: BatchNumber) -> blake3::Hash {
         blake3::keyed_hash(&self.0, &batch.0.to_le_bytes())
     }
+
+    fn receipt_signature(&self, index: LogIndex, hash: ChainHash) -> blake3::Hash {
+        let key = blake3::derive_key("keelhaul log receipt key", &self.0);
+        blake3::Hasher::new_keyed(&key).update(&index.0.to_le_bytes()).update(&hash.0).finalize()
+    }
 }
 
 /// A running node's halt key, and while that is being replaced, the next or the previous one. Clones share the keys,
@@ -248,6 +255,17 @@ impl HaltKeys {
     /// Makes the order to halt because of this batch.
     pub fn sign(&self, batch: BatchNumber) -> HaltOrder {
         self.0.lock().0.sign(batch)
+    }
+
+    /// Makes the receipt for a log that is committed up to this entry.
+    pub fn sign_receipt(&self, index: LogIndex, hash: ChainHash) -> LogReceipt {
+        LogReceipt { index, hash, signature: self.0.lock().0.receipt_signature(index, hash).into() }
+    }
+
+    /// Whether the receipt was made with either key.
+    pub fn has_signed_receipt(&self, &LogReceipt { index, hash, signature }: &LogReceipt) -> bool {
+        let (key, other) = *self.0.lock();
+        other.into_iter().chain([key]).any(|key| key.receipt_signature(index, hash) == signature)
     }
 
     /// Puts [`KeyProof::CLERK`] in place of each proof that is the clerks' under either key.

@@ -16,8 +16,10 @@ use crate::{
     settlement::BatchNumber,
 };
 
+pub mod receipts;
 pub mod rulings;
 
+use receipts::{Attestation, Testimony};
 use rulings::{Objection, Ruling};
 
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
@@ -451,9 +453,9 @@ pub enum LogMessage {
     /// From the leader to a gateway, directly and through the follower that relayed the bundles, if one did.
     Committed(Committed),
     /// From a gateway to every sequencer, with the gateway's clock and its uptime. It is an [`Self::AskTime`] too.
-    Ping(Time, Time),
+    Ping(Time, Time, #[serde(deserialize_with = "receipts::or_end")] Option<Testimony>),
     /// The answer, with that same clock.
-    Pong(Time, SequencerStatus),
+    Pong(Time, SequencerStatus, #[serde(deserialize_with = "receipts::or_end")] Option<Box<Attestation>>),
     /// From every sequencer: to resolvers and archives regularly, and to gateways too when there is a new leader.
     Status(SequencerStatus),
     /// From a resolver, to any sequencer: push me the log. It expires unless it is repeated.

@@ -76,9 +76,9 @@ impl Cluster {
         let mut answers = vec![(RESOLVER, ResultMessage::Progress(Progress::default()).into())];
         for message in std::mem::take(&mut self.sent) {
             match message {
-                Message::Log(LogMessage::Ping(at, _)) => {
+                Message::Log(LogMessage::Ping(at, ..)) => {
                     let status = SequencerStatus { term: 1, leader: Some(LEADER), ..Default::default() };
-                    answers.push((LEADER, LogMessage::Pong(at, status).into()));
+                    answers.push((LEADER, LogMessage::Pong(at, status, None).into()));
                 }
                 Message::Log(LogMessage::Propose(proposal)) => {
                     answers.extend(proposal.bundles.into_iter().map(|bundle| (LEADER, self.execute(bundle))));

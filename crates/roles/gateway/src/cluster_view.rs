@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     Io, NodeId, Report, Role, Time, Topology,
     api::Failure,
     archive::{ArchiveStatus, Limits},
-    log::{LogIndex, SequencerStatus},
+    log::{LogIndex, SequencerStatus, receipts::Attestation},
     mirror::Publish,
     results::Progress,
     settlement::{ForkCheck, SettlementProgress},
@@ -83,6 +83,18 @@ impl ClusterView {
             self.connected_at = now;
         }
         is_new
+    }
+
+    /// Pings the sequencers if it is time, and says when it next will be.
+    pub fn ping(&mut self, io: &mut dyn Io) -> Time {
+        self.sequencers.ping(self.progress.executed, self.fork_guard.verdict(), io)
+    }
+
+    pub fn on_attestation(&mut self, attestation: Attestation, now: Time) {
+        self.sequencers.on_receipt(attestation.receipt);
+        if attestation.is_checked {
+            self.fork_guard.on_vouched(now);
+        }
     }
 
     pub fn on_resolver(&mut self, now: Time) {

@@ -2,8 +2,8 @@
 //!
 //! If every disk of the venue is put back to an earlier copy, nothing inside the cluster can tell: only the base
 //! ledger remembers more. The archives compare the two, or the gateway itself while none is in touch. A gateway
-//! that has just started waits for the finding before it serves. So an outage of the ledger stops no venue that is running,
-//! but holds back one in which no node remembers a finding.
+//! that has just started waits for the finding before it serves. The sequencers remember the verdict while the log runs on.
+//! So an outage of the ledger stops no venue that is running, but holds back one in which no node remembers a finding.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     timing::RESOLVER_TIMEOUT,
 };
 
-/// After a start, the ledger has this long to answer before any weaker evidence will do. A report counts for as long.
+/// After a start, the ledger has this long to answer before any weaker evidence will do.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
@@ -33,7 +33,8 @@ pub(crate) struct ForkGuard {
     anchored: Seq,
     /// Where the log was seen to end, if that was short of the ledger. Until then the nodes may only be catching up.
     short_end: Option<Seq>,
-    ready_gateway_heard_at: Option<Time>,
+    /// Whether a sequencer or another gateway has said that this is no cold start.
+    is_vouched_for: bool,
     /// Why nothing may be served, as of the last update.
     objection: Option<String>,
 }
@@ -77,8 +78,14 @@ impl ForkGuard {
 
     pub fn on_report(&mut self, from: NodeId, report: &Report, now: Time) {
         if from.role == Role::Gateway && report.is_ready() {
-            self.ready_gateway_heard_at = Some(now);
+            self.on_vouched(now);
         }
+    }
+
+    /// Takes another node's word that the history is checked. It counts only if it can be acted on at once, since the
+    /// venue may be put back while this gateway waits for the ledger.
+    pub fn on_vouched(&mut self, now: Time) {
+        self.is_vouched_for = now >= LEDGER_TIMEOUT;
     }
 
     /// Notes that the log gave out a sequence number for the second time. Only a gateway that kept running while
@@ -120,10 +127,12 @@ impl ForkGuard {
             // An old header proves little, so the gateway first gets the time to find a newer one.
             return !check.is_stale || now >= LEDGER_TIMEOUT;
         }
-        // If another gateway serves, then this is no cold start.
-        let is_warm_start =
-            self.ready_gateway_heard_at.is_some_and(|heard_at| now < heard_at + LEDGER_TIMEOUT);
-        now >= LEDGER_TIMEOUT && (is_warm_start || self.may_start_unchecked && self.check.is_none())
+        self.is_vouched_for || now >= LEDGER_TIMEOUT && self.may_start_unchecked && self.check.is_none()
+    }
+
+    /// Whether the history has passed the check or failed it, if either is known.
+    pub fn verdict(&self) -> Option<bool> {
+        if self.evidence().is_some() { Some(false) } else { self.objection.is_none().then_some(true) }
     }
 
     /// Why the gateway may not serve, if it may not.
@@ -195,6 +204,13 @@ mod tests {
         assert!(!serves(&mut guard, 0, LATER));
         guard.on_report(NodeId { role: Role::Gateway, index: 1 }, &Report::healthy(), LATER);
         assert!(serves(&mut guard, 0, LATER));
+    }
+
+    #[test]
+    fn a_gateway_that_was_ready_before_the_wait_ended_starts_no_other() {
+        let mut guard = guard();
+        guard.on_report(NodeId { role: Role::Gateway, index: 1 }, &Report::healthy(), LEDGER_TIMEOUT / 10);
+        assert!(!serves(&mut guard, 0, LEDGER_TIMEOUT));
     }
 
     #[test]

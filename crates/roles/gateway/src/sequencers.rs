@@ -5,10 +5,14 @@
 
 use std::time::Duration;
 
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
     lease::LeaseMessage,
-    log::{LogIndex, LogMessage, Outage, OutageKind, SequencerStatus},
+    log::{
+        LogIndex, LogMessage, Outage, OutageKind, SequencerStatus,
+        receipts::{LogReceipt, Testimony},
+    },
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT, Periodic, SEQUENCER_PING_TIMEOUT, SEQUENCER_STATUS_PERIOD},
 };
 use tracing::info;
@@ -65,6 +69,8 @@ pub(crate) struct Sequencers {
     leased_at: Option<Time>,
     /// The time and the uptime of the last ping. Only the uptime runs on while the machine is suspended.
     pinged_at: (Time, Time),
+    /// The furthest that it was given. A sequencer gives another only if its log holds this one.
+    receipt: Option<LogReceipt>,
 }
 
 impl Sequencers {
@@ -85,8 +91,8 @@ impl Sequencers {
         self.archives = topology.of(Role::Archive).collect();
     }
 
-    /// Pings every sequencer if it is time, and says when it next will be.
-    pub fn ping(&mut self, io: &mut dyn Io) -> Time {
+    /// Pings every sequencer if it is time, and says when it next will be. `seq` and `verdict` are for its [`Testimony`].
+    pub fn ping(&mut self, seq: Seq, verdict: Option<bool>, io: &mut dyn Io) -> Time {
         let now = io.now();
         if self.ping_timer.due(now) {
             self.pinged_at = (now, io.uptime());
@@ -94,9 +100,10 @@ impl Sequencers {
                 let question = LeaseMessage::AskForRepeats(io.uptime().as_micros() as u64);
                 io.send_each(self.archives.iter().copied(), question);
             }
+            let testimony = self.receipt.map(|receipt| Testimony { receipt, seq, verdict });
             for link in &mut self.links {
                 link.unanswered_since.get_or_insert(now);
-                io.send(link.sequencer, LogMessage::Ping(now, io.uptime()).into());
+                io.send(link.sequencer, LogMessage::Ping(now, io.uptime(), testimony).into());
             }
         }
         self.ping_timer.next()
@@ -112,6 +119,13 @@ impl Sequencers {
         link.unanswered_since = None;
         link.round_trips.rotate_right(1);
         link.round_trips[0] = now.saturating_sub(sent);
+    }
+
+    /// One for the same entry replaces the last too, as it may be signed with a newer key.
+    pub fn on_receipt(&mut self, receipt: LogReceipt) {
+        if self.receipt.is_none_or(|known| known.index <= receipt.index) {
+            self.receipt = Some(receipt);
+        }
     }
 
     /// Takes an archive's word that the lease had so long `left`. The question's id is when it was asked.

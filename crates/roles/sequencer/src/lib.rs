@@ -5,6 +5,7 @@
 //! to the leader and its answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released. Before
 //! the log starts cold, `witnesses` holds it to all that was made from it.
 
+mod attester;
 mod clocks;
 mod inbox;
 mod leadership;
@@ -31,6 +32,7 @@ use keelhaul_replicated_log::{
 
 pub use crate::clocks::save_reckoning;
 use crate::{
+    attester::Attester,
     clocks::Clocks,
     inbox::Inbox,
     leadership::{ChainEnd, Leadership},
@@ -51,6 +53,7 @@ pub struct Sequencer {
     inbox: Inbox,
     clocks: Clocks,
     witnesses: Witnesses,
+    attester: Attester,
     subscribers: Subscribers,
     /// Whether its own log holds what its leader has committed.
     catch_up: CatchUp<LogIndex>,
@@ -82,6 +85,7 @@ impl Sequencer {
             topology: topology.clone(),
             disk_watch,
             witnesses: Witnesses::new(&mut replica),
+            attester: Attester::default(),
             replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
@@ -151,9 +155,14 @@ impl Sequencer {
                 io.send_each(self.topology.of(Role::Resolver).filter(|&other| other != from), message)
             }
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
-            LogMessage::Ping(sent, uptime) => {
+            LogMessage::Ping(sent, uptime, testimony) => {
                 self.clocks.tell(from, uptime, io);
-                io.send(from, LogMessage::Pong(sent, self.status()).into());
+                let keys = &self.halt_keys;
+                let testimony = testimony.filter(|it| keys.has_signed_receipt(&it.receipt));
+                self.witnesses.hear_gateway(from, testimony);
+                let attestation =
+                    self.attester.answer(from, testimony, &mut self.replica, keys, io.uptime())?;
+                io.send(from, LogMessage::Pong(sent, self.status(), attestation.map(Box::new)).into());
             }
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
                 self.subscribers.subscribe(from, have, limit, rewind, io.now());
@@ -271,8 +280,8 @@ impl Node for Sequencer {
         match message {
             Message::Log(LogMessage::Release(through)) => self.release(from, through),
             // A gateway needs word of the lease to answer repeats.
-            Message::Log(LogMessage::Ping(sent, _)) if self.disk_watch.is_exhausted() => {
-                io.send(from, LogMessage::Pong(sent, self.status()).into());
+            Message::Log(LogMessage::Ping(sent, ..)) if self.disk_watch.is_exhausted() => {
+                io.send(from, LogMessage::Pong(sent, self.status(), None).into());
                 Ok(())
             }
             // With a full disk it otherwise only prunes, and seems paused to the others.
@@ -307,6 +316,7 @@ impl Node for Sequencer {
         // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
         self.publish(io)?;
         self.witnesses.review(&mut self.replica, &self.topology, io)?;
+        self.attester.advance(&self.replica, io.uptime());
         let committed = self.replica.committed();
         let due = self.replica.advance(io)?;
         if self.replica.leading().is_some() {

@@ -3,14 +3,15 @@
 //! If most of the sequencers' disks are put back to an older copy, their logs agree with each other, and would give out
 //! numbers a second time. But such a change takes a restart of the majority. So at a cold start each sequencer asks the
 //! *witnesses* how far they have come: the archives, which also say where the store ends, the resolvers and the
-//! executors. It joins only if its log holds all that they do. Until then nothing is appended, so no fork is ever made.
+//! executors. The gateways show their receipts unasked. It joins only if its log holds all that they do. Until then nothing
+//! is appended, so no fork is ever made.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Io, NodeId, Role, Time, Topology,
     archive::Position,
-    log::{LogMessage, Outage, OutageKind, Witness},
+    log::{LogIndex, LogMessage, Outage, OutageKind, Witness, receipts::Testimony},
     timing::Periodic,
 };
 use keelhaul_replicated_log::Replica;
@@ -54,6 +55,17 @@ impl Witnesses {
         }
     }
 
+    /// The signature of its receipt must have been verified.
+    pub fn hear_gateway(&mut self, gateway: NodeId, testimony: Option<Testimony>) {
+        let held = testimony.map(|Testimony { receipt, seq, .. }| Position {
+            index: receipt.index,
+            seq,
+            hash: receipt.hash,
+            ..Position::default()
+        });
+        self.hear(gateway, held.unwrap_or_default(), None);
+    }
+
     /// While the log has no leader, keeps asking, and tells the replica what speaks against a cold start from its log.
     pub fn review(
         &mut self,
@@ -78,15 +90,25 @@ impl Witnesses {
             None => id.role == Role::Archive && !self.store_readers.contains(id),
             Some(since) => now < since + STRAGGLER_TIMEOUT && !self.shown.contains_key(&Witness::Node(*id)),
         };
-        let waiting_for: Vec<_> = witnesses.filter(is_awaited).collect();
+        let waiting_for: Vec<_> = witnesses.chain(topology.of(Role::Gateway)).filter(is_awaited).collect();
         let objection = match self.contradiction(replica)? {
             Some(kind) => Some(kind.into()),
             None if waiting_for.is_empty() => None,
             None => Some(Outage { kind: OutageKind::Unwitnessed, waiting_for }),
         };
         replica.object_to_cold_start(objection);
-        replica.note_witnessed(self.shown.values().map(|held| held.index).max().unwrap_or_default());
+        replica.note_witnessed(self.prunable(topology));
         Ok(())
+    }
+
+    /// How far the true log can have been pruned. That takes both the store and most archives, so either shows it if the
+    /// other has lost its data. One archive may be of another history, and so may any node that has loaded its state from it.
+    fn prunable(&self, topology: &Topology) -> LogIndex {
+        let held = |witness| self.shown.get(&witness).map_or(LogIndex(0), |held| held.index);
+        let mut archives: Vec<_> = self.store_readers.iter().map(|&id| held(Witness::Node(id))).collect();
+        archives.sort_unstable();
+        let by_most = archives.into_iter().nth_back(topology.of(Role::Archive).count() / 2);
+        held(Witness::Store).max(by_most.unwrap_or_default())
     }
 
     /// What is pruned or damaged cannot be compared here. A witness that differs there stops at the next link.

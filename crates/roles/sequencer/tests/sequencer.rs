@@ -8,7 +8,11 @@ use keelhaul_protocol::{
     archive::Position,
     chain::{ChainHash, ChainKey},
     keys::{HaltKey, HaltOrder, KeyProof},
-    log::{Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal, rulings::Ruling},
+    log::{
+        Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal,
+        receipts::{Attestation, LogReceipt, Testimony},
+        rulings::Ruling,
+    },
     settlement::BatchNumber,
 };
 use keelhaul_replicated_log::{StoppedLog, operator};
@@ -63,6 +67,7 @@ impl Scene {
     }
 
     fn hear_witnesses(&mut self, held: Position) {
+        self.sequencers().into_iter().for_each(|to| self.world.send(GATEWAY, to, ping(None).into()));
         self.tell(RESOLVER, &LogMessage::Witness { held, store_end: None });
         let nothing = LogMessage::Witness { held: Position::default(), store_end: Some(Position::default()) };
         (0..3).for_each(|index| drop(self.tell(NodeId { role: Role::Archive, index }, &nothing)));
@@ -222,6 +227,106 @@ fn a_cold_start_is_refused_by_any_witness_that_has_more_or_has_another_history()
         assert!(reason.contains(words) && reason.contains("keelhaul recover"), "{reason}");
         scene.start_cold(Position::default());
         assert!(scene.leader().is_some());
+    }
+}
+
+fn ping(shown: Option<(LogReceipt, Option<bool>)>) -> LogMessage {
+    let testimony = shown.map(|(receipt, verdict)| Testimony { receipt, seq: Default::default(), verdict });
+    LogMessage::Ping(Duration::ZERO, Duration::ZERO, testimony)
+}
+
+impl Scene {
+    fn attestations(&mut self, shown: Option<(LogReceipt, Option<bool>)>) -> Vec<Attestation> {
+        let attestation =
+            |(_, said)| if let LogMessage::Pong(.., it) = said { it.map(|it| *it) } else { None };
+        self.tell(GATEWAY, &ping(shown)).into_iter().filter_map(attestation).collect()
+    }
+
+    fn count_checked(&mut self) -> usize {
+        self.attestations(None).iter().filter(|it| it.is_checked).count()
+    }
+}
+
+#[test]
+fn a_gateways_receipt_stops_a_log_that_was_put_back_but_a_forged_one_stops_nothing() {
+    let mut scene = Scene::new();
+    let id = scene.leader().unwrap();
+    let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
+    assert!((0..5).all(|number| scene.commit(number)));
+    let receipt = scene.attestations(None)[0].receipt;
+    let forged = LogReceipt { index: receipt.index.next(), ..receipt };
+    for shown in [receipt, forged] {
+        scene.sequencers().into_iter().for_each(|id| scene.world.kill(id));
+        scene.disks.iter().zip(&copies).for_each(|(disk, copy)| disk.restore(copy));
+        scene.sequencers().into_iter().for_each(|id| scene.restart(id));
+        scene.attestations(Some((shown, Some(true))));
+        scene.hear_witnesses(Position::default());
+        assert_eq!(scene.leader().is_none(), shown == receipt);
+        let reason = scene.world.report(id).unwrap().not_ready.unwrap_or_default();
+        assert_eq!(reason.contains("but gateway-0 holds entry"), shown == receipt, "{reason}");
+    }
+    // A gateway that missed the start vouches for the other history neither while that is shorter nor once it is longer.
+    for number in 0..20 {
+        assert!(scene.attestations(Some((receipt, Some(true)))).is_empty());
+        assert!(scene.commit(number));
+    }
+    assert!(scene.attestations(None)[0].receipt.index > receipt.index);
+    assert_eq!(scene.count_checked(), 0);
+}
+
+#[test]
+fn sequencers_remember_a_check_only_while_the_log_runs_on() {
+    let mut scene = Scene::new();
+    let first = scene.leader().unwrap();
+    let receipt = scene.attestations(None)[0].receipt;
+    for (verdict, count) in [(None, 0), (Some(true), 3), (None, 3), (Some(false), 0), (Some(true), 3)] {
+        scene.attestations(Some((receipt, verdict)));
+        assert_eq!(scene.count_checked(), count);
+    }
+    scene.world.kill(first);
+    scene.wait(10_000);
+    assert_eq!(scene.count_checked(), 2);
+    let second = scene.leader().unwrap();
+    scene.world.kill(second);
+    scene.wait(10_000);
+    [first, second].into_iter().for_each(|id| scene.restart(id));
+    scene.hear_witnesses(Position::default());
+    scene.leader().unwrap();
+    assert_eq!((scene.attestations(None).len(), scene.count_checked()), (3, 0));
+}
+
+#[test]
+fn a_log_gives_way_to_a_pruned_one_on_the_word_of_the_store_or_of_most_archives_but_not_of_one() {
+    for (archives, is_in_store, gives_way) in [(1, false, false), (2, false, true), (0, true, true)] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
+        // Each term begins a file, and only whole files are pruned for good.
+        for number in 0..3 {
+            scene.start_cold(Position::default());
+            scene.leader().unwrap();
+            assert!(scene.commit(number));
+        }
+        let LogReceipt { index, hash, .. } = scene.attestations(None)[0].receipt;
+        let archive = |index| NodeId { role: Role::Archive, index };
+        (0..3).for_each(|it| drop(scene.tell(archive(it), &LogMessage::Release(index))));
+        scene.sequencers().into_iter().for_each(|id| scene.world.kill(id));
+        scene.disks.iter().zip(&copies).take(2).for_each(|(disk, copy)| disk.restore(copy));
+        scene.sequencers().into_iter().for_each(|id| scene.restart(id));
+        let end = |is_far| {
+            if is_far { Position { index, hash, ..Position::default() } } else { Position::default() }
+        };
+        scene.tell(RESOLVER, &LogMessage::Witness { held: end(true), store_end: None });
+        for it in 0..3 {
+            scene.tell(
+                archive(it),
+                &LogMessage::Witness { held: end(it < archives), store_end: Some(end(is_in_store)) },
+            );
+        }
+        scene.wait(2000);
+        assert_eq!(scene.leader().is_some(), gives_way);
+        let report = scene.world.report(scene.sequencers()[0]).unwrap();
+        assert_eq!(report.metric("log_pruned_index") > 0, gives_way);
     }
 }
 

@@ -28,7 +28,7 @@ impl Replica {
         self.review = Some(Review { last: self.member.log().last(), objection });
     }
 
-    /// Learns the last entry that anything made from the log holds. In a cold start, no log gives way to one that is pruned further.
+    /// Learns how far the witnesses show that the log may have been pruned. In a cold start, no log gives way to one that is pruned further.
     pub fn note_witnessed(&mut self, through: LogIndex) {
         self.member.witnessed = through.0;
     }

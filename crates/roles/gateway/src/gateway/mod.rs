@@ -290,7 +290,8 @@ impl<Ticket> Gateway<Ticket> {
                 }
                 return;
             }
-            LogMessage::Pong(sent, status) => {
+            LogMessage::Pong(sent, status, attestation) => {
+                attestation.into_iter().for_each(|it| self.cluster.on_attestation(*it, now));
                 self.cluster.sequencers.on_pong(from, sent, status.clone(), now);
                 status
             }
@@ -395,7 +396,7 @@ impl<Ticket> Node for Gateway<Ticket> {
         self.advance_expiries(now, io);
         self.advance_recalls(io);
         self.advance_admission(io);
-        let cluster_due = self.cluster.sequencers.ping(io).min(observer_due);
+        let cluster_due = self.cluster.ping(io).min(observer_due);
         let proposer_due = self.advance_proposer(io);
         let due = proposer_due.min(cluster_due).min(self.admission.due()).min(self.advance_requests(io));
         self.receipts.drain(..).for_each(|(clerk, receipt)| io.send(clerk, receipt.into()));

@@ -285,7 +285,9 @@ impl Node for Part {
                 self.inbox.push_back((io.now(), proposal));
                 return Ok(());
             }
-            Message::Log(LogMessage::Ping(sent, _)) => Message::Log(LogMessage::Pong(sent, model.status())),
+            Message::Log(LogMessage::Ping(sent, ..)) => {
+                Message::Log(LogMessage::Pong(sent, model.status(), None))
+            }
             Message::Results(ResultMessage::Resend { channel, from }) => {
                 let wanted =
                     model.answered.iter().filter(|answer| answer.channel == channel && answer.number >= from);

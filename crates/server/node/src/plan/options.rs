@@ -128,7 +128,28 @@ impl Plan {
             let inner = table.entry(group).or_insert(toml::Table::new().into()).as_table_mut();
             (table, key) = (inner.with_context(|| format!("`{group}` is not a group of settings"))?, rest);
         }
-        table.insert(key.to_owned(), value.parse().unwrap_or_else(|_| value.into()));
+        // Older gateways refuse a file that names this switch at all.
+        if (role, key, value) == ("gateway", "start_unchecked", "false") {
+            table.remove(key);
+        } else {
+            table.insert(key.to_owned(), value.parse().unwrap_or_else(|_| value.into()));
+        }
         Ok(())
     }
+}
+
+#[test]
+fn turning_start_unchecked_off_again_leaves_the_gateways_file_as_it_was() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let list = dir.path().join("machines.txt");
+    std::fs::write(&list, "127.0.0.1 gateway sequencer resolver executor archive poster ledger").unwrap();
+    let file_after = |setting: Option<&str>| {
+        let options =
+            Options { settings: setting.map(String::from).into_iter().collect(), ..Options::default() };
+        let plan = crate::init(&list, dir.path(), &options).unwrap();
+        std::fs::read_to_string(plan.config_path("gateway-0".parse().unwrap())).unwrap()
+    };
+    let before = file_after(None);
+    assert!(file_after(Some("gateway.start_unchecked=true")).contains("start_unchecked = true"));
+    assert_eq!(file_after(Some("gateway.start_unchecked=false")), before);
 }

@@ -309,7 +309,7 @@ impl Io for Fenced<'_> {
         let may_answer_brokers = matches!(to.role, Role::Gateway | Role::Resolver);
         if may_answer_brokers && self.lease.is_some_and(|lease| !lease.is_held(self.io.uptime())) {
             match &mut message {
-                Message::Log(LogMessage::Pong(_, status)) => {
+                Message::Log(LogMessage::Pong(_, status, _)) => {
                     (status.leader, status.head) = (None, None);
                     // A gateway gives no repeats on this word, so a passing outage must not hide it.
                     status.outage.take_if(|outage| !outage.kind.is_lasting());
