@@ -24,6 +24,7 @@ If you read only a few, read these, in this order:
 - [A fork that no roster avoids](a-fork-that-no-roster-avoids.md)
 - [One check for every read](one-check-for-every-read.md)
 - [What the fixes of 0.5 cost](what-the-fixes-of-0.5-cost.md)
+- [Receipts for the log](receipts-for-the-log.md)
 - [The second histories that remain](second-histories-that-remain.md)
 - [Knowing where a log ended](knowing-where-a-log-ended.md)
 - [A layout for any ids](a-layout-for-any-ids.md)

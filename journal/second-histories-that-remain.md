@@ -10,4 +10,4 @@ We went through the ways in which a venue could believe a second history. Those 
 | An old venue that is running has its own copy of the store, and reaches no ledger. | An outage of the ledger, which must not stop trading. | Stopping at every such outage. A copy that has to be *started* now waits for the ledger. |
 | A sequencer of 0.4 hangs without its store. | An outage of the store. | Nothing that a later release can do: that program holds no lease, and reads nothing that `recover` could write. |
 
-An independent check by a model refuted the first row. A gateway that runs on is such a memory, and the sequencers do not ask it. That is [a known issue](../docs/known-issues.md#lost-data-and-wrong-amounts).
+An independent check by a model refuted the first row. A gateway that runs on is such a memory, and the sequencers did not ask it. [Now they do](receipts-for-the-log.md).

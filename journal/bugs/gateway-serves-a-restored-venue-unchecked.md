@@ -14,4 +14,4 @@ CI then failed `an_isolated_venues_last_acknowledgement_precedes_its_successors_
 The test now gives the ledgers their new files, as the guide does. Its assertions and limits are the same, and a model that had not written the change read it and found it as strict.
 
 **Cost.** If every node restarts during an outage of the ledger, trading waits for the ledger or for an operator. An independent check showed that restarting every archive, poster and gateway is enough, even in turn,
-and that a surviving gateway's old report can still start a restored venue. Both are known issues.
+and that a surviving gateway's old report can still start a restored venue. Both are [now fixed](../receipts-for-the-log.md).
