@@ -144,8 +144,12 @@ fn turning_start_unchecked_off_again_leaves_the_gateways_file_as_it_was() {
     let list = dir.path().join("machines.txt");
     std::fs::write(&list, "127.0.0.1 gateway sequencer resolver executor archive poster ledger").unwrap();
     let file_after = |setting: Option<&str>| {
-        let options =
-            Options { settings: setting.map(String::from).into_iter().collect(), ..Options::default() };
+        let store = Some(Location::Folder(dir.path().join("store")));
+        let options = Options {
+            store,
+            settings: setting.map(String::from).into_iter().collect(),
+            ..Options::default()
+        };
         let plan = crate::init(&list, dir.path(), &options).unwrap();
         std::fs::read_to_string(plan.config_path("gateway-0".parse().unwrap())).unwrap()
     };
