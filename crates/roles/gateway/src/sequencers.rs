@@ -218,6 +218,12 @@ impl Sequencers {
             && self.reachable_leader(now, FAILOVER_MAX).is_none()
     }
 
+    /// Whether every sequencer's log ends before what was made from it.
+    pub fn is_log_short(&self, now: Time) -> bool {
+        let outage = |link: &Link| Some(link.status(now, FAILOVER_MAX)?.outage.as_ref()?.kind);
+        self.links.iter().all(|link| matches!(outage(link), Some(OutageKind::Shorter { .. })))
+    }
+
     /// Why there is no way to a leader, in words for a broker or an operator.
     pub fn explain_outage(&self, now: Time) -> String {
         let answers =

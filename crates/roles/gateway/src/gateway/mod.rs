@@ -322,7 +322,8 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
                 self.cluster.fork_guard.on_progress(from, progress.executed, now);
-                if self.cluster.log_ends_by(progress.index, now) {
+                if self.cluster.log_ends_by(progress.index, now) || self.cluster.sequencers.is_log_short(now)
+                {
                     self.cluster.fork_guard.on_end_of_log(progress.executed);
                 }
                 progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
