@@ -11,3 +11,5 @@
 **Test.** `after_a_take_over_the_old_venue_shows_only_its_status_and_queries_with_min_seq`.
 
 **Cost.** History cannot be read while the store and the base ledger are both away, or at a gateway that reaches neither a sequencer nor an archive with a store.
+
+Our first version asked for the lease even before a final refusal, which shows nothing. A test of unknown keys caught that.

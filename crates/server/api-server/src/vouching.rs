@@ -38,6 +38,10 @@ pub async fn vouched<T, Answer: Future<Output = Result<T, Failure>>>(
         let latest = caller.service.latest().await?;
         answer = FLOOR.scope(latest, handler()).await;
     }
+    // A final refusal follows from the key and the request alone, so it is true in any generation.
+    if answer.as_ref().is_err_and(|failure| failure.is_final) {
+        return answer;
+    }
     ensure_current(caller).await?;
     answer
 }
