@@ -1,5 +1,8 @@
 //! `keelhaul replay`, as a user runs it.
 
+#[path = "common/programs.rs"]
+mod programs;
+
 use std::{
     fs::read_to_string,
     path::Path,
@@ -47,4 +50,14 @@ fn it_overwrites_neither_its_input_nor_one_output_with_another() {
         assert!(!command.output().unwrap().status.success(), "{outputs}");
     }
     assert_eq!(read_to_string(directory.path().join("file")).unwrap(), lines);
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn it_runs_on_the_processor_that_qemu_gives_by_default() {
+    let Some(qemu) = programs::find_or_skip(&["qemu-x86_64"], "a plain processor") else { return };
+    let mut command = Command::new(qemu);
+    command.args(["-cpu", "qemu64", env!("CARGO_BIN_EXE_keelhaul"), "replay"]);
+    let output = command.arg(format!("{VECTORS}/basic.jsonl")).output().unwrap();
+    assert_eq!(output.stdout, replay("basic", tempfile::tempdir().unwrap().path()).stdout, "{output:?}");
 }

@@ -135,18 +135,9 @@ fn numbers(present: u64, node: u32, from: u32) -> impl ExactSizeIterator<Item = 
     })
 }
 
-/// Every x86-64 server since 2008 has the instruction, but the compiler does not assume so, and takes a dozen in its place.
 #[inline]
 fn count_ones(bits: u64) -> usize {
-    cfg_select! {
-        target_arch = "x86_64" => {
-            let count;
-            // SAFETY: it touches only registers.
-            unsafe { std::arch::asm!("popcnt {0}, {0}", inout(reg) bits => count, options(pure, nomem, nostack)) };
-            count
-        }
-        _ => { bits.count_ones() as usize }
-    }
+    bits.count_ones() as usize
 }
 
 type Table<T> = [Sparse<Sparse<T>>; FANOUT];
