@@ -78,9 +78,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "The list has no `clerk`, so at feature level 2 nothing will settle, or be paid or filled, unasked."
         );
     }
-    if plan.may_need_activation() {
-        say!("0.4 began this venue, so no sequencer or ledger joins or leaves before `keelhaul activate 2`.");
-    }
     if let Some(shards) = plan.better_shards().filter(|_| !has_chosen_shards) {
         say!(
             "Each shard has four copies or more. With `--shards {shards}`, which takes a stop of all nodes, each executor holds and hashes less."

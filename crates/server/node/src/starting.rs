@@ -131,6 +131,11 @@ pub(crate) fn have_started(plan: &Plan) -> Result<(), Refusal> {
         .try_for_each(|role| operator::has_started(&survey(plan, role)))
 }
 
+/// Whether a sequencer answers that its log has the formats of 0.5. Only such a log keeps a roster.
+pub(crate) fn have_switched(plan: &Plan) -> bool {
+    survey(plan, Role::Sequencer).values().flatten().any(|survey| survey.awaited.is_some())
+}
+
 /// Those of the leaving replicas that their logs are known to have let go.
 pub(crate) fn have_left(plan: &Plan) -> Vec<NodeId> {
     let of_one_log = |leavers: &[NodeId]| {

@@ -71,11 +71,11 @@ impl LocalCluster {
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
         let has_note = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
         let has_switched = plan.endpoints().into_keys().any(has_note);
+        let keeps_0_4 = plan.suits_0_4() && !has_switched;
         options.apply(&mut plan, &mut ports, has_switched)?;
-        ensure!(
-            !plan.may_need_activation() || has_switched,
-            "0.4 began this venue, so the number of its sequencers or ledgers can change only after `keelhaul activate 2`"
-        );
+        if keeps_0_4 {
+            plan.ensure_suits_0_4()?;
+        }
         if plan.is_new() {
             plan.found_store()?;
         }

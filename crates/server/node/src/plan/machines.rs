@@ -51,6 +51,14 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
+    let keeps_0_4 = plan.suits_0_4() && !starting::have_switched(&plan);
+    if plan.auto_hosts.is_empty() {
+        // A plan from 0.5.0 does not name them. It is the first replicas that `auto` places, and later ones are named.
+        let is_first =
+            |id: &NodeId| LOG_ROLES.contains(&id.role) && usize::from(id.index) < placement::VOTING_SITES;
+        plan.auto_hosts =
+            plan.endpoints().into_iter().filter(|(id, _)| is_first(id)).map(|(_, at)| at.host).collect();
+    }
     let placed = plan
         .endpoints()
         .into_iter()
@@ -75,7 +83,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     plan.clerks = options
         .clerks
         .or(plan.clerks)
-        .or((!list.free_hosts.is_empty()).then_some(placement::TRADING_SITES as u16));
+        .or((!list.free_hosts.is_empty() && !keeps_0_4).then_some(placement::TRADING_SITES as u16));
     let (listed, wanted) = (list.hosts_of(Role::Clerk).len(), plan.clerks.unwrap_or(0).into());
     ensure!(
         listed == 0 || listed == wanted || options.clerks.is_none(),
@@ -103,6 +111,9 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     endpoints.extend(plan.endpoints().into_iter().filter(|(id, _)| leaving.contains(id)));
     plan.place(endpoints, leaving)?;
     plan.tune(options)?;
+    if keeps_0_4 {
+        plan.ensure_suits_0_4().context("no sequencer in reach says that the venue is activated")?;
+    }
     // A venue that has lost a site is better off with its nodes in the two that are left than without them.
     if plan.is_new() {
         plan.check_sites()?;

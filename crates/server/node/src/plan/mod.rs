@@ -43,8 +43,12 @@ use secrets::Secrets;
 pub(crate) use sites::VOTING_ROLES;
 pub use store::StoreChange;
 
-/// The format of a plan whose venue this release began or recovered. One that 0.4 began keeps the one before.
+/// The format of a plan whose venue this release began or recovered.
 const FORMAT: u32 = 5;
+/// That of a plan whose venue 0.4 began.
+const FORMAT_OF_0_4: u32 = 4;
+/// The same once it has founders, which 0.4 would drop. That release refuses this number.
+const FORMAT_OF_0_4_RESIZED: u32 = 6;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 pub(crate) const NEW_MARK: &str = "awaits-bootstrap";
 /// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.
@@ -172,7 +176,7 @@ impl Plan {
     fn parse(text: &[u8]) -> anyhow::Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(text)?;
         ensure!(
-            json["format"] == FORMAT || json["format"] == FORMAT - 1,
+            [FORMAT, FORMAT_OF_0_4, FORMAT_OF_0_4_RESIZED].iter().any(|&known| json["format"] == known),
             "it was written by a release of Keelhaul whose format {} cannot read; run that release, or use a new folder",
             env!("CARGO_PKG_VERSION")
         );
@@ -297,9 +301,20 @@ impl Plan {
         &self.leaving
     }
 
-    /// Whether its replicas have changed, though 0.4 began the venue and its logs may keep no roster yet.
-    pub fn may_need_activation(&self) -> bool {
-        self.formats().is_old() && !self.founders.is_empty()
+    /// Whether 0.4 began the venue, and can read the files of this plan.
+    pub(crate) fn suits_0_4(&self) -> bool {
+        let has_later_roles = self.members.keys().any(|id| matches!(id.role, Role::Clerk | Role::Mirror));
+        self.formats().is_old() && self.founders.is_empty() && !has_later_roles
+    }
+
+    /// For a venue in which 0.4 may still run, or be put back.
+    pub(crate) fn ensure_suits_0_4(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.suits_0_4(),
+            "0.4 began this venue, so it can get clerks, mirrors, or another number of sequencers or ledgers, only after \
+             `keelhaul activate 2`"
+        );
+        Ok(())
     }
 
     fn has_begun(&self) -> bool {
@@ -328,7 +343,10 @@ impl Plan {
     }
 
     fn save_as(&self, name: &str) -> anyhow::Result<()> {
-        write_private(&self.dir.join(name), &serde_json::to_string_pretty(self)?)?;
+        let is_resized = self.formats().is_old() && !self.founders.is_empty();
+        let plan =
+            Self { format: if is_resized { FORMAT_OF_0_4_RESIZED } else { self.format }, ..self.clone() };
+        write_private(&self.dir.join(name), &serde_json::to_string_pretty(&plan)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         Ok(fs::File::open(&self.dir)?.sync_all()?)
     }

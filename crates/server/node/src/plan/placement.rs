@@ -6,7 +6,7 @@ use keelhaul_protocol::Role;
 use super::sites::{Sites, VOTING_ROLES};
 
 /// The first so many sites each get one of every voting role, so any one may be lost.
-const VOTING_SITES: usize = 3;
+pub const VOTING_SITES: usize = 3;
 /// The first so many also get all that is needed to trade.
 pub const TRADING_SITES: usize = 2;
 /// The costliest come first, so that they get machines of their own if only some can.
@@ -40,11 +40,9 @@ pub fn place(
         (own.clone().filter(|node| node.1 == role).count(), own.count())
     };
 
-    // A plan from 0.5.0 does not say which hosts `were_free`. A new one is then taken to replace such a host.
-    let has_new_host = free_hosts.iter().any(|host| placed.iter().all(|node| node.0 != *host));
-    let was_free = |host| were_free.contains(host) || were_free.is_empty() && has_new_host;
-    let lost =
-        Vec::from_iter(placed.iter().filter(|node| was_free(&node.0) && !nodes.contains(node)).cloned());
+    let lost = Vec::from_iter(
+        placed.iter().filter(|node| were_free.contains(&node.0) && !nodes.contains(node)).cloned(),
+    );
     // Those of an `auto` machine that is taken off the list go to the others. Named ones do only if too few would be left.
     for role in VOTING_ROLES {
         let before = if placed.is_empty() { VOTING_SITES } else { count(&placed, role, None) };
@@ -90,7 +88,7 @@ fn added_replicas_that_are_taken_off_the_list_are_not_replaced_but_that_of_an_au
         ("east-1 west-1 far-1", &were_free[..0], &before[..0], 3),
         ("east-1 west-1 far-1 far-2", &were_free, &before[..0], 3),
         ("east-1 west-1 far-2", &were_free, &before[3..], 5),
-        ("east-2 west-1 far-1", &were_free[..0], &before[3..], 5),
+        ("east-2 west-1 far-1", &were_free, &before[3..], 5),
         ("west-1 far-1", &were_free, &before[3..], 5),
     ] {
         let (mut nodes, mut sites) = (named.to_vec(), Sites::default());

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use keelhaul_protocol::{NodeId, Role, Topology};
+use keelhaul_protocol::{NodeId, Role, Topology, mirror::signatures_needed};
 
 use crate::config::SiteMembers;
 
 /// Roles that decide by majority.
 pub const VOTING_ROLES: [Role; 3] = [Role::Sequencer, Role::Archive, Role::Ledger];
 /// Roles of which one node is enough. A referee is not among them, as challenges can wait for its return.
-const REDUNDANT_ROLES: [Role; 3] = [Role::Gateway, Role::Resolver, Role::Poster];
+const REDUNDANT_ROLES: [Role; 4] = [Role::Gateway, Role::Resolver, Role::Poster, Role::Clerk];
 
 /// Which site each host is in.
 #[derive(Default)]
@@ -90,7 +90,13 @@ fn check_survives_loss(topology: &Topology, lost: &SiteMembers) -> anyhow::Resul
             total - left
         );
     }
-    for role in REDUNDANT_ROLES {
+    let (total, left) = (topology.of(Role::Mirror).count(), survivors(Role::Mirror).count());
+    ensure!(
+        topology.publish.is_always() || left >= signatures_needed(total),
+        "it has {} of the {total} mirrors, and the rest can sign no certificate; have three or more, each in its own site",
+        total - left
+    );
+    for role in REDUNDANT_ROLES.into_iter().filter(|&role| topology.of(role).next().is_some()) {
         ensure!(survivors(role).next().is_some(), "it has every {role}; add one in another site");
     }
     let shards = topology.shards;

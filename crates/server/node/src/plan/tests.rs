@@ -752,3 +752,61 @@ fn a_store_that_is_not_mounted_does_not_show_that_the_venue_never_began() {
     let refusal = try_init(&dir, &with_sequencers(5, ""), &[]).map(drop).unwrap_err();
     assert!(refusal.contains("whether the venue has begun"), "{refusal}");
 }
+
+const AUTO_SITES: &str = "127.0.9.1 site=east auto\n127.0.9.2 site=west auto\n127.0.9.[3-4] site=far auto\n";
+
+#[test]
+fn a_plan_whose_certificates_or_clerks_would_end_with_one_site_is_refused() {
+    for (mirrors, clerks, explanation) in [(4, 2, "2 of the 4 mirrors"), (3, 1, "every clerk"), (3, 2, "")] {
+        let dir = TempDir::new().unwrap();
+        let list = dir.path().join("machines.txt");
+        fs::write(&list, AUTO_SITES).unwrap();
+        let options = Options {
+            store: Some(keelhaul_store::Location::Folder(dir.path().join("store"))),
+            publish: Some(Publish::Never),
+            mirrors: Some(mirrors),
+            clerks: Some(clerks),
+            ..Options::default()
+        };
+        let error = init(&list, dir.path(), &options).err().map(|it| format!("{it:#}")).unwrap_or_default();
+        assert!(error.contains(explanation) && error.is_empty() == explanation.is_empty(), "{error}");
+    }
+}
+
+#[test]
+fn a_plan_that_does_not_name_its_auto_machines_keeps_the_replicas_of_one_that_goes() {
+    let (dir, five) = (TempDir::new().unwrap(), format!("{AUTO_SITES}127.0.9.[5-6] site=north sequencer"));
+    try_init(&dir, AUTO_SITES, &[]).unwrap();
+    Plan { auto_hosts: Vec::new(), ..try_init(&dir, &five, &[]).unwrap() }.save().unwrap();
+    let plan = try_init(&dir, &five.replace("[3-4]", "4"), &[]).unwrap();
+    assert_eq!(plan.nodes(Role::Sequencer).count(), 5);
+}
+
+fn begin_with_0_4(dir: &TempDir) -> Plan {
+    let plan = Plan { format: 4, ..try_init(dir, &with_sequencers(3, ""), &[]).unwrap() };
+    plan.write().unwrap();
+    plan.mark_begun().unwrap();
+    plan
+}
+
+#[test]
+fn nothing_that_0_4_cannot_read_is_written_until_its_venue_is_known_to_be_activated() {
+    let dir = TempDir::new().unwrap();
+    let before = read(&begin_with_0_4(&dir), "gateway-0");
+    for list in [with_sequencers(3, "clerk"), with_sequencers(3, "mirror*2"), with_sequencers(2, "")] {
+        let refusal = try_init(&dir, &list, &[]).map(drop).unwrap_err();
+        assert!(refusal.contains("keelhaul activate 2"), "{refusal}");
+    }
+    assert!(read(&try_init(&dir, &with_sequencers(3, ""), &[]).unwrap(), "gateway-0") == before);
+    try_init(&dir, &with_sequencers(3, "executor\n127.0.9.2 auto"), &[]).unwrap();
+}
+
+#[test]
+fn a_plan_whose_founders_0_4_would_drop_has_a_format_that_it_refuses() {
+    let dir = TempDir::new().unwrap();
+    let plan = begin_with_0_4(&dir);
+    assert_eq!(Plan::open(dir.path()).unwrap().format, 4);
+    Plan { founders: plan.nodes(Role::Sequencer).collect(), ..plan }.save().unwrap();
+    let plan = Plan::open(dir.path()).unwrap();
+    assert!(plan.format != 4 && plan.formats().is_old());
+}
