@@ -31,6 +31,8 @@ use crate::{
 const HANDOVER_DELAY_MIN: Duration = Duration::from_secs(5);
 /// The delay doubles with each handover, so that a site that cannot keep the lead is seldom given it.
 const HANDOVER_DELAY_MAX: Duration = Duration::from_secs(300);
+/// A site that has kept the lead for this long is trusted with it again as at first.
+const LEAD_PROOF_TIME: Duration = HANDOVER_DELAY_MIN.saturating_mul(2);
 /// Replicas that start together are cleared to join at different moments. Those of the preferred site may be this late.
 const HEAD_START: Duration = Duration::from_millis(200);
 
@@ -78,6 +80,7 @@ pub struct Election {
     /// The term in which each peer last voted for this replica, and where its log ended then.
     voters: BTreeMap<Peer, (u64, Position)>,
     handover_delay: Backoff,
+    handed_over_at: Duration,
     /// The furthest that a leader has said the log is committed.
     pub leader_committed: u64,
     /// Shows an operator how much room the election timeout leaves.
@@ -101,6 +104,7 @@ impl Election {
             followers: BTreeMap::new(),
             voters: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
+            handed_over_at: Duration::ZERO,
             leader_committed: 0,
             leader_silences: Histogram::default(),
         }
@@ -335,6 +339,9 @@ impl Election {
             self.followers = member.peers().iter().map(|peer| (peer, fresh)).collect();
             (self.last_leader, self.outdone) = (member.raft.id, raft::INVALID_ID);
             self.ranking.outranked_since = None;
+            if member.now() >= self.handed_over_at + LEAD_PROOF_TIME {
+                self.handover_delay.reset();
+            }
             for (&voter, &(term, last)) in &self.voters {
                 if term == member.raft.term {
                     member.replicate_after(voter, last);
@@ -389,6 +396,7 @@ impl Election {
         tracing::warn!(term = member.raft.term, ?cause, "resigning as leader");
         if matches!(cause, Resignation::PreferredSiteIsReady) {
             self.handover_delay.fail();
+            self.handed_over_at = member.now();
         }
         self.ranking.on_resignation(member);
         member.broadcast(&PeerMessage::Resign(member.raft.term), io);

@@ -9,6 +9,7 @@
 
 mod fingerprint;
 mod outvoted;
+mod pace;
 pub mod server;
 mod target;
 
@@ -17,7 +18,7 @@ use std::{collections::BTreeMap, time::Duration};
 use keelhaul_protocol::{Fatal, Io};
 
 pub use self::fingerprint::Fingerprint;
-use self::{outvoted::Outvoted, target::Target};
+use self::{outvoted::Outvoted, pace::Pace, target::Target};
 use crate::{
     lives::Lives,
     log::Position,
@@ -48,6 +49,7 @@ pub struct Recovery {
     leader: Peer,
     request_at: Duration,
     fetch_at: Duration,
+    pace: Pace,
 }
 
 impl Recovery {
@@ -130,7 +132,7 @@ impl Recovery {
         {
             self.source = source;
             self.has_source_answered = false;
-            self.fetch_at = now + member.timers.timeout();
+            self.fetch_at = self.pace.on_asked(source, member);
             member.send(source, &PeerMessage::FetchRange(self.copied.max(member.committed())), io);
         }
         if now >= self.request_at {
@@ -152,6 +154,7 @@ impl Recovery {
         lives: &Lives,
         io: &mut dyn Io,
     ) -> Result<(), Fatal> {
+        self.pace.on_other_word(from, member);
         // The verdict stands even when the entry that showed it has been pruned.
         if self.strangers.get(&from).is_some_and(|&(incarnation, _)| incarnation == state.incarnation) {
             return Ok(());
@@ -186,6 +189,7 @@ impl Recovery {
     /// Takes entries from a log that is more up to date, just as from the leader that made its last.
     pub fn on_log_range(&mut self, member: &mut Member, from: Peer, range: LogRange, lives: &Lives) {
         let LogRange { incarnation, pruned, previous, entries, last, committed, roster } = range;
+        self.pace.on_range(from, previous.index + (entries.len() as u64) < last.index, member);
         let was_compared = self.peers.get(&from).is_some_and(|state| state.incarnation == incarnation);
         let log = &member.raft.raft_log;
         let own_last = Position { term: log.last_term(), index: log.last_index() };
@@ -221,7 +225,8 @@ impl Recovery {
         let target = self.target.position()?;
         let is_kept = self.has_source_answered && self.source != self.leader;
         let lowest = self.source + Peer::from(!is_kept);
-        let mut sources = self.peers.iter().filter(|(_, state)| state.last >= target).map(|(&peer, _)| peer);
+        let sources = self.peers.iter().filter(|(_, state)| state.last >= target).map(|(&peer, _)| peer);
+        let mut sources = sources.filter(|&peer| self.pace.may_ask(peer));
         sources.clone().find(|&peer| peer >= lowest).or_else(|| sources.next())
     }
 }

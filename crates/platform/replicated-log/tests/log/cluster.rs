@@ -78,6 +78,13 @@ impl Cluster {
         (before..size).for_each(|index| self.start(index));
     }
 
+    /// Gives each replica a site of its own. The first is preferred.
+    pub fn spread_over_sites(&mut self) {
+        self.topology.sites =
+            self.all().map(|index| (node(index), keelhaul_protocol::Site(index as u16))).collect();
+        self.world.reconfigure(&self.topology);
+    }
+
     pub fn listed(&self) -> std::ops::Range<usize> {
         0..self.topology.nodes.len()
     }

@@ -10,6 +10,7 @@ mod host;
 mod lost_ends;
 mod operator;
 mod restarts;
+mod returns;
 mod roster_storms;
 mod rosters;
 mod stalling_disk;
