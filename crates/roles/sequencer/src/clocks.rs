@@ -6,7 +6,7 @@
 //! steer the reckonings, by a tenth of the time that passes, and not at all in a short or an implausible jump.
 //!
 //! A sequencer that starts takes its reckoning from a peer. If none has kept one, a stop and a jump of the clocks look
-//! alike here. So the leader sets it by the clocks only if the store's clock has run on by as much since the last time
+//! alike here. So it is set by the clocks only if the store's clock has run on by as much since the last time
 //! that was saved. An operator can set it by the clocks at any time.
 
 use std::{cmp::Reverse, collections::BTreeMap, io, time::Duration};
@@ -234,11 +234,11 @@ impl Clocks {
         if let Some(clocks) = self.clocks().filter(|clocks| clocks.agrees_with(clocks.earliest)) {
             self.set(clocks.nearest_to(self.shown), "an operator has confirmed the clocks");
         }
-        self.advance(false, io);
+        self.advance(false, false, io);
     }
 
-    /// Only a leader sets a reckoning that nobody has kept, since most of the disks are then whole.
-    pub fn advance(&mut self, is_leader: bool, io: &mut dyn Io) {
+    /// A reckoning that nobody has kept is set only once the log has a leader, since most of the disks are then whole.
+    pub fn advance(&mut self, is_leader: bool, has_leader: bool, io: &mut dyn Io) {
         let passed = self.run_on(io);
         self.ask_again_after_step();
         let clocks = self.clocks();
@@ -251,7 +251,7 @@ impl Clocks {
         self.leads_since = (is_leader && !self.is_kept).then(|| self.leads_since.unwrap_or(self.now));
         self.doubt = match clocks {
             _ if self.is_kept => None,
-            Some(clocks) => self.start(clocks).err(),
+            Some(clocks) => self.start(clocks, has_leader).err(),
             None => Some(ClockDoubt::Unheard),
         };
         self.stamp = clocks.and_then(|clocks| self.steer(clocks, passed));
@@ -351,20 +351,26 @@ impl Clocks {
     }
 
     /// Judges how long all the sequencers seem to have been stopped, and if it may, goes on from what the clocks show.
-    fn start(&mut self, clocks: Span) -> Result<(), ClockDoubt> {
+    fn start(&mut self, clocks: Span, has_leader: bool) -> Result<(), ClockDoubt> {
         let shown = clocks.nearest_to(self.shown);
         if !clocks.agrees_with(shown) {
             return Err(ClockDoubt::Split);
         }
         let stop = self.stop_until(shown)?;
-        let store_wait = match (stop, self.store_time()) {
+        let has_led_for = |wait| self.leads_since.is_some_and(|since| self.now >= since + wait);
+        let may_start = match (stop, self.store_time()) {
             // A new venue believes its clocks.
-            (None, _) => Duration::ZERO,
-            (_, Some(store_time)) if self.is_borne_out_by(store_time, shown) => Duration::ZERO,
-            (Some(stop), None) if !stop.is_ahead() || stop.size() <= SHORT_STOP_MAX => STORE_TIMEOUT,
+            (None, _) => has_led_for(Duration::ZERO),
+            // The leader's own disk may have forgotten how far off the store's clock is.
+            (_, Some(store_time)) if self.is_borne_out_by(store_time, shown) => has_leader,
+            (Some(stop), None) if !stop.is_ahead() || stop.size() <= SHORT_STOP_MAX => {
+                has_led_for(STORE_TIMEOUT)
+            }
             (Some(stop), _) => return Err(ClockDoubt::Unconfirmed(stop)),
         };
-        self.leads_since.filter(|&since| self.now >= since + store_wait).ok_or(ClockDoubt::Unheard)?;
+        if !may_start {
+            return Err(ClockDoubt::Unheard);
+        }
         // Clocks that are behind the saved time only steer, as they would have without the stop.
         let behind = stop.filter(|stop| !stop.is_ahead()).unwrap_or_default();
         self.set(

@@ -303,7 +303,7 @@ impl Node for Sequencer {
         let grace = if self.leadership.is_some() { self.clocks.stamp_wait_max() } else { Duration::ZERO };
         self.inbox.expire(io.now(), grace);
         self.clocks.follow_roster(self.replica.other_voters());
-        self.clocks.advance(self.leadership.is_some(), io);
+        self.clocks.advance(self.leadership.is_some(), self.replica.leader().is_some(), io);
         if let Some(leadership) = &mut self.leadership {
             leadership.announce(self.replica.formats(), &mut self.replica);
             if let Some(stamp) = self.clocks.stamp() {

@@ -938,6 +938,20 @@ fn a_store_whose_clock_is_always_wrong_or_has_been_corrected_still_bears_out_a_w
 }
 
 #[test]
+fn a_store_whose_clock_is_always_wrong_bears_out_a_stop_whichever_disk_has_forgotten_that() {
+    for forgetful in 0..3 {
+        let mut scene = Scene::new();
+        scene.store_error_ms = Some(30_000);
+        scene.wait_seconds(12);
+        scene.kill_sequencers();
+        keelhaul_disk::Disk::remove(&mut scene.disks[forgetful], "store-skew").unwrap();
+        scene.stop_and_start(10_000, 0);
+        scene.wait_seconds(5);
+        assert!(scene.commit(0), "sequencer-{forgetful}");
+    }
+}
+
+#[test]
 fn a_jump_of_the_stores_clock_never_sets_the_time_and_an_operator_can_overrule_it() {
     let mut scene = Scene::new();
     scene.leader().unwrap();

@@ -18,7 +18,7 @@ use keelhaul_store::{Standing, Store, VenueStore, if_intact};
 const FOLDER: &str = "leases";
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 /// A reading of the store's clock counts only if it came this soon, which bounds its error.
-const CLOCK_DELAY_MAX: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(3);
+const CLOCK_DELAY_MAX: Duration = LEASE_RENEWAL_PERIOD.saturating_mul(20);
 
 enum Renewal {
     /// With the time since 1970 that the store gave the object.
@@ -36,8 +36,10 @@ pub struct StoreCheck {
     /// Until then an archive is known to renew the lease, and to pass the word on.
     relieved_until: Time,
     standing: Option<Standing>,
-    /// When the last renewal that succeeded was begun, and its time by the store's clock.
-    renewed: Option<(Time, Option<Duration>)>,
+    /// When the last renewal that succeeded was begun.
+    renewed: Option<Time>,
+    /// When that ended, and what the store's clock showed then.
+    reading: Option<(Time, Duration)>,
 }
 
 impl StoreCheck {
@@ -51,6 +53,7 @@ impl StoreCheck {
             relieved_until: Time::ZERO,
             standing: None,
             renewed: None,
+            reading: None,
         }
     }
 
@@ -65,14 +68,14 @@ impl StoreCheck {
 
     /// A moment after which the store was still this generation's. Only a write counts, since a recovery can see that.
     pub fn confirmed_at(&self) -> Option<Time> {
-        self.renewed.map(|(asked_at, _)| asked_at)
+        self.renewed
     }
 
     /// What the store's clock shows, if it has just been read.
     pub fn clock(&self, now: Time) -> Option<Timestamp> {
         let life = store_renewal_period(self.slot) + 2 * LEASE_RENEWAL_PERIOD;
-        let (asked_at, shown) = self.renewed.filter(|&(asked_at, _)| now < asked_at + life)?;
-        Some(Timestamp((shown? + (now - asked_at)).as_millis() as u64))
+        let (read_at, shown) = self.reading.filter(|&(read_at, _)| now < read_at + life)?;
+        Some(Timestamp((shown + (now - read_at)).as_millis() as u64))
     }
 
     /// Learns how much of the store's word an archive had `left` when it was asked. While that shows it to renew in time,
@@ -94,7 +97,11 @@ impl StoreCheck {
     pub fn advance(&mut self, io: &mut dyn Io) -> Time {
         match self.worker.poll() {
             Some((asked_at, Renewal::Written(shown))) => {
-                self.renewed = Some((asked_at, shown.filter(|_| io.uptime() < asked_at + CLOCK_DELAY_MAX)));
+                let (now, own) = (io.uptime(), Duration::from_millis(io.wall_clock().0));
+                let shown = shown.filter(|_| now < asked_at + CLOCK_DELAY_MAX);
+                // The store stamped it at some moment of the renewal. Only a difference beyond that span is the clocks'.
+                self.reading = shown.map(|shown| (now, own.clamp(shown, shown + (now - asked_at))));
+                self.renewed = Some(asked_at);
                 self.learn(Standing::Ours);
             }
             Some((_, Renewal::Failed(Ok(standing)))) => self.learn(standing),
@@ -163,5 +170,39 @@ impl Leases {
     /// The generations that have run.
     pub(crate) fn generations(&self) -> impl Iterator<Item = u32> {
         self.0.keys().filter_map(|key| key.split('/').nth(1)?.parse().ok())
+    }
+}
+
+#[test]
+fn a_slow_store_shows_the_time_and_still_betrays_a_jump_of_this_nodes_clock() {
+    const START: Duration = Duration::from_secs(1_000_000);
+    struct Machine(Time, Duration);
+    impl Io for Machine {
+        fn now(&self) -> Time {
+            self.0
+        }
+
+        fn wall_clock(&self) -> Timestamp {
+            Timestamp((START + self.0 + self.1).as_millis() as u64)
+        }
+
+        fn send(&mut self, _: NodeId, _: keelhaul_protocol::Message) {}
+
+        fn random(&mut self) -> u64 {
+            1
+        }
+    }
+    for (renewal_seconds, jump_seconds, error_seconds) in [(4, 0, 0), (16, 0, 0), (4, 600, 2)] {
+        let (memory, renewal) =
+            (keelhaul_store::MemoryStore::default(), Duration::from_secs(renewal_seconds));
+        let store = VenueStore::simulated(&memory);
+        memory.set_time(UNIX_EPOCH + START + renewal / 2);
+        let mut check = StoreCheck::new("archive-0".parse().unwrap(), store, Duration::from_secs(12));
+        let mut machine = Machine(Time::ZERO, Duration::from_secs(jump_seconds));
+        check.advance(&mut machine);
+        machine.0 = renewal;
+        check.advance(&mut machine);
+        let expected = START + renewal + Duration::from_secs(error_seconds);
+        assert_eq!(check.clock(renewal), Some(Timestamp(expected.as_millis() as u64)));
     }
 }
