@@ -142,3 +142,62 @@ fn no_node_dies_of_disks_that_something_else_fills_to_the_last_byte_even_if_it_i
     filler.assert_goes_on();
     cluster.wait_until_ready(&cluster.nodes()).unwrap();
 }
+
+fn fill(disk: &SmallDisk) {
+    let mut junk = fs::File::create(disk.0.join("junk")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut junk).unwrap_err();
+}
+
+#[test]
+fn sequencers_that_a_full_disk_has_silenced_are_still_said_to_lack_room() {
+    if !may_mount() {
+        return;
+    }
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start_with(&dir, 600, &[]);
+    let sequencers = of_role(&cluster, &[Role::Sequencer]);
+    let disks: Vec<_> = sequencers.iter().map(|&id| SmallDisk::under(&mut cluster, id, 100)).collect();
+    let log = dir.path().join("logs/gateway-0.log");
+    let outages = || fs::read_to_string(&log).unwrap().matches("refusing new transactions").count();
+    let (mut filler, before) = (Filler::new(&cluster), outages());
+    for disk in &disks {
+        fs::write(disk.0.join("rest"), vec![0; 3 << 20]).unwrap();
+        fill(disk);
+        fs::remove_file(disk.0.join("rest")).unwrap();
+    }
+    until("the gateway has an outage", || outages() > before);
+    until("brokers are told the cause", || filler.submit() == Err(Code::StorageFull));
+}
+
+#[test]
+fn a_mirror_with_a_full_disk_serves_a_new_auditor() {
+    if !may_mount() {
+        return;
+    }
+    let (dir, publish) = (TempDir::new().unwrap(), Some(keelhaul_protocol::mirror::Publish::Never));
+    let options =
+        keelhaul_node::Options { slot_ms: Some(300), mirrors: Some(3), publish, ..Default::default() };
+    let mut cluster = crate::start(&dir, options);
+    let mirror = NodeId { role: Role::Mirror, index: 0 };
+    let (disk, manifest) = (SmallDisk::under(&mut cluster, mirror, 4), cluster.manifest());
+    let url = &manifest.nodes.iter().find(|node| node.name == mirror.to_string()).unwrap().url;
+    let http = reqwest::blocking::Client::new();
+    let serve_new_auditor = || {
+        let post = http.post(format!("{}/v1/keys", manifest.gateways[0])).bearer_auth(&manifest.keys[&0]);
+        let post = post.header("Idempotency-Key", keelhaul_client::new_id().to_string());
+        let (post, mut made) = (post.json(&serde_json::json!({"auditor": true})), serde_json::Value::Null);
+        until("a key is made", || {
+            made = post.try_clone().unwrap().send().unwrap().json().unwrap();
+            made["key"].is_string()
+        });
+        until("the mirror serves the auditor", || {
+            let answer =
+                http.get(format!("{url}/v1/bodies/1")).bearer_auth(made["key"].as_str().unwrap()).send();
+            answer.is_ok_and(|answer| answer.status().is_success())
+        });
+    };
+    Filler::new(&cluster).assert_goes_on();
+    serve_new_auditor();
+    fill(&disk);
+    serve_new_auditor();
+}

@@ -154,3 +154,19 @@ fn a_private_venue_serves_bodies_only_to_auditors_and_is_rebuilt_from_a_mirror_t
     let report: Value = serde_json::from_slice(&rehearsal.stdout).unwrap();
     assert_eq!(report["kept_through"].to_string().trim_matches('"'), venue.submitted.to_string());
 }
+
+#[test]
+fn the_public_gets_a_body_that_is_larger_than_its_budget_at_the_port() {
+    let venue = Venue::with_mirrors(Publish::Overflow, &[]);
+    let entry = venue.entry_of(mirror(0));
+    let mut body = vec![0; 70 << 20];
+    blake3::Hasher::new().finalize_xof().fill(&mut body);
+    let (hash, mut file) = (blake3::hash(&body), Vec::new());
+    let contents = (b"annex".to_vec(), zstd::bulk::compress(&body, 1).unwrap());
+    keelhaul_disk::record::append(&mut file, &postcard::to_stdvec(&contents).unwrap());
+    fs::write(entry.data_dir.join(format!("disk/body-000000000009-{hash}")), &file).unwrap();
+    for (path, expected) in [("bodies", body), ("body-files", file)] {
+        let request = reqwest::blocking::Client::new().get(format!("{}/v1/{path}/9?hash={hash}", entry.url));
+        assert!(lasting_answer(request).bytes().unwrap() == expected, "{path}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_disk::{Disk, record};
+use keelhaul_disk::{Disk, Worker, record};
 use keelhaul_protocol::{
     Io,
     api::{Code, Failure},
@@ -23,28 +23,38 @@ pub(crate) struct AuditorKeys {
     list: Auditors,
     /// Whether an archive has sent that list since the process started.
     is_fresh: bool,
+    /// Whether its keys have changed since the saver last began.
+    has_changed: bool,
+    /// A full disk makes it wait, and the mirror goes on serving.
+    saver: Worker<io::Result<()>>,
 }
 
 impl AuditorKeys {
     pub fn open(disk: &mut dyn Disk, generation: GenerationName, epoch: Epoch) -> io::Result<Self> {
         let saved = parse::<(GenerationName, Auditors)>(&read_file(disk, FILE)?);
         let list = saved.filter(|(name, _)| *name == generation).map(|(_, list)| list).unwrap_or_default();
-        Ok(Self { generation, epoch, list, is_fresh: false })
+        let saver = Worker::new("auditors", disk.is_simulated());
+        Ok(Self { generation, epoch, list, is_fresh: false, has_changed: false, saver })
     }
 
     pub fn version(&self) -> Option<u64> {
         self.is_fresh.then_some(self.list.keys_version)
     }
 
-    pub fn update(&mut self, disk: &mut dyn Disk, list: Auditors) -> io::Result<()> {
-        if list.keys_version < self.list.keys_version {
-            return Ok(());
+    pub fn update(&mut self, list: Auditors) {
+        if list.keys_version >= self.list.keys_version {
+            self.has_changed |= list.keys != self.list.keys;
+            (self.list, self.is_fresh) = (list, true);
         }
-        if list.keys != self.list.keys {
-            let contents = postcard::to_stdvec(&(self.generation, &list));
-            record::replace(disk, FILE, &contents.expect("encoding into memory cannot fail"))?;
+    }
+
+    pub fn save(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        self.saver.poll().transpose()?;
+        if !self.saver.is_busy() && std::mem::take(&mut self.has_changed) {
+            let contents = postcard::to_stdvec(&(self.generation, &self.list));
+            let (mut disk, contents) = (disk.share(), contents.expect("encoding into memory cannot fail"));
+            self.saver.start(move || record::replace(&mut *disk, FILE, &contents));
         }
-        (self.list, self.is_fresh) = (list, true);
         Ok(())
     }
 

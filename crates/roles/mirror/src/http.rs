@@ -4,15 +4,19 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
+    body::Body,
     extract::{
         Path, Query, State,
         rejection::{PathRejection, QueryRejection},
     },
-    http::{HeaderMap, StatusCode, header::AUTHORIZATION},
+    http::{
+        HeaderMap, StatusCode,
+        header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE},
+    },
     response::{IntoResponse, Response},
     routing::get,
 };
-use bytes::Bytes;
+use futures_util::stream;
 use hex::FromHex;
 use keelhaul_http_server::{Connection, Owner};
 use keelhaul_ledger_format::PublicKey;
@@ -31,7 +35,10 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{BodyFile, Mirror, read_body_file};
+use crate::{
+    Mirror,
+    pieces::{Form, Pieces},
+};
 
 /// Gives a [`Holding`].
 pub const HOLDING_PATH: &str = "/v1/mirror";
@@ -82,8 +89,8 @@ pub fn router(
     };
     Router::new()
         .route(HOLDING_PATH, get(holding))
-        .route("/v1/bodies/{batch}", serve(|_, body| body))
-        .route(&format!("{FILES_PATH}/{{batch}}"), serve(|bytes, _| bytes.into()))
+        .route("/v1/bodies/{batch}", serve(Form::Body))
+        .route(&format!("{FILES_PATH}/{{batch}}"), serve(Form::File))
         .with_state(Arc::new(Server { mirror, is_public, operator_hashes, reads }))
 }
 
@@ -92,9 +99,6 @@ async fn holding(server: State<Arc<Server>>) -> Result<Json<Holding>, Refusal> {
         server.mirror.call(|mirror, _| Holding { key: mirror.public_key(), held: mirror.storage.held() });
     holding.await.map(Json).map_err(|error| Refusal(unavailable(error)))
 }
-
-/// Makes an answer of a file's bytes and of the body that they hold.
-type Form = fn(Vec<u8>, Bytes) -> Bytes;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -111,7 +115,7 @@ impl Server {
         batch: Result<Path<u64>, PathRejection>,
         query: Result<Query<Wanted>, QueryRejection>,
         form: Form,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<Response, Failure> {
         match self.admit(headers).await {
             // Strangers share a small budget at the port, and must not be able to crowd auditors out.
             Ok(()) => _ = connection.identify(Owner::Broker(0)),
@@ -124,9 +128,22 @@ impl Server {
         let hash =
             hash.transpose().map_err(|_| Code::Malformed.because("`hash` must be 64 hexadecimal digits"))?;
         let found = self.read(batch, hash, form).await.map_err(unavailable)?;
-        found.ok_or_else(|| {
+        let pieces = found.ok_or_else(|| {
             Code::NotFound.because(format_args!("this mirror lacks that body of batch {}", batch.0))
-        })
+        })?;
+        let length = [(CONTENT_LENGTH, pieces.bytes_left)];
+        let pieces = stream::try_unfold((pieces, self.reads.clone()), async |(mut pieces, reads)| {
+            if pieces.bytes_left == 0 {
+                return io::Result::Ok(None);
+            }
+            let permit = reads.clone().acquire_owned().await;
+            spawn_blocking(move || {
+                let _permit = permit;
+                Ok(Some((pieces.read_piece()?, (pieces, reads))))
+            })
+            .await?
+        });
+        Ok((length, [(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(pieces)).into_response())
     }
 
     async fn admit(&self, headers: &HeaderMap) -> Result<(), Failure> {
@@ -139,18 +156,17 @@ impl Server {
         self.mirror.call(move |mirror, io| mirror.auditors.admit(key, io)).await.map_err(unavailable)?
     }
 
-    async fn read(&self, batch: BatchNumber, hash: Option<Hash>, form: Form) -> io::Result<Option<Bytes>> {
+    async fn read(&self, batch: BatchNumber, hash: Option<Hash>, form: Form) -> io::Result<Option<Pieces>> {
         let permit = self.reads.clone().acquire_owned().await;
         let found =
             self.mirror.call(move |mirror, _| (mirror.storage.header(batch), mirror.storage.disk.share()));
-        let (header, mut disk) = found.await.map_err(io::Error::other)?;
+        let (header, disk) = found.await.map_err(io::Error::other)?;
         let own_hash = header?.map(|header| header.transactions_hash);
         let Some(hash) = hash.or(own_hash) else { return Ok(None) };
         // The permit goes with the work, which goes on even if the request is given up.
         let answer = spawn_blocking(move || {
-            let (_permit, bytes) = (permit, read_body_file(&mut *disk, batch, &hash)?);
-            let body = BodyFile::parse(&bytes).and_then(|file| file.body_with(&hash));
-            io::Result::Ok(body.map(|body| form(bytes, body)))
+            let _permit = permit;
+            Pieces::open(disk, batch, &hash, form)
         });
         let answer = answer.await??;
         if answer.is_none() && own_hash == Some(hash) {

@@ -18,6 +18,7 @@ mod fetcher;
 pub mod http;
 mod node;
 mod pages;
+mod pieces;
 mod scrubber;
 mod storage;
 

@@ -227,9 +227,7 @@ impl Node for Mirror {
                     (from, ArchiveMessage::LookupResult { id, result: read_page(&mut *disk, &header, first) })
                 });
             }
-            Message::Mirror(MirrorMessage::Auditors(list)) => {
-                self.auditors.update(&mut *self.storage.disk, list)?
-            }
+            Message::Mirror(MirrorMessage::Auditors(list)) => self.auditors.update(list),
             _ => {}
         }
         Ok(())
@@ -242,6 +240,7 @@ impl Node for Mirror {
         if let Some((referee, answer)) = self.reader.poll() {
             io.send(referee, answer.into());
         }
+        self.auditors.save(&*self.storage.disk)?;
         match self.scrubber.advance(&mut self.storage, io)? {
             Some(Damage::Header(batch)) => self.lose_header(batch),
             Some(Damage::Body(header)) => self.lose_body(header.number, &header.transactions_hash)?,

@@ -24,7 +24,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 pub struct BodyFile {
     /// Only the venue can read it, or tell whether it is true.
     pub annex: Bytes,
-    compressed: Bytes,
+    pub(crate) compressed: Bytes,
 }
 
 impl BodyFile {
@@ -57,7 +57,7 @@ pub(crate) struct Batch {
     pub body: Bytes,
 }
 
-fn body_name(batch: BatchNumber, transactions_hash: &Hash) -> String {
+pub(crate) fn body_name(batch: BatchNumber, transactions_hash: &Hash) -> String {
     format!("body-{:012}-{}", batch.0, hex::encode(transactions_hash))
 }
 

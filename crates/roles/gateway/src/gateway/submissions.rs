@@ -36,9 +36,11 @@ impl<Ticket> Gateway<Ticket> {
         }
         let is_submission = matches!(job.task, Task::Submit { .. });
         let outage = if job.is_urgent() { self.cluster.outage_of_log(now) } else { self.cluster.outage(now) };
+        let lack_of_room = || self.cluster.lack_of_room(Growth::of(&job.task), now);
         let refusal = match (self.cluster.progress.halted, outage) {
             (Some(_), _) if is_submission => Some(halted()),
-            (_, Some(outage)) => Some(Code::Unavailable.because(outage)),
+            // A sequencer whose disk is exhausted answers nothing, but it goes on warning of that.
+            (_, Some(outage)) => lack_of_room().or_else(|| Some(Code::Unavailable.because(outage))),
             _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
                 Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
             ),
@@ -56,7 +58,7 @@ impl<Ticket> Gateway<Ticket> {
             {
                 Some(job.unless_in_doubt(Code::Unavailable.because("the cluster did not answer in time")))
             }
-            _ => self.cluster.lack_of_room(Growth::of(&job.task), now),
+            _ => lack_of_room(),
         };
         let refusal = refusal.or_else(|| match &job.task {
             Task::FileRun(change, _) => self.admission.charge(change.stream().broker, job.task.bytes()).err(),
