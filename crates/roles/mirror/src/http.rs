@@ -42,7 +42,7 @@ use crate::{
 
 /// Gives a [`Holding`].
 pub const HOLDING_PATH: &str = "/v1/mirror";
-/// With a batch's number after it, gives the bytes of its [`BodyFile`], for a recovery.
+/// With a batch's number after it, gives the bytes of its [`BodyFile`](crate::BodyFile), for a recovery.
 pub const FILES_PATH: &str = "/v1/body-files";
 /// Each holds a thread, and a body in memory.
 const READS_MAX: usize = 4;
