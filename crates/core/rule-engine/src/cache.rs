@@ -102,24 +102,32 @@ pub(crate) fn evictions() -> u64 {
     EVICTIONS.load(std::sync::atomic::Ordering::Acquire)
 }
 
+/// Has every rule lowered and compiled afresh from its next call on, for a caller that doubts this process's memory.
+pub fn forget_rules() {
+    lock().shrink_to(0);
+}
+
 impl Cache {
     fn make_room(&mut self) {
-        if self.bytes <= BYTES_MAX {
-            return;
+        if self.bytes > BYTES_MAX {
+            self.shrink_to(BYTES_MAX / 8 * 7);
+            tracing::warn!(
+                kept = self.rules.len(),
+                "more rules are in use than fit in memory, so some run slowly"
+            );
         }
+    }
+
+    fn shrink_to(&mut self, bytes_max: usize) {
         let mut by_use =
             Vec::from_iter(self.rules.iter().map(|(&hash, it)| (it.0.used_at.load(Relaxed), hash)));
         by_use.sort_unstable_by_key(|&(used_at, _)| std::cmp::Reverse(used_at));
-        while self.bytes > BYTES_MAX / 8 * 7
+        while self.bytes > bytes_max
             && let Some((rule, bytes)) = by_use.pop().and_then(|(_, hash)| self.rules.remove(&hash))
         {
             rule.is_evicted.store(true, Relaxed);
             self.bytes -= bytes;
         }
         EVICTIONS.fetch_add(1, std::sync::atomic::Ordering::Release);
-        tracing::warn!(
-            kept = self.rules.len(),
-            "more rules are in use than fit in memory, so some run slowly"
-        );
     }
 }

@@ -29,6 +29,7 @@ mod timing;
 mod unpaid;
 mod watchdog;
 
+pub use cache::forget_rules;
 pub use compiler::{is_compiling, prepare};
 pub use isolation::{COMPILER_ENVIRONMENT, compile_in_children, serve_compilation};
 use keelhaul_rules::{Arguments, Failure, Host, InvalidRule, Returned};

@@ -305,6 +305,9 @@ impl Referee {
         }
         let [is_misread, is_misexecuted] = [reader.state.invalid, fault.filter(|_| replaced.is_none())]
             .map(|fault| fault.is_some_and(|fault| self.doubts.note(fault, reader.state.link.height)));
+        if is_misexecuted {
+            keelhaul_rule_engine::forget_rules();
+        }
         let is_due = is_misread || is_misexecuted || replaced.is_some();
         if is_due {
             // Roots vouch for a state that is past the reader's fault, and no checkpoint's reader is.

@@ -68,6 +68,35 @@ fn a_fault_that_is_the_referees_own_upholds_no_challenge() {
 }
 
 #[test]
+fn the_second_pass_runs_no_machine_code_of_the_first() {
+    let text =
+        "(module (func (export \"check\") (param i64 i64 i64 i64 i64 i64 i64) (result i64) i64.const 7319))";
+    let module = keelhaul_rules::Module::new(wat::parse_str(text).unwrap().into());
+    let mut runner = keelhaul_rule_engine::Runner::new();
+    runner.compile(&module);
+    let mut stage = Stage::new(1, Rc::new(honest()));
+    *stage.chain() = signed_chain(&forgeries().into_iter().next().unwrap().1);
+    start_referee(&mut stage);
+    assert!(challenge(&mut stage, 4).wrong.is_some());
+    runner.run(
+        1,
+        &module,
+        &keelhaul_rules::Arguments {
+            op: 1000,
+            from: 1000,
+            to: 1000,
+            asset: 1000,
+            quantity: 1000,
+            price: 1000,
+            param: 1000,
+            cost_max: 1000,
+        },
+        &mut |_| None,
+    );
+    assert!(runner.awaits_compiler());
+}
+
+#[test]
 fn every_forgery_that_is_signed_gets_its_verdict_unasked() {
     for (case, entries, defect) in forgeries() {
         let mut stage = Stage::new(1, Rc::new(honest()));
