@@ -44,9 +44,8 @@ impl HeaderQueue {
         self.first = batch.0;
     }
 
-    fn next_request(&self) -> Option<Lookup> {
-        let limit = (HEADERS_MAX - self.headers.len()) as u32;
-        (limit > 0).then_some(Lookup::Headers { from: self.next(), limit })
+    fn next_request(&self) -> Lookup {
+        Lookup::Headers { from: self.next(), limit: HEADERS_MAX as u32 }
     }
 
     fn next(&self) -> BatchNumber {
@@ -66,19 +65,30 @@ impl HeaderQueue {
 }
 
 /// The headers that are finished and not yet on the ledger.
+///
+/// An archive ends its answer between two requests, so one is taken whole or not at all.
 #[derive(Debug, Default)]
 pub(crate) struct HeaderFeed {
     archives: ReplicaClient,
     queue: HeaderQueue,
+    /// Where the queue began when an answer last did not fit. Nothing is asked until it has moved.
+    full_from: Option<u64>,
 }
 
 impl HeaderFeed {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
-        Self { archives: ReplicaClient::new(id, Role::Archive, topology), queue: HeaderQueue::default() }
+        Self { archives: ReplicaClient::new(id, Role::Archive, topology), ..Self::default() }
     }
 
     pub fn receive(&mut self, id: u64, result: &LookupResult) {
-        let news = matches!(result, LookupResult::Headers(headers) if self.queue.extend(headers));
+        let headers = if let LookupResult::Headers(headers) = result { &headers[..] } else { &[] };
+        let first = self.queue.first;
+        let fits = headers.last().is_none_or(|last| last.number.0.saturating_sub(first) < HEADERS_MAX as u64);
+        // A late answer, from before a rewrite, says nothing about the room, and an empty queue would never move.
+        if !fits && !self.queue.headers.is_empty() {
+            self.full_from = Some(first);
+        }
+        let news = fits && self.queue.extend(headers);
         self.archives.on_response_or_rotate(id, news);
     }
 
@@ -86,9 +96,9 @@ impl HeaderFeed {
     pub fn advance(&mut self, tip: &Watermarks, io: &mut dyn Io) -> Time {
         let now = io.now();
         self.queue.start_at(tip.anchored.next_batch());
-        if self.archives.is_due(now)
-            && let Some(lookup) = self.queue.next_request()
-        {
+        self.full_from.take_if(|first| *first != self.queue.first);
+        if self.archives.is_due(now) && self.full_from.is_none() {
+            let lookup = self.queue.next_request();
             self.archives.send(io, |id| ArchiveMessage::Lookup { id, lookup });
         }
         self.archives.next_wake(now)
@@ -251,7 +261,7 @@ impl BodyFeed {
 
     fn next_request(&self) -> Lookup {
         let Some((first, last)) = self.queue.headers.front().zip(self.queue.headers.back()) else {
-            return Lookup::Headers { from: self.queue.next(), limit: HEADERS_MAX as u32 };
+            return self.queue.next_request();
         };
         if self.annex_of(first).is_none() {
             return Lookup::Annexes { from: first.number, first: first.first, last: first.last };

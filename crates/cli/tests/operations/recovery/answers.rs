@@ -300,3 +300,26 @@ fn a_revocation_in_a_hole_of_the_backup_holds_though_the_venue_approves_the_keys
     let desk = Desk::resume(&venue);
     assert_eq!([7, 8, 9].map(|broker| works(&desk.connection, &keys[&broker])), [false, false, true]);
 }
+
+#[test]
+fn the_base_ledger_never_ends_within_a_request_that_sets_the_date() {
+    let venue = Venue::new();
+    let (desk, set_date) = (Desk::open(&venue), json!({"op": "set_date", "date": "2027-01-05"}));
+    let (start, mut ends) = (desk.connection.status().anchored(), std::collections::BTreeSet::new());
+    until("forty entries are anchored", || {
+        let mut request = payments(1, json!({"id": new_id()}), &[3, 4]);
+        request["txs"].as_array_mut().unwrap().insert(1, set_date.clone());
+        desk.insist(0, "transactions", Some(request));
+        ends.insert(desk.connection.status().anchored() - start);
+        ends.len() > 40
+    });
+    assert!(ends.iter().all(|end| end % 3 == 0), "{ends:?}");
+}
+
+#[test]
+fn a_request_with_more_batches_than_fit_in_an_entry_is_still_settled() {
+    let venue = Venue::new();
+    let (desk, txs) = (Desk::open(&venue), vec![json!({"op": "set_date", "date": "2027-01-05"}); 1_100]);
+    let answer = desk.insist(0, "transactions", Some(json!({"id": new_id(), "txs": txs})));
+    assert_eq!(desk.settle(&answer), 1_104);
+}

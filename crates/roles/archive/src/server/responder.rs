@@ -17,7 +17,7 @@ use crate::{
     reader,
     records::ReadError,
     root_collector::RootCollector,
-    storage::{Storage, pages::Measure},
+    storage::{Storage, batches::Batch, pages::Measure},
 };
 
 /// How much is read for requests before other work has its turn.
@@ -196,7 +196,14 @@ impl Responder<'_> {
                     batches.rooted()
                 };
                 let count = last.0.saturating_sub(from.0.saturating_sub(1)).min(limit.into());
-                let found = batches.read(files, from, count as u32)?;
+                let mut found = batches.read(files, from, count as u32)?;
+                if is_signer {
+                    // If all that fit end within a request, to wait would stop settlement for good.
+                    let whole = self.count_whole(&found)?;
+                    if whole > 0 || found.len() < limit as usize {
+                        found.truncate(whole);
+                    }
+                }
                 Some(LookupResult::Headers(found.iter().map(|batch| batch.header).collect()))
             }
             Lookup::HeaderOf(seq)
@@ -231,6 +238,19 @@ impl Responder<'_> {
             }
             Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } => None,
         })
+    }
+
+    /// How many of these batches can be anchored without cutting a request, as a `set_date` does. A recovery may have to
+    /// end the history where the base ledger does.
+    fn count_whole(&mut self, mut batches: &[Batch]) -> Result<usize, ReadError> {
+        while let Some(last) = batches.last() {
+            let end = self.storage.entry_end_by(last.header.last, self.files)?;
+            if end == last.header.last {
+                break;
+            }
+            batches = &batches[..batches.partition_point(|batch| batch.header.last <= end)];
+        }
+        Ok(batches.len())
     }
 
     /// Whoever follows the log asks for what is yet to come, and hears that there is none once it `has_waited`.

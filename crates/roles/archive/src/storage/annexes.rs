@@ -30,6 +30,18 @@ impl Storage {
         Ok(end.map(|(_, last, annex)| (last, annex)))
     }
 
+    /// The last transaction up to this one with which an entry of the log ends. What is pruned is taken to end one.
+    pub fn entry_end_by(&self, seq: Seq, files: &mut Files) -> Result<Seq, ReadError> {
+        let count = self.recent.partition_point(|it| it.change.end.seq <= seq);
+        if let Some(place) = count.checked_sub(1) {
+            return Ok(self.recent[place].change.end.seq);
+        } else if seq <= self.floor().seq {
+            return Ok(seq);
+        }
+        let holder = self.first_entry(files, |end| end.seq >= seq)?;
+        Ok(if holder.end.seq == seq { seq } else { Seq(holder.first().0 - 1) })
+    }
+
     fn first_entry(
         &self,
         files: &mut Files,
