@@ -174,7 +174,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             if records.is_empty() {
                 return Ok(false);
             }
-            records.into_iter().for_each(|record| self.keep(record));
+            records.into_iter().try_for_each(|record| self.keep(record))?;
             if self.last_seq >= header.last {
                 ensure!(self.last_seq == header.last, "an entry spans the end of batch {}", header.number.0);
                 let mut annex = Bytes::new();
@@ -337,8 +337,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         if record.command == Command::Seal {
             return self.seal_executed(Some(record.annex));
         }
-        self.keep(record);
-        Ok(())
+        self.keep(record)
     }
 
     /// Goes some way towards the next entry that any source has, and says whether there was any way to go.
@@ -366,7 +365,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let mut records = self.read_tables(last)?;
         for record in &mut records {
             self.check_results(record)?;
-            self.keep(record.clone());
+            self.keep(record.clone())?;
         }
         if records.is_empty() {
             // The tables may take over again only where they cannot cut a request from its id.
@@ -401,7 +400,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         for piece in keelhaul_clearing::Demands::pieces_that_fit(&transactions) {
             let mut record = HistoryRecord::of_transactions(self.last_seq, time, piece);
             record.execute(&mut self.serial)?;
-            self.keep(record);
+            self.keep(record)?;
         }
         Ok(())
     }
@@ -429,16 +428,19 @@ impl<'a, 'b> Replay<'a, 'b> {
         Ok(false)
     }
 
-    fn keep(&mut self, record: HistoryRecord) {
+    fn keep(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
         self.open.add(&record);
         self.last_seq.0 += record.outcomes.len() as u64;
-        if self.is_exact { self.write(record) } else { self.gaps.pending.push(record) }
+        if self.is_exact {
+            return self.write(record);
+        }
+        self.gaps.pending.push(record);
+        Ok(())
     }
 
-    fn write(&mut self, record: HistoryRecord) {
-        if let Some(output) = self.output.as_mut().filter(|_| !record.outcomes.is_empty()) {
-            output.push(record);
-        }
+    fn write(&mut self, record: HistoryRecord) -> anyhow::Result<()> {
+        let output = self.output.as_mut().filter(|_| !record.outcomes.is_empty());
+        output.map_or(Ok(()), |output| output.push(record)).context("cannot write to the store")
     }
 
     /// The open batch's annex, sealed and opened, or else that of a longer batch which began alike.
@@ -470,7 +472,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (annex, from_ledger) = (found.as_ref().map(|(_, annex)| annex), Vec::from_iter(self.kept.lost()));
         let (records, remade) =
             self.gaps.seal(&mut self.registry, annex, is_whole, [&from_ledger, &self.survey.lineage.lost]);
-        records.into_iter().for_each(|record| self.write(record));
+        records.into_iter().try_for_each(|record| self.write(record))?;
         Ok(match (found, remade) {
             (Some((sealed, annex)), _) if annex.span() == self.open_span() => sealed,
             (None, Some(_)) if !is_whole => annexes::LOST,

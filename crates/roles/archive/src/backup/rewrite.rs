@@ -9,7 +9,7 @@ use keelhaul_clearing::{Seq, Shard};
 use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_image::{Section, images_of};
 use keelhaul_protocol::{
-    Time, Timestamp,
+    Time,
     archive::{BackupEnd, Position},
     chain::{ChainHash, ChainKey},
     log::{Command, LogIndex},
@@ -47,7 +47,10 @@ pub struct NewBackup {
     start: Position,
     finished: Vec<Segment>,
     tail: Tail,
-    time: Timestamp,
+    /// The last entry, and the annex of a seal that has followed it. The next entry may go on with its last request, which
+    /// must not be stored in parts: one could be lost, and the other would pass for the whole.
+    held: Option<HistoryRecord>,
+    held_seal: Option<bytes::Bytes>,
     last_batch: Option<Batch>,
     /// Those that the history has yet to reach.
     range_ends: BTreeSet<Seq>,
@@ -75,23 +78,34 @@ impl NewBackup {
             start,
             finished: Vec::new(),
             tail: Tail::new(start),
-            time: Timestamp::default(),
+            held: None,
+            held_seal: None,
             last_batch: earlier.last().copied(),
             range_ends: range_ends.split_off(&Seq(seq.0 + 1)),
         })
     }
 
     /// Adds an entry's transactions. Its own place in a log does not count.
-    pub fn push(&mut self, mut record: HistoryRecord) {
+    pub fn push(&mut self, record: HistoryRecord) -> io::Result<()> {
+        if let Some(held) = &mut self.held
+            && let Some(annex) = self.held_seal.take_if(|_| record.continues(held))
+        {
+            held.rejoin(annex, record);
+            return Ok(());
+        }
+        self.release()?;
+        let mut end = self.tail.segment.end.position;
+        end.seq.0 += record.outcomes.len() as u64;
+        self.held = Some(HistoryRecord { end, ..record });
+        Ok(())
+    }
+
+    fn append(&mut self, mut record: HistoryRecord) {
         let before = self.tail.segment.end.position;
         let index = before.index.next();
         let link = self.key.link(before.hash, index, record.outcomes.bytes());
-        let is_seal = record.command == Command::Seal;
         record.previous = link.previous;
-        record.end = Position { index, hash: link.hash, ..before };
-        record.end.seq.0 += record.outcomes.len() as u64;
-        record.end.batch.0 += u64::from(is_seal);
-        self.time = record.time;
+        record.end = Position { index, hash: link.hash, ..record.end };
         let later = self.range_ends.split_off(&Seq(record.end.seq.0 + 1));
         self.tail.segment.range_ends.extend(std::mem::replace(&mut self.range_ends, later));
         self.tail.push(
@@ -99,7 +113,7 @@ impl NewBackup {
             &WritesRecord {
                 end: record.end,
                 previous: link.previous,
-                sealed: is_seal,
+                sealed: record.end.batch > before.batch,
                 writes: Default::default(),
             },
         );
@@ -107,10 +121,17 @@ impl NewBackup {
 
     /// Ends a batch. If that was ever sealed before, it must get the same annex, which is part of its body on the base ledger.
     pub fn seal(&mut self, batch: Batch, annex: bytes::Bytes) -> io::Result<()> {
-        self.push(HistoryRecord { annex, ..HistoryRecord::of_command(Command::Seal, self.time) });
-        assert_eq!(self.tail.segment.end.position.seq, batch.header.last, "the batch ends here");
-        batches::save(&mut self.files, &[batch])?;
-        self.last_batch = Some(batch);
+        assert_eq!(self.held.as_ref().map(|it| it.end.seq), Some(batch.header.last), "the batch ends here");
+        (self.held_seal, self.last_batch) = (Some(annex), Some(batch));
+        batches::save(&mut self.files, &[batch])
+    }
+
+    fn release(&mut self) -> io::Result<()> {
+        let Some(record @ HistoryRecord { mut end, time, .. }) = self.held.take() else { return Ok(()) };
+        self.append(record);
+        let Some(annex) = self.held_seal.take() else { return Ok(()) };
+        end.batch.0 += 1;
+        self.append(HistoryRecord { annex, end, ..HistoryRecord::of_command(Command::Seal, time) });
         let is_full = self.tail.segment.block_bytes() >= Settings::default().segment_bytes;
         if is_full {
             self.finished.push(self.tail.finish(&mut self.files, Time::ZERO)?);
@@ -137,19 +158,66 @@ impl NewBackup {
         in_parallel(&*backup, &segments, upload).collect()
     }
 
-    /// Stores the rest, and the snapshot after the last batch, and says where that is. Without any batch, the backup stays empty.
-    pub fn finish(mut self, state: &State, mut registry: Registry) -> io::Result<Position> {
-        let Some(batch) = self.last_batch else { return Ok(Position::default()) };
+    fn upload_rest(&mut self) -> io::Result<Position> {
+        self.release()?;
         let position = self.tail.segment.end.position;
         if position != self.tail.segment.start {
             self.finished.push(self.tail.finish(&mut self.files, Time::ZERO)?);
         }
         self.upload_segments()?;
         layout::mark_start(&*self.store.backup(), self.start.index)?;
+        Ok(position)
+    }
+
+    /// Stores the rest, and the snapshot after the last batch, and says where that is. Without any batch, the backup stays empty.
+    pub fn finish(mut self, state: &State, mut registry: Registry) -> io::Result<Position> {
+        let Some(batch) = self.last_batch else { return Ok(Position::default()) };
+        let position = self.upload_rest()?;
         registry.restart_at(position);
         let sections = Vec::from_iter(Section::of(Shard::WHOLE));
         let images = images_of(state, &sections).map(Ok);
         Snapshot::put(&self.store, (position, batch), images, registry.into_pages().map(Ok))?;
         Ok(position)
     }
+}
+
+#[test]
+fn a_request_that_batches_end_within_is_one_record_so_that_no_gap_can_cut_it() {
+    use keelhaul_clearing::{BrokerId, Date, Operation, Transaction};
+    use keelhaul_protocol::{
+        RequestId, Timestamp,
+        log::{Reference, Request},
+    };
+
+    let store = VenueStore::simulated(&keelhaul_store::MemoryStore::default());
+    let mut backup = NewBackup::begin(&store, &[], BTreeSet::new()).unwrap();
+    let (mut serial, mut open) = (keelhaul_state::Serial::new(), crate::OpenBatch::after(None));
+    let mut parts = Vec::new();
+    for (seq, id) in (0..).zip([1, 1, 1, 2]) {
+        let line = Transaction { by: BrokerId::VENUE, operation: Operation::SetDate { date: Date(9 + id) } };
+        let mut part = HistoryRecord::of_transactions(Seq(seq), Timestamp(5), [line].iter().collect());
+        let Command::Bundle(bundle) = &mut part.command else { unreachable!() };
+        let Request::Submit { reference, .. } = &mut bundle.requests[0] else { unreachable!() };
+        *reference = Some(Reference::Id(BrokerId::VENUE, RequestId::new(5, id.into())));
+        part.execute(&mut serial).unwrap();
+        open.add(&part);
+        backup.push(part.clone()).unwrap();
+        let annex = bytes::Bytes::from(vec![seq as u8]);
+        let batch = open.seal(Seq(seq + 1), &annex).finished(backup.last_batch.as_ref(), serial.root());
+        backup.seal(batch, annex.clone()).unwrap();
+        parts.extend([(part.executed(), Default::default()), (None, annex)]);
+    }
+    backup.upload_rest().unwrap();
+
+    let (mut remains, mut records) = (crate::Remains::of_backup(&store).unwrap(), Vec::<HistoryRecord>::new());
+    while let Some(record) =
+        remains.next_record(|end| Some(end.index) > records.last().map(|it| it.end.index)).unwrap()
+    {
+        records.push(record.clone());
+    }
+    let requests = records.iter().flat_map(|it| it.sequenced_transactions().map(|it| it.len()));
+    assert_eq!(Vec::from_iter(requests), [3, 1]);
+    assert_eq!(Vec::from_iter(records.iter().map(|it| it.end.batch.0)), [2, 3, 3, 4]);
+    let read = records.into_iter().flat_map(HistoryRecord::split_at_batch_ends);
+    assert_eq!(Vec::from_iter(read.map(|it| (it.executed(), it.annex))), parts);
 }

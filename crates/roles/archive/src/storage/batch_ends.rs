@@ -74,6 +74,35 @@ impl HistoryRecord {
         }
         records
     }
+
+    /// Whether it begins with more of the request with an id that another ends with.
+    pub(crate) fn continues(&self, earlier: &Self) -> bool {
+        let ends = earlier.submissions().last().zip(self.submissions().next());
+        ends.is_some_and(|((last, _), (next, _))| last.is_some_and(|it| it.id().is_some()) && last == next)
+    }
+
+    /// Undoes a split: ends a batch with this annex, and goes on with a part that [continues](Self::continues) it. Only
+    /// the requests that were sequenced stay.
+    pub(crate) fn rejoin(&mut self, annex: Bytes, part: Self) {
+        let ends = self.batch_ends().into_iter().map(|(_, last, annex)| (last, annex));
+        let ends = Vec::from_iter(ends.chain([(self.end.seq, annex)]));
+        let mut requests = Vec::from_iter(self.submissions().map(|(id, lines)| (id.cloned(), lines.clone())));
+        let mut later = part.submissions().map(|(id, lines)| (id.cloned(), lines.clone()));
+        let ((_, cut), (_, rest)) = requests.last_mut().zip(later.next()).expect("both have the request");
+        *cut = cut.iter().chain(rest.iter()).collect();
+        let submit = |(reference, transactions)| Request::Submit { reference, transactions, recall: None };
+        let Command::Bundle(bundle) = &mut self.command else { unreachable!("only a bundle has requests") };
+        bundle.requests = requests.into_iter().chain(later).map(submit).collect();
+        self.sequenced = vec![true; bundle.requests.len()];
+
+        let count = self.outcomes.len() as u32;
+        let details = part.particulars.details.iter().map(|(place, detail)| (count + place, detail));
+        self.particulars.details = self.particulars.details.iter().chain(details).collect();
+        self.outcomes = self.outcomes.iter().chain(part.outcomes.iter()).collect();
+        self.annex = postcard::to_stdvec(&ends).expect("encoding into memory cannot fail").into();
+        self.end.seq.0 += part.outcomes.len() as u64;
+        self.end.batch.0 += 1;
+    }
 }
 
 /// Takes from a reversed list of requests all that come before the transaction that follows `count` sequenced ones.
