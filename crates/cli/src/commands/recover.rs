@@ -45,6 +45,9 @@ pub struct Args {
     /// Keep transactions up to this one though only unsigned entries of the base ledger have them. The report says if any are
     #[arg(long, value_name = "SEQ")]
     accept_unsigned_through: Option<u64>,
+    /// Do not make again a lost file of transactions/ that is older than the backup. Its transactions stay unreadable
+    #[arg(long)]
+    accept_lost_tables: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -85,6 +88,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         are_folders_current: args.folders.map(|folders| folders == Folders::Current),
         ids_made_by: args.ids_made_by,
         unsigned_through: args.accept_unsigned_through.unwrap_or(0),
+        accepts_lost_tables: args.accept_lost_tables,
         corrects: args.correct,
         disowned: args.disown.map(BatchNumber),
     };

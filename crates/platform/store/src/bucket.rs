@@ -41,7 +41,8 @@ pub fn open(
     // Calls are tried again above this, in the same way for every kind of store.
     let retry = RetryConfig { max_retries: 0, ..Default::default() };
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-    builder = builder.with_http_connector(listing::Connector);
+    // A bulk delete reports its failure inside an answer of success, where the cause is lost.
+    builder = builder.with_http_connector(listing::Connector).with_disable_bulk_delete(true);
     if let Some(endpoint) = endpoint {
         builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     }

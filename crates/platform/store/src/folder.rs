@@ -18,15 +18,13 @@ use rustix::io::Errno;
 
 use crate::{
     Fault, Object, Store, check_range, check_size, damaged, listing,
-    venue::{OWNER_FOLDER, SET_ASIDE_FOLDER},
+    venue::{DRAFTS_FOLDER, OWNER_FOLDER, SET_ASIDE_FOLDER},
 };
 
 /// A folder leaves a twentieth of its file system free, up to a limit. The nodes' own files may share the disk, and
 /// they matter more: the store can wait, but the log cannot.
 const RESERVE_DIVISOR: u64 = 20;
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
-/// Every object is written here first, and then put in its place.
-const DRAFTS_FOLDER: &str = "drafts";
 /// A draft of this age was left by a writer that was killed. Should it only be paused, its write fails.
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(3_600);
 
@@ -230,6 +228,9 @@ impl Store for Folder {
             let folder = kept.parent().expect("it is inside the store");
             make_below(&self.0, folder)?;
             match fs::hard_link(path, &kept) {
+                Err(error) if lacks_links(&error) => {
+                    Err(io::Error::other("it can be neither read nor linked, so move it out of the store"))
+                }
                 Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
                 // In a copy of the store, another file may have come to have that number.
                 Err(error) if kept.symlink_metadata()?.ino() != found.ino() => Err(error),
@@ -256,13 +257,30 @@ fn place(root: &Path, path: &Path, bytes: &[u8], if_present: IfPresent) -> io::R
     let (mut file, draft) = create_draft(root)?;
     let placed = file.write_all(bytes).and_then(|()| file.sync_all()).and_then(|()| match if_present {
         IfPresent::Replace => fs::rename(&draft, path),
-        IfPresent::Keep => fs::hard_link(&draft, path),
+        IfPresent::Keep => take_name(&draft, path),
     });
     _ = fs::remove_file(&draft);
     match placed {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        // Whoever took the name may have been killed before it made that durable.
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => sync(folder).map(|()| false),
         other => other.and_then(|()| sync(folder)).map(|()| true),
     }
+}
+
+/// Gives a draft a name unless that is taken. Without hard links, two rivals that overlap may both succeed.
+fn take_name(draft: &Path, path: &Path) -> io::Result<()> {
+    match fs::hard_link(draft, path) {
+        Err(error) if lacks_links(&error) => match path.symlink_metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => fs::rename(draft, path),
+            found => found.and(Err(ErrorKind::AlreadyExists.into())),
+        },
+        other => other,
+    }
+}
+
+/// Many mounts of SMB and FUSE have no hard links.
+fn lacks_links(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|code| [Errno::PERM, Errno::NOTSUP, Errno::NOSYS].contains(&code))
 }
 
 /// Sets aside a folder that has an object's name, or a file that has the name of a folder above it. In a bucket neither
@@ -279,7 +297,12 @@ fn clear_way(root: &Path, path: &Path) -> io::Result<()> {
         // With a slash at its end, the name can only be a folder's.
         unless_missing(fs::rename(path.join(""), aside()?))
     } else if let Some(file) = path.ancestors().skip(1).take_while(|&above| above != root).find(is_file) {
-        fs::hard_link(file, aside()?).and_then(|()| fs::remove_file(file))
+        let kept = aside()?;
+        match fs::hard_link(file, &kept) {
+            Err(error) if lacks_links(&error) => fs::copy(file, &kept).and_then(|_| sync(&kept))?,
+            other => other?,
+        }
+        sync(kept.parent().unwrap_or(root)).and_then(|()| fs::remove_file(file))
     } else {
         Ok(())
     }

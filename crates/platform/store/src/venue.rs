@@ -21,11 +21,15 @@ use bytes::Bytes;
 
 use self::unread::IfUnread;
 pub use self::unread::Unread;
-use crate::{Fault, MemoryStore, Object, SharedStore, Store, damaged, in_parallel, is_damage, listing};
+use crate::{
+    Fault, Location, MemoryStore, Object, SharedStore, Store, damaged, in_parallel, is_damage, listing,
+};
 
 mod unread;
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
+/// Nothing that counts lies here.
+pub(crate) const DRAFTS_FOLDER: &str = "drafts";
 const LEFT: &str = "left";
 pub(crate) const SET_ASIDE_FOLDER: &str = "set-aside";
 /// A generation is marked this many times, so that the loss of one object does not disown the store.
@@ -295,13 +299,24 @@ impl VenueStore {
             Standing::Ours => {}
             Standing::Left => self.objects.delete(&self.leaving_mark())?,
             Standing::Empty => {
+                self.url.parse().iter().try_for_each(Location::ensure_is_literal).map_err(denied)?;
                 if let Some(object) = self.objects.list("")?.first() {
                     return Err(denied(format!("the store is not empty: it holds {}", object.key)));
                 }
             }
             other => return Err(denied(other)),
         }
-        self.mark()
+        self.mark().and_then(|()| self.try_changes())
+    }
+
+    /// Fails unless a store that has been marked can write conditionally and delete. Trading needs neither, so their lack
+    /// would show only halfway through a recovery.
+    pub fn try_changes(&self) -> io::Result<()> {
+        let explain =
+            |what| move |error| io::Error::other(format!("the store must be able to {what}: {error}"));
+        let key = format!("{DRAFTS_FOLDER}/trial");
+        self.objects.create(&key, Bytes::new()).map_err(explain("write an object only if it is absent"))?;
+        self.objects.delete(&key).map_err(explain("delete an object"))
     }
 
     /// Shuts out the nodes whose files still name this store, or the others would take what those back up for safe.

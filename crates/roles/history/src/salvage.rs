@@ -11,7 +11,7 @@ use keelhaul_protocol::history::ExecutedBundle;
 use keelhaul_store::{Fault, Object, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
-    index::{FOLDER, MANIFESTS, Span, catalog},
+    index::{FOLDER, MANIFESTS, Manifest, Span, catalog},
     parquet_file::{FileReader, ParquetFiles},
     settings::Sizes,
     tables::{first_of, legs, transactions},
@@ -157,7 +157,7 @@ impl Tables {
             Ok(_) | Err(0) => false,
             Err(place) => *first <= self.last_intact && unread.binary_search(&self.firsts[place - 1]).is_ok(),
         };
-        let mut missing = BTreeSet::from_iter(self.indexed()?.1.into_iter().filter(is_behind));
+        let mut missing = BTreeSet::from_iter(self.indexed(false)?.1.into_iter().filter(is_behind));
         for Object { key, .. } in self.files.store.list("legs")? {
             if let Some(first) = first_of(&key).filter(is_behind) {
                 missing.extend(if_intact(self.files.check(&key))?.map(|_| first));
@@ -173,15 +173,16 @@ impl Tables {
 
     /// The transaction up to which the index will be whole after a [trim](Self::trim). The archives make the rest again
     /// from the files, and cannot get past a hole. With it comes the first transaction of each file that the index knows
-    /// of so far, and that is missing.
-    pub fn indexed(&self) -> io::Result<(Seq, Vec<Seq>)> {
+    /// of so far, and that is missing. A run that the archives have passed over as lost counts only if it `may_stay_lost`.
+    pub fn indexed(&self, may_stay_lost: bool) -> io::Result<(Seq, Vec<Seq>)> {
         let (store, mut indexed, mut missing) = (&self.files.store, Seq(0), Vec::new());
         let objects: BTreeSet<_> = store.list(FOLDER)?.into_iter().map(|object| object.key).collect();
         for span in catalog::list_runs(store)? {
             let is_next = span.first.0 == indexed.0 + 1 && span.last <= self.last_intact;
             if is_next
                 && let Some(run) = if_intact(catalog::read(store, span))?
-                && run.keys().all(|key| objects.contains(&key))
+                && (may_stay_lost && run.level == Manifest::LOST
+                    || run.keys().all(|key| objects.contains(&key)))
             {
                 indexed = span.last;
                 missing.extend(run.files.iter().filter(|first| self.firsts.binary_search(first).is_err()));

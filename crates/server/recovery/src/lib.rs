@@ -143,11 +143,14 @@ pub struct Rehearsal {
 
 impl Rehearsal {
     /// Fails, changing nothing, if the base ledger would refuse a successor, if unsigned transactions have not been accepted,
-    /// or if the venue may still run and is not to be taken over.
+    /// if the store lacks a kind of call, or if the venue may still run and is not to be taken over.
     pub fn ensure_way_is_clear(&self, sources: &mut Sources, take_over: bool) -> anyhow::Result<()> {
         let predecessor = self.predecessor.as_ref().context("the rehearsal failed")?;
         predecessor.ensure_may_be_succeeded()?;
         self.rebuilt.iter().try_for_each(|(_, rebuilt)| sources.assurances.ensure_cover(&rebuilt.kept))?;
+        if lineage::marked_generation(&sources.store)?.is_some() {
+            sources.store.try_changes()?;
+        }
         if take_over { Ok(()) } else { predecessor.ensure_has_stopped(sources) }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, bail};
 use keelhaul_clearing::Seq;
 use keelhaul_history::Tables;
-use keelhaul_protocol::{archive::Position, recoveries::Recoveries};
+use keelhaul_protocol::{Role, archive::Position, recoveries::Recoveries};
 use keelhaul_store::{Object, Standing, VenueStore, if_intact};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,10 @@ pub(crate) struct Lineage {
     /// What the recovery that made it had to report, until it has run. That one may have been interrupted before it could.
     #[serde(default)]
     unfinished: Option<Kept>,
+    /// Where the logs showed that recovery the history to end, if it has given out no plan and no folder for a node to run
+    /// on. So if the old folders are still current, nothing can have followed.
+    #[serde(skip)]
+    pub known_end: Option<Seq>,
 }
 
 /// The newest generation that the operator's own files show.
@@ -84,7 +88,11 @@ impl Lineage {
         let least = |earlier: usize| both.iter().filter_map(|kept| kept.get(earlier).copied()).min();
         let tables_kept = (0..).map_while(least).collect();
         let unfinished = stored.unfinished.filter(|_| last_run < generation);
-        Ok(Self { generation, tables_kept, unfinished, ..stored })
+        let has_old_logs = newest_known(sources) < generation
+            && sources.folders.iter().any(|folder| folder.node.role == Role::Sequencer);
+        let known_end =
+            unfinished.as_ref().filter(|it| it.is_end_known && has_old_logs).map(|it| Seq(it.kept_through));
+        Ok(Self { generation, tables_kept, unfinished, known_end, ..stored })
     }
 
     /// What the operator is told: what a pass over this generation has kept, with what was lost or in doubt in making it.

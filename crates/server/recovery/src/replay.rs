@@ -532,6 +532,10 @@ impl<'a, 'b> Replay<'a, 'b> {
             self.kept.is_end_known =
                 !self.kept.has_old_witness && self.survey.assurances.are_folders_current == Some(true);
         }
+        if self.survey.lineage.known_end == Some(last) {
+            self.kept.has_most_logs = true;
+            self.kept.is_end_known = self.survey.assurances.are_folders_current == Some(true);
+        }
         let Seq(authentic) = self.survey.authentic_through();
         let unsigned = self.kept.lost().filter(|&(_, last)| last > authentic);
         self.kept.unsigned = unsigned

@@ -82,7 +82,7 @@ impl<'a> Survey<'a> {
         let shown =
             anchors.as_ref().ok().filter(|_| !sources.assurances.corrects).map_or(Seq(0), Anchors::last);
         let (mut tables, mended_after, backup) =
-            survey_store(&store, shown, report).context("cannot read the store")?;
+            survey_store(&store, shown, sources.assurances, report).context("cannot read the store")?;
         let lacks_recovery = lineage.generation > sources.store.generation() && lineage.cuts.is_empty();
         let has_whole_backup = backup.start.is_some() && backup.flaws.is_empty();
         let keys = OldKeys::new(&sources.keys, &lineage.recoveries, lacks_recovery, has_whole_backup);
@@ -292,8 +292,14 @@ impl<'a> Survey<'a> {
         let advice = binding
             .map(|header| format!("; or else {}", correction::foreign(header.number)))
             .unwrap_or_default();
+        let is_old = self.archives[0].1.start.is_some_and(|start| seq < start);
+        let way_on = if is_old && !self.assurances.accepts_lost_tables && !self.checkpoints().is_empty() {
+            "; if only an old file of transactions/ is lost, put it back, or do without it by --accept-lost-tables"
+        } else {
+            ""
+        };
         anyhow!(
-            "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap{signs}{advice}"
+            "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap{signs}{advice}{way_on}"
         )
     }
 
@@ -322,10 +328,11 @@ impl<'a> Survey<'a> {
 fn survey_store(
     store: &VenueStore,
     anchored: Seq,
+    Assurances { accepts_lost_tables, .. }: Assurances,
     report: &mut Report,
 ) -> anyhow::Result<(Tables, Seq, Remains)> {
     let mut tables = Tables::open(store)?;
-    let ((indexed, missing), derived) = (tables.indexed()?, tables.last_sign.0);
+    let ((indexed, missing), derived) = (tables.indexed(accepts_lost_tables)?, tables.last_sign.0);
     let mut backup = Remains::of_backup(store)?;
     let shown = anchored.max(tables.last()).max(derived).max(backup.last_shown());
     if backup.end.seq < shown {
@@ -352,7 +359,7 @@ fn survey_store(
 
     // To read every file, or to make an old one again, takes as long as the venue is old. Storing needs none that is in
     // the index.
-    let mended_after = if tables.are_short() { Seq(0) } else { indexed };
+    let mended_after = if tables.are_short() && !accepts_lost_tables { Seq(0) } else { indexed };
     let checked_after = backup_start.min(mended_after);
     let holes = tables.check(checked_after)?.iter();
     let mut flaws: Vec<_> =

@@ -323,3 +323,27 @@ fn a_request_with_more_batches_than_fit_in_an_entry_is_still_settled() {
     let answer = desk.insist(0, "transactions", Some(json!({"id": new_id(), "txs": txs})));
     assert_eq!(desk.settle(&answer), 1_104);
 }
+
+#[test]
+fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
+    let venue = Venue::new();
+    let (mirrors, publish) = (Some(2), Some(keelhaul_protocol::mirror::Publish::Never));
+    drop(start(&venue.dir, Options { mirrors, publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
+    let desk = Desk::open(&venue);
+    let lost = gained(&venue, "store/transactions", || _ = desk.settle(&desk.pay(1, on("desk", 1), &[3])));
+    let last = (2..4).map(|number| desk.settle(&desk.pay(1, on("desk", number), &[4]))).max().unwrap();
+    drop(desk);
+    // The backup then begins after that file.
+    venue.recover();
+    lost.iter().try_for_each(fs::remove_file).unwrap();
+    venue.destroy(&["mirror-0", "mirror-1"]);
+    assert!(venue.recovery_fails().contains("--accept-lost-tables"));
+
+    let report = recover(&venue.dir, " --accept-lost-tables --confirm --take-over");
+    assert_eq!((kept(&report), condition(&report, "tables")), (last, "damaged"));
+    // A mirror signs only for a whole history.
+    let publish = Some(keelhaul_protocol::mirror::Publish::Always);
+    drop(start(&venue.dir, Options { publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
+    let desk = Desk::resume(&venue);
+    assert_eq!(desk.settle(&desk.pay(1, on("desk", 4), &[5])), last + 1);
+}

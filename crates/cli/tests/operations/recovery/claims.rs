@@ -21,3 +21,33 @@ fn copies_of_one_moment_do_not_pass_for_the_present_though_no_source_shows_more(
         assert_eq!(report["may_have_lost"], "tail", "{flags}");
     }
 }
+
+#[test]
+fn a_recovery_that_is_interrupted_in_its_last_wait_and_repeated_keeps_the_keys() {
+    let (venue, saved) = (Venue::new(), TempDir::new().unwrap());
+    let cluster = venue.start();
+    let (connection, key) = (Connection::new(&cluster.manifest()), cluster.manifest().keys[&1].clone());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    drop(cluster);
+    // Until that wait is over, only the store and the base ledger have changed.
+    let folders = SEQUENCERS.iter().chain(&ARCHIVES).map(|name| format!("data/{name}"));
+    let files = Vec::from_iter(folders.chain(["plan.json".to_owned()]));
+    fs::create_dir(saved.path().join("data")).unwrap();
+    files.iter().for_each(|name| copy(&venue.path(name), &saved.path().join(name)));
+    let flags = " --folders current --confirm --take-over";
+    assert_eq!(recover(&venue.dir, flags)["may_have_lost"], "nothing");
+    assert_eq!(
+        recover(&venue.dir, " --folders current")["may_have_lost"],
+        "tail",
+        "it may have run elsewhere"
+    );
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    fs::remove_dir_all(venue.path("recovery-1")).unwrap();
+    fs::copy(saved.path().join("plan.json"), venue.path("plan.json")).unwrap();
+    assert_eq!(recover(&venue.dir, " --folders current")["may_have_lost"], "tail", "no folder is current");
+
+    files.iter().for_each(|name| fs::rename(saved.path().join(name), venue.path(name)).unwrap());
+    assert_eq!(recover(&venue.dir, "")["may_have_lost"], "tail");
+    assert_eq!(recover(&venue.dir, flags)["may_have_lost"], "nothing");
+    assert_eq!(venue.start().manifest().keys[&1], key);
+}

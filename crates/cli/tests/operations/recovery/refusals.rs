@@ -111,3 +111,20 @@ fn it_refuses_a_plan_whose_signing_key_was_replaced_until_that_has_new_secrets_i
     assert_eq!(kept(&venue.recover()), last);
     venue.check(last);
 }
+
+#[test]
+fn it_refuses_a_plan_whose_certificates_have_expired_until_they_are_renewed() {
+    let venue = Venue::new();
+    drop(start(&venue.dir, Options { tls: true, ..Options::default() }));
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = rcgen::date_time_ymd(2000, 1, 1);
+    let expired = params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem();
+    let own = keelhaul_node::Config::read(&venue.path("config/gateway-0.toml")).unwrap().tls.unwrap();
+    let [own, expired] = [own.certificate, expired].map(|pem| Value::from(pem).to_string());
+    let plan = fs::read_to_string(venue.path("plan.json")).unwrap();
+    fs::write(venue.path("plan.json"), plan.replace(&own, &expired)).unwrap();
+
+    assert!(venue.recovery_fails().contains("expired"));
+    keelhaul_node::rotate(venue.dir.path(), true, None, drop).unwrap();
+    venue.recover();
+}

@@ -209,7 +209,8 @@ fn a_request_that_batches_end_within_is_one_record_so_that_no_gap_can_cut_it() {
     }
     backup.upload_rest().unwrap();
 
-    let (mut remains, mut records) = (crate::Remains::of_backup(&store).unwrap(), Vec::<HistoryRecord>::new());
+    let (mut remains, mut records) =
+        (crate::Remains::of_backup(&store).unwrap(), Vec::<HistoryRecord>::new());
     while let Some(record) =
         remains.next_record(|end| Some(end.index) > records.last().map(|it| it.end.index)).unwrap()
     {

@@ -98,7 +98,8 @@ impl Plan {
         read().unwrap_or(false)
     }
 
-    fn store_config(&self) -> anyhow::Result<Config> {
+    /// An archive's file. It fails if any node's would be wrong.
+    pub(crate) fn store_config(&self) -> anyhow::Result<Config> {
         Ok(self
             .checked_configs()?
             .into_iter()

@@ -50,6 +50,8 @@ pub fn rehearse(
     );
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
+    heed_plan(&plan, &mut report);
+    report.warnings.extend(folders::ensure_homes_are_writable(&plan).err().map(|it| format!("{it:#}")));
     report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
     Ok(report)
 }
@@ -80,6 +82,7 @@ pub fn recover(
     );
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
+    heed_plan(&plan, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
         return Ok((with_others(rehearsal.report, &others), dir));
     }
@@ -123,6 +126,14 @@ pub(crate) fn ensure_store_is_ours(plan: &Plan) -> anyhow::Result<()> {
 
 fn archive_config(plan: &Plan) -> anyhow::Result<Config> {
     Ok(plan.config(plan.nodes(Role::Archive).next().context("a cluster needs at least one archive")?))
+}
+
+/// A recovery ends by writing every node's file, which it cannot with a certificate that has expired.
+fn heed_plan(plan: &Plan, report: &mut Report) {
+    if let Err(error) = plan.store_config() {
+        report.kept = None;
+        report.refusal.get_or_insert(format!("the nodes' files cannot be made from plan.json: {error:#}"));
+    }
 }
 
 fn with_others(mut report: Report, others: &Report) -> Report {

@@ -1,0 +1,116 @@
+//! A store works over a slow line, beside a wrong clock and on a plain file system, or is refused when it is first named.
+
+use std::{
+    io::{BufRead, BufReader, Read, Write},
+    net::{TcpListener, TcpStream},
+    process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+};
+
+use keelhaul_store::{Call, Fault, MemoryStore, Owner, SharedStore, Standing, VenueStore};
+
+/// A bucket whose server is given the head of each request, and the connection.
+fn bucket(serve: impl Fn(&str, &mut BufReader<TcpStream>) + Send + Sync + 'static) -> SharedStore {
+    let (listener, serve) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(serve));
+    let url = format!("s3://bucket?endpoint=http://{}&region=any", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut socket in listener.incoming().flatten().map(BufReader::new) {
+            let serve = serve.clone();
+            thread::spawn(move || {
+                let lines = socket.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty());
+                serve(&Vec::from_iter(lines).join("\n"), &mut socket);
+            });
+        }
+    });
+    keelhaul_store::open(&url.parse().unwrap()).unwrap()
+}
+
+fn begin_answer(socket: &mut BufReader<TcpStream>, status: u16, length: usize) {
+    let date = "Sat, 01 Jan 2000 00:00:00 GMT";
+    let fields = format!("Connection: close\r\nETag: \"0\"\r\nDate: {date}\r\nLast-Modified: {date}");
+    _ = write!(socket.get_mut(), "HTTP/1.1 {status} \r\n{fields}\r\nContent-Length: {length}\r\n\r\n");
+}
+
+/// The settings come from the environment, so a test runs itself again with its own.
+fn has_run_again(variables: &[(&str, &str)]) -> bool {
+    if std::env::var("AWS_ACCESS_KEY_ID").is_ok_and(|key| key == "surroundings") {
+        return false;
+    }
+    let keys = [("AWS_ACCESS_KEY_ID", "surroundings"), ("AWS_SECRET_ACCESS_KEY", "dummy")];
+    let mut again = Command::new(std::env::current_exe().unwrap());
+    again.arg(thread::current().name().unwrap()).envs(keys).envs(variables.iter().copied());
+    let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
+    assert!(said.contains("ok. 1 passed"), "{said}");
+    true
+}
+
+#[test]
+fn a_delete_that_meets_a_passing_error_is_tried_again() {
+    if has_run_again(&[]) {
+        return;
+    }
+    let has_failed = AtomicBool::new(false);
+    let store = bucket(move |head, socket| {
+        if head.starts_with("DELETE") {
+            return begin_answer(socket, if has_failed.swap(true, Ordering::Relaxed) { 204 } else { 500 }, 0);
+        }
+        let body =
+            "<DeleteResult><Error><Key>a</Key><Code>InternalError</Code><Message/></Error></DeleteResult>";
+        begin_answer(socket, 200, body.len());
+        _ = socket.get_mut().write_all(body.as_bytes());
+    });
+    keelhaul_store::patient(store).delete("a").unwrap();
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_folder_needs_no_hard_links() {
+    let folder = tempfile::tempdir().unwrap();
+    if std::env::var_os("LD_PRELOAD").is_none() {
+        let no_links = "#include <errno.h>\nint linkat() { errno = EPERM; return -1; }";
+        let (source, shim) = (folder.path().join("shim.c"), folder.path().join("shim.so"));
+        std::fs::write(&source, no_links).unwrap();
+        let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&shim, &source]).status();
+        assert!(built.unwrap().success() && has_run_again(&[("LD_PRELOAD", shim.to_str().unwrap())]));
+        return;
+    }
+    let store = keelhaul_store::make(&keelhaul_store::Location::Folder(folder.path().into())).unwrap();
+    assert!(store.create("owner/a", "first".into()).unwrap());
+    assert!(!store.create("owner/a", "second".into()).unwrap());
+    assert_eq!(store.get("owner/a").unwrap(), "first");
+    store.put("owner/a/below-a-file", "third".into()).unwrap();
+    assert_eq!(store.get(&store.list("set-aside").unwrap()[0].key).unwrap(), "first");
+}
+
+fn unmarked(memory: &MemoryStore) -> VenueStore {
+    VenueStore::new(Arc::new(memory.clone()), Owner { venue: "new".to_owned(), generation: 0, key: [0; 32] })
+}
+
+#[test]
+fn a_prefix_that_would_be_rewritten_is_refused_unless_the_store_exists() {
+    for url in ["s3://bucket/zürich", "s3://bucket/a~1", "s3://bucket/a//b"] {
+        let store = unmarked(&MemoryStore::default()).at(url);
+        assert!(store.found().unwrap_err().to_string().contains("prefix"), "{url}");
+        assert_eq!(store.standing().unwrap(), Standing::Empty);
+        store.clone().at("s3://bucket/a=1/b c").found().unwrap();
+        store.found().unwrap();
+    }
+}
+
+#[test]
+fn a_store_that_cannot_delete_is_refused_when_it_is_founded() {
+    let memory = MemoryStore::default();
+    for _ in 0..2 {
+        let mut changed = std::collections::BTreeSet::new();
+        memory.fail_when(move |call, key| {
+            (call == Call::Change && !changed.insert(key.to_owned())).then_some(Fault::Refused)
+        });
+        assert!(unmarked(&memory).found().unwrap_err().to_string().contains("delete"));
+    }
+    memory.fail_when(|_, _| None);
+    unmarked(&memory).found().unwrap();
+}

@@ -1,0 +1,13 @@
+# One lost old file prevented any recovery of a venue that publishes nothing
+
+**Found by** a review of `recover`, by a model. With `--publish never` and no mirror left, a lost file of `transactions/` made it refuse, though a snapshot and the backup had the whole book.
+
+**Cause.** In a history of under 50 million transactions it always made lost files again, and had no source for this one.
+
+**Fix.** The refusal names `--accept-lost-tables`, which treats the history as it would a long one: the file is reported, and stays lost. That is not the default, as a mirror may only be out of reach.
+
+**Test.** `answers::an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up`.
+
+**Cost.** A new mirror cannot fetch the lost batches and so signs nothing. The venue must go on with `--publish always`.
+
+**Left open.** If that run's manifest in the index is lost too, it still refuses, since the new archives could store nothing. That is [the hole at which a running venue waits](store-live-hole-stops-storing.md).
