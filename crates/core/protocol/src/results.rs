@@ -410,7 +410,7 @@ pub enum ResultMessage {
     /// To every gateway, every 50 ms, from a resolver that has its state. Posters get it too once the venue is halted,
     /// and both they and archives once the feature level has been raised.
     Progress(Progress),
-    /// To every gateway with the progress, while there are any: the rules whose calls were struck, and for how much longer
+    /// To every gateway with the progress, while there are any: the rules whose calls were too slow, and for how much longer
     /// each is suspended.
     SuspendedRules(Vec<(RuleId, Duration)>),
 }

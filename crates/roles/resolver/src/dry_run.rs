@@ -34,7 +34,7 @@ const PASS_TIME: Duration = Duration::from_micros(500);
 const DOUBLINGS_MAX: u32 = 3;
 /// A call that costs more, and so may take over 12 ms, is begun again on the sideline.
 const IN_PLACE_COST_MAX: u32 = 1_000_000;
-/// The pass that begins it there waits this long, with the same doublings. An honest call then sees only one state.
+/// The pass that begins it there waits this long, with the same doublings, unless it must queue. An honest call then sees only one state.
 const FIRST_WAIT: Duration = Duration::from_millis(4);
 /// For each account that a transaction names or goes through, and each byte of a rule that it installs.
 const ACCOUNT_WORK: u64 = 400;
@@ -81,11 +81,20 @@ pub(crate) struct RuleWork {
     work: u64,
     time: Duration,
     doublings: u32,
-    /// Whether the present pass has ended only to wait for the sideline.
+    /// Whether the last pass has ended only to wait for the sideline.
     is_waiting: bool,
 }
 
 impl RuleWork {
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    /// Whether a pass would only wait for the sideline again.
+    pub fn is_blocked(&mut self) -> bool {
+        self.is_waiting && self.side_call.as_mut().is_some_and(|(_, call)| !call.has_news())
+    }
+
     fn await_side_call(&mut self, view: &impl View, time: Duration) -> Option<(Ending, Answers)> {
         let ending = self.side_call.as_mut()?.1.wait(view, time);
         self.is_waiting = ending.is_none();
@@ -111,10 +120,17 @@ pub(crate) struct MeteredRules<'a> {
 }
 
 impl<'a> MeteredRules<'a> {
-    pub fn new(exact: &'a State, runner: &'a mut Runner, done: &'a mut RuleWork, io: &'a dyn Io) -> Self {
+    pub fn new(
+        exact: &'a State,
+        runner: &'a mut Runner,
+        sideline: Option<&'a Sideline>,
+        done: &'a mut RuleWork,
+        io: &'a dyn Io,
+    ) -> Self {
+        done.is_waiting = false;
         let time = PASS_TIME * (1 << done.doublings);
         let end = (done.work + time.as_nanos() as u64, done.time + time);
-        Self { exact, runner, sideline: None, done, io, end, next_call: (0, 0), is_cut_short: false }
+        Self { exact, runner, sideline, done, io, end, next_call: (0, 0), is_cut_short: false }
     }
 
     /// The status that a transaction would have if it were next, unless this pass has no time left for its rule.
@@ -152,9 +168,10 @@ impl<'a> MeteredRules<'a> {
         let Some(sideline) = sideline.filter(|_| run.verdict == Verdict::Failed(Failure::Cost)) else {
             return Some((Ending::of(run, runner, self.io.processor_time() - began), answers));
         };
+        let wait = if sideline.is_idle() { FIRST_WAIT } else { Duration::ZERO };
         let replaced = done.side_call.replace((call, sideline.begin(rule, module.clone(), *arguments)));
         done.doublings += u32::from(replaced.is_some());
-        done.await_side_call(view, FIRST_WAIT * (1 << done.doublings.min(DOUBLINGS_MAX)))
+        done.await_side_call(view, wait * (1 << done.doublings.min(DOUBLINGS_MAX)))
     }
 }
 
@@ -188,7 +205,7 @@ pub(crate) struct DryRun {
     /// As many of the first ones as may be tried.
     transactions: Vec<Transaction>,
     wants_legs: bool,
-    rules: RuleWork,
+    pub rules: RuleWork,
     /// The furthest call that any pass has come to.
     furthest: (usize, usize),
 }
@@ -216,7 +233,7 @@ impl DryRun {
         io: &dyn Io,
     ) -> Option<Vec<Rehearsed>> {
         let mut view = Overlay { exact, changes: Changes::default() };
-        let mut rules = MeteredRules { sideline, ..MeteredRules::new(exact, runner, &mut self.rules, io) };
+        let mut rules = MeteredRules::new(exact, runner, sideline, &mut self.rules, io);
         let mut found = Vec::new();
         for (place, transaction) in self.transactions.iter().enumerate() {
             if transaction.check_level(view.feature_level()).is_err() {
@@ -226,8 +243,7 @@ impl DryRun {
             let (outcome, detail) = execute_in_detail(transaction, &mut view, &mut rules);
             if rules.is_cut_short {
                 let reached = rules.next_call;
-                let is_waiting = std::mem::take(&mut self.rules.is_waiting);
-                self.rules.doublings += u32::from(reached <= self.furthest && !is_waiting);
+                self.rules.doublings += u32::from(reached <= self.furthest && !self.rules.is_waiting);
                 self.furthest = self.furthest.max(reached);
                 return (self.rules.is_spent() || self.rules.doublings > DOUBLINGS_MAX).then_some(found);
             }
@@ -257,4 +273,4 @@ fn work_besides_rules(transaction: &Transaction) -> u64 {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

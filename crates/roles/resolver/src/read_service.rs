@@ -19,7 +19,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{BrokerId, Seq, Table};
 use keelhaul_protocol::{
     Io, NodeId, Time,
     archive::Block,
@@ -33,9 +33,10 @@ use keelhaul_rule_engine::Runner;
 use self::{
     answers::{Means, READ_TIME},
     balances::Copying,
+    item_scan::Listing,
 };
 use super::{
-    dry_run::{DryRun, Sideline},
+    dry_run::{DryRun, RuleWork, Sideline},
     pipeline::Pipeline,
 };
 
@@ -55,6 +56,10 @@ const PENDING_SIZE_MAX: usize = 4 << 20;
 const READ_SIZE: usize = 50;
 /// Brokers' reads are dropped likewise while their gateway is this far ahead of two thirds of the time.
 const GATEWAY_BURST: Duration = Duration::from_millis(250);
+/// Their reads that try rules wait from this point on, so that those never use up the rest.
+const GATEWAY_RULES_BURST: Duration = Duration::from_millis(125);
+/// How soon a read that waits for that, or for the sideline, is looked at again.
+const POLL_PERIOD: Duration = Duration::from_micros(500);
 
 /// Beyond so many held answers, the next are dropped, and asked for again.
 const HELD_MAX: usize = 32_768;
@@ -102,6 +107,23 @@ impl GatewayLoad {
 enum LongRead {
     Query(Copying),
     DryRun(Box<DryRun>),
+    Listing(Box<Listing>),
+}
+
+impl LongRead {
+    fn rules(&mut self) -> Option<&mut RuleWork> {
+        match self {
+            Self::Query(_) => None,
+            Self::DryRun(run) => Some(&mut run.rules),
+            Self::Listing(listing) => Some(&mut listing.rules),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Lane {
+    QueriesAndDryRuns,
+    Listings,
 }
 
 struct UnderWay {
@@ -116,8 +138,8 @@ struct UnderWay {
 struct BrokerReads {
     /// By gateway and id, so that a read which is asked again while it waits is served only once.
     pending: BTreeMap<(NodeId, u64), PendingRead>,
-    /// Its other long reads wait for this one. The short ones pass it.
-    under_way: Option<UnderWay>,
+    /// One for each [`Lane`]. Its other long reads in that lane wait, and the short ones pass.
+    under_way: [Option<UnderWay>; 2],
     /// When it will have earned the time that its reads have taken so far.
     paid_up_at: Time,
     /// The gateway at whose read its time ran out. The others come next, or a flood at one would starve those after it.
@@ -156,7 +178,8 @@ struct Slice<'a> {
 
 impl ReadService {
     pub fn new(initial_keys: Keyring) -> Self {
-        let means = Means { runner: Runner::default(), sideline: None, initial_keys };
+        let means =
+            Means { runner: Runner::default(), sideline: None, listings_sideline: None, initial_keys };
         Self {
             held: VecDeque::new(),
             readers: BTreeMap::new(),
@@ -194,7 +217,10 @@ impl ReadService {
         let mut visit = |readers: &mut BTreeMap<_, BrokerReads>, broker, slice: &mut Slice| {
             let Some(reads) = readers.get_mut(&broker) else { return };
             wake = wake.min(reads.serve(broker, slice));
-            if reads.pending.is_empty() && reads.under_way.is_none() && reads.paid_up_at <= now {
+            if reads.pending.is_empty()
+                && reads.under_way.iter().all(Option::is_none)
+                && reads.paid_up_at <= now
+            {
                 readers.remove(&broker);
             }
         };
@@ -225,16 +251,20 @@ impl ReadService {
         self.held.clear();
     }
 
-    /// Has the dear calls of dry runs made on a thread of their own, if one may be started.
+    /// Has the dear calls of dry runs and listings made on threads of their own, if any may be started.
     pub fn with_sideline(mut self, may_start_thread: bool) -> Self {
         self.means.sideline = may_start_thread.then(Sideline::default);
+        self.means.listings_sideline = may_start_thread.then(Sideline::default);
         self
     }
 
     fn long_query(&mut self) -> Option<&mut Copying> {
-        match &mut self.readers.get_mut(&BrokerId::VENUE)?.under_way.as_mut()?.read {
+        match &mut self.readers.get_mut(&BrokerId::VENUE)?.under_way[Lane::QueriesAndDryRuns as usize]
+            .as_mut()?
+            .read
+        {
             LongRead::Query(copying) => Some(copying),
-            LongRead::DryRun(_) => None,
+            LongRead::DryRun(_) | LongRead::Listing(_) => None,
         }
     }
 
@@ -265,16 +295,16 @@ impl ReadService {
 
 impl BrokerReads {
     fn has(&self, asker: (NodeId, u64)) -> bool {
-        self.pending.contains_key(&asker) || self.under_way.as_ref().is_some_and(|it| it.asker == asker)
+        self.pending.contains_key(&asker) || self.under_way.iter().flatten().any(|it| it.asker == asker)
     }
 
     /// Drops a read of this gateway's that waits, or else the one under way, and gives its size.
     fn drop_one(&mut self, gateway: NodeId) -> Option<usize> {
         self.none_ready_at = None;
         let waiting = self.pending.extract_if((gateway, 0)..=(gateway, u64::MAX), |_, _| true).next();
-        waiting
-            .map(|(_, it)| it.size())
-            .or_else(|| Some(self.under_way.take_if(|it| it.asker.0 == gateway)?.size))
+        waiting.map(|(_, it)| it.size()).or_else(|| {
+            self.under_way.iter_mut().find_map(|it| Some(it.take_if(|it| it.asker.0 == gateway)?.size))
+        })
     }
 
     fn serve(&mut self, broker: BrokerId, slice: &mut Slice) -> Time {
@@ -282,8 +312,26 @@ impl BrokerReads {
         if slice.pipeline.hidden > 0 {
             return wake;
         }
-        let Some(UnderWay { asker, size, ref mut read, asked_at }) = self.under_way else { return wake };
+        [Lane::QueriesAndDryRuns, Lane::Listings]
+            .map(|lane| self.advance(lane, broker, slice))
+            .into_iter()
+            .fold(wake, Time::min)
+    }
+
+    /// Gives a long read its turn, and says when it wants the next.
+    fn advance(&mut self, lane: Lane, broker: BrokerId, slice: &mut Slice) -> Time {
+        let Some(UnderWay { asker, size, ref mut read, asked_at }) = self.under_way[lane as usize] else {
+            return Time::MAX;
+        };
+        let is_in_time = slice.now < asked_at + timing::REQUEST_DEADLINE;
+        let is_blocked = read
+            .rules()
+            .is_some_and(|rules| rules.is_blocked() || !slice.has_time_for_rules(broker, asker.0));
+        if is_blocked && is_in_time {
+            return slice.now + POLL_PERIOD;
+        }
         let (found, time, is_waiting) = match read {
+            _ if is_blocked => (None, Duration::ZERO, true),
             LongRead::Query(copying) => {
                 let was_copied = copying.is_copied();
                 let (found, time) = copying.advance(SLICE_TIME, slice.pipeline);
@@ -295,12 +343,18 @@ impl BrokerReads {
                 let found = run.pass(&slice.pipeline.state, runner, sideline.as_ref(), slice.io);
                 (found.map(ReadResult::DryRun), slice.io.now() - began, false)
             }
+            LongRead::Listing(listing) => {
+                let began = slice.io.now();
+                let Means { runner, listings_sideline: sideline, .. } = slice.means;
+                let found = listing.pass(broker, &slice.pipeline.state, runner, sideline.as_ref(), slice.io);
+                (found.map(ReadResult::OpenItems), READ_TIME + (slice.io.now() - began), false)
+            }
         };
         self.charge(broker, asker.0, time, slice);
-        if found.is_none() && slice.now < asked_at + timing::REQUEST_DEADLINE {
-            return if is_waiting { wake } else { slice.now };
+        if found.is_none() && is_in_time {
+            return if is_waiting { Time::MAX } else { slice.now };
         }
-        (self.under_way, self.none_ready_at) = (None, None);
+        (self.under_way[lane as usize], self.none_ready_at) = (None, None);
         slice.end(broker, asker, size, found);
         if self.pending.is_empty() { Time::MAX } else { slice.now }
     }
@@ -324,7 +378,9 @@ impl BrokerReads {
                 (pipeline.hidden == 0 || is_of_registry)
                     && pending.min_seq <= seq
                     && pending.min_index <= known
-                    && (self.under_way.is_none() || !is_long(broker, &pending.read))
+                    && (self.under_way.iter().all(Option::is_none)
+                        || lane_of(broker, &pending.read)
+                            .is_none_or(|lane| self.under_way[lane as usize].is_none()))
             };
             let from = self.stopped_at.take().map_or(Unbounded, |gateway| Excluded((gateway, u64::MAX)));
             let due =
@@ -343,13 +399,17 @@ impl BrokerReads {
                 slice.end(broker, asker, size, None);
                 continue;
             }
-            let read = match (is_long(broker, &pending.read), pending.read) {
+            let lane = lane_of(broker, &pending.read);
+            let read = match (lane.is_some(), pending.read) {
                 (true, Read::Balances(query)) => LongRead::Query(Copying::new(broker, query, pipeline)),
                 (true, Read::DryRun(transactions, wants_legs)) => {
                     let began = slice.io.now();
                     let run = Box::new(DryRun::new(broker, &transactions, wants_legs));
                     self.charge(broker, gateway, READ_TIME + (slice.io.now() - began), slice);
                     LongRead::DryRun(run)
+                }
+                (true, Read::OpenItems(wanted)) => {
+                    LongRead::Listing(Box::new(Listing { wanted, rules: RuleWork::default() }))
                 }
                 (_, read) => {
                     let (found, time) = answers::find(broker, read, pipeline, slice.means, slice.io);
@@ -358,7 +418,8 @@ impl BrokerReads {
                     continue;
                 }
             };
-            self.under_way = Some(UnderWay { asker, size, read, asked_at: pending.asked_at });
+            self.under_way[lane.expect("it is long") as usize] =
+                Some(UnderWay { asker, size, read, asked_at: pending.asked_at });
         }
         Time::MAX
     }
@@ -376,6 +437,10 @@ impl BrokerReads {
 impl Slice<'_> {
     fn load(&mut self, gateway: NodeId) -> &mut GatewayLoad {
         self.gateways.get_mut(&gateway).expect("it was noted when it asked")
+    }
+
+    fn has_time_for_rules(&mut self, broker: BrokerId, gateway: NodeId) -> bool {
+        broker == BrokerId::VENUE || self.now + GATEWAY_RULES_BURST >= self.load(gateway).paid_up_at
     }
 
     /// Frees a read's room, and sends its answer if it has one.
@@ -410,9 +475,9 @@ fn shows_numbering(found: &ReadResult) -> bool {
     }
 }
 
-/// Whether a read may take several turns. A broker's largest query fits in one.
-fn is_long(reader: BrokerId, read: &Read) -> bool {
-    match read {
+/// The lane of a read that may take several turns. A broker's largest query fits in one.
+fn lane_of(reader: BrokerId, read: &Read) -> Option<Lane> {
+    let is_long = match read {
         Read::Balances(query) => {
             reader == BrokerId::VENUE && query.accounts.len() * query.assets.len().max(1) > LONG_QUERY_LOOKUPS
         }
@@ -422,8 +487,10 @@ fn is_long(reader: BrokerId, read: &Read) -> bool {
                 || transactions.bytes().len() > MOVEMENT_BYTES_MAX
                 || !transactions.decodes_all(|it| !it.operation.may_call_rules())
         }
+        Read::OpenItems(wanted) if wanted.table == Table::Instruction => return Some(Lane::Listings),
         _ => false,
-    }
+    };
+    is_long.then_some(Lane::QueriesAndDryRuns)
 }
 
 #[cfg(test)]

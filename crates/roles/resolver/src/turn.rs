@@ -88,6 +88,7 @@ impl Resolver {
         if worked_until > now + PAUSE_MIN {
             self.strikes.on_own_absence(worked_until);
         }
+        self.restrain_slow_calls(worked_until, io);
         self.seek_ruling(worked_until, io);
         // A resolver that is catching up has only results that were given long ago, and a stale state to read.
         if self.is_current() {

@@ -1,10 +1,13 @@
-//! A thread for the dear calls of dry runs. A call cannot be interrupted, and may take a quarter of a second.
+//! A thread for the dear calls of reads. A call cannot be interrupted, and may take a quarter of a second.
 //!
-//! The state stays with the resolver's thread, which answers the call's questions whenever it waits for it.
+//! The state stays with the resolver's thread, which answers the call's questions in its next pass.
 
 use std::{
     cell::OnceCell,
-    sync::mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError, channel},
+    sync::{
+        Arc,
+        mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError, channel},
+    },
     time::{Duration, Instant},
 };
 
@@ -16,9 +19,13 @@ use super::Ending;
 
 type Job = Box<dyn FnOnce() + Send>;
 
-/// It runs one call at a time, so dry runs take one more core at most.
+/// It runs one call at a time, so it takes one more core at most.
 #[derive(Default)]
-pub(crate) struct Sideline(OnceCell<Sender<Job>>);
+pub(crate) struct Sideline {
+    queue: OnceCell<Sender<Job>>,
+    /// Each call holds a copy until it has ended.
+    ticket: Arc<()>,
+}
 
 enum Event {
     Asked(HostCall),
@@ -28,14 +35,21 @@ enum Event {
 /// A call on the sideline. If it is dropped, it is not begun, or is abandoned at its next question.
 pub(super) struct SideCall {
     events: Receiver<Event>,
+    /// The next of those, if it has been taken already.
+    next: Option<Event>,
     replies: Sender<i64>,
     /// What it has been told, which may be of several states.
     pub answers: Vec<(HostCall, i64)>,
 }
 
 impl Sideline {
+    pub(super) fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.ticket) == 1
+    }
+
     pub(super) fn begin(&self, rule: RuleId, module: Module, arguments: Arguments) -> SideCall {
         let ((report, events), (replies, replied)) = (channel(), channel());
+        let ticket = self.ticket.clone();
         let job = move || {
             if replied.try_recv() == Err(TryRecvError::Disconnected) {
                 return;
@@ -43,10 +57,11 @@ impl Sideline {
             let mut host = |asked| report.send(Event::Asked(asked)).ok().and_then(|()| replied.recv().ok());
             let mut runner = Runner::new();
             let (run, timed) = runner.timed(|it| it.run(rule.0, &module, &arguments, &mut host));
+            drop(ticket);
             _ = report.send(Event::Ended(Ending::of(run, &runner, timed.running)));
         };
-        self.0.get_or_init(start_thread).send(Box::new(job)).expect("the thread outlives its queue");
-        SideCall { events, replies, answers: Vec::new() }
+        self.queue.get_or_init(start_thread).send(Box::new(job)).expect("the thread outlives its queue");
+        SideCall { events, next: None, replies, answers: Vec::new() }
     }
 }
 
@@ -58,11 +73,18 @@ fn start_thread() -> Sender<Job> {
 }
 
 impl SideCall {
+    /// Whether it has asked a question, or has ended.
+    pub fn has_news(&mut self) -> bool {
+        self.next = self.next.take().or_else(|| self.events.try_recv().ok());
+        self.next.is_some()
+    }
+
     /// Answers its questions until it ends, or for this long.
     pub fn wait(&mut self, view: &impl View, time: Duration) -> Option<Ending> {
         let deadline = Instant::now() + time;
         loop {
-            match self.events.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            let left = deadline.saturating_duration_since(Instant::now());
+            match self.next.take().map_or_else(|| self.events.recv_timeout(left), Ok) {
                 Ok(Event::Asked(asked)) => {
                     let given = answer(view, asked);
                     self.answers.push((asked, given));

@@ -11,7 +11,7 @@ const NEVER_ENDS: u32 = 2;
 const TRAPS_LATE: u32 = 3;
 const RETURNS: u32 = 4;
 /// It reads the receiver's balance, costs 7,700,000, and denies with a reason that shows that balance.
-const READS: u32 = 5;
+pub(crate) const READS: u32 = 5;
 
 /// A machine that pauses whenever a clock is read. Like some virtual ones, it counts that as processor time.
 #[derive(Default)]
@@ -29,7 +29,7 @@ impl Io for Pausing {
     }
 }
 
-fn venue() -> Serial {
+pub(crate) fn venue() -> Serial {
     let rule = format!(
         r#"(module (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
             (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (local $n i32)
@@ -59,8 +59,23 @@ fn venue() -> Serial {
     serial
 }
 
-fn call(amount: u32) -> Transaction {
+pub(crate) fn call(amount: u32) -> Transaction {
     parse(&format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#))
+}
+
+/// Nobody answers this call's question, so the next one takes as long as a test likes.
+pub(crate) fn obstruct(sideline: &Sideline, state: &State) -> impl Sized + use<> {
+    let arguments = Arguments {
+        op: 1,
+        from: 1,
+        to: 2,
+        asset: 2,
+        quantity: READS.into(),
+        price: 1,
+        param: 0,
+        cost_max: COST_MAX,
+    };
+    sideline.begin(RuleId(1), state.rule(RuleId(1)).unwrap().clone(), arguments)
 }
 
 fn dry_run(quantities: &[u32]) -> DryRun {
@@ -87,18 +102,7 @@ fn failed_calls_count_against_a_dry_run_by_what_they_have_spent() {
 fn passes_do_not_wait_for_a_dear_call_and_its_verdict_is_that_of_the_last_ones_state() {
     let (mut serial, sideline, mut runner, io) =
         (venue(), Sideline::default(), Runner::new(), Pausing::default());
-    // Nobody answers this call's question, so the next one takes as long as this test likes.
-    let arguments = Arguments {
-        op: 1,
-        from: 1,
-        to: 2,
-        asset: 2,
-        quantity: READS.into(),
-        price: 1,
-        param: 0,
-        cost_max: COST_MAX,
-    };
-    let obstacle = sideline.begin(RuleId(1), serial.state().rule(RuleId(1)).unwrap().clone(), arguments);
+    let obstacle = obstruct(&sideline, serial.state());
     let (mut cheap, mut dear) = (dry_run(&[RETURNS]), dry_run(&[READS]));
     assert!(cheap.pass(serial.state(), &mut runner, Some(&sideline), &io).is_some());
     assert!((0..20).all(|_| dear.pass(serial.state(), &mut runner, Some(&sideline), &io).is_none()));

@@ -16,7 +16,7 @@ use keelhaul_state::{PREFETCH_BATCH, State};
 
 use super::{balances::Copying, extracts, item_scan};
 use crate::{
-    dry_run::{DryRun, MeteredRules, RuleWork, Sideline},
+    dry_run::{DryRun, Sideline},
     pipeline::Pipeline,
 };
 
@@ -33,6 +33,8 @@ pub(super) struct Means {
     /// For dry runs.
     pub runner: Runner,
     pub sideline: Option<Sideline>,
+    /// Listings of instructions have their own, so that no dry run holds them up.
+    pub listings_sideline: Option<Sideline>,
     pub initial_keys: Keyring,
 }
 
@@ -127,15 +129,9 @@ pub(super) fn find(
                 }
             }
         }),
-        Read::OpenItems(wanted) => timed(&mut || {
-            let mut work = RuleWork::default();
-            ReadResult::OpenItems(item_scan::scan(
-                reader,
-                wanted,
-                state,
-                MeteredRules::new(state, runner, &mut work, io),
-            ))
-        }),
+        Read::OpenItems(wanted) => {
+            timed(&mut || ReadResult::OpenItems(item_scan::scan_at_once(reader, wanted, state, runner, io)))
+        }
         Read::Stream(stream, recall) => costing(0, 0, ReadResult::Stream(registry.stream(&stream, recall))),
         Read::Precedent(reference) => {
             costing(0, 0, ReadResult::Precedent(registry.precedent(&reference), pipeline.sequenced()))

@@ -7,17 +7,65 @@ use keelhaul_clearing::{
     AccountId, AssetId, BrokerId, InstructionId, Item, Lifecycle, Operation, Record, Ref, Reservation,
     RowKey, Table, Transaction, View,
 };
-use keelhaul_protocol::results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem};
+use keelhaul_protocol::{
+    Io,
+    results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem},
+};
+use keelhaul_rule_engine::Runner;
 use keelhaul_state::State;
 
-use crate::dry_run::MeteredRules;
+use crate::dry_run::{MeteredRules, RuleWork, Sideline};
 
 /// About half a millisecond's worth.
 const ROWS_MAX: usize = 4_096;
 /// Trying an instruction takes as long as passing over so many rows.
 const ITEM_ROWS: usize = 16;
 
-pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules: MeteredRules) -> ItemPage {
+/// A scan that takes passes, as a dry run does, while an instruction's dear call is on the sideline.
+pub(super) struct Listing {
+    pub wanted: ItemScan,
+    pub rules: RuleWork,
+}
+
+impl Listing {
+    /// Makes one pass, and gives the page if no other is to follow.
+    pub fn pass(
+        &mut self,
+        reader: BrokerId,
+        state: &State,
+        runner: &mut Runner,
+        sideline: Option<&Sideline>,
+        io: &dyn Io,
+    ) -> Option<ItemPage> {
+        let rules = MeteredRules::new(state, runner, sideline, &mut self.rules, io);
+        match scan(reader, self.wanted, state, rules) {
+            _ if self.rules.is_waiting() => None,
+            // What its first call read has changed meanwhile, and may do so every time.
+            Err(page) if page.items.is_empty() => Some(scan_at_once(reader, self.wanted, state, runner, io)),
+            Ok(page) | Err(page) => Some(page),
+        }
+    }
+}
+
+pub(super) fn scan_at_once(
+    reader: BrokerId,
+    wanted: ItemScan,
+    state: &State,
+    runner: &mut Runner,
+    io: &dyn Io,
+) -> ItemPage {
+    let (Ok(page) | Err(page)) =
+        scan(reader, wanted, state, MeteredRules::new(state, runner, None, &mut RuleWork::default(), io));
+    page
+}
+
+/// The error is a page that ends early for want of a verdict.
+fn scan(
+    reader: BrokerId,
+    wanted: ItemScan,
+    state: &State,
+    mut rules: MeteredRules,
+) -> Result<ItemPage, ItemPage> {
     let carries = |account| state.account(account).is_some_and(|record| reader.carries(record));
     let rows =
         state.rows_between(RowKey::at(wanted.table, wanted.from), RowKey::at(wanted.table, wanted.through));
@@ -27,7 +75,7 @@ pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules:
             passed.replace(key.place()).map_or(wanted.from, |passed| roundest_after(passed, key.place())),
         );
         if count + ITEM_ROWS * items.len() >= ROWS_MAX || items.len() == wanted.limit as usize {
-            return ItemPage { items, resume };
+            return Ok(ItemPage { items, resume });
         }
         let (owner, other) = (key.home(), AccountId(key.minor));
         let item = match key.table {
@@ -35,7 +83,7 @@ pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules:
                 let id = InstructionId { seller: owner, buyer: other, reference: Ref(key.major) };
                 let operation = Operation::Settle { items: vec![Item { id, quantity: None }] };
                 let Some(status) = rules.try_alone(&Transaction { by: BrokerId::VENUE, operation }) else {
-                    return ItemPage { items, resume };
+                    return Err(ItemPage { items, resume });
                 };
                 OpenItem::Instruction(id, Record::decode(value), status)
             }
@@ -55,7 +103,7 @@ pub(crate) fn scan(reader: BrokerId, wanted: ItemScan, state: &State, mut rules:
         };
         items.push((key.place(), item));
     }
-    ItemPage { items, resume: None }
+    Ok(ItemPage { items, resume: None })
 }
 
 /// The roundest place after one row and not after the next. That may be another broker's, whose key must not be shown.

@@ -4,6 +4,7 @@ use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
 
 use super::*;
+use crate::dry_run::tests as dry_runs;
 
 impl ReadService {
     /// Takes turns until it would sleep.
@@ -255,4 +256,114 @@ fn a_read_that_is_under_way_makes_way_too_if_its_broker_has_most_of_a_full_room(
     service.serve_due(&pipeline, &mut io);
     assert!(io.answers.iter().map(|(id, _)| *id).eq(1..=410));
     assert!(service.gateways.values().all(|load| load.pending_size == 0));
+}
+
+fn push(service: &mut ReadService, reader: u16, id: u64, read: Read, asked_at: Time) {
+    let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at };
+    service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
+}
+
+/// Each look at its clock takes a millisecond.
+#[derive(Default)]
+struct Ticking(std::cell::Cell<Time>, Recorder);
+
+impl Io for Ticking {
+    fn now(&self) -> Time {
+        self.0.replace(self.0.get() + Duration::from_millis(1))
+    }
+
+    fn send(&mut self, to: NodeId, message: Message) {
+        self.1.send(to, message);
+    }
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+fn dry_run(broker: u16, quantity: u32) -> Read {
+    let call = keelhaul_clearing::Transaction { by: BrokerId(broker), ..dry_runs::call(quantity) };
+    Read::DryRun([call].iter().collect(), false)
+}
+
+fn with_dear_rule(lines: &[&str]) -> Pipeline {
+    let mut serial = dry_runs::venue();
+    for line in lines {
+        assert_eq!(serial.execute(&parse(line)).status, keelhaul_clearing::Status::Ok, "{line}");
+    }
+    Pipeline::new(serial.state().clone(), Registry::default())
+}
+
+#[test]
+fn a_dry_run_that_waits_for_the_sideline_takes_nobodys_time_for_reads() {
+    let (pipeline, mut io) = (with_dear_rule(&[]), Ticking::default());
+    let mut service = ReadService::default().with_sideline(true);
+    let obstacle = dry_runs::obstruct(service.means.sideline.as_ref().unwrap(), &pipeline.state);
+    push(&mut service, 1, 0, dry_run(1, dry_runs::READS), io.now());
+    while io.now() < Duration::from_secs(2) {
+        service.serve(&pipeline, &mut io);
+    }
+    for reader in [1, 2] {
+        push(&mut service, reader, reader.into(), Read::Account(AccountId(1)), io.now());
+        (0..2).for_each(|_| _ = service.serve(&pipeline, &mut io));
+    }
+    assert_eq!(Vec::from_iter(io.1.answers.iter().map(|it| it.0)), [1, 2]);
+
+    drop(obstacle);
+    let mut io = Recorder { now: io.now(), ..Recorder::default() };
+    while io.answers.is_empty() {
+        service.serve(&pipeline, &mut io);
+    }
+    assert!(matches!(&io.answers[..], [(0, ReadResult::DryRun(found))] if found.len() == 1));
+}
+
+#[test]
+fn however_many_brokers_make_dry_runs_they_leave_time_for_their_gateways_other_reads() {
+    let (pipeline, mut service, mut io) = (with_dear_rule(&[]), ReadService::default(), Ticking::default());
+    for reader in 2..102 {
+        push(&mut service, reader, 0, dry_run(reader, 1), Time::ZERO);
+        // So all of the time is spent on them.
+        io.0.set(Time::ZERO);
+        service.serve(&pipeline, &mut io);
+    }
+    let mut io = Recorder::default();
+    ask(&mut service, 1, 1, 1..2);
+    service.serve_due(&pipeline, &mut io);
+    assert!(io.answers.iter().any(|it| it.0 == 1));
+}
+
+/// Its rule reads the buyer's balance, and denies it.
+fn with_dear_instruction() -> Pipeline {
+    with_dear_rule(&[
+        r#"{"op":"set_feature_level","level":2}"#,
+        r#"{"op":"set_date","date":"2030-01-02"}"#,
+        r#"{"op":"instruct","by":1,"seller":1,"buyer":2,"ref":1,"asset":2,"quantity":5,"cash_amount":0,"settle_date":"2030-01-02"}"#,
+    ])
+}
+
+#[test]
+fn a_listing_waits_for_a_dear_call_between_turns_and_ends_though_what_that_reads_keeps_changing() {
+    use keelhaul_clearing::{Status, Table};
+    use keelhaul_protocol::results::open_items::{ItemScan, OpenItem};
+
+    for change in [0, 1] {
+        let (mut pipeline, mut io) = (with_dear_instruction(), Recorder::default());
+        let mut service = ReadService::default().with_sideline(true);
+        let obstacle = dry_runs::obstruct(service.means.listings_sideline.as_ref().unwrap(), &pipeline.state);
+        let all = ItemScan { table: Table::Instruction, from: 0, through: u128::MAX, limit: 10 };
+        push(&mut service, 1, 0, Read::OpenItems(all), io.now);
+        ask(&mut service, 1, 1, 1..2);
+        service.serve_due(&pipeline, &mut io);
+        assert_eq!(Vec::from_iter(io.answers.drain(..).map(|it| it.0)), [1]);
+
+        drop(obstacle);
+        while io.answers.is_empty() {
+            let credit =
+                Write::Credit { first: AccountId(2), count: 1, asset: AssetId(2), amount: Amount(1) };
+            (0..change).for_each(|_| pipeline.state.apply(&credit));
+            service.serve(&pipeline, &mut io);
+        }
+        let page = io.answers.remove(0).1.unwrap_open_items();
+        assert!(matches!(page.items[..], [(_, OpenItem::Instruction(.., Status::RuleDenied))]), "{page:?}");
+    }
 }

@@ -21,6 +21,7 @@ use keelhaul_protocol::{
     speculation::CallTime,
 };
 
+use super::slow_calls::SlowCalls;
 use crate::pipeline::Pipeline;
 
 /// What a unit of an honest rule's cost takes, in seconds, and what is allowed for each that a broker's calls usually have.
@@ -107,11 +108,13 @@ pub(crate) struct Debts {
     pub doubted: BTreeMap<Suspect, Time>,
     /// Those that have passed their limit.
     pub suspects: Vec<Suspect>,
+    /// Unlike debts, these are remembered when the log moves on.
+    pub slow_calls: SlowCalls,
 }
 
 impl Debts {
     pub fn new(limit: Duration) -> Self {
-        Self { limit_seconds: limit.as_secs_f32(), ..Self::default() }
+        Self { limit_seconds: limit.as_secs_f32(), slow_calls: SlowCalls::new(limit), ..Self::default() }
     }
 
     /// Counts the calls of the engine's last step, which took `elapsed`.
@@ -164,11 +167,11 @@ impl Debts {
                 let seconds = run.time.as_secs_f32();
                 self.lengthen_stall(id, seconds * share);
                 self.charge(id, seconds - allowance);
-                let seconds = run.rule_time.as_secs_f32();
-                if seconds * SLOW_CALL_DIVISOR > self.limit_seconds {
+                self.count_if_slow(Suspect::Broker(id), run.time);
+                if self.count_if_slow(Suspect::Rule(run.rule), run.rule_time) {
                     self.rules.retain(|_, debt| debt.through >= index);
                     let debt = self.rules.entry(run.rule).or_insert(Debt { through: taken, seconds: 0.0 });
-                    debt.seconds += seconds;
+                    debt.seconds += run.rule_time.as_secs_f32();
                     let seconds = debt.seconds;
                     self.judge(Suspect::Rule(run.rule), seconds);
                 }
@@ -197,7 +200,20 @@ impl Debts {
             let seconds: f32 = times.iter().map(|time| time.us as f32 * 1e-6).sum();
             self.broker(id, front.index, pipeline.taken());
             self.lengthen_stall(id, seconds / executors.max(1) as f32);
+            for time in times {
+                // A group or a `settle` may make many calls, none of which is slow.
+                let calls = pipeline.transaction(time.seq).operation.steps().max(1);
+                self.count_if_slow(Suspect::Broker(id), Duration::from_micros(time.us.into()) / calls);
+            }
         }
+    }
+
+    fn count_if_slow(&mut self, suspect: Suspect, time: Duration) -> bool {
+        let is_slow = time.as_secs_f32() * SLOW_CALL_DIVISOR > self.limit_seconds;
+        if is_slow {
+            self.slow_calls.add(suspect, time, self.now);
+        }
+        is_slow
     }
 
     fn lengthen_stall(&mut self, id: BrokerId, seconds: f32) {
@@ -275,6 +291,7 @@ impl Debts {
     /// Should be called many times a second.
     pub fn review(&mut self, now: Time) {
         self.doubted.retain(|_, until| now < *until);
+        self.slow_calls.review(now);
     }
 }
 

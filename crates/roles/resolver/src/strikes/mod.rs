@@ -5,6 +5,7 @@
 
 mod debts;
 mod roster;
+mod slow_calls;
 #[cfg(test)]
 mod tests;
 
@@ -199,8 +200,17 @@ impl Resolver {
                 self.strikes.suspected_at = None;
                 // One that is catching up may be reading of something that was over long ago.
                 if self.is_current() {
-                    self.restrain(places.len(), &suspects, now);
-                    self.announce_progress(io);
+                    let requests = places.len();
+                    tracing::warn!(
+                        requests,
+                        ?suspects,
+                        "struck requests whose calls to rules held up the log"
+                    );
+                    self.strikes.strike_count += 1;
+                    self.strikes.struck_count += requests as u64;
+                    // More of their requests may have been on their way to the log.
+                    self.strikes.debts.doubted.extend(suspects.iter().map(|&it| (it, now + PATIENCE)));
+                    self.restrain(&suspects, now, io);
                 }
             }
         }
@@ -224,14 +234,18 @@ impl Resolver {
         self.pipeline.hidden = revocable.map_or(0, |begun| self.pipeline.executed().0 + 1 - begun.first.0);
     }
 
-    fn restrain(&mut self, requests: usize, suspects: &[Suspect], now: Time) {
-        tracing::warn!(requests, ?suspects, "struck requests whose calls to rules held up the log");
+    /// Has the gateways hold back those whose calls keep being slow. That undoes nothing, and so needs no ruling.
+    pub(crate) fn restrain_slow_calls(&mut self, now: Time, io: &mut dyn Io) {
+        let suspects = self.strikes.debts.slow_calls.take_offenders();
+        if !suspects.is_empty() && self.is_current() {
+            log_limited!(warn, ?suspects, "slow calls to rules keep holding up the log");
+            self.restrain(&suspects, now, io);
+        }
+    }
+
+    fn restrain(&mut self, suspects: &[Suspect], now: Time, io: &mut dyn Io) {
         let (strikes, limit) = (&mut self.strikes, self.settings.strike_after());
-        strikes.strike_count += 1;
-        strikes.struck_count += requests as u64;
         for &suspect in suspects {
-            // More of its requests may have been on their way to the log.
-            strikes.debts.doubted.insert(suspect, now + PATIENCE);
             match suspect {
                 Suspect::Broker(broker) => self.holdups.name(broker, limit * HOLDUP_FACTOR, now),
                 Suspect::Rule(rule) => {
@@ -239,6 +253,7 @@ impl Resolver {
                 }
             }
         }
+        self.announce_progress(io);
     }
 
     /// The suspects' requests that could be struck, from a place on.

@@ -341,6 +341,9 @@ fn time_in_which_no_call_ran_is_nobodys_debt() {
     venue.outside.starvation = Some(Duration::from_millis(5));
     venue.submit_slow();
     assert_eq!((venue.resolver.pipeline.executed(), venue.resolver.strikes.objection_count), (Seq(13), 0));
+    venue.commit(Command::Seal);
+    assert_eq!(venue.dispositions(), [Disposition::Sequenced { first: Seq(8), count: 6 }]);
+    assert_eq!(venue.restraints(), [false; 2]);
 }
 
 #[test]
@@ -401,4 +404,43 @@ fn calls_that_stall_the_executors_are_objected_to_unless_their_number_is_now_ano
         let suspects = &venue.resolver.strikes.debts.suspects;
         assert_eq!(suspects, is_objected_to.then_some(Suspect::Broker(BrokerId(1))).as_slice());
     }
+}
+
+impl Venue {
+    /// Whether the gateways have been told to suspend a rule, and to throttle a broker.
+    fn restraints(&self) -> [bool; 2] {
+        let sent = || self.outside.sent.iter();
+        [
+            sent().any(|it| matches!(it, Message::Results(ResultMessage::SuspendedRules(_)))),
+            sent().any(
+                |it| matches!(it, Message::Results(ResultMessage::Progress(it)) if !it.holdups.is_empty()),
+            ),
+        ]
+    }
+}
+
+#[test]
+fn slow_calls_that_come_one_at_a_time_are_restrained_unless_they_are_rare() {
+    for (gap_ms, is_restrained) in [(0, true), (1_000, true), (20_000, false)] {
+        let mut venue = Venue::new();
+        for first in 1..=4 {
+            venue.submit_from(1, first, &[SLOW_CALL]);
+            *venue.outside.now.get_mut() += Duration::from_millis(gap_ms);
+        }
+        assert_eq!(
+            (venue.dispositions().len(), venue.restraints()),
+            (4, [is_restrained; 2]),
+            "{gap_ms} ms apart"
+        );
+    }
+}
+
+#[test]
+fn a_slow_rule_is_suspended_though_its_calls_stand() {
+    let mut venue = Venue::new();
+    for first in [1, 6] {
+        venue.submit_from(1, first, &[SLOW_CALL; 5]);
+        venue.seat_both();
+    }
+    assert_eq!((venue.proposed_strike(), venue.restraints()), (None, [true; 2]));
 }
