@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Demands};
+use keelhaul_clearing::{BrokerId, Demands, Operation};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure, Share},
@@ -25,6 +25,9 @@ use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
+/// An answer with so many legs takes three quarters of its broker's memory. Only an `issue` can bring a request near that.
+const REQUEST_LEGS_MAX: u32 = 800_000;
+const STEP_LEGS: u32 = 4;
 /// If calls can be struck, a broker that uses half of its bound earns room for two more with each quick one, up to
 /// so many. The whole then holds a quarter of 300,000 calls a second for as long as results are in time.
 /// A call is quick if the whole bound of such calls would take no longer than [`RISK_MAX`].
@@ -79,6 +82,7 @@ impl<Ticket> Admission<Ticket> {
             _ => Duration::MAX,
         };
         let (mut size, mut demands) = (Size::EMPTY_REQUEST, Demands::default());
+        let mut legs = 0;
         let mut is_bulk = is_venues && submission.transactions.len() > 1;
         let calls_max = broker
             .record
@@ -88,6 +92,17 @@ impl<Ticket> Admission<Ticket> {
             demands.add(&transaction);
             if !demands.fit() {
                 return Err(too_large(fits));
+            }
+            legs += match transaction.operation {
+                _ if !submission.wants_legs => 0,
+                Operation::Issue { count, .. } => count,
+                ref operation => STEP_LEGS * operation.steps(),
+            };
+            if legs > REQUEST_LEGS_MAX {
+                let message = format!(
+                    "its legs would not fit in one answer: ask for none, or send its first {fits} transactions alone"
+                );
+                return Err(Code::TooLarge.because(message).with_fits(fits));
             }
             if let Some((_, wait)) =
                 called_assets(&transaction).find_map(|asset| self.rules.suspension_of(asset, now))

@@ -679,3 +679,19 @@ fn catching_up_after_a_stall_of_execution_refuses_nothing_even_of_the_largest_br
         assert_eq!((summary.refused, summary.unknown), (0, 0), "{summary:?}");
     }
 }
+
+#[test]
+fn a_request_for_more_legs_than_an_answer_can_hold_is_refused_before_it_is_applied() {
+    use keelhaul_clearing::{BrokerId, json};
+
+    let issue = br#"{"op":"issue","asset":1,"first":1,"count":1000,"amount":1}"#;
+    let issue = json::parse(issue, Some(BrokerId::VENUE)).unwrap();
+    let mut scene = Scene::new(1, 1_500_000, Settings::default());
+    let mut fits = |count, wants_legs| {
+        let mut call = crate::load::submit(0, std::iter::repeat_n(&issue, count).collect());
+        let keelhaul_gateway::Call::Submit(submission) = &mut call else { unreachable!() };
+        submission.wants_legs = wants_legs;
+        scene.ask(0, call).err().map(|refusal| refusal.fits)
+    };
+    assert_eq!([fits(1_200, true), fits(800, true), fits(1_200, false)], [Some(Some(800)), None, None]);
+}

@@ -61,7 +61,8 @@ impl LegsWanted {
         match timeout_at(self.deadline, add).await {
             Ok(Some(())) => Ok(reply),
             _ => Err(Code::OutcomeUnknown.because(format_args!(
-                "the transactions were sequenced from {first} on, but their legs did not come in time, or found no room"
+                "the transactions were sequenced from {first} on, but their legs did not come in time, or found no room. \
+                 For their results alone, send the request again without `legs`"
             ))),
         }
     }
