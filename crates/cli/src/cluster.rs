@@ -82,19 +82,33 @@ impl ClusterArgs {
         let options = self.options()?;
         block_on(async {
             let status = Client::new(Options { timeout: FIRST_TIMEOUT, ..options.clone() })?.status().await?;
+            ensure!(
+                self.acting_as.is_none_or(|broker| status.broker == u32::from(broker)),
+                "the key is broker {}'s, and --as names another: give only one of --key and --as",
+                status.broker
+            );
             work(Client::new(options)?, status).await
         })
     }
 
     /// Runs `work` with a client whose key may be unable to read the status.
     pub fn run_at_once(&self, work: impl AsyncFnOnce(Client) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        if self.acting_as.is_some() && self.given_key().is_some() {
+            return self.run(async |client, _| work(client).await);
+        }
         block_on(async { work(Client::new(self.options()?)?).await })
+    }
+
+    /// `--as` goes before a key from the environment, but not before `--key`.
+    fn given_key(&self) -> Option<&String> {
+        let is_inherited = |key: &str| std::env::var("KEELHAUL_KEY").is_ok_and(|it| it == key);
+        self.key.as_ref().filter(|key| self.acting_as.is_none() || !is_inherited(key))
     }
 
     fn options(&self) -> anyhow::Result<Options> {
         let manifest = self.manifest()?;
         let broker = self.acting_as.unwrap_or(BrokerId::VENUE.0);
-        let key = self.key.as_ref().filter(|_| self.acting_as.is_none()).or(manifest.keys.get(&broker));
+        let key = self.given_key().or(manifest.keys.get(&broker));
         let key = key.with_context(|| {
             format!("{} has no key of broker {broker}: give --key", self.cluster.display())
         })?;

@@ -66,23 +66,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         ensure_can_move(&client, today, args.date).await?;
         if status.feature_level < FeatureLevel::SECOND.0.into() {
             remark!("warning: coupons and redemptions are declared only after `keelhaul activate 2`");
+        } else {
+            history::ensure_served(&status)?;
         }
-        let mut plan = Plan::make(&client, today, args.date, &mut answers).await?;
+        let mut plan = Plan::make(&client, &status, today, args.date, &mut answers).await?;
         for (question, _) in answers.values() {
             remark!("warning: the answer to {question} is not used, as that asset owes nothing");
         }
         if !args.json {
             report::before(&plan);
-        }
-        let level = plan.payments.iter().map(|it| it.declaration().level()).max();
-        if let Some(level) = level.filter(|&it| it > FeatureLevel::SECOND && status.feature_level < it.0.into()) {
-            remark!("note: to pay these exactly, --confirm activates feature level {level}, which stops older releases");
-            // A gateway refuses even the dry run while an older node is up.
-            let raise = stream::by_venue([Operation::SetFeatureLevel { level }]);
-            match args.confirm {
-                true => _ = client.submit(raise).await?,
-                false => _ = client.dry_run(&raise).await?,
-            }
         }
         if args.confirm {
             carry_out(&client, &mut plan, &stream)
@@ -140,6 +132,7 @@ async fn carry_out(client: &Client, plan: &mut Plan, stream: &DayStream) -> anyh
         // A late bond that only this run has suspended could be traded since the plan.
         plan.compare_holders(client, now, |it| it.state == State::Ready && it.announcement().is_some())
             .await?;
+        plan.check_rounding(client, now).await?;
     }
     let paid = plan.payments.iter().filter(|it| it.state == State::Paid && !it.is_paid_redemption());
     stream.send(paid.flat_map(|it| it.receipt())).await?;

@@ -404,6 +404,9 @@ async fn a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly(
     let early = json!([{"op": "declare", "asset": 2, "rate": 1, "per": 300}]);
     crate::assert_refused(venue.broker(0, 0).submit("early", 1, early).await, 400, "malformed");
     let before = [venue.cash_of(21).await, venue.cash_of(22).await, venue.cash_of(23).await];
+    let (code, payments, _) = venue.open_day("2028-01-15 --confirm");
+    assert_eq!((code, &payments[0][2]), (2, &json!("needs_level_3")));
+    venue.run("activate 3 --cluster cluster.json");
     for (date, coupons, faces) in [("2028-01-15", 1, 0), ("2028-02-15", 2, 1)] {
         assert_eq!(venue.open_day(&format!("{date} --confirm")).0, 0);
         venue.pay(2).await;
@@ -559,4 +562,62 @@ async fn a_plain_set_date_does_not_reopen_what_the_former_stream_paid_later() {
         [json!({"op": "set_date", "date": "2028-02-15"})].into_iter().chain(by_hand(2, "2028-02-15", None));
     venue.broker(0, 0).submit("open-day", 1, opening.collect()).await.unwrap();
     assert_eq!(venue.open_day("2028-02-16 --confirm"), (0, json!([]), json!([])));
+}
+
+#[tokio::test]
+async fn a_missed_payment_is_listed_though_level_2_began_late_in_the_log() {
+    let venue = Venue::funded().await;
+    let date = |date| json!({"op": "set_date", "date": date});
+    let mut listed = bond(2, 10, json!({"coupon_bps": 600, "frequency": 12}));
+    listed[0].as_object_mut().unwrap().remove("coupon_hundredths");
+    venue.apply(&[&[date("2028-01-14")], &listed[..], &[date("2028-02-01")]].concat()).await;
+    venue.apply(&vec![issue(1, 10, 1); 20_000]).await;
+    venue.apply(&[json!({"op": "set_feature_level", "level": 2}), date("2028-02-15")]).await;
+    assert_eq!(venue.open_day("2028-02-16 --confirm"), (2, json!([[2, 5_000, "in_doubt"]]), json!([])));
+}
+
+#[tokio::test]
+async fn of_the_coupons_from_before_its_first_run_only_those_that_no_declare_paid_are_listed() {
+    let venue = Venue::on_a_friday().await;
+    venue
+        .apply(&[&bond(2, 10, json!({}))[..], &[json!({"op": "set_date_limit", "days": 200})]].concat())
+        .await;
+    for (date, stream) in [
+        ("2028-01-15", None),
+        ("2028-07-15", Some("open-day")),
+        ("2029-01-15", Some("own")),
+        ("2029-07-15", Some("hand")),
+    ] {
+        venue.apply(&[json!({"op": "set_date", "date": date})]).await;
+        if let Some(stream) = stream {
+            venue.broker(0, 0).submit(stream, 1, json!(by_hand(2, date, None))).await.unwrap();
+        }
+    }
+    assert_eq!(venue.open_day("2029-07-16 --confirm"), (2, json!([[2, COUPON, "in_doubt"]]), json!([])));
+    let answered = format!("2030-01-15 --confirm --unpaid {}", venue.questions("2030-01-15")[0]);
+    assert_eq!(venue.open_day(&answered).1, json!([[2, 1_000_000 + 2 * COUPON, "declared"]]));
+}
+
+#[tokio::test]
+async fn what_is_owed_of_joined_coupons_is_rounded_once_as_their_declare_would_be() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[2, 3].map(|asset| bond(asset, 11, json!({"frequency": 12}))).concat()).await;
+    for words in ["2028-01-15 --confirm", "2028-02-15 --confirm"] {
+        assert_eq!(venue.open_day(words).0, 2);
+    }
+    venue.apply(&[issue(2, 21, 1_000)]).await;
+    assert_eq!(
+        venue.open_day("2028-02-15").1,
+        json!([[2, 6_875, "in_doubt"], [3, 6_875, "insufficient_funds"]])
+    );
+}
+
+#[tokio::test]
+async fn a_large_bond_needs_no_level_3_if_the_rounded_rate_pays_its_holders_exactly() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&bond(2, 10, json!({"coupon_bps": 400, "coupon_hundredths": 0, "frequency": 12}))).await;
+    venue.apply(&[issue(2, 21, 30_000_000_000)]).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm"), (0, json!([[2, 100_003_333, "declared"]]), json!([])));
+    venue.run("export log log --cluster cluster.json");
+    assert_eq!(String::from_utf8(venue.read("log")).unwrap().matches("set_feature_level").count(), 1);
 }

@@ -487,3 +487,17 @@ async fn each_line_of_a_named_pipe_gets_its_result_before_the_next_is_written() 
     }
     assert!(piped.wait().unwrap().success());
 }
+
+#[tokio::test]
+async fn a_key_is_not_set_aside_for_that_of_another_broker() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let words = |broker| submit(&format!("file --as 1 --key {}", venue.manifest.keys[&broker]));
+    assert!(venue.refusal(&words(2)).contains("broker 2's"));
+    assert_eq!(venue.paid().await, 0);
+    // A flag still goes before the environment.
+    let mut command = venue.command(&submit("file --as 1"));
+    assert!(command.env("KEELHAUL_KEY", &venue.manifest.keys[&2]).output().unwrap().status.success());
+    venue.copy_for_another_machine(&[]);
+    venue.submit_elsewhere(&format!("file --as 1 --key {}", venue.manifest.keys[&1])).unwrap();
+}

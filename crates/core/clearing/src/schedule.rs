@@ -38,10 +38,15 @@ impl Schedule {
 
     /// All that falls due after one date, up to and including another.
     pub fn due(&self, after: Date, through: Date) -> Option<Payment> {
-        let due = self.dates(after, through).next()?;
+        self.joined(&Vec::from_iter(self.dates(after, through)), through)
+    }
+
+    /// The payments of some of its dates, which must be in order, as one that is made `through` a later date.
+    pub fn joined(&self, dates: &[Date], through: Date) -> Option<Payment> {
+        let (&due, &last) = dates.first().zip(dates.last())?;
         let (next, whole) = (self.next_after(through), u64::from(WHOLE_PPM));
-        let (mut cash, mut units) = (u64::from(next.is_none()), 1);
-        for date in self.dates(after, through) {
+        let (mut cash, mut units) = (u64::from(self.next_after(last).is_none()), 1);
+        for &date in dates {
             let YearFraction { days, days_a_year } = self.0.paid_on(date, self.1.first_coupon);
             // Only a first coupon's year can differ from the others', so the common denominator stays small.
             let its_units = whole * u64::from(days_a_year);
@@ -62,6 +67,22 @@ impl Payment {
     /// The cash that it takes for this many units, unless that is more than an amount can be.
     pub fn pot(&self, entitled: Amount) -> Option<Amount> {
         pricing::payout(entitled, self.cash, self.units).ok()
+    }
+
+    /// What several payments of one bond come to, each for its own holding. It is rounded once, as a joined `declare` is.
+    pub fn total(parts: &[(Self, Amount)]) -> u64 {
+        let units = parts.iter().fold(1, |units, (it, _)| it.units.0.lcm(&units));
+        let scaled = |(it, held): &(Self, Amount)| {
+            (u128::from(it.cash.0) * u128::from(units / it.units.0)).saturating_mul(held.0.into())
+        };
+        let sum = parts.iter().map(scaled).fold(0, u128::saturating_add);
+        u64::try_from(sum / u128::from(units)).unwrap_or(u64::MAX)
+    }
+
+    /// The same at its rounded rate, whose `declare` needs no `per`.
+    #[must_use]
+    pub fn rounded(&self) -> Self {
+        Self { cash: self.rate(), units: Amount(pricing::RATE_UNITS), ..*self }
     }
 
     /// The cash for 1,000,000,000,000 units, rounded up.

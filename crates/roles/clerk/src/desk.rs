@@ -206,6 +206,7 @@ impl Desk {
             && self.loading.is_none()
             && self.feed.applied >= self.loaded_at
             && now <= self.feed.current_at + LAG_MAX;
+        self.instructions.watch_backlog(self.shift.is_ours, &self.facts, now);
         if !has_work && self.outbox.sent.is_none() {
             self.outbox.trouble = None;
         }

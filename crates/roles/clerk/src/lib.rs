@@ -155,6 +155,9 @@ impl Node for Clerk {
     fn report(&self) -> Report {
         let (desk, (stuck_for, reason)) = (self.desk.as_deref(), self.trouble().unwrap_or_default());
         let (matched, blocked) = desk.map(|desk| desk.instructions.counts()).unwrap_or_default();
+        let behind_since = desk.and_then(|desk| desk.instructions.behind_since()).zip(self.turns);
+        let behind =
+            behind_since.map(|(since, (_, latest))| latest.saturating_sub(since)).unwrap_or_default();
         let report = Report::healthy()
             .not_ready_if(self.reader.answered_at.is_none(), "no resolver has answered it yet")
             .not_ready_if(
@@ -162,6 +165,8 @@ impl Node for Clerk {
                 "it is loading the open instructions",
             )
             .not_ready_if(stuck_for >= STUCK_TIME, reason)
+            .not_ready_if(behind >= STUCK_TIME, "it is behind with instructions that are due")
+            .gauge("clerk_behind_seconds", "For how long a due instruction has waited to be tried.", behind)
             .leading(desk.is_some_and(|desk| desk.shift.is_ours))
             .gauge("clerk_stuck_seconds", "For how long it has been kept from its work.", stuck_for)
             .gauge("clerk_instructions", "Matched instructions that it knows of.", matched)

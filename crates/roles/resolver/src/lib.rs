@@ -409,6 +409,11 @@ impl Node for Resolver {
                 self.block_buffer.bytes(),
             )
             .gauge(
+                "formats_switched_seq",
+                "The last transaction in the formats of 0.4, once those have ended.",
+                self.pipeline.registry.switched_at().map_or(0, |seq| seq.0),
+            )
+            .gauge(
                 "live_ids",
                 "Request ids that are young enough to be remembered.",
                 self.pipeline.registry.id_count(),

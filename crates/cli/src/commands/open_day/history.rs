@@ -3,11 +3,23 @@
 use std::{collections::HashMap, fmt, pin::pin, str::FromStr};
 
 use futures_util::TryStreamExt;
-use keelhaul_clearing::{AssetId, Seq};
+use keelhaul_clearing::{AssetId, FeatureLevel, Seq};
 use keelhaul_client::{
     Client,
-    rpc::{CouponHistory, CouponsRequest},
+    rpc::{CouponHistory, CouponsRequest, StatusReply},
 };
+
+/// A node of 0.5.0 does not know the question, which would be put to it until the timeout.
+pub fn ensure_served(status: &StatusReply) -> anyhow::Result<()> {
+    for role in ["gateway", "archive"] {
+        let nodes = status.nodes.iter().filter(|it| it.up && it.role == role && it.feature_level_max > 0);
+        anyhow::ensure!(
+            nodes.map(|it| it.feature_level_max).max().is_none_or(|it| it >= FeatureLevel::THIRD.0.into()),
+            "every {role} runs an older release, which cannot say what is paid: upgrade one, or use that release's open-day"
+        );
+    }
+    Ok(())
+}
 
 /// By the transactions after `since` and up to `at`.
 pub async fn read(client: &Client, since: Seq, at: Seq) -> anyhow::Result<HashMap<AssetId, CouponHistory>> {
@@ -59,3 +71,17 @@ pub enum Answer {
 }
 
 pub type Answers = HashMap<AssetId, (Question, Answer)>;
+
+#[test]
+fn the_history_is_asked_for_only_if_some_gateway_knows_the_question() {
+    let is_served = |levels: &[u32]| {
+        let node = |&feature_level_max| keelhaul_client::rpc::NodeStatus {
+            up: true,
+            role: "gateway".into(),
+            feature_level_max,
+            ..Default::default()
+        };
+        ensure_served(&StatusReply { nodes: levels.iter().map(node).collect(), ..Default::default() }).is_ok()
+    };
+    assert_eq!([&[2, 2][..], &[2, 3], &[]].map(is_served), [false, true, true]);
+}

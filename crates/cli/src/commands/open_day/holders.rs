@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Context;
 use futures_util::TryStreamExt;
-use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Seq};
+use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Payment, Seq};
 use keelhaul_client::{
     Client,
     rpc::{HoldersRequest, Position},
@@ -32,6 +32,10 @@ pub fn at_close_before(asset: AssetId, date: Date) -> HoldersRequest {
     HoldersRequest { asset: asset.0, date: Some(eve_of(date).to_string()), ..Default::default() }
 }
 
+pub fn after(asset: AssetId, seq: Seq) -> HoldersRequest {
+    HoldersRequest { asset: asset.0, at: Some(seq.0), ..Default::default() }
+}
+
 /// What each holder is owed, unless a `declare` would pay just that.
 pub async fn owed_if_changed(
     client: &Client,
@@ -39,9 +43,8 @@ pub async fn owed_if_changed(
     today: Date,
     now: Seq,
 ) -> anyhow::Result<Option<Vec<Owed>>> {
-    let request = HoldersRequest { asset: due.asset.0, at: Some(now.0), ..Default::default() };
-    let present = entitled(client, due.issuer, request).await?;
-    let (mut owed, mut have_changed) = (BTreeMap::<_, u64>::new(), false);
+    let present = entitled(client, due.issuer, after(due.asset, now)).await?;
+    let (mut owed, mut have_changed) = (BTreeMap::<_, Vec<_>>::new(), false);
     for &date in &due.dates {
         let holders = match date <= today {
             true => &entitled(client, due.issuer, at_close_before(due.asset, date)).await?,
@@ -50,12 +53,18 @@ pub async fn owed_if_changed(
         have_changed |= *holders != present;
         let payment = due.schedule.due(eve_of(date), date).context("a payment's date has no payment")?;
         for holder in holders {
-            let sum = owed.entry(AccountId(holder.account)).or_default();
-            *sum = sum.saturating_add(payment.pot(Amount(holder.amount)).map_or(u64::MAX, |it| it.0));
+            owed.entry(AccountId(holder.account)).or_default().push((payment, Amount(holder.amount)));
         }
     }
-    let owed = owed.into_iter().filter(|it| it.1 > 0).map(|(account, amount)| Owed { account, amount });
-    Ok(have_changed.then(|| owed.collect()))
+    let owed = owed.into_iter().map(|(account, parts)| Owed { account, amount: Payment::total(&parts) });
+    Ok(have_changed.then(|| owed.filter(|it| it.amount > 0).collect()))
+}
+
+/// Whether a rate of 12 digits gives each holder, and the pot, just what the exact one does.
+pub async fn bear_rounding(client: &Client, due: &Due, now: Seq) -> anyhow::Result<bool> {
+    let holders = entitled(client, due.issuer, after(due.asset, now)).await?;
+    let (holdings, rounded) = (holders.iter().map(|it| it.amount), due.payment.rounded());
+    Ok(holdings.clone().chain([holdings.sum()]).map(Amount).all(|it| rounded.pot(it) == due.payment.pot(it)))
 }
 
 pub async fn entitled(

@@ -4,32 +4,39 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
+    ops::Range,
     pin::pin,
 };
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keelhaul_clearing::{AssetId, BrokerId, Date, FeatureLevel, Seq};
+use keelhaul_clearing::{
+    Amount, AssetId, BrokerId, Date, Operation, Payment, Schedule, Seq, WHOLE_PPM, json,
+};
 use keelhaul_client::{
     Client,
-    rpc::{CouponHistory, HoldersRequest, LogEntry},
+    rpc::{CouponHistory, HoldersRequest, LogEntry, StatusReply},
 };
-use keelhaul_protocol::history::moment::OPEN_DAY_STREAM;
+use keelhaul_protocol::{
+    Formats,
+    api::REQUEST_TRANSACTIONS_MAX,
+    history::moment::{OPEN_DAY_STREAM, OTHER_DECLARES_MAX},
+};
 
 use super::{
     history, holders,
     plan::{Bond, READS_AT_ONCE},
 };
+use crate::commands::export::page_size::PageSize;
 
 /// The stream on which earlier builds opened days.
 const FORMER_STREAM: &str = "open-day";
-/// No index says when level 2 began, so this much of the log's beginning is searched for that.
-const FIRST_ENTRIES: u64 = 10_000;
 
-/// Gives each of these bonds the date of its first payment that was missed.
+/// Gives each of these bonds the date of its first payment that was missed, and those that declares have paid.
 pub async fn find(
     client: &Client,
-    bonds: Vec<&mut Bond>,
+    status: &StatusReply,
+    mut bonds: Vec<&mut Bond>,
     histories: &HashMap<AssetId, CouponHistory>,
     today: Date,
 ) -> anyhow::Result<()> {
@@ -37,52 +44,108 @@ pub async fn find(
         return Ok(());
     };
     let first_day: Date = opening_of(client, any, Date(1)).await?.date.parse().map_err(anyhow::Error::msg)?;
-    let starts = stream::iter(&bonds).map(|it| formerly_settled(client, histories.get(&it.asset)));
-    let starts: Vec<_> = starts
-        .buffered(READS_AT_ONCE)
-        .map_ok(|it| it.unwrap_or(first_day).max(first_day))
-        .try_collect()
-        .await?;
-    let mut dates = BTreeSet::new();
-    bonds.iter().zip(&starts).for_each(|(it, &start)| dates.extend(it.schedule.dates(start, today)));
+    let declares = stream::iter(&bonds).map(|it| declares(client, histories.get(&it.asset)));
+    let declares: Vec<_> = declares.buffered(READS_AT_ONCE).try_collect().await?;
+    let (mut dates, mut open) = (BTreeSet::new(), Vec::new());
+    for (bond, declares) in bonds.iter_mut().zip(&declares) {
+        let mut unpaid = Vec::from_iter(bond.schedule.dates(first_day, today));
+        for (place, declare) in declares.iter().filter(|it| it.is_former).enumerate() {
+            // If the list is full, the declares of the dates before it are not known.
+            let is_cut = place == 0 && declares.len() == OTHER_DECLARES_MAX;
+            let all = 0..unpaid.partition_point(|&date| date <= declare.date);
+            let covered = declare.covers(bond.schedule, &unpaid).filter(|_| !is_cut).unwrap_or(all);
+            bond.paid.extend(unpaid.drain(covered));
+        }
+        dates.extend(&unpaid);
+        open.push(unpaid);
+    }
     let openings = stream::iter(&dates).map(|&date| opening_of(client, any, date));
     let openings: Vec<_> = openings.buffered(READS_AT_ONCE).try_collect().await?;
 
     let is_plain = |entry: &LogEntry| !entry.stream().ends_with(OPEN_DAY_STREAM);
-    let mut passed = BTreeSet::new();
+    let (mut passed, mut activation) = (BTreeSet::new(), None);
     for (date, opening) in dates.into_iter().zip(openings).rev().filter(|it| is_plain(&it.1)) {
-        if !had_level_2(client, Seq(opening.seq)).await? {
+        // Before level 2, coupons were paid by transfers. Any `declare` shows that it had begun.
+        if activation.is_none() && history::read(client, Seq(0), Seq(opening.seq)).await?.is_empty() {
+            activation = Some(start_of_level_2(client, status).await?);
+        }
+        if activation > Some(Seq(opening.seq)) {
             break;
         }
         passed.insert(date);
     }
-    for (bond, start) in bonds.into_iter().zip(starts) {
-        for date in bond.schedule.dates(start, today).filter(|date| passed.contains(date)) {
-            if !holders::entitled(client, bond.issuer, holders::at_close_before(bond.asset, date))
-                .await?
-                .is_empty()
-            {
-                bond.missed = Some(date);
-                break;
-            }
+    for ((bond, declares), mut unpaid) in bonds.into_iter().zip(declares).zip(open) {
+        let (asset, issuer) = (bond.asset, bond.issuer);
+        let at_close = |date| holders::entitled(client, issuer, holders::at_close_before(asset, date));
+        while let Some(&date) = unpaid.first()
+            && (!passed.contains(&date) || at_close(date).await?.is_empty())
+        {
+            unpaid.remove(0);
         }
+        'declares: for declare in declares.iter().filter(|it| !it.is_former) {
+            let Some(covered) = declare.covers(bond.schedule, &unpaid) else { continue };
+            let paid = holders::entitled(client, issuer, holders::after(asset, declare.seq)).await?;
+            for &date in &unpaid[covered.clone()] {
+                if at_close(date).await? != paid {
+                    continue 'declares;
+                }
+            }
+            // No agent may hide a debt by filling the list.
+            let is_cut = declare.by == BrokerId::VENUE
+                && declares.len() == OTHER_DECLARES_MAX
+                && declares[0].seq == declare.seq;
+            bond.paid.extend(unpaid.drain(if is_cut { 0..covered.end } else { covered }));
+        }
+        bond.missed = unpaid.first().copied();
     }
     Ok(())
 }
 
-/// The date on which an earlier build last declared a bond's payments.
-async fn formerly_settled(client: &Client, history: Option<&CouponHistory>) -> anyhow::Result<Option<Date>> {
-    let Some(history) = history else { return Ok(None) };
-    for declare in history.other_declares.iter().rev() {
-        let entries = client.entries(Seq(declare.seq), 1).await?.entries;
-        let entry =
-            entries.first().with_context(|| format!("the log does not show transaction {}", declare.seq))?;
-        let by = entry.transaction.as_ref().and_then(|it| it.by);
-        if entry.stream() == FORMER_STREAM && by == Some(BrokerId::VENUE.0.into()) {
-            return entry.date.parse().map(Some).map_err(anyhow::Error::msg);
-        }
+/// One from before this command first dealt with its bond.
+struct Declare {
+    seq: Seq,
+    by: BrokerId,
+    date: Date,
+    /// For 1,000,000,000,000 units.
+    rate: Amount,
+    retire_ppm: u32,
+    /// Whether an earlier build of this command is known to have sent it.
+    is_former: bool,
+}
+
+impl Declare {
+    /// The places of the dates whose payments come to just its rate: the latest up to its own date, or else the next.
+    fn covers(&self, schedule: Schedule, unpaid: &[Date]) -> Option<Range<usize>> {
+        let end = unpaid.partition_point(|&date| date <= self.date);
+        let early = (end < unpaid.len() && !self.is_former).then_some(end..end + 1);
+        (0..end).rev().map(|start| start..end).chain(early).find(|places| {
+            schedule.joined(&unpaid[places.clone()], unpaid[places.end - 1]).is_some_and(|due| {
+                // Each coupon's rate may have been rounded either way.
+                due.rate().0.abs_diff(self.rate.0) <= places.len() as u64
+                    && self.retire_ppm == if due.next.is_none() { WHOLE_PPM } else { 0 }
+            })
+        })
     }
-    Ok(None)
+}
+
+async fn declares(client: &Client, history: Option<&CouponHistory>) -> anyhow::Result<Vec<Declare>> {
+    let mut declares = Vec::new();
+    for seq in history.iter().flat_map(|it| &it.other_declares).map(|it| Seq(it.seq)) {
+        let entries = client.entries(seq, 1).await?.entries;
+        let entry = entries.first().with_context(|| format!("the log does not show transaction {seq}"))?;
+        let (date, transaction) =
+            (entry.date.parse().map_err(anyhow::Error::msg)?, json::parse(entry.tx.as_bytes(), None)?);
+        let (rate, retire_ppm) = match transaction.operation {
+            Operation::Declare { rate, retire_ppm, .. } => (rate, retire_ppm),
+            Operation::DeclarePer { rate, per, retire_ppm, next, .. } => {
+                (Payment { due: date, cash: rate, units: per, next }.rate(), retire_ppm)
+            }
+            _ => bail!("transaction {seq} is no declare"),
+        };
+        let is_former = entry.stream() == FORMER_STREAM && transaction.by == BrokerId::VENUE;
+        declares.push(Declare { seq, by: transaction.by, date, rate, retire_ppm, is_former });
+    }
+    Ok(declares)
 }
 
 /// The `set_date` that reached or passed a date.
@@ -93,17 +156,22 @@ async fn opening_of(client: &Client, any: AssetId, date: Date) -> anyhow::Result
     entries.into_iter().next().with_context(|| format!("the log does not show how {date} was opened"))
 }
 
-/// Whether level 2 is known to have been in force by then. Before it, coupons were paid by transfers.
-async fn had_level_2(client: &Client, by: Seq) -> anyhow::Result<bool> {
-    let (mut from, end) = (Seq(1), by.0.min(FIRST_ENTRIES));
-    while from.0 <= end {
-        let page = client.log(from, end + 1 - from.0).await?;
-        if page.entries.iter().any(|it| it.transaction.level_after(FeatureLevel::FIRST) > FeatureLevel::FIRST)
-        {
-            return Ok(true);
+/// No index has that transaction, so the log is searched. It is not before the request that switched the formats, unless a
+/// recovery has switched those.
+async fn start_of_level_2(client: &Client, status: &StatusReply) -> anyhow::Result<Seq> {
+    let switches = status.nodes.iter().filter_map(|it| it.metrics.get("formats_switched_seq"));
+    let switch = switches.map(|&seq| seq as u64).max().unwrap_or(0);
+    let likely = switch.saturating_sub(REQUEST_TRANSACTIONS_MAX as u64) + 1;
+    let (mut size, last) = (PageSize::new(), client.query_at(&[], None).await?.seq);
+    for (mut from, end) in [(likely, last + 1), (1, likely)] {
+        while from < end {
+            let page = size.read(end - from, |limit| client.log(Seq(from), limit)).await?;
+            if let Some(entry) = page.entries.iter().find(|it| Formats::is_switched_by(&it.transaction)) {
+                return Ok(entry.seq);
+            }
+            ensure!(page.next.0 > from, "the log does not show transaction {from}");
+            from = page.next.0;
         }
-        anyhow::ensure!(page.next > from, "the log does not show transaction {from}");
-        from = page.next;
     }
-    Ok(!history::read(client, Seq(0), by).await?.is_empty())
+    bail!("the log does not show when feature level 2 began")
 }

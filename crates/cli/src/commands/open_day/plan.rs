@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use futures_util::{TryStreamExt, stream};
 use keelhaul_clearing::{
-    AccountId, Accrual, Amount, AssetId, Coupon, Date, Operation, Payment, Schedule, Seq, Status,
+    AccountId, Accrual, Amount, AssetId, Coupon, Date, FeatureLevel, Operation, Payment, Schedule, Seq,
+    Status,
 };
 use keelhaul_client::{
     Client, Part,
-    rpc::{AssetRecord, CouponHistory},
+    rpc::{AssetRecord, CouponHistory, StatusReply},
 };
 use serde::{Serialize, Serializer};
 
@@ -35,6 +36,9 @@ pub struct Plan {
     /// The transaction up to which the history was read.
     #[serde(skip)]
     pub at: Seq,
+    /// Whether a `declare` can state any fraction.
+    #[serde(skip)]
+    has_level_3: bool,
 }
 
 /// What one bond owes.
@@ -78,6 +82,9 @@ pub struct Due {
     pub is_missed: bool,
     #[serde(skip)]
     supply: u64,
+    /// Whether the rounded rate is known to be exact for these holders, though not for all that the supply allows.
+    #[serde(skip)]
+    is_rounded: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, derive_more::Display)]
@@ -93,6 +100,9 @@ pub enum State {
     InDoubt,
     /// Another run has dealt with the bond since this one's plan.
     Overtaken,
+    /// No rate of 12 digits pays its holders exactly.
+    #[display("needs_level_3")]
+    NeedsLevel3,
     /// The operator says so.
     Paid,
 }
@@ -134,6 +144,7 @@ impl Plan {
     /// It takes out the answers that it uses.
     pub async fn make(
         client: &Client,
+        status: &StatusReply,
         today: Date,
         date: Date,
         answers: &mut Answers,
@@ -144,15 +155,17 @@ impl Plan {
         let mut histories =
             if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
         let is_new = |bond: &&mut Bond| histories.get(&bond.asset).is_none_or(|it| it.settled_by.is_none());
-        missed::find(client, bonds.iter_mut().filter(is_new).collect(), &histories, today).await?;
+        missed::find(client, status, bonds.iter_mut().filter(is_new).collect(), &histories, today).await?;
         let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
             let history = histories.remove(&bond.asset).unwrap_or_default();
             Due::of(bond, &history, after, date, answers)
         }));
         let funds = read_books(client, &mut payments, at).await?;
         payments.sort_by_key(|it| (it.payment.due, it.asset));
-        let mut plan = Self { today, date, payments, short: Vec::new(), at };
+        let has_level_3 = status.feature_level >= FeatureLevel::THIRD.0.into();
+        let mut plan = Self { today, date, payments, short: Vec::new(), at, has_level_3 };
         plan.compare_holders(client, at, |it| it.state != State::Held(Status::StillPaying)).await?;
+        plan.check_rounding(client, at).await?;
         plan.allot(&funds);
         Ok(plan)
     }
@@ -182,6 +195,22 @@ impl Plan {
             Ok(())
         };
         stream::iter(late.map(Ok)).try_for_each_concurrent(READS_AT_ONCE, &compare).await
+    }
+
+    /// Before level 3, holds each payment that its rounded rate would overpay. Only the operator raises the level.
+    pub async fn check_rounding(&mut self, client: &Client, now: Seq) -> anyhow::Result<()> {
+        let doubtful = self.payments.iter_mut().filter(|it| {
+            let exact = it.payment.declaration(it.asset, Amount(it.supply));
+            !self.has_level_3 && it.state == State::Ready && exact.level() == FeatureLevel::THIRD
+        });
+        let check = async |due: &mut Due| {
+            due.is_rounded = holders::bear_rounding(client, due, now).await?;
+            if !due.is_rounded {
+                due.state = State::NeedsLevel3;
+            }
+            Ok(())
+        };
+        stream::iter(doubtful.map(Ok)).try_for_each_concurrent(READS_AT_ONCE, &check).await
     }
 
     /// A cycle that was struck since the plan may be filled after the close. The next run compares the holders.
@@ -263,6 +292,8 @@ pub struct Bond {
     supply: u64,
     pub schedule: Schedule,
     pub missed: Option<Date>,
+    /// The dates that declares paid before this command first dealt with it.
+    pub paid: Vec<Date>,
     record_date: Option<Date>,
     is_paying: bool,
 }
@@ -293,6 +324,7 @@ impl Bond {
             supply: record.supply,
             schedule: Schedule(coupon, accrual),
             missed: None,
+            paid: Vec::new(),
             record_date: date(&record.record_date),
             is_paying: record.paying() || record.cycle() == "struck",
             symbol: record.symbol,
@@ -308,12 +340,13 @@ impl Due {
         through: Date,
         answers: &mut Answers,
     ) -> Option<Self> {
-        let Bond { asset, symbol, issuer, cash, supply, schedule, missed, record_date, is_paying } = bond;
+        let Bond { asset, symbol, issuer, cash, supply, schedule, missed, paid, record_date, is_paying } =
+            bond;
         let (settled, reached) = (date(&history.settled_through), record_date.filter(|&date| date <= today));
         // Of a bond that is new to this command, a record date that has come shows a missed payment too.
         let after = settled.or(missed.into_iter().chain(reached).min().map(holders::eve_of)).unwrap_or(today);
-        let (mut payment, dates) =
-            (schedule.due(after, through)?, Vec::from_iter(schedule.dates(after, through)));
+        let dates = Vec::from_iter(schedule.dates(after, through).filter(|date| !paid.contains(date)));
+        let mut payment = schedule.joined(&dates, through)?;
         let is_overdue = payment.due <= today;
 
         let last_declare = history.other_declares.last().map(|it| it.seq);
@@ -358,6 +391,7 @@ impl Due {
             record_date: to_announce,
             is_missed: is_overdue && settled.is_none(),
             supply,
+            is_rounded: false,
         })
     }
 
@@ -388,7 +422,8 @@ impl Due {
     }
 
     pub fn declaration(&self) -> Operation {
-        let cash = if self.state == State::Paid { Amount(0) } else { self.payment.cash };
-        Payment { cash, ..self.payment }.declaration(self.asset, Amount(self.supply))
+        let payment = if self.is_rounded { self.payment.rounded() } else { self.payment };
+        let cash = if self.state == State::Paid { Amount(0) } else { payment.cash };
+        Payment { cash, ..payment }.declaration(self.asset, Amount(self.supply))
     }
 }

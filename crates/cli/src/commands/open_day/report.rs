@@ -71,6 +71,11 @@ fn print_payments(rows: &[&Due]) {
             ])
         }),
     );
+    if rows.iter().any(|it| it.state == State::NeedsLevel3) {
+        say!(
+            "Those with needs_level_3 wait for `keelhaul activate 3`, which stops older releases and cannot be undone."
+        );
+    }
     let asked = Vec::from_iter(
         rows.iter().filter(|it| matches!(it.state, State::InDoubt | State::Held(Status::NotDue))),
     );

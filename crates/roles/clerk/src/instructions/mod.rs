@@ -73,6 +73,8 @@ pub(crate) struct Instructions {
     foreseen: Age,
     /// The doubtful ones take turns in a circle.
     next_doubtful: Age,
+    /// The last in the line of those to be tried, and when it was that.
+    watched: Option<(Time, Age)>,
     shares: RuleShares,
     suspensions: BTreeMap<RuleId, Suspension>,
     /// The calls that were made since they were last charged.
@@ -121,6 +123,17 @@ impl Instructions {
             || !self.queue.unread_gains.is_empty()
             || !self.queue.deferred.is_empty()
             || self.queue.has_unread(facts.date)
+    }
+
+    /// Times one instruction's way through the line after another's. A clerk that stands by has no backlog of its own.
+    pub fn watch_backlog(&mut self, is_at_work: bool, facts: &Facts, now: Time) {
+        let still = self.watched.filter(|&(_, age)| self.queue.is_waiting(age));
+        self.watched =
+            still.or_else(|| Some((now, self.queue.last_waiting(facts.date?)?))).filter(|_| is_at_work);
+    }
+
+    pub fn behind_since(&self) -> Option<Time> {
+        self.watched.map(|(since, _)| since)
     }
 
     /// Takes in that these facts have been read.
@@ -252,6 +265,9 @@ impl Instructions {
     fn pop_ready(&mut self, facts: &Facts, now: Time) -> Option<Age> {
         if let Some(&first) = self.queue.ready.first() {
             self.queue.wake_unread_before(first);
+        }
+        if let Some(&first) = self.queue.ready.first() {
+            self.queue.wake_denied_before(first, QUICK_SEARCH);
         }
         let is_reading = !self.reading.is_empty() || self.queue.has_unread(facts.date);
         let Queue { ready, deferred, entries, .. } = &mut self.queue;
@@ -413,8 +429,9 @@ impl Instructions {
         let before = self.wanted.len();
         self.wanted.extend(needed.filter(|&fact| !facts.knows(fact)));
         let can_settle = || trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none());
-        let is_contested =
-            |&(cell, net): &(Cell, i64)| net < 0 && self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH);
+        let is_contested = |&(cell, net): &(Cell, i64)| {
+            net < 0 && self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts)
+        };
         let has_rival = || self.would_overtake(seed) || trial.result.iter().flatten().any(is_contested);
         if self.wanted.len() > before || (can_settle() && has_rival()) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));

@@ -52,6 +52,8 @@ pub(super) struct Entry {
     pub stage: Stage,
     /// How many of its `settle`s in a row have failed.
     pub failures: u8,
+    /// Whether older ones have been woken ahead of it since it was last parked.
+    has_yielded: bool,
     is_resting: bool,
     small_parts: u8,
 }
@@ -123,6 +125,8 @@ pub(super) struct Queue {
     pub unread_gains: BTreeSet<Cell>,
     /// Parked ones that are worth another try when there is time.
     pub doubtful: BTreeSet<Age>,
+    /// Those of them that a rule had denied, by each of their accounts.
+    denied: BTreeSet<(AccountId, Age)>,
     timers: BTreeSet<(Time, Age)>,
 }
 
@@ -160,6 +164,7 @@ impl Queue {
                 row: value.clone(),
                 stage: Stage::Open,
                 failures: 0,
+                has_yielded: false,
                 is_resting: false,
                 small_parts: 0,
             },
@@ -169,6 +174,16 @@ impl Queue {
 
     pub fn has_unread(&self, date: Option<Date>) -> bool {
         self.unread.first().is_some_and(|age| Some(age.date()) <= date)
+    }
+
+    /// The youngest that is due and has yet to be tried.
+    pub fn last_waiting(&self, date: Date) -> Option<Age> {
+        let due = self.unread.range(..Age(u64::from(date.0 + 1) << Age::NUMBER_BITS)).next_back();
+        due.max(self.ready.last()).max(self.deferred.last()).copied()
+    }
+
+    pub fn is_waiting(&self, age: Age) -> bool {
+        [&self.unread, &self.ready, &self.deferred].iter().any(|it| it.contains(&age))
     }
 
     /// Makes the oldest unread one ready, if it is older than this one, which is due.
@@ -236,17 +251,51 @@ impl Queue {
         }
         causes.into_iter().for_each(|fact| _ = self.watchers.remove(&(fact, is_patient, age)));
         self.doubtful.remove(&age);
+        let entry = self.entries.get_mut(&age).expect("it was parked");
+        entry.has_yielded = false;
+        for account in [entry.id.seller, entry.id.buyer] {
+            self.denied.remove(&(account, age));
+        }
     }
 
     pub fn debtors_of(&self, cell: Cell) -> impl DoubleEndedIterator<Item = Age> {
         self.debtors.range((cell, Age::MIN)..=(cell, Age::MAX)).map(|(&(_, age), _)| age)
     }
 
-    /// Whether one of a balance's first few debtors is older than this one, and may be funded by a gain that is yet to be read.
-    pub fn may_have_funded_rival(&self, cell: Cell, age: Age, few: usize) -> bool {
-        let is_unread = |&(cell, net): &(Cell, i64)| net < 0 && self.unread_gains.contains(&cell);
-        let mut older = self.debtors_of(cell).take(few).take_while(|&it| it < age);
-        !self.unread_gains.is_empty() && older.any(|it| self.parked[&it].nets.iter().any(is_unread))
+    /// Whether an older debtor of a balance may be funded by a gain that is yet to be read, itself or through those that
+    /// supply it. It looks at only a few.
+    pub fn may_have_funded_rival(&self, cell: Cell, age: Age, few: usize, facts: &Facts) -> bool {
+        if self.unread_gains.is_empty() {
+            return false;
+        }
+        let mut found = Vec::from_iter(self.debtors_of(cell).take(few).take_while(|&it| it < age));
+        let (mut followed, mut place) = (BTreeSet::new(), 0);
+        while let Some(rival) = found.get(place) {
+            for &(cell, net) in self.parked[rival].nets.iter().filter(|it| it.1 < 0) {
+                if self.unread_gains.contains(&cell) {
+                    return true;
+                } else if facts.available(cell) < -i128::from(net) && followed.insert(cell) {
+                    let older = self.suppliers.range((cell, Age::MIN)..(cell, age));
+                    found.extend(older.map(|it| it.1).take(few - found.len()));
+                }
+            }
+            place += 1;
+        }
+        false
+    }
+
+    /// Wakes a few older ones of this one's accounts that their rule may have come to allow. Each gives way only once, and
+    /// those that it wakes not at all, so no rule that reads a busy balance can keep it waiting.
+    pub fn wake_denied_before(&mut self, age: Age, few: usize) {
+        let entry = self.entries.get_mut(&age).expect("it is ready");
+        if self.denied.is_empty() || std::mem::replace(&mut entry.has_yielded, true) {
+            return;
+        }
+        let older = |account| self.denied.range((account, Age::MIN)..(account, age)).take(few).map(|it| it.1);
+        for older in Vec::from_iter([entry.id.seller, entry.id.buyer].into_iter().flat_map(older)) {
+            self.wake(older);
+            self.entries.get_mut(&older).expect("it was parked").has_yielded = true;
+        }
     }
 
     fn watchers_of(&self, fact: Fact, only_patient: bool) -> impl Iterator<Item = Age> {
@@ -282,6 +331,10 @@ impl Queue {
             if self.parked[&age].is_patient {
                 self.watchers.remove(&(fact, true, age));
                 self.doubtful.insert(age);
+                if self.parked[&age].nets.is_empty() {
+                    let id = self.entries[&age].id;
+                    self.denied.extend([(id.seller, age), (id.buyer, age)]);
+                }
             } else {
                 self.unpark(age);
                 self.unread.insert(age);
@@ -327,6 +380,7 @@ impl Queue {
                 .iter()
                 .map(|it| &it.2)
                 .chain(&self.doubtful)
+                .chain(self.denied.iter().map(|it| &it.1))
                 .all(|age| self.parked.contains_key(age))
         );
         let nets: usize = self.parked.values().map(|parked| parked.nets.len()).sum();

@@ -436,3 +436,59 @@ fn an_older_instruction_that_an_issue_funds_goes_before_one_that_a_transfer_fund
     assert_eq!(venue.holdings_after(funds), [0, 100, 0]);
     venue.finish();
 }
+
+#[test]
+fn an_older_instruction_that_an_issue_funds_through_a_third_is_not_overtaken() {
+    let mut venue = Venue::new(0);
+    let listing =
+        op("list_asset", format_args!(r#"asset=3 symbol="G" kind="fund" cash=1 issuer={ISSUER} price=1"#));
+    venue.send([listing, issue(3, 2, 1), issue(FUND, 1, 100), issue(CASH, 4, 9)]);
+    let third = instruct(2, 5, 1, 9, "").replace(r#""asset":2"#, r#""asset":3"#);
+    let waiting = [third, instruct(1, 2, 100, 9, ""), instruct(1, 3, 100, 9, "")];
+    assert_eq!(venue.holdings_after(waiting), [100, 0, 0]);
+    let funds = [issue(CASH, 5, 9), op("transfer", "from=4 to=3 asset=1 amount=9")];
+    assert_eq!(venue.holdings_after(funds), [0, 100, 0]);
+    venue.finish();
+}
+
+#[test]
+fn an_older_instruction_that_its_rule_comes_to_allow_is_not_overtaken() {
+    let mut venue = Venue::new(0);
+    let only_to_a_buyer_with_cash = r#"(module
+        (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
+        (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64)
+            (drop (call $balance (i64.const 77) (i64.const 1)))
+            (i64.sub (i64.const 0) (i64.extend_i32_u (i64.eqz (call $balance (local.get 2) (i64.const 1)))))))"#;
+    venue.install(1, only_to_a_buyer_with_cash);
+    let rule = op("set_rule", "asset=2 rule=1 charge_max=0");
+    venue.send([issue(FUND, 4, 100), issue(CASH, 1, 1), issue(CASH, 3, 9), rule]);
+    // These use up the spare time in which denied instructions are tried again.
+    venue.send((1..=3_000).map(|number| instruct(5, 6, 1, 0, &format!("ref={number}"))));
+    assert_eq!(venue.holdings_after([instruct(1, 2, 100, 0, ""), instruct(1, 3, 100, 0, "")]), [0; 3]);
+    let changes =
+        ["from=3 to=77 asset=1 amount=1", "from=3 to=2 asset=1 amount=1", "from=4 to=1 asset=2 amount=100"];
+    assert_eq!(venue.holdings_after(changes.map(|fields| op("transfer", fields))), [0, 100, 0]);
+    venue.finish();
+}
+
+#[test]
+fn a_clerk_that_works_but_falls_behind_says_so_until_it_has_caught_up() {
+    let mut venue = Venue::new(0);
+    venue.send([issue(FUND, 1, 1 << 20)]);
+    venue.0.cluster.kill(CLERKS[1]);
+    for round in 0..20 {
+        let terms = |number| format!(r#"ref={} settle_date="2030-01-02""#, round * 4_000 + number);
+        venue.send((1..=4_000).map(|number| instruct(1, 2, 1, 0, &terms(number))));
+    }
+    venue.0.cluster.world.set_filter(|_, _, message| match message {
+        Message::Clerk(ClerkMessage::Submit { .. }) => Delivery::Delay(SECOND / 2),
+        _ => Delivery::Pass,
+    });
+    venue.send([op("set_date", r#"date="2030-01-02""#)]);
+    venue.0.cluster.world.run_for(11 * SECOND);
+    let report = venue.0.cluster.report(CLERKS[0]);
+    assert!(!report.is_ready() && format!("{report:?}").contains("is behind"), "{report:?}");
+    venue.0.cluster.world.set_filter(|_, _, _| Delivery::Pass);
+    venue.0.cluster.world.run_for(20 * SECOND);
+    assert!(venue.0.cluster.report(CLERKS[0]).is_ready());
+}
