@@ -6,14 +6,17 @@ import (
 	"context"
 	"maps"
 	"math/rand/v2"
+	"net"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
 	"keelhaul.example/keelhaul/pb"
@@ -168,8 +171,9 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	defer cancel()
 	var header, trailer metadata.MD
 	ctx, departures := countingDepartures(ctx)
-	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Header(&header), grpc.Trailer(&trailer))
-	isProxied := len(header.Get(proxiedHeader))+len(trailer.Get(proxiedHeader)) > 0 || departures.Load() > 1
+	var ends peer.Peer
+	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&ends))
+	isProxied := marksProxy(metadata.Join(header, trailer), ends.LocalAddr) || departures.Load() > 1
 	switch {
 	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
 		if failure := ensureUnderstood(c.request, header); failure != nil {
@@ -187,6 +191,13 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 		failure.isProxied = isProxied
 		return isProxied, failure
 	}
+}
+
+// marksProxy reports whether the gateway saw a call come from elsewhere than this end of its connection.
+func marksProxy(answer metadata.MD, local net.Addr) bool {
+	marks := answer.Get(proxiedHeader)
+	own, isTCP := local.(*net.TCPAddr)
+	return len(marks) > 0 && (!isTCP || marks[0] != strconv.Itoa(own.Port))
 }
 
 func (g *gateways) signed(ctx context.Context) context.Context {

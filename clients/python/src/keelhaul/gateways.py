@@ -70,6 +70,8 @@ class Request:
     # How many copies got the results of an earlier one. On a stream it matters whether that one was ours.
     replays: int = 0
     is_on_stream: bool = False
+    # Whether any answer came through a proxy.
+    is_proxied: bool = False
     # Whether it may share a call with others.
     is_payment: bool = False
     # The generation in which its position in the sequence was learnt.
@@ -141,6 +143,17 @@ class Backoff:
 
 def _naming(generation: str | None) -> dict[str, str]:
     return {GENERATION: generation} if generation else {}
+
+
+class _Response(aiohttp.ClientResponse):
+    """An answer that knows the port of this end of its connection, which a short body frees at once."""
+
+    own_port: str | None = None
+
+    async def start(self, connection: aiohttp.connector.Connection) -> aiohttp.ClientResponse:
+        if connection.transport and (address := connection.transport.get_extra_info("sockname")):
+            self.own_port = str(address[1])
+        return await super().start(connection)
 
 
 async def _answer(response: aiohttp.ClientResponse, url: str) -> Any:
@@ -320,7 +333,7 @@ class Gateways:
         if loop not in self._connections:
             self._forget_ended_loops()
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0, limit_per_host=CONNECTIONS_MAX)
-            session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            session = aiohttp.ClientSession(connector=connector, headers=self._headers, response_class=_Response)
             self._connections[loop] = Connections(session, len(self._urls))
         return self._connections[loop]
 
@@ -357,6 +370,7 @@ class Gateways:
                 self._deliver(place, request, inbox, copy.copy(reply), is_proxied)
 
     def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any, is_proxied: bool) -> None:
+        request.is_proxied |= is_proxied
         if isinstance(answer, Refused):
             # A stream's doubt never expires. Its `malformed` means a feature level that no copy has found in force.
             request.unrefused -= not is_proxied or (request.is_on_stream and answer.code == "malformed")
@@ -389,6 +403,8 @@ class Gateways:
     def _is_proxied(self, url: str, response: aiohttp.ClientResponse) -> bool:
         """A gateway that closes a connection without reading the call cannot tell, so its earlier answers decide."""
         mark = response.headers.get(PROXIED)
+        if isinstance(response, _Response) and mark == response.own_port:
+            mark = None
         if mark is None and GENERATION in response.headers:
             self._direct.add(url)
         return url not in self._direct if mark == "unknown" else mark is not None

@@ -621,3 +621,14 @@ async fn a_large_bond_needs_no_level_3_if_the_rounded_rate_pays_its_holders_exac
     venue.run("export log log --cluster cluster.json");
     assert_eq!(String::from_utf8(venue.read("log")).unwrap().matches("set_feature_level").count(), 1);
 }
+
+#[tokio::test]
+async fn a_record_date_does_not_reopen_what_the_former_stream_paid() {
+    let venue = Venue::on_a_friday().await;
+    venue
+        .apply(&[&bond(2, 10, json!({}))[..], &[json!({"op": "set_date", "date": "2028-01-15"})]].concat())
+        .await;
+    venue.broker(0, 0).submit("open-day", 1, json!(by_hand(2, "2028-01-15", None))).await.unwrap();
+    venue.apply(&[announce(2, "2028-01-15")]).await;
+    assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([]), json!([])));
+}

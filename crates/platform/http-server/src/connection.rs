@@ -98,6 +98,11 @@ impl Connection {
         }))
     }
 
+    /// The port at its other end.
+    pub fn peer_port(&self) -> u16 {
+        self.0.address.port()
+    }
+
     /// Notes that a request has shown a valid key. The first owner counts, as a proxy may carry the requests of several.
     /// It says whether the port has room for this connection. If not, the request should be refused at once.
     #[must_use]

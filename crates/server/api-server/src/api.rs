@@ -294,6 +294,7 @@ impl Routes for Api {
         let must_announce =
             request.version() == hyper::Version::HTTP_11 && request.uri().path().starts_with(grpc::PREFIX);
         let is_proxied = self.address.as_ref().is_some_and(|own| own.is_proxied(request.headers()));
+        let mark = is_proxied.then(|| proxied::mark(request.headers(), connection.peer_port()));
         // This is large, and a submission is done with it in one step. So the next call finds that memory in the cache.
         let beginning = self.begin(request, connection).boxed();
         let answer = async {
@@ -311,8 +312,8 @@ impl Routes for Api {
                 let names = keelhaul_api_types::trailer_names().try_into().expect("the names are ASCII");
                 response.headers_mut().insert(hyper::header::TRAILER, names);
             }
-            if is_proxied {
-                response.headers_mut().insert(PROXIED_HEADER, HeaderValue::from_static("true"));
+            if let Some(mark) = mark {
+                response.headers_mut().insert(PROXIED_HEADER, mark);
             }
             response.headers_mut().insert(GENERATION, self.service.generation().header.clone());
             (response, unsent)

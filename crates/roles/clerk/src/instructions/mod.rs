@@ -430,7 +430,7 @@ impl Instructions {
         self.wanted.extend(needed.filter(|&fact| !facts.knows(fact)));
         let can_settle = || trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none());
         let is_contested = |&(cell, net): &(Cell, i64)| {
-            net < 0 && self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts)
+            net < 0 && self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts, &self.claims)
         };
         let has_rival = || self.would_overtake(seed) || trial.result.iter().flatten().any(is_contested);
         if self.wanted.len() > before || (can_settle() && has_rival()) {

@@ -264,7 +264,14 @@ impl Queue {
 
     /// Whether an older debtor of a balance may be funded by a gain that is yet to be read, itself or through those that
     /// supply it. It looks at only a few.
-    pub fn may_have_funded_rival(&self, cell: Cell, age: Age, few: usize, facts: &Facts) -> bool {
+    pub fn may_have_funded_rival(
+        &self,
+        cell: Cell,
+        age: Age,
+        few: usize,
+        facts: &Facts,
+        claims: &HashMap<AccountId, Age>,
+    ) -> bool {
         if self.unread_gains.is_empty() {
             return false;
         }
@@ -272,7 +279,8 @@ impl Queue {
         let (mut followed, mut place) = (BTreeSet::new(), 0);
         while let Some(rival) = found.get(place) {
             for &(cell, net) in self.parked[rival].nets.iter().filter(|it| it.1 < 0) {
-                if self.unread_gains.contains(&cell) {
+                // A supplier that already waits for that read is no longer parked, but has a claim.
+                if self.unread_gains.contains(&cell) || claims.get(&cell.0).is_some_and(|&it| it < age) {
                     return true;
                 } else if facts.available(cell) < -i128::from(net) && followed.insert(cell) {
                     let older = self.suppliers.range((cell, Age::MIN)..(cell, age));

@@ -2,7 +2,7 @@
 //!
 //! A proxy may send a call twice, and pass on only the second answer. A refusal then says nothing of the first copy.
 
-use axum::http::{HeaderMap, Uri};
+use axum::http::{HeaderMap, HeaderValue, Uri};
 use keelhaul_protocol::api::URL_HEADER;
 
 /// These give away a proxy that stands at the gateway's own address, as a service mesh's does.
@@ -15,8 +15,7 @@ impl OwnAddress {
     /// Only a call that names the URL which its client dialed is judged. `Host` would not do, as nginx rewrites it.
     pub fn is_proxied(&self, headers: &HeaderMap) -> bool {
         headers.get(URL_HEADER).is_some_and(|dialed| {
-            !Uri::try_from(dialed.as_bytes()).is_ok_and(|url| self.is_in(&url))
-                || PROXY_HEADERS.iter().any(|&name| headers.contains_key(name))
+            !Uri::try_from(dialed.as_bytes()).is_ok_and(|url| self.is_in(&url)) || names_a_proxy(headers)
         })
     }
 
@@ -24,6 +23,16 @@ impl OwnAddress {
         let port = url.port_u16().unwrap_or(if url.scheme_str() == Some("https") { 443 } else { 80 });
         port == self.1 && url.host().is_some_and(|host| plain(host).eq_ignore_ascii_case(plain(&self.0)))
     }
+}
+
+/// Unless a proxy has given itself away, it is the port that the call came from. A client that finds its own port there has
+/// a connection with the gateway itself, under another name.
+pub fn mark(headers: &HeaderMap, peer_port: u16) -> HeaderValue {
+    if names_a_proxy(headers) { HeaderValue::from_static("true") } else { peer_port.into() }
+}
+
+fn names_a_proxy(headers: &HeaderMap) -> bool {
+    PROXY_HEADERS.iter().any(|&name| headers.contains_key(name))
 }
 
 fn plain(host: &str) -> &str {

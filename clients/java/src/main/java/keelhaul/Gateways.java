@@ -14,6 +14,7 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -116,10 +117,17 @@ final class Gateways {
             private boolean isAnswered, isProxied;
             private String named;
 
+            /** Whether the gateway saw the call come from elsewhere than this end of its connection. */
+            private boolean marksProxy(Metadata answer) {
+                return answer.containsKey(PROXIED)
+                        && !(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR) instanceof InetSocketAddress own
+                                && String.valueOf(own.getPort()).equals(answer.get(PROXIED)));
+            }
+
             @Override
             public void onHeaders(Metadata answer) {
                 named = answer.get(GENERATION);
-                isProxied = answer.containsKey(PROXIED);
+                isProxied = marksProxy(answer);
             }
 
             @Override
@@ -143,7 +151,7 @@ final class Gateways {
                     String why = CANNOT_CONNECT + options.gateways().get(gateway) + ": " + Failure.describe(status);
                     listener.accept(new Event<>(gateway, null, Failure.unavailable(why), false));
                 } else if (!isAnswered) {
-                    isProxied |= trailers.containsKey(PROXIED);
+                    isProxied |= marksProxy(trailers);
                     listener.accept(new Event<>(gateway, null, Failure.of(status, trailers), isProxied));
                 }
             }
