@@ -162,7 +162,7 @@ async fn a_refusal_of_a_proxys_repeat_is_not_taken_for_that_of_the_request() {
 async fn a_gateway_that_is_dialed_by_another_name_is_not_taken_for_a_proxy() {
     let venue = Venue::start(1, false);
     let mut manifest = venue.manifest.clone();
-    manifest.gateways[0] = manifest.gateways[0].replace("127.0.0.1", "0.0.0.0");
+    manifest.gateways[0] = manifest.gateways[0].replace("127.0.0.1", "[::ffff:127.0.0.1]");
     manifest.keys.insert(1, format!("kh_{:040}", 0));
     for &language in Language::all().iter().filter(|it| **it != Language::Rust) {
         let answer = Driver::patient(language, &manifest).ask("submit - 1 2 1").await;

@@ -485,7 +485,7 @@ fn a_clerk_that_works_but_falls_behind_says_so_until_it_has_caught_up() {
         _ => Delivery::Pass,
     });
     venue.send([op("set_date", r#"date="2030-01-02""#)]);
-    venue.0.cluster.world.run_for(11 * SECOND);
+    venue.0.cluster.world.run_for(13 * SECOND);
     let report = venue.0.cluster.report(CLERKS[0]);
     assert!(!report.is_ready() && format!("{report:?}").contains("is behind"), "{report:?}");
     venue.0.cluster.world.set_filter(|_, _, _| Delivery::Pass);
