@@ -11,7 +11,7 @@ use std::{
 use axum::{
     Router,
     body::{Body, HttpBody},
-    http::{HeaderMap, HeaderName, HeaderValue, Method, Request, header::AUTHORIZATION},
+    http::{HeaderMap, HeaderName, Method, Request, header::AUTHORIZATION},
     response::{IntoResponse, Response},
 };
 use futures_util::{FutureExt, future::BoxFuture};
