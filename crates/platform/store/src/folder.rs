@@ -25,6 +25,7 @@ use crate::{
 /// they matter more: the store can wait, but the log cannot.
 const RESERVE_DIVISOR: u64 = 20;
 const RESERVE_BYTES_MAX: u64 = 1 << 30;
+const RESERVE_INODES_MAX: u64 = 1 << 14;
 /// A draft of this age was left by a writer that was killed. Should it only be paused, its write fails.
 const DRAFT_AGE_MAX: Duration = Duration::from_secs(3_600);
 
@@ -58,23 +59,13 @@ impl Folder {
     /// Writes an object durably, and so that it appears whole or not at all. Says whether it took the key.
     fn write(&self, key: &str, bytes: &[u8], if_present: IfPresent) -> io::Result<bool> {
         self.with_file(key, |path| {
-            self.check_room(bytes.len())?;
+            check_room(&rustix::fs::statvfs(&self.0).map_err(io::Error::other)?, key, bytes.len())?;
             // The caller has seen the owner's marks, but the mount may have gone since.
             if !key.starts_with(OWNER_FOLDER) && !self.0.join(OWNER_FOLDER).is_dir() {
                 return Err(io::Error::other("no venue has marked the folder as its store"));
             }
             place(&self.0, path, bytes, if_present)
         })
-    }
-
-    fn check_room(&self, size: usize) -> io::Result<()> {
-        let disk = rustix::fs::statvfs(&self.0).map_err(io::Error::other)?;
-        let reserved = (disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR).min(RESERVE_BYTES_MAX);
-        if disk.f_bavail * disk.f_frsize >= reserved + size as u64 {
-            return Ok(());
-        }
-        let reason = format!("the disk is full, but for {} MiB in reserve", reserved >> 20);
-        Err(io::Error::new(ErrorKind::StorageFull, reason))
     }
 
     /// As [`Self::with_file`], and tells a failure of the file from one of this process or of the way to the folder.
@@ -120,6 +111,23 @@ impl Folder {
             Err(error) => unless_missing(Err(error)),
         }
     }
+}
+
+/// A lease may use the reserve. It replaces a few bytes, and the venue needs it to trade and to start.
+fn check_room(disk: &rustix::fs::StatVfs, key: &str, size: usize) -> io::Result<()> {
+    let reserved = (disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR).min(RESERVE_BYTES_MAX);
+    let reserved_inodes = (disk.f_files / RESERVE_DIVISOR).min(RESERVE_INODES_MAX);
+    let reason = if key.starts_with("leases/") {
+        return Ok(());
+    } else if disk.f_bavail * disk.f_frsize < reserved + size as u64 {
+        format!("the disk is full, but for {} MiB in reserve", reserved >> 20)
+    } else if (1..=reserved_inodes).contains(&disk.f_favail) {
+        // Some file systems always report none. One that truly has none refuses the write itself.
+        format!("the disk is full, but for {reserved_inodes} inodes in reserve")
+    } else {
+        return Ok(());
+    };
+    Err(io::Error::new(ErrorKind::StorageFull, reason))
 }
 
 /// A file's size. A pipe or a device in its place would never end.
@@ -335,4 +343,17 @@ fn create_draft(root: &Path) -> io::Result<(File, PathBuf)> {
 
 pub fn sync(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
+}
+
+#[test]
+fn only_a_lease_may_use_the_last_bytes_or_inodes() {
+    for (free_blocks, inodes, free_inodes, has_room) in
+        [(500, 1000, 500, true), (500, 0, 0, true), (500, 1000, 50, false), (49, 1000, 500, false)]
+    {
+        let mut disk = rustix::fs::statvfs(".").unwrap();
+        (disk.f_blocks, disk.f_frsize, disk.f_bavail) = (1000, 4096, free_blocks);
+        (disk.f_files, disk.f_favail) = (inodes, free_inodes);
+        assert_eq!(check_room(&disk, "legs/1", 40).is_ok(), has_room, "{free_blocks}, {free_inodes}");
+        check_room(&disk, "leases/0/archive-0", 40).unwrap();
+    }
 }

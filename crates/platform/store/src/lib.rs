@@ -15,6 +15,7 @@ mod listing;
 mod location;
 mod memory;
 mod retry;
+mod transport;
 mod venue;
 
 use std::{fs::DirBuilder, io, ops::Range, os::unix::fs::DirBuilderExt, sync::Arc, thread};

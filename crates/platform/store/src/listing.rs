@@ -8,11 +8,10 @@
 
 use object_store::{
     ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
+
+use crate::transport::Transport;
 
 /// No key has more parts, so a listing goes no deeper, whatever loops a folder's links make.
 pub(crate) const PARTS_MAX: usize = 8;
@@ -42,7 +41,7 @@ struct Sieve(HttpClient);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Sieve(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Sieve(HttpClient::new(Transport::new(options)?))))
     }
 }
 

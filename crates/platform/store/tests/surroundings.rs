@@ -9,6 +9,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
+    time::Duration,
 };
 
 use keelhaul_store::{Call, Fault, MemoryStore, Owner, SharedStore, Standing, VenueStore};
@@ -46,6 +47,41 @@ fn has_run_again(variables: &[(&str, &str)]) -> bool {
     let said = String::from_utf8(again.output().unwrap().stdout).unwrap();
     assert!(said.contains("ok. 1 passed"), "{said}");
     true
+}
+
+#[test]
+fn only_silence_ends_a_call_and_a_slow_line_does_not() {
+    if has_run_again(&[("AWS_TIMEOUT", "4s")]) {
+        return;
+    }
+    let store = bucket(|head, socket| {
+        if head.contains("silent") {
+            if head.contains("body") {
+                begin_answer(socket, 200, 1);
+            }
+            _ = socket.read_to_end(&mut Vec::new());
+        } else if head.starts_with("GET") {
+            begin_answer(socket, 200, 50);
+            for _ in 0..50 {
+                thread::sleep(Duration::from_millis(100));
+                _ = socket.get_mut().write_all(b".");
+            }
+        } else {
+            for _ in 0..50 {
+                thread::sleep(Duration::from_millis(100));
+                _ = socket.read_exact(&mut vec![0; 100_000]);
+            }
+            begin_answer(socket, 200, 0);
+        }
+    });
+    let is_given_up = |error| assert_eq!(Fault::of(&error), Some(Fault::Passing), "{error}");
+    thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(store.get("slow").unwrap().len(), 50));
+        scope.spawn(|| store.put("slow", vec![0; 5_000_000].into()).unwrap());
+        scope.spawn(|| is_given_up(store.get("silent").unwrap_err()));
+        scope.spawn(|| is_given_up(store.get("silent-body").unwrap_err()));
+        scope.spawn(|| is_given_up(store.put("silent", "small".into()).unwrap_err()));
+    });
 }
 
 #[test]

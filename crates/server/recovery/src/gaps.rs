@@ -146,10 +146,22 @@ impl Gaps {
 
     /// Tells the registry what the history lacks, and gives the end of the last stretch that lacks its streams. Only the
     /// operator can say when ids were `made_by` that no known time follows.
-    pub fn finish(mut self, registry: &mut Registry, made_by: Option<Timestamp>) -> Option<Seq> {
+    pub fn finish(
+        mut self,
+        registry: &mut Registry,
+        made_by: Option<Timestamp>,
+    ) -> anyhow::Result<Option<Seq>> {
         for mut record in std::mem::take(&mut self.pending) {
             self.note_time(record.time);
             Bridge::new(registry, None).take(record.time, &mut record.command, &mut record.sequenced);
+        }
+        // The gap came after the last time that is known, so an id can be later than that.
+        let least = registry.time().0;
+        if let Some(given) = made_by.filter(|given| self.awaits_time && given.0 < least) {
+            anyhow::bail!(
+                "--ids-made-by is at least {} s too early, by the last time in the history, so a resend could be paid again",
+                (least - given.0).div_ceil(1000)
+            );
         }
         registry.switch_formats();
         self.id_times.into_iter().for_each(|times| registry.lose_ids(times));
@@ -159,6 +171,16 @@ impl Gaps {
         for (&broker, hole) in &self.holes {
             registry.lose_streams(broker, hole.clone(), *hole.end() <= self.seen_through);
         }
-        self.holes.get(&BrokerId::VENUE).map(|hole| *hole.end())
+        Ok(self.holes.get(&BrokerId::VENUE).map(|hole| *hole.end()))
+    }
+}
+
+#[test]
+fn a_time_for_the_lost_ids_that_the_history_shows_to_be_too_early_is_refused() {
+    for (made_by, awaits_time, is_taken) in [(95_000, true, false), (110_000, true, true), (0, false, true)] {
+        let mut registry = Registry::default();
+        Bridge::new(&mut registry, None).take(Timestamp(100_000), &mut Command::Seal, &mut Vec::new());
+        let outcome = Gaps { awaits_time, ..Gaps::default() }.finish(&mut registry, Some(Timestamp(made_by)));
+        assert_eq!(outcome.is_ok(), is_taken, "{made_by}");
     }
 }

@@ -547,7 +547,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
         // Finishing the gaps turns the switch on.
         let formats = registry.formats();
-        let closed_through = self.gaps.finish(&mut registry, survey.assurances.ids_made_by);
+        let closed_through = self.gaps.finish(&mut registry, survey.assurances.ids_made_by)?;
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;

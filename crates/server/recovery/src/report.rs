@@ -331,7 +331,9 @@ impl fmt::Display for Kept {
                 "As the folders are current, this recovery loses nothing, and voids no API key. Keys that an earlier one voided stay void, even if that was interrupted."
             }
             Loss::Tail => {
-                "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own."
+                "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own. \
+                 Nothing shows whether the store has lost its newest objects. If it may have, a revocation or an `expired` \
+                 that had not reached the base ledger is undone: give --hold-keys."
             }
             Loss::Revocations => {
                 "The recovery voids every API key, and cluster.json then has new ones. A revocation may be lost, so brokers can \

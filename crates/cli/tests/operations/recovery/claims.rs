@@ -15,6 +15,7 @@ fn copies_of_one_moment_do_not_pass_for_the_present_though_no_source_shows_more(
     let copied = trade();
     ["plan.json", "data", "store"].into_iter().for_each(|it| copy(&venue.path(it), &restored.path(it)));
     assert!(trade() > copied);
+    assert!(keelhaul(&restored.dir, "recover --dir .").contains("--hold-keys"));
     for flags in ["", " --folders old", " --confirm --take-over"] {
         let report = recover(&restored.dir, flags);
         assert!(kept(&report) == copied && report["is_end_known"] == false, "{flags}");
