@@ -43,6 +43,8 @@ export async function balances(account, after, limit = PAGE_ROWS) {
   const part = { accounts: [Number(account)], limit, ...(after && { after_asset: Number(after) }) };
   const { seq, accounts } = await call("v1/query", part);
   const [{ balances, reserved = {}, next }] = accounts;
+  // To the venue, a query shows an account that does not exist as an empty one.
+  if (!after && Object.keys(balances).length === 0) await call(`v1/accounts/${account}`);
   await learnSymbols(Object.keys(balances));
   const hasReserved = Object.keys(reserved).length > 0;
   const split = (amount, part = 0) => (hasReserved ? [part ? whole(part) : "", whole(BigInt(amount) - BigInt(part))] : []);

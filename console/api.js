@@ -10,6 +10,8 @@ export const session = {
   // Whose key it is, and the last status, once there is one.
   broker: undefined,
   status: undefined,
+  // The business date, once the latest entries are known.
+  date: undefined,
   get key() {
     return sessionStorage.getItem(KEY_ITEM);
   },

@@ -19,6 +19,8 @@ const LOAD_STATUSES = 6;
 let samples = [];
 // The fetch of recent transactions and batches, while one is under way.
 let recent = null;
+// What was last searched for, whichever page of it.
+let subject = "";
 
 function record(status) {
   const at = Date.now();
@@ -55,7 +57,7 @@ function show({ status, rate, refused, median, p99 }) {
   const statuses = samples.map((sample) => sample.status);
   write("broker", status.broker === 0 ? "The venue" : `Broker ${status.broker}`);
   document.body.classList.toggle("broker", status.broker !== 0);
-  write("recent-hint", status.broker === 0 ? "of every broker" : "that you submitted, or that touch your accounts");
+  write("recent-hint", status.broker === 0 ? "of every broker" : "that you submitted, that touch your accounts, or that every broker sees");
   write("rate", rate === null ? "–" : whole(rate));
   write("refused", whole(refused ?? 0));
   write("median", duration(median));
@@ -69,13 +71,13 @@ function show({ status, rate, refused, median, p99 }) {
   showUsage(status);
 }
 
-// Returns false if the key is no good.
+// Returns why the key is no good, if it is not.
 async function refresh() {
   let status;
   try {
     status = await call("v1/status");
   } catch (error) {
-    if (["unauthenticated", "recovered"].includes(error.code)) return false;
+    if (["unauthenticated", "recovered", "forbidden"].includes(error.code)) return error.message;
     showHealth("red", `Out of touch: ${error.message}`);
   }
   const knowsProcesses = !status && session.isDemo && (await showProcesses().then(() => true, () => false));
@@ -89,7 +91,7 @@ async function refresh() {
     if (status.feature_level >= 2) showInstructions();
     recent ??= showRecent(status).finally(() => (recent = null));
   }
-  return true;
+  return null;
 }
 
 function showSignedIn(isSignedIn) {
@@ -101,9 +103,10 @@ async function watch() {
   showSignedIn(session.key !== null);
   if (session.key === null) return byId("key").focus();
   const began = Date.now();
-  if (await refresh()) return setTimeout(watch, Math.max(began + REFRESH_MS - Date.now(), REFRESH_MS / 2));
+  const refusal = await refresh();
+  if (refusal === null) return setTimeout(watch, Math.max(began + REFRESH_MS - Date.now(), REFRESH_MS / 2));
   session.key = null;
-  write("sign-in-problem", "That key is unknown or revoked.");
+  write("sign-in-problem", `That key does not open the console: ${refusal}.`);
   watch();
 }
 
@@ -119,11 +122,14 @@ function useKey(key) {
 }
 
 // The demo's link carries its key after the `#`, which a browser never sends.
+const linkedKey = () => new URLSearchParams(location.hash.slice(1)).get("key");
+
 function followAddress() {
-  const key = new URLSearchParams(location.hash.slice(1)).get("key");
-  if (key) return useKey(key);
+  if (linkedKey()) return useKey(linkedKey());
   byId("query").value = currentQuery();
-  scrollTo({ top: 0 });
+  const before = subject;
+  subject = currentQuery().replace(/ (from|after) \S+$/, "");
+  if (subject !== before) scrollTo({ top: 0 });
   if (session.key) showFound();
 }
 
@@ -140,5 +146,7 @@ byId("query").addEventListener("input", () => byId("query").value || (location.h
 byId("sign-out").addEventListener("click", () => useKey(null));
 addEventListener("hashchange", followAddress);
 addEventListener("resize", showPlots);
+// A page that is about to reload must not drop a refused key, or the next could not say why.
+const willReload = Boolean(linkedKey());
 followAddress();
-watch();
+if (!willReload) watch();

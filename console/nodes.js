@@ -21,6 +21,8 @@ const ROLES = {
 const ROOMY_TILES_MAX = 10;
 
 let shownNames = "";
+// Whether the demo takes orders with this key, once it has said.
+let mayKill;
 
 async function order(name, action) {
   try {
@@ -28,6 +30,17 @@ async function order(name, action) {
     write("nodes-problem", "");
   } catch (error) {
     write("nodes-problem", `Could not ${action} ${name}: ${error.message}`);
+  }
+}
+
+async function processes() {
+  try {
+    const nodes = await call("demo/nodes");
+    mayKill = true;
+    return nodes;
+  } catch (error) {
+    if (error.code === "forbidden") mayKill = false;
+    throw error;
   }
 }
 
@@ -80,8 +93,8 @@ export function showNodes({ nodes, broker }, span) {
     );
     shownNames = names;
   }
-  const mayKill = session.isDemo && broker === 0;
-  byId("nodes").classList.toggle("may-kill", mayKill);
+  if (session.isDemo && broker === 0 && mayKill === undefined) processes().catch(() => {});
+  byId("nodes").classList.toggle("may-kill", mayKill === true);
   write(
     "nodes-hint",
     `with each one's load, as a share of one core${mayKill ? ". Kill any of them, and watch" : ""}`,
@@ -91,6 +104,6 @@ export function showNodes({ nodes, broker }, span) {
 
 // Without a gateway there is no status, but the demo still knows which processes run, and can restart the others.
 export async function showProcesses() {
-  const nodes = (await call("demo/nodes")).map((node) => ({ ...node, metrics: {} }));
+  const nodes = (await processes()).map((node) => ({ ...node, metrics: {} }));
   showNodes({ nodes, broker: 0 }, new Span([{ nodes }]));
 }

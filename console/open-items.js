@@ -1,14 +1,15 @@
 // What is agreed and not yet settled: instructions, reservations and orders.
 
-import { call, page } from "./api.js";
+import { call, page, session } from "./api.js";
 import { assetLink, learnSymbols } from "./assets.js";
 import { accountLink, byId, grid, html, link, note, paced, pager, table, update, whole } from "./page.js";
+import { hasClerk } from "./panels.js";
 
 const PAGE_ROWS = 20;
 const PANEL_ROWS = 8;
 
 const WAITS = {
-  match: "the other side",
+  match: "agreement",
   date: "its date",
   hold: "a hold to be lifted",
   securities: "securities",
@@ -17,13 +18,18 @@ const WAITS = {
 
 export const instructionLink = ({ seller, buyer, ref }) => link(`instruction ${seller}/${buyer}/${ref}`, `${seller}/${buyer}/${ref}`);
 
-function wait({ waiting_for: cause }) {
-  const tone = cause === undefined ? "teal" : ["match", "date", "hold"].includes(cause) ? "blue" : "amber";
-  return html("span", { class: `key ${tone}` }, cause === undefined ? "nothing" : (WAITS[cause] ?? cause));
+function wait({ waiting_for: cause, seller_side }) {
+  const key = (tone, text) => html("span", { class: `key ${tone}` }, text);
+  if (cause === undefined) return session.status && !hasClerk(session.status) ? key("amber", "a settle: no clerk is at work") : key("teal", "its turn");
+  if (cause === "match") return key("blue", `the ${seller_side.agreed ? "buyer" : "seller"}'s ${WAITS.match}`);
+  return key(["date", "hold"].includes(cause) ? "blue" : "amber", WAITS[cause] ?? cause);
 }
 
 export async function instructions(state, after, limit = PAGE_ROWS) {
-  const { instructions, next } = await page("v1/instructions", { state, after, limit });
+  const { instructions, next } = await page("v1/instructions", { state: state?.toLowerCase(), after, limit }).catch((error) => {
+    const advice = `No instruction can wait for “${state}”. Try ${Object.keys(WAITS).join(", ")}.`;
+    throw error.code === "malformed" && !after ? { message: advice } : error;
+  });
   await learnSymbols(instructions.map(({ asset }) => asset));
   const row = (it) => [instructionLink(it), assetLink(it.asset), it.settle_date, wait(it), whole(it.quantity), whole(it.cash_amount)];
   const headings = ["seller/buyer/ref", "asset", "settles on", "waiting for", "quantity", "cash"];
@@ -35,8 +41,19 @@ export async function instructions(state, after, limit = PAGE_ROWS) {
   ];
 }
 
+// The venue keeps no record of an instruction that is over, but for its transactions.
+function closedInstruction(name) {
+  const [seller, buyer] = name.split("/");
+  const never = session.broker === 0 ? "it was never given" : "it was never given for an account of yours";
+  return [
+    note(`It is not open. Either it has settled, or it was cancelled, or ${never}.`),
+    html("p", { class: "quiet" }, "A settlement is in the statements of ", link(`account ${seller}`), " and ", link(`account ${buyer}`), "."),
+  ];
+}
+
 export async function instruction(name) {
-  const it = await call(`v1/instructions/${name}`);
+  const it = await call(`v1/instructions/${name}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
+  if (it === null) return closedInstruction(name);
   await learnSymbols([it.asset]);
   const side = (account, { agreed, held, cancelling }) => {
     const facts = [agreed ? "has agreed" : "has not agreed", ...(held ? ["holds it"] : []), ...(cancelling ? ["asks to cancel"] : [])];

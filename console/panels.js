@@ -36,21 +36,21 @@ export function showHealth(tone, text) {
   document.title = tone === "red" ? `⚠ ${text}` : "Keelhaul";
 }
 
-// Ten of the base ledger's usual slots.
-const STALL_MS = 120_000;
-// How far settlement had come, and since when it has had more to do.
-let progress = {};
+const hasLedger = (count) => 2 * count("ledger", (node) => node.ready) > count("ledger", () => true);
 
-// Why nothing more can become final, if that is so.
-function settlementStop({ nodes, reached, anchored, final }) {
+// Why nothing more can become final, if that is so. The nodes keep the timers, so a reload clears no alarm.
+function settlementStop({ nodes }) {
   const count = counter(nodes);
-  if (progress.anchored !== anchored || progress.final !== final || final === reached) progress = { anchored, final, since: Date.now() };
-  if (2 * count("ledger", (node) => node.up) <= count("ledger", () => true)) return "most of the base ledger is down";
+  if (!hasLedger(count)) return "most of the base ledger is down or not ready";
   const stopped = ["executor", "poster"].find((role) => count(role, (node) => node.up) === 0);
   if (stopped) return `no ${stopped} is running`;
-  const stalledMs = Date.now() - progress.since;
-  return stalledMs > STALL_MS ? `nothing has reached the base ledger for ${duration(stalledMs)}` : null;
+  if (count("poster", (node) => node.ready) === 0) return "no poster is ready";
+  const archives = nodes.filter((node) => node.role === "archive" && node.up);
+  const isStalled = archives.length > 0 && archives.every((node) => node.metrics.anchoring_stalled > 0);
+  return isStalled ? "no new batch reaches the base ledger" : null;
 }
+
+export const hasClerk = ({ nodes }) => nodes.some((node) => node.role === "clerk" && node.ready);
 
 // A tone, and the one thing that an operator most needs to know.
 export function health(status) {
@@ -60,11 +60,11 @@ export function health(status) {
   const count = counter(nodes);
   const [down, behind] = [nodes.filter((node) => !node.up), nodes.filter((node) => node.up && !node.ready)];
   const named = (some) => (some.length === 1 ? some[0].name : `${some.length} nodes`);
-  if (halted !== null) return ["red", `Halted: the challenge of batch ${halted} was upheld`];
+  if (halted !== null) return ["red", `Halted: the referee's verdict is that batch ${halted} is wrong`];
   const wrong = nodes.find((node) => node.metrics.wrong_batch > 0)?.metrics.wrong_batch;
   if (wrong) return ["red", `The referee has found batch ${wrong} to be wrong`];
   if (count("sequencer", (node) => node.leader) === 0) {
-    const advice = count("sequencer", (node) => !node.up) > 0 ? ". Restart every sequencer" : "";
+    const advice = status.broker === 0 && count("sequencer", (node) => !node.up) > 0 ? ". Restart every sequencer" : "";
     return ["red", `No majority: transactions are refused${advice}`];
   }
   const stopped = VITAL_ROLES.find((role) => count(role, (node) => node.up) === 0);
@@ -73,6 +73,9 @@ export function health(status) {
   if (missing) return ["red", `No ${missing} is ready`];
   if (outage) return ["red", `Transactions are refused: ${outage}`];
   if (stop) return ["red", `Settlement has stopped: ${stop}`];
+  const lacksClerk = status.feature_level >= 2 && count("clerk", () => true) > 0 && !hasClerk(status);
+  if (lacksClerk) return ["red", "No clerk is ready: instructions, events and orders wait"];
+  if (!status.executed) return ["amber", "The gateway cannot tell where the log ends"];
   if (down.length > 0) return ["amber", `Serving, with ${named(down)} down`];
   if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} not ready`];
   return ["teal", `All ${nodes.length} nodes healthy`];
@@ -96,8 +99,7 @@ export function showStages(status) {
   const backlog = `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`;
   write("backlog", hasArchive ? backlog : "unknown");
   // The status does not say why it gives no time.
-  const hasLedger = 2 * count("ledger", (node) => node.up) > count("ledger", () => true);
-  const isDraining = hasArchive && hasLedger && count("poster", (node) => node.ready) > 0;
+  const isDraining = hasArchive && hasLedger(count) && count("poster", (node) => node.ready) > 0;
   write("drain", isDraining ? timeToDrain(status.backlog_seconds) : "not draining");
   const heard = (seq) => (status.store_unknown ? "unknown" : whole(seq));
   write("backed-up", hasArchive ? heard(status.backed_up) : "unknown");

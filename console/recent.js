@@ -1,35 +1,47 @@
 // The latest transactions that the key may see, a broker's accounts among them, and the latest batches.
 
 import { accountsGrid, isOwn } from "./accounts.js";
-import { call } from "./api.js";
+import { call, session } from "./api.js";
 import { assetLink, learnSymbols } from "./assets.js";
-import { accountLink, byId, clock, grid, html, link, note, update, whole } from "./page.js";
+import { accountLink, byId, clock, grid, html, link, note, update, whole, write } from "./page.js";
 import { amountOf } from "./records.js";
 
 const ROWS = 10;
 const PAGE_ENTRIES = 200;
-// How far back to look for a broker whose entries are rare.
-const REACH_MAX = 32_768;
 
 let entries = [];
-// How many transactions to look back over. It adapts, so that a page holds the latest and not too many more.
-let reach = ROWS;
+// They are the latest up to this transaction.
+let searched = 0;
 const batches = new Map();
 // The broker's own accounts that its entries have named, the most recent last.
 const active = new Set();
 
+// The last entries from `low` to `high`. The API pages forwards only, so this tries ever longer stretches from the end,
+// and halves one that a page cannot hold. `before` has the last entries before `low`, and `after` all those after `high`.
+async function latestEntries(low, high) {
+  let [before, after, reach] = [[], [], ROWS];
+  while (low <= high && after.length < ROWS) {
+    const from = Math.max(high - reach + 1, low);
+    const page = await call(`v1/log?from=${from}&limit=${Math.min(high - from + 1, PAGE_ENTRIES)}`);
+    const [found, next] = [page.entries.filter(({ seq }) => seq <= high), Number(page.next)];
+    if (next <= from) throw { code: "unavailable", message: "the gateway is behind" };
+    if (next > high) [high, after, reach] = [from - 1, [...found, ...after], 8 * reach];
+    else if (found.length >= ROWS) [low, before, reach] = [next, found, Math.ceil((high - next + 1) / 2)];
+    else reach = Math.ceil((high - from) / 2);
+  }
+  return [...before, ...after];
+}
+
 async function fetchEntries(executed) {
-  const known = Number(entries[0]?.seq ?? 0);
-  const from = Math.max(executed - reach + 1, entries.length < ROWS ? 1 : known + 1);
-  const page = (await call(`v1/log?from=${from}&limit=${PAGE_ENTRIES}`)).entries;
-  if (page.length === PAGE_ENTRIES && reach > ROWS) reach = Math.max(reach / 4, ROWS) | 0;
-  else if (page.length < ROWS) reach = Math.min(reach * 4, REACH_MAX);
-  const bySeq = new Map([...entries, ...page].map((entry) => [entry.seq, entry]));
-  entries = [...bySeq.values()].sort((left, right) => right.seq - left.seq).slice(0, ROWS);
+  entries = [...(await latestEntries(searched + 1, executed)).reverse(), ...entries].slice(0, ROWS);
+  searched = Math.max(searched, executed);
+  // Every key sees each change of the date.
+  session.date = entries[0]?.date;
   await learnSymbols(entries.map((entry) => entry.tx.asset));
 }
 
-function entryRow({ seq, time, tx, status, amount }) {
+function entryRow(entry) {
+  const { seq, time, tx, status } = entry;
   const parties = tx.items?.length === 1 ? tx.items[0] : tx;
   const [giver, taker] = [parties.from ?? parties.seller, parties.to ?? parties.buyer];
   const account = tx.account === undefined ? [] : [accountLink(tx.account)];
@@ -40,7 +52,7 @@ function entryRow({ seq, time, tx, status, amount }) {
     tx.asset === undefined ? "" : assetLink(tx.asset),
     html("span", {}, ...(giver === undefined ? account : [accountLink(giver), " → ", accountLink(taker)])),
     html("span", { class: status === "ok" ? "" : "bad" }, status),
-    amountOf({ tx, amount }),
+    amountOf(entry),
   ];
 }
 
@@ -51,7 +63,7 @@ async function activeAccounts() {
     active.add(account);
   }
   const shown = [...active].slice(-ROWS).sort((left, right) => left - right);
-  return [shown.length ? await accountsGrid(shown) : note("None lately.")];
+  return [shown.length ? await accountsGrid(shown) : note("None is in the transactions shown.")];
 }
 
 // A header never changes, so each is fetched once. Its stage follows from the status.
@@ -69,18 +81,31 @@ function batchRow({ number, first, last, root }, status) {
   return [link(`batch ${number}`, whole(number)), html("span", { class: "hash" }, root.slice(0, 12)), stage ?? ("final" in status ? "executed" : "unknown"), count];
 }
 
-export async function showRecent(status) {
-  // The health line says when the cluster is in trouble. These panels just keep what they last showed.
-  const [accounts, headers] = await Promise.allSettled([
-    fetchEntries(Number(status.reached)).then(() => status.broker !== 0 && activeAccounts()),
-    status.batch ? fetchBatches(status.batch) : [],
-  ]);
+// A panel keeps what it last showed, and says why that may be old.
+function showPanel(id, { value, reason }) {
+  const hasOld = byId(id).querySelector("table") !== null;
+  write(`${id}-problem`, reason && hasOld ? `Out of date: ${reason.message}` : "");
+  if (!reason || !hasOld) update(byId(id), reason ? [note(`Cannot be shown: ${reason.message}`)] : value);
+}
+
+async function recentEntries(status) {
+  await fetchEntries(Number(status.reached));
   const headings = ["seq", "time (UTC)", "operation", "asset", "accounts", "result", "amount"];
-  const excuse = accounts.reason ? `Cannot be shown: ${accounts.reason.message}` : "None lately.";
-  update(byId("recent"), [entries.length ? grid(headings, entries.map(entryRow)) : note(excuse)]);
-  if (accounts.value) update(byId("accounts"), accounts.value);
-  if (headers.value) {
-    const rows = headers.value.map((header) => batchRow(header, status));
-    update(byId("batches"), [grid(["batch", "state root", "stage", "transactions"], rows)]);
-  }
+  return [
+    entries.length ? grid(headings, entries.map(entryRow)) : note("None."),
+    ...(status.executed ? [] : [note("There may be later ones, of which this gateway has not heard.")]),
+  ];
+}
+
+async function recentBatches(status) {
+  if (!status.batch && (batches.size > 0 || status.anchored > 0)) throw { message: "no archive gives the latest header" };
+  const rows = (status.batch ? await fetchBatches(status.batch) : []).map((header) => batchRow(header, status));
+  return [grid(["batch", "state root", "stage", "transactions"], rows)];
+}
+
+export async function showRecent(status) {
+  const recent = recentEntries(status);
+  const accounts = recent.then(() => (status.broker === 0 ? [] : activeAccounts()));
+  const outcomes = await Promise.allSettled([recent, accounts, recentBatches(status)]);
+  ["recent", "accounts", "batches"].forEach((id, place) => showPanel(id, outcomes[place]));
 }

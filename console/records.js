@@ -3,7 +3,7 @@
 import { call, session } from "./api.js";
 import { assetLink, learnSymbols } from "./assets.js";
 import { instructionLink } from "./open-items.js";
-import { accountLink, grid, html, link, moment, note, table, whole } from "./page.js";
+import { accountLink, grid, html, link, moment, table, whole } from "./page.js";
 import { stagesOf } from "./panels.js";
 
 const LEGS_SHOWN_MAX = 16;
@@ -19,7 +19,14 @@ const MEANINGS = {
   fill_orders: (amount) => `${whole(amount)} ${amount === "1" ? "order" : "orders"}`,
 };
 
-export const amountOf = ({ tx, amount = "0" }) => (amount === "0" ? "" : (MEANINGS[tx.op] ?? whole)(amount));
+// Of another's payout, a broker gets its own legs, and 0 in place of the range and the total.
+const isExcerpt = ({ op, count }) => ["pay_holders", "fill_orders"].includes(op) && Number(count) === 0;
+
+export function amountOf({ tx, amount = "0", legs }) {
+  if (!isExcerpt(tx)) return amount === "0" ? "" : (MEANINGS[tx.op] ?? whole)(amount);
+  const paid = legs.filter((leg) => leg.kind === "payout").reduce((sum, leg) => sum + BigInt(leg.amount), 0n);
+  return tx.op === "pay_holders" && paid > 0n ? `${whole(paid)} in your legs` : "";
+}
 
 const hash = (text) => html("span", { class: "hash" }, text);
 
@@ -47,12 +54,14 @@ function field([name, value]) {
   return [name, name === "wasm" ? `a module of ${whole(atob(value).length)} bytes` : String(value)];
 }
 
-export async function transaction(seq) {
+export async function transaction(seq, from = 1) {
   const { entry, stage, batch } = await call(`v1/transactions/${seq}`);
   const amount = amountOf(entry) && `, ${entry.tx.op in MEANINGS ? "" : "for "}${amountOf(entry)}`;
   const result = html("b", { class: entry.status === "ok" ? "teal" : "red" }, entry.status + amount);
   const place = batch === null ? "not sealed yet" : link(`batch ${batch}`);
-  const legs = entry.legs.slice(0, LEGS_SHOWN_MAX);
+  const skipped = Math.max(from - 1, 0);
+  const legs = entry.legs.slice(skipped, skipped + LEGS_SHOWN_MAX);
+  const isWithheld = ([name]) => isExcerpt(entry.tx) && ["first", "count"].includes(name);
   await learnSymbols([entry.tx, ...(entry.tx.txs ?? []), ...legs].map(({ asset }) => asset));
   // The venue is shown brokers' references too, but a search with its key finds only its own.
   const reference = (query, text = query) => (session.broker > 0 || Number(entry.tx.by) === 0 ? link(query, text) : text);
@@ -64,28 +73,35 @@ export async function transaction(seq) {
     ["business day", entry.date],
     ...(entry.id === undefined ? [] : [["id", reference(entry.id, hash(entry.id))]]),
     ...(entry.stream === undefined ? [] : [["reference", reference(`${entry.stream}/${entry.number}`)]]),
-    ...Object.entries(entry.tx).map(field),
+    ...Object.entries(entry.tx).filter((it) => !isWithheld(it)).map(field),
     ...("seller" in entry.tx && "ref" in entry.tx ? [["instruction", instructionLink(entry.tx)]] : []),
     ["in", place],
   ];
   const legRow = (leg) => [leg.kind, accountLink(leg.from), accountLink(leg.to), assetLink(leg.asset), whole(leg.amount)];
-  const more = entry.legs.length - legs.length;
+  const more = entry.legs.length - skipped - legs.length;
+  const ways = [
+    ...(skipped ? [link(`transaction ${seq}`, "← first legs")] : []),
+    ...(more > 0 ? [link(`transaction ${seq} from ${skipped + legs.length + 1}`, `${whole(more)} more legs →`)] : []),
+  ];
   return [
     steps(stage, seq),
     table(rows),
     ...(legs.length ? [grid(["leg", "from", "to", "asset", "amount"], legs.map(legRow))] : []),
-    ...(more ? [note(`And ${whole(more)} more legs.`)] : []),
+    ...(ways.length ? [html("p", { class: "quiet pager" }, ...ways)] : []),
   ];
 }
 
 export async function asset(number) {
   const { asset, suspended, paying, forward, cycle, record_date, ...record } = await call(`v1/assets/${number}`);
   await learnSymbols([asset, record.cash]);
+  const hasMatured = record.maturity <= session.date;
+  const isUnmatured = record.maturity === undefined || record.maturity > session.date;
   const states = [
+    [hasMatured, "amber", "It has matured, and takes no trades or orders."],
     [suspended, "amber", "Suspended: it cannot move now."],
     [paying, "teal", "An event is being paid to its holders."],
     [record_date, "blue", `The record date of its next event is ${record_date}.`],
-    [forward, "blue", "It takes orders at a price that is not yet known."],
+    [forward && isUnmatured, "blue", "It takes orders at a price that is not yet known."],
     [cycle === "closed", "blue", "A cycle of orders is closed, and waits for its price."],
     [cycle === "struck", "teal", "A cycle of orders has its price, and is being filled."],
   ];

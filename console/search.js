@@ -20,20 +20,24 @@ const OTHER_WORDS = { tx: "transaction", seq: "transaction" };
 // These are spelled out. Each has what follows its word, and its heading.
 const LISTS = {
   accounts: [accounts, "", () => "accounts"],
-  balances: [balances, " (?<of>\\d+)", (of) => `balances of account ${whole(of)}`],
-  reservations: [reservations, " (?<of>\\d+)", (of) => `reservations of account ${whole(of)}`],
-  orders: [orders, " (?<of>\\d+)", (of) => `orders of account ${whole(of)}`],
-  holders: [holders, " (?<of>\\d+)", (of) => `holders of asset ${whole(of)}`],
+  balances: [balances, " (?<of>\\d[\\d,]*)", (of) => `balances of account ${whole(of)}`],
+  reservations: [reservations, " (?<of>\\d[\\d,]*)", (of) => `reservations of account ${whole(of)}`],
+  orders: [orders, " (?<of>\\d[\\d,]*)", (of) => `orders of account ${whole(of)}`],
+  holders: [holders, " (?<of>\\d[\\d,]*)", (of) => `holders of asset ${whole(of)}`],
   instructions: [instructions, "(?: (?<of>[a-z_]+))?", (of) => `open instructions${of ? `: ${of}` : ""}`],
   instruction: [instruction, " (?<of>\\d+/\\d+/\\d+)", (of) => `instruction ${of}`],
 };
 
+async function listCard(kind, of, after) {
+  const [list, , heading] = LISTS[kind];
+  const parts = await list(of, after).catch((error) => [note(error.message)]);
+  return html("section", { class: `card ${kind}` }, html("h2", {}, heading(of)), ...(parts.length ? parts : [note("None.")]));
+}
+
 async function listCards(query) {
-  for (const [kind, [list, form, heading]] of Object.entries(LISTS)) {
+  for (const [kind, [, form]] of Object.entries(LISTS)) {
     const found = new RegExp(`^${kind}${form}(?: after (?<after>\\S+))?$`, "i").exec(query)?.groups;
-    if (!found) continue;
-    const parts = await list(found.of, found.after).catch((error) => [note(error.message)]);
-    return [html("section", { class: `card ${kind}` }, html("h2", {}, heading(found.of)), ...(parts.length ? parts : [note("None.")]))];
+    if (found) return [await listCard(kind, found.of?.replaceAll(",", ""), found.after)];
   }
   return [];
 }
@@ -49,7 +53,7 @@ async function card(kind, number, from) {
 const noteCard = (text) => html("section", { class: "card remark" }, note(text));
 
 // What the caller sent under an id or a reference.
-async function sent(path) {
+async function sent(path, hasOtherMeaning = false) {
   const scope = "Each broker has its own ids and references, and the venue's key finds only the venue's own";
   const advice = "For a broker's, use that broker's key, or the transaction's number.";
   const caveat = (text) => (session.broker > 0 ? [] : [noteCard(`${scope}${text}. ${advice}`)]);
@@ -60,14 +64,15 @@ async function sent(path) {
     const rest = seqs.length > shown.length ? [noteCard(`The request goes on to transaction ${whole(seqs.at(-1))}.`)] : [];
     return [...caveat(""), ...shown, ...rest];
   } catch (error) {
+    if (["not_found", "malformed"].includes(error.code) && hasOtherMeaning) return [];
     if (error.code === "not_found" && !session.broker) return caveat(", of which this is none");
     return [noteCard(error.message)];
   }
 }
 
-async function symbolCards(query) {
+async function symbolCards(query, show = (number) => card("asset", number)) {
   const { found, differsInCase } = await assetsCalled(query);
-  const shown = await Promise.all(found.slice(0, ASSETS_SHOWN_MAX).map((number) => card("asset", number)));
+  const shown = await Promise.all(found.slice(0, ASSETS_SHOWN_MAX).map((number) => show(number)));
   return [
     ...(differsInCase ? [noteCard(`No asset is called exactly “${query}”. What follows differs in case.`)] : []),
     ...shown,
@@ -86,11 +91,16 @@ async function cards(query) {
   // A symbol may look like either of those, as “T3” does, so every reading is shown.
   const isSpelledOut = /^\w+ /.test(query) && (lists.length > 0 || (kinds.length > 0 && (word in KINDS || word in OTHER_WORDS)));
   const unsearchable = (error) => [noteCard(`The symbols cannot be searched: ${error.message}`)];
+  const [, about, symbol] = (!isSpelledOut && /^(asset|holders) (.+)$/i.exec(query)) || [];
+  const showAbout = (asset) => (about.toLowerCase() === "asset" ? card("asset", asset) : listCard("holders", asset));
+  const isInstruction = /^\d+\/\d+\/\d+$/.test(query);
   const readings = [
     lists,
+    isInstruction ? listCard("instruction", query) : [],
+    symbol ? symbolCards(symbol, showAbout).catch(unsearchable) : [],
     isSpelledOut ? [] : symbolCards(query).catch(unsearchable),
     ...kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from)),
-    stream ? sent(`v1/streams/${encodeURIComponent(stream)}/${number}`) : [],
+    stream ? sent(`v1/streams/${encodeURIComponent(stream)}/${number}`, isInstruction) : [],
   ];
   const found = (await Promise.all(readings)).flat();
   if (found.length > 0) return found;
@@ -107,8 +117,14 @@ export function showFound() {
   const query = currentQuery();
   const show = async () => {
     const found = await cards(query);
-    if (query === currentQuery()) update(byId("found"), found);
+    if (query !== currentQuery()) return;
+    update(byId("found"), found);
+    byId("found").inert = false;
   };
-  if (lookup.query !== query) lookup = { query, refresh: paced(show) };
+  if (lookup.query !== query) {
+    lookup = { query, refresh: paced(show) };
+    // A click on the last result would page through the wrong thing.
+    byId("found").inert = true;
+  }
   lookup.refresh();
 }

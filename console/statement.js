@@ -52,14 +52,15 @@ async function statement(account, end, from) {
   const page = await (from === undefined ? latestPage(account, end) : pageOf(account, from, end, LINES_SHOWN_MAX));
   await learnSymbols(page.lines.map((line) => line.asset));
   const ways = [
-    link(`account ${account} from 1`, "from the start"),
+    link(`account ${account} from 1`, "← first lines"),
     ...(page.next ? [" · ", link(`account ${account} from ${page.next}`, "next lines")] : []),
     ...(page.returns && !page.next ? [" · ", link(`account ${account} from ${page.returns}`, "since it came back from another broker")] : []),
     ...(from === undefined ? [] : [" · ", link(`account ${account}`, "latest")]),
   ];
   const headings = ["seq", "time (UTC)", "kind", "counterparty", "asset", "amount"];
   const lines = page.lines.length ? grid(headings, page.lines.map(lineRow)) : note("No lines.");
-  return [html("h3", {}, "statement ", html("small", {}, ...ways)), html("div", { class: "statement" }, lines)];
+  const part = from === undefined ? "the latest lines" : `from transaction ${whole(from)}`;
+  return [html("h3", {}, `statement: ${part} `, html("small", {}, ...ways)), html("div", { class: "statement" }, lines)];
 }
 
 async function record(number) {

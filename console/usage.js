@@ -23,13 +23,14 @@ function usersOf(metric, nodes) {
   return [...sums].sort(([, one], [, other]) => other - one);
 }
 
-export function showUsage({ nodes }) {
+export function showUsage({ nodes, broker: reader }) {
+  const nobody = reader === 0 ? "Nobody." : "You are not among them.";
   const gateways = nodes.filter((node) => node.role === "gateway" && node.up);
   const column = ([metric, heading, least, format]) => {
     const users = usersOf(metric, gateways).filter(([, used]) => used >= least);
     const row = ([broker, used]) =>
       bar(html("span", {}, broker === "0" ? "the venue" : `broker ${broker}`), used / users[0][1], format(used));
-    const rows = users.length ? users.slice(0, BROKERS_SHOWN).map(row) : [html("li", { class: "quiet note" }, "Nobody.")];
+    const rows = users.length ? users.slice(0, BROKERS_SHOWN).map(row) : [html("li", { class: "quiet note" }, nobody)];
     return html("div", {}, html("h3", {}, heading), html("ul", { class: "bars" }, ...rows));
   };
   update(byId("usage"), RESOURCES.map(column));

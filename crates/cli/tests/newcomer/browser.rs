@@ -54,6 +54,11 @@ impl Browser {
         self.call("Page.navigate", json!({"url": url}));
     }
 
+    /// Lets it load pages from a test's own venue, whose authority it does not know.
+    pub fn accept_any_certificate(&mut self) {
+        self.call("Security.setIgnoreCertificateErrors", json!({"ignore": true}));
+    }
+
     /// Loads the page anew, and waits until the old one is gone.
     pub fn reload(&mut self) {
         self.evaluate("window.isOld = true; location.reload()");

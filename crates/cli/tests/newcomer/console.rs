@@ -64,6 +64,7 @@ fn the_console_shows_a_live_venue_finds_things_and_kills_nodes() {
         carries_on_without(&mut browser, node);
     }
     restarts_the_gateways_when_none_is_left(&mut browser);
+    offers_no_killing_to_a_read_only_key(&mut browser, clone.path());
     offers_no_killing_to_a_broker_or_at_a_gateway(&mut browser, &manifest(clone.path()));
     serves_a_broker_on_a_phone(&mut browser, clone.path());
     assert_eq!(browser.complaints, Vec::<Value>::new());
@@ -148,6 +149,15 @@ fn restarts_the_gateways_when_none_is_left(browser: &mut Browser) {
         browser.click(button);
     }
     browser.see_text("#health", "nodes healthy");
+}
+
+fn offers_no_killing_to_a_read_only_key(browser: &mut Browser, clone: &Path) {
+    let mut add = std::process::Command::new(crate::PROGRAM);
+    let key = add.args("keys add 0 --read-only".split(' ')).current_dir(clone).output().unwrap().stdout;
+    browser.click("#sign-out");
+    browser.enter("#key", String::from_utf8(key).unwrap().split_whitespace().last().unwrap());
+    browser.see("#rate", |text| number(text) > 0.0);
+    assert_eq!(browser.evaluate("document.querySelector('#gateway-0 button').checkVisibility()"), false);
 }
 
 fn offers_no_killing_to_a_broker_or_at_a_gateway(browser: &mut Browser, manifest: &Manifest) {

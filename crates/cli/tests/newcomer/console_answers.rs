@@ -37,10 +37,13 @@ impl Desk {
 
     pub fn open_with(settings: &[&str]) -> Option<Self> {
         let settings = settings.iter().map(|&setting| setting.to_owned()).collect();
+        Self::open_on(Options { settings, ..Options::default() })
+    }
+
+    pub fn open_on(options: Options) -> Option<Self> {
         let chromium =
             find_or_skip(&["chromium", "chromium-browser", "google-chrome"], "the console in a browser")?;
-        let (dir, options) =
-            (TempDir::new().unwrap(), Options { slot_ms: Some(600), settings, ..Options::default() });
+        let (dir, options) = (TempDir::new().unwrap(), Options { slot_ms: Some(600), ..options });
         let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
         let mut desk = Self { browser: Browser::start(&chromium), cluster, dir };
         desk.submit(json!([
@@ -49,6 +52,9 @@ impl Desk {
             {"op": "issue", "asset": 1, "first": 10, "count": 10, "amount": 1_000_000_000},
         ]));
         let manifest = desk.cluster.manifest();
+        if manifest.ca.is_some() {
+            desk.browser.accept_any_certificate();
+        }
         desk.browser.visit(&format!("{}/#key={}", manifest.gateways[0], manifest.keys[&0]));
         desk.browser.see_text("#broker", "The venue");
         Some(desk)
@@ -60,7 +66,7 @@ impl Desk {
         fs::write(&file, request.to_string()).unwrap();
         until(|| {
             let mut curl = Command::new("curl");
-            curl.args(["-s", "--noproxy", "*", &format!("{}/v1/transactions", manifest.gateways[0])]);
+            curl.args(["-sk", "--noproxy", "*", &format!("{}/v1/transactions", manifest.gateways[0])]);
             curl.args(["--oauth2-bearer", &manifest.keys[&broker], "-d", &format!("@{}", file.display())]);
             let answer: Value = serde_json::from_slice(&curl.output().unwrap().stdout).unwrap();
             let results = answer["results"].as_array().ok_or_else(|| answer.to_string())?;
@@ -78,6 +84,13 @@ impl Desk {
         self.browser.see_text("#found:empty ~ #settlement", "");
         self.browser.enter("#query", query);
         self.browser.see("#found", |text| !text.is_empty())
+    }
+
+    /// Runs a command of the program in the venue's folder, and gives what it printed.
+    pub fn command(&self, words: &str) -> String {
+        let done = Command::new(PROGRAM).args(words.split(' ')).current_dir(&self.dir).output().unwrap();
+        assert!(done.status.success(), "{done:?}");
+        String::from_utf8(done.stdout).unwrap()
     }
 
     pub fn texts(&mut self, selector: &str) -> Vec<String> {

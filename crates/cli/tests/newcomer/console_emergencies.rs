@@ -82,3 +82,50 @@ fn stopped_settlement_and_a_halt_are_emergencies_that_move_no_button_and_a_rewri
     desk.browser.keep_picture("halted");
     assert_eq!(desk.browser.complaints, Vec::<Value>::new());
 }
+
+#[test]
+fn the_alarm_stays_while_the_ledgers_are_up_but_not_ready() {
+    let Some(mut desk) = Desk::open() else { return };
+    desk.browser.see_text("#health", "nodes healthy");
+    // After all have stopped, they wait for the last one.
+    desk.kill(Role::Ledger);
+    for name in ["ledger-0", "ledger-1"] {
+        desk.cluster.restart(name.parse().unwrap()).unwrap();
+        desk.browser.see_text(&format!("#{name} .work"), "not ready");
+    }
+    desk.browser.reload();
+    desk.browser.see_text("#health", "Settlement has stopped: most of the base ledger");
+    desk.cluster.restart("ledger-2".parse().unwrap()).unwrap();
+    desk.browser.see_text("#health", "nodes healthy");
+}
+
+#[test]
+fn a_wrong_batch_is_an_emergency_before_the_venue_has_halted() {
+    let Some(mut desk) = Desk::open() else { return };
+    desk.browser.see("#stage-final", |text| text == "3");
+    desk.kill(Role::Sequencer);
+    desk.halt();
+    desk.browser.see_text(".emergency #health", "The referee has found batch");
+}
+
+#[test]
+fn without_a_majority_the_end_is_unknown_and_only_the_venue_gets_advice() {
+    let Some(mut desk) = Desk::open() else { return };
+    desk.kill(Role::Sequencer);
+    desk.browser.see_text("#health", "Restart every sequencer");
+    desk.browser.see_text("#stage-sequenced", "unknown");
+    desk.sign_in_as(1);
+    assert!(!desk.browser.see_text("#health", "No majority").contains("Restart"));
+    assert_eq!(desk.browser.complaints, Vec::<Value>::new());
+}
+
+#[test]
+fn without_archives_the_recent_lists_are_marked_as_old() {
+    let Some(mut desk) = Desk::open() else { return };
+    desk.browser.see_text("#recent", "issue");
+    desk.browser.see_text("#batches", "final");
+    desk.kill(Role::Archive);
+    desk.submit(payments(10, 1));
+    desk.browser.see_text("#recent-problem", "Out of date");
+    desk.browser.see_text("#batches-problem", "Out of date");
+}

@@ -19,7 +19,7 @@ impl Desk {
         }
     }
 
-    fn sign_in_as(&mut self, broker: u16) {
+    pub fn sign_in_as(&mut self, broker: u16) {
         self.browser.click("#sign-out");
         self.browser.enter("#key", &self.cluster.manifest().keys[&broker]);
         self.browser.see_text("#broker", &format!("Broker {broker}"));
@@ -84,7 +84,7 @@ fn a_broker_sees_what_is_reserved_and_what_each_instruction_waits_for() {
         {"op": "settle", "items": [{"seller": 10, "buyer": 20, "ref": 3}]},
     ]));
     desk.sign_in_as(1);
-    desk.browser.see_text("#instructions", "10/20/1\tFUND\t1970-01-01\tthe other side\t5");
+    desk.browser.see_text("#instructions", "10/20/1\tFUND\t1970-01-01\tthe buyer's agreement\t5");
     let expectations = [
         (
             "account 10",

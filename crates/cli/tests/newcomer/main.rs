@@ -5,6 +5,8 @@ mod console;
 mod console_answers;
 mod console_emergencies;
 mod console_lists;
+mod console_setups;
+mod console_wording;
 mod guides;
 mod installing;
 #[path = "../common/programs.rs"]

@@ -122,7 +122,8 @@ pub async fn transaction(
 ) -> Result<rpc::TransactionReply, Failure> {
     let seq = Seq(request.seq);
     caller.ensure_kept(None, seq.0).await?;
-    let not_found = || Code::NotFound.because(format_args!("this broker has no transaction {seq}"));
+    let subject = if caller.broker == BrokerId::VENUE { "there is" } else { "this broker has" };
+    let not_found = || Code::NotFound.because(format_args!("{subject} no transaction {seq}"));
     if seq == Seq(0) || seq > executed(&caller.service, seq).await? {
         return Err(not_found());
     }

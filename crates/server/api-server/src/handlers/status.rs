@@ -89,6 +89,9 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
 
 pub async fn batch(caller: &Caller, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {
     let number = BatchNumber(request.number);
+    if number.0 == 0 {
+        return Err(Code::NotFound.because("batches are numbered from 1"));
+    }
     let rooted = caller.service.overview().await?.rooted;
     let service = &caller.with_permit(Work::Lookup).await?;
     if let Some(header) = header(service, number).await? {
