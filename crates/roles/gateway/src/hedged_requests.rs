@@ -175,6 +175,16 @@ impl<Continuation> HedgedRequests<Continuation> {
         self.open.insert(id, pending);
     }
 
+    /// Whether an open query passes the test of whether `from`'s answer [fits it](crate::answers).
+    pub fn awaits(&self, id: u64, from: NodeId, fits: impl FnOnce(&Query) -> bool) -> bool {
+        let Some(pending) = self.open.get(&id) else { return false };
+        let fits = fits(&pending.query);
+        if !fits {
+            keelhaul_protocol::timing::log_limited!(warn, %from, "dropped an answer that does not fit its query");
+        }
+        fits
+    }
+
     /// Closes a query that `from` has answered.
     pub fn close(&mut self, id: u64, from: NodeId) -> Option<Continuation> {
         let pending = self.open.remove(&id)?;

@@ -16,6 +16,7 @@
 //! | what the gateway knows | the `keys`, its `cluster_view`, of which callers get an `overview`, and which `sequencers` it reaches |
 
 mod admission;
+mod answers;
 mod call;
 mod cluster_view;
 mod disk_brake;

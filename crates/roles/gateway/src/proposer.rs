@@ -289,8 +289,20 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     /// The jobs of a bundle that was answered, unless they were taken before.
-    pub fn take_answered(&mut self, channel: Channel, number: u64, now: Time) -> Vec<Job<Ticket>> {
-        let Some(sent) = self.find(channel, number) else { return Vec::new() };
+    pub fn take_answered(
+        &mut self,
+        answer: &keelhaul_protocol::results::BundleResult,
+        now: Time,
+    ) -> Vec<Job<Ticket>> {
+        let number = answer.number;
+        let Some(sent) = self.find(answer.channel, number) else { return Vec::new() };
+        if !sent.jobs.is_empty() && !crate::answers::fits_bundle(&sent.jobs, answer) {
+            keelhaul_protocol::timing::log_limited!(
+                warn,
+                "dropped a resolver's results that do not fit their bundle"
+            );
+            return Vec::new();
+        }
         let jobs = std::mem::take(&mut sent.jobs);
         if self.first_uncommitted <= number {
             self.commit_through(number, now);

@@ -100,7 +100,7 @@ fn page_of_pieces(cursor: Option<StateCursor>, archive: u16, page: &Page) -> Opt
     };
     let writes: Vec<_> =
         page.pieces.iter().map(|(_, it)| keelhaul_image::writes_in(it).ok()).collect::<Option<_>>()?;
-    let seq = (number >= page.count - 1).then_some(position.seq);
+    let seq = (number >= page.count.checked_sub(1)?).then_some(position.seq);
     let next = match seq {
         Some(_) => StateCursor::Changes { archive, after: position.index },
         None => StateCursor::Page { archive, checkpoint, number: number + 1 },

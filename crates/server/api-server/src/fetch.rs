@@ -3,7 +3,7 @@
 use futures_util::future::try_join_all;
 use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
 use keelhaul_protocol::{
-    api::Failure,
+    api::{Code, Failure},
     archive::Lookup,
     history::{Entry, ExecutedBundle},
     results::{READ_RECORDS_MAX, Read},
@@ -59,7 +59,9 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carr
     learn_moves(service, last).await?;
     for assets in directory.unknown_assets(entries).chunks(READ_ASSETS_MAX) {
         let found = service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.into_assets();
-        assert_eq!(found.len(), assets.len(), "an asset that has moved is listed");
+        if found.len() != assets.len() {
+            return Err(Code::Unavailable.because("a resolver lacks an asset that has moved"));
+        }
         let terms = found.map(|(asset, record, _)| (asset, record.listing.security.map(|it| it.terms())));
         directory.add_terms(terms);
     }

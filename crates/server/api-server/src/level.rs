@@ -72,7 +72,14 @@ pub async fn lacking_through(
     let raise = Transaction { by: BrokerId::VENUE, operation: Operation::SetFeatureLevel { level } };
     let (seq, found) =
         service.for_venue().read(Read::DryRun([raise].iter().collect(), false), min_seq).await?;
-    if found.unwrap_dry_run()[0].outcome.status == Status::Ok {
+    if found
+        .unwrap_dry_run()
+        .first()
+        .ok_or_else(|| Code::Unavailable.because("a resolver did not say which level is in force"))?
+        .outcome
+        .status
+        == Status::Ok
+    {
         return Ok(Some(seq));
     }
     service.level().in_force.fetch_max(level.0, Relaxed);

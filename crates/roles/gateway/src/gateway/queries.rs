@@ -14,6 +14,7 @@ use keelhaul_protocol::{
 
 use super::{Caller, Continuation, Gateway, PROBE_PERIOD, deduplication::without_lookup, recalls};
 use crate::{
+    answers::{fits_lookup, fits_proof, fits_read},
     call::Reply,
     hedged_requests::Query,
     state_export::{StateCursor, StatePage, state_page},
@@ -162,6 +163,13 @@ impl<Ticket> Gateway<Ticket> {
         found: ReadResult,
         io: &mut dyn Io,
     ) {
+        if !self.requests.awaits(
+            id,
+            from,
+            |it| matches!(it, Query::Read { read, .. } if fits_read(read, &found)),
+        ) {
+            return;
+        }
         let Some(continuation) = self.requests.close(id, from) else { return };
         self.read_answered_at = io.now();
         match &found {
@@ -185,6 +193,13 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn on_archive_message(&mut self, from: NodeId, message: ArchiveMessage, io: &mut dyn Io) {
         match message {
             ArchiveMessage::LookupResult { id, result } => {
+                if !self.requests.awaits(
+                    id,
+                    from,
+                    |it| matches!(it, Query::Lookup(it) if fits_lookup(it, &result)),
+                ) {
+                    return;
+                }
                 if matches!(result, LookupResult::Pruned(_))
                     && !self.requests.is_lacking(id, from, &self.cluster.topology, io)
                 {
@@ -207,7 +222,12 @@ impl<Ticket> Gateway<Ticket> {
                     (continuation, _) => self.give_up(continuation),
                 }
             }
-            ArchiveMessage::Proof { id, batch, path } => self.pass_on(id, from, Reply::Path(batch, path)),
+            ArchiveMessage::Proof { id, batch, path } => {
+                let fits = |it: &Query| matches!(*it, Query::Proof(account, asset) if fits_proof(account, asset, &path));
+                if self.requests.awaits(id, from, fits) {
+                    self.pass_on(id, from, Reply::Path(batch, path));
+                }
+            }
             ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) | ArchiveMessage::Deltas { .. } => {
                 self.pass_on_state(from, |cursor| state_page(cursor, from.index, &message));
             }

@@ -194,7 +194,7 @@ impl<Ticket> Gateway<Ticket> {
 
     pub(super) fn on_bundle_result(&mut self, answer: &BundleResult, io: &mut dyn Io) {
         let now = io.now();
-        let jobs = self.proposer.take_answered(answer.channel, answer.number, now);
+        let jobs = self.proposer.take_answered(answer, now);
         if jobs.is_empty() {
             return;
         }

@@ -1,6 +1,7 @@
 //! Gateways in the simulator, in front of a model of the cluster.
 
 mod admission;
+mod answers;
 mod faults;
 mod forgotten;
 mod ids;

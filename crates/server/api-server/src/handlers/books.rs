@@ -179,8 +179,9 @@ pub async fn account(
     // Whose it is comes first, so that nobody can make a resolver copy out another's account.
     let seq = check_carrier(service, caller, account, None).await?;
     let (seq, found) = service.read(Read::Account(AccountId(account)), Some(seq)).await?;
-    let AccountDetails { holdings, authorities, date } =
-        *found.unwrap_account().expect("an account is never closed");
+    let AccountDetails { holdings, authorities, date } = *found
+        .unwrap_account()
+        .ok_or_else(|| Code::Unavailable.because("a resolver lacks an account that is open"))?;
     // It may have moved in between.
     ensure_carries(caller, holdings.record.broker, account)?;
     let item_count = holdings.balances.len() / 4;

@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
     history::moment::{MomentQuery, MomentResult, NextPage, PAGE_ITEMS_MAX, PageQuery, PositionKey},
-    results::{Read, balances::BalanceQuery},
+    results::{Read, ReadResult, balances::BalanceQuery},
 };
 
 use super::{books::build, status::executed_with_doubt};
@@ -159,6 +159,9 @@ impl Reading {
         };
         let query = BalanceQuery::of([issuer]).with_assets([asset]);
         let (seq, found) = service.for_venue().read(Read::Balances(query.clone()), Some(seq)).await?;
+        if matches!(found, ReadResult::NotCarried(_) | ReadResult::TooLarge) {
+            return Err(Code::Unavailable.because("a resolver did not give the issuer's account"));
+        }
         if !query.pages(found).0[0]
             .record
             .is_some_and(|record| record.broker == self.reader && !record.frozen)

@@ -74,7 +74,7 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
     }
     let roots = service.look_up(Lookup::Roots(batch)).await?.unwrap_roots();
     let header = header(service, batch).await?;
-    let path = postcard::from_bytes(&path).expect("executors encode whole paths");
+    let path = postcard::from_bytes(&path).expect("the gateway passes on only a whole path of this balance");
     let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
     let header = header.ok_or_else(|| Code::Unavailable.because("the batch has no header yet"))?;
     let tenures =
