@@ -138,5 +138,23 @@ fn open_items_are_proven_as_they_stood_and_a_file_that_says_otherwise_is_false()
         std::fs::write(dir.path().join("forged"), forged).unwrap();
         assert_eq!(run("verify forged").0, 1);
     }
-    assert!(run("prove --item reserved/7/1 --date 2027-01-04").1.contains("nothing of feature level 2"));
+    // The venue had no row at all then.
+    for (code, said) in [run("prove --out proof --item reserved/7/1 --date 2027-01-04"), run("verify proof")]
+    {
+        assert!(code == 0 && said.contains("had 0 of asset 1 reserved"), "{said}");
+    }
+    let mut forged: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(dir.path().join("proof")).unwrap()).unwrap();
+    forged["batch"] = serde_json::from_str::<serde_json::Value>(&proof).unwrap()["batch"].take();
+    std::fs::write(dir.path().join("forged"), forged.to_string()).unwrap();
+    assert_eq!(run("verify forged").0, 1);
+}
+
+#[test]
+fn a_proof_that_no_gateway_gives_is_not_called_false() {
+    let dir = tempfile::TempDir::new().unwrap();
+    drop(LocalCluster::start(Path::new(PROGRAM), dir.path(), Options::default()).unwrap());
+    let words = "prove --account 0 --asset 1 --cluster cluster.json".split(' ');
+    let output = Command::new(PROGRAM).args(words).current_dir(&dir).output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
 }

@@ -3,19 +3,20 @@
 use std::{
     io::Write,
     path::PathBuf,
+    process::ExitCode,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, ensure};
-use keelhaul_audit::{Audit, LedgerSource, Outline};
+use anyhow::Context;
+use keelhaul_audit::{Audit, Error, LedgerSource, Outline};
 use keelhaul_clearing::{AccountId, AssetId, Date, View};
 use keelhaul_client::{Client, Options, rpc::Batch};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::settlement::BatchNumber;
-use keelhaul_state::Serial;
+use keelhaul_state::{RowProof, Serial};
 use tokio::runtime::Runtime;
 
-use super::verify::{Claim, Fact, ensure_not_halted};
+use super::verify::{Claim, Fact, ensure_not_halted, exit_code};
 use crate::{
     ledger::LedgerArgs,
     open_item::OpenItem,
@@ -30,6 +31,8 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 ///
 /// With --batch or --date, the proof is of a past batch, and is made from the base ledger alone. So is any proof
 /// with --item, which otherwise is of the newest batch, and waits until that is final.
+///
+/// Exits with 0 if the proof holds, 1 if it is false, and 2 if it could not be fetched or checked.
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("executed").args(["batch", "date", "item"]).multiple(true)))]
 pub struct Args {
@@ -70,9 +73,13 @@ pub struct Args {
     ledger: LedgerArgs,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    exit_code(|| fetch_and_check(args))
+}
+
+fn fetch_and_check(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.ledger.cluster], args.out.as_deref())?;
-    let mut ledger = args.ledger.client()?;
+    let mut ledger = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
     let claim = match (args.batch, args.date, args.account.zip(args.asset)) {
         (Some(batch), ..) => past_proof(&args, BatchNumber(batch), &mut ledger)?,
         (_, Some(date), _) => closing_proof(&args, date, &mut ledger)?,
@@ -94,12 +101,11 @@ fn prove(args: &Args, serial: &mut Serial) -> anyhow::Result<(Fact, String)> {
         let keys = item.keys();
         let rows = Vec::from_iter(keys.iter().map(|&key| serial.state().row(key).unwrap_or_default()));
         let fact = Fact::Item { item: item.to_string(), finding: item.describe(&rows)? };
-        let proofs = Vec::from_iter(keys.iter().map(|&key| serial.prove_row(key)));
-        ensure!(
-            proofs[0].verify(keys[0], &serial.root()).is_some(),
-            "the venue had nothing of feature level 2 then. Only an audit can show that, and no proof"
-        );
-        (fact, postcard::to_stdvec(&proofs)?)
+        let proof = match serial.prove_no_rows() {
+            Some(proof) => postcard::to_stdvec(&(Vec::<RowProof>::new(), proof)),
+            None => postcard::to_stdvec(&Vec::from_iter(keys.iter().map(|&key| serial.prove_row(key)))),
+        };
+        (fact, proof?)
     } else {
         let (account, asset) = args.account.zip(args.asset).expect("both are required");
         let amount = serial.state().balance(account, asset).to_string();

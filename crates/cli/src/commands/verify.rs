@@ -5,8 +5,8 @@ use std::{path::PathBuf, process::ExitCode, thread};
 use anyhow::{Context, bail, ensure};
 use keelhaul_audit::{Anchored, Error, LedgerSource, Outline, Review, Verdicts};
 use keelhaul_clearing::{AccountId, AssetId};
-use keelhaul_protocol::settlement::BatchNumber;
-use keelhaul_state::{BalanceProof, Hash, RowProof};
+use keelhaul_protocol::{api::Failure, settlement::BatchNumber};
+use keelhaul_state::{BalanceProof, Hash, NoRowsProof, RowProof};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -54,9 +54,20 @@ pub enum Fact {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    exit_code(|| verify(&args))
+}
+
+/// Tells a proof that could not be fetched or checked from one that is false.
+pub fn exit_code(check: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
     _ = crate::output::UNPRINTED_EXIT_CODE.set(2);
-    match verify(&args) {
-        Err(error) if matches!(error.downcast_ref(), Some(Error::Unchecked(_) | Error::TooOld(_))) => {
+    match check() {
+        Err(error)
+            if error.is::<Failure>()
+                || matches!(
+                    error.downcast_ref(),
+                    Some(Error::Unchecked(_) | Error::TooOld(_) | Error::Certified(_))
+                ) =>
+        {
             remark!("keelhaul: {error:#}");
             Ok(ExitCode::from(2))
         }
@@ -109,9 +120,11 @@ impl Claim {
             }
             Fact::Item { item, finding } => {
                 let (item, proofs): (OpenItem, Vec<RowProof>) = (item.parse()?, self.decoded()?);
-                let rows = (0..)
-                    .zip(item.keys())
-                    .map(|(place, key): (usize, _)| proofs.get(place)?.verify(key, root));
+                let has_no_rows =
+                    proofs.is_empty() && self.decoded::<(Vec<RowProof>, NoRowsProof)>()?.1.verify(root);
+                let rows = (0..).zip(item.keys()).map(|(place, key): (usize, _)| {
+                    if has_no_rows { Some(&[][..]) } else { proofs.get(place)?.verify(key, root) }
+                });
                 let proven = item.describe(&rows.collect::<Option<Vec<_>>>().context(ASTRAY)?)?;
                 ensure!(proven == *finding, "the proof shows that {proven}, and not that {finding}");
                 Ok(proven)

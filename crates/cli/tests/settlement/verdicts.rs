@@ -78,5 +78,5 @@ fn prove_does_not_wait_for_a_batch_that_a_halted_venue_will_not_post() {
     until("the referee has decided", || venue.ledger.verdict(wrong).unwrap().is_some());
     posters.iter().for_each(|&id| venue.cluster.restart(id).unwrap());
     let output = venue.run("prove --item reserved/7/1 --cluster venue/cluster.json");
-    assert_fails(output, 1, "has halted the venue");
+    assert_fails(output, 2, "has halted the venue");
 }

@@ -19,7 +19,9 @@ mod state;
 
 pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
-pub use commitment::{BalanceProof, Commitment, Hash, PartitionPath, RowProof, genesis_root, state_root};
+pub use commitment::{
+    BalanceProof, Commitment, Hash, NoRowsProof, PartitionPath, RowProof, genesis_root, state_root,
+};
 pub use holder::Holder;
 pub use memory::prefetch;
 pub use prefetch::PREFETCH_BATCH;

@@ -7,7 +7,7 @@ use keelhaul_clearing::{
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
 
-use crate::{BalanceProof, Commitment, Hash, Recording, RowProof, State, state_root};
+use crate::{BalanceProof, Commitment, Hash, NoRowsProof, Recording, RowProof, State, state_root};
 
 /// Verdicts that were found ahead of their turn.
 pub trait KnownVerdicts {
@@ -108,6 +108,12 @@ impl Serial {
     pub fn prove_row(&mut self, key: RowKey) -> RowProof {
         self.commitment.update(&self.state);
         RowProof::new(&self.commitment, &self.state, key)
+    }
+
+    /// A proof that there is no keyed row at all under [`Serial::root`], if that is so.
+    pub fn prove_no_rows(&mut self) -> Option<NoRowsProof> {
+        let root = self.root();
+        Some(NoRowsProof::new(&self.commitment)).filter(|proof| proof.verify(&root))
     }
 
     /// A proof of one balance under [`Serial::root`].

@@ -188,6 +188,7 @@ impl<'a> Audit<'a> {
                 return Self::start(source);
             }
         }
+        ensure_past_stands(&auditor, key.as_ref())?;
         auditor.learn_key(key.as_ref());
         Self::new(source, auditor)
     }
@@ -241,6 +242,7 @@ impl<'a> Audit<'a> {
         {
             return Err(Error::Replaced(*self.auditor.replaced.insert(correction.batch)));
         }
+        ensure_past_stands(&self.auditor, key)?;
         self.auditor.learn_key(key);
         if head.finalized.height > self.goal {
             self.finalized = watermarks_at(self.source, key, head.finalized.height)?;
@@ -436,4 +438,19 @@ pub(crate) fn find_snapshot(
             Err(unchecked(format!("cannot use the newest snapshot up to batch {}: {error}", last.0)))
         }
     }
+}
+
+/// Fails if the venue's first key disowns unsigned batches that were vouched for. The ledger cannot show whose they were.
+fn ensure_past_stands(
+    auditor: &Auditor,
+    key: Option<&keelhaul_ledger_format::PublishedKey>,
+) -> Result<(), Error> {
+    let (read, BatchNumber(verified)) = (&auditor.reader.state, auditor.verified.batch);
+    if verified > 0 && key.is_some_and(|key| read.is_disowned_by(key)) {
+        return Err(unchecked(format!(
+            "the venue's key disowns the unsigned batches 1 to {verified}, which this audit has passed. Ask the venue why. \
+             If they were a thief's, audit again from the start"
+        )));
+    }
+    Ok(())
 }

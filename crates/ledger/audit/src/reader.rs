@@ -93,9 +93,14 @@ impl ReaderState {
     pub fn is_voided_by(&self, key: Option<&PublishedKey>) -> bool {
         let Some(key) = key else { return false };
         let Some(known) = &self.key else {
-            return self.bytes > 0 && !self.chain.is_signed && !key.has_unsigned_past || key.voids(self.link);
+            return self.is_disowned_by(key) || key.voids(self.link);
         };
         key.corrections.iter().skip(known.corrections.len()).any(|(new, _)| new.after < self.link.height)
+    }
+
+    /// Whether it has taken unsigned entries, of which this key says that the venue has none.
+    pub fn is_disowned_by(&self, key: &PublishedKey) -> bool {
+        self.bytes > 0 && !self.chain.is_signed && !key.has_unsigned_past
     }
 
     /// Whether the headers and the bytes that wait still have their hashes. They may have been in memory for a day.

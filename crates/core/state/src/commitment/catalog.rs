@@ -18,6 +18,8 @@ pub(super) struct CatalogTree {
     assets: RecordTree,
     rules: RecordTree,
     root: Hash,
+    /// What the root is the hash of.
+    pub preimage: Vec<u8>,
 }
 
 impl CatalogTree {
@@ -58,6 +60,7 @@ impl CatalogTree {
             bytes.extend(level.0.to_le_bytes());
         }
         self.root = hash(&bytes);
+        self.preimage = bytes;
     }
 
     pub fn root(&self) -> Hash {

@@ -26,7 +26,7 @@ use std::{sync::Mutex, thread};
 
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Shard, Write};
 pub use proof::{BalanceProof, PartitionPath};
-pub use row_proof::RowProof;
+pub use row_proof::{NoRowsProof, RowProof};
 
 use crate::state::State;
 use catalog::CatalogTree;

@@ -19,6 +19,13 @@ pub struct PartitionPath {
     pub(super) siblings: Box<[Siblings; PARTITION_LEVELS]>,
 }
 
+impl PartitionPath {
+    /// Whether it speaks of this balance.
+    pub fn is_of(&self, account: AccountId, asset: AssetId) -> bool {
+        (self.account, self.asset) == (account, asset)
+    }
+}
+
 /// Shows what one account holds of one asset, to anyone who trusts a state root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BalanceProof {

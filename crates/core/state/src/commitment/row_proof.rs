@@ -72,7 +72,7 @@ impl RowProof {
 
     /// The row's bytes, if the proof leads from this key to `root`. They are empty if there is no such row.
     ///
-    /// Nothing is proven of a state without any rows, whose root does not show that it has none.
+    /// A state without any rows needs a [`NoRowsProof`].
     #[must_use]
     pub fn verify(&self, key: RowKey, root: &Hash) -> Option<&[u8]> {
         let (place, number) = (key.place(), key.table as u8);
@@ -94,6 +94,34 @@ impl RowProof {
         let holds = rows != EMPTY && join(&self.accounts, &join(&self.catalog, &rows)) == *root;
         holds.then(|| bucket.iter().find(|row| row.0 == place).map_or(&[][..], |row| row.1))
     }
+}
+
+/// Shows that a state has no rows at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoRowsProof {
+    accounts: Hash,
+    /// What the other half of the root is the hash of. Beside rows, that is two hashes. The catalog alone is longer.
+    catalog: Vec<u8>,
+}
+
+impl NoRowsProof {
+    pub(crate) fn new(commitment: &Commitment) -> Self {
+        let accounts = quad::over_partitions(&commitment.partition_roots()[..PARTITIONS.into()], 0).0;
+        Self { accounts, catalog: commitment.catalog.preimage.clone() }
+    }
+
+    /// Whether it leads to `root`.
+    #[must_use]
+    pub fn verify(&self, root: &Hash) -> bool {
+        self.catalog.len() > 2 * size_of::<Hash>() && join(&self.accounts, &hash(&self.catalog)) == *root
+    }
+}
+
+#[test]
+fn a_catalog_joined_with_rows_does_not_pass_for_one_without() {
+    let [accounts, catalog, rows] = [[1; 32], [2; 32], [3; 32]];
+    let forged = NoRowsProof { accounts, catalog: [catalog, rows].concat() };
+    assert!(!forged.verify(&join(&accounts, &join(&catalog, &rows))));
 }
 
 #[test]

@@ -201,6 +201,24 @@ fn only_the_first_successor_of_a_generation_counts_and_the_old_one_anchors_no_mo
 }
 
 #[test]
+fn an_audit_that_has_passed_unsigned_batches_stops_if_the_key_disowns_them() {
+    for has_unsigned_past in [true, false] {
+        let (mut ledger, history) = (AsOperator(Chain::default()), History::new(traffic(16, 20), [20]));
+        append(&mut ledger.0, next_batch(&history, &Watermarks::default()).encode());
+        (0..5).for_each(|_| ledger.0.tick());
+        let folder = tempfile::TempDir::new().unwrap();
+        let file = folder.path().join("state");
+        let mut audit = keelhaul_audit::Audit::start(&mut ledger).unwrap();
+        while audit.step().unwrap().is_some() {}
+        assert_eq!(audit.summary().checked_batches, 1);
+        audit.save(&file).unwrap();
+        drop(audit);
+        ledger.publish_key(&archives_key(), has_unsigned_past).unwrap();
+        assert_eq!(keelhaul_audit::Audit::resume(&mut ledger, &file).is_ok(), has_unsigned_past);
+    }
+}
+
+#[test]
 fn only_the_first_key_counts() {
     let mut ledger = AsOperator::new();
     assert!(ledger.publish_key(&thiefs_key(), true).is_err());

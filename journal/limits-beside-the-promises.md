@@ -1,0 +1,30 @@
+# Limits beside the promises
+
+A model read some documented limits against [the promises](../tests/black-box/promises.md), to see which are bugs. These are arguments from the code and the documents. Nothing was run for them.
+
+## No fix is possible without breaking another promise
+
+| limit | why |
+|---|---|
+| A jump of the clocks can be believed. | If every sequencer restarts in it and the store agrees or is away, the nodes see just what a real stop shows them. A lasting small step looks like a correction. To refuse both would stop honest restarts (55). |
+| Before `activate 2`, a short jump expires ids, and a poster's thief can append. | Until then the venue must act as 0.4 does, and write only what that reads (262). |
+| A restarted gateway refuses keys with an expiry until the clocks agree. | It says `unavailable`, which 23 allows. Nobody knows the time, so to admit them would serve expired keys (50). |
+| Whoever has `plan.json` can take the venue over, and an audit questions the correction. | The plan is all that tells the operator from anybody else. An audit that let a venue disown signed batches unasked would break 106. |
+| On other loopback addresses, `ca` takes any node for a gateway. | TLS checks the host and not the port. The clients trust only `gateway_ca`. |
+| Statuses, rules' verdicts and a proof's hashes hint at others' balances. | The specification fixes each status (4) and the root's bytes (7). Salts would be public, since anybody must be able to compute the root (17). |
+| An unknown codec version gives an alarm, and no halt. | That is promise 246. An honest later release writes the same bytes. |
+| A certificate states its own number of mirrors. | Only the holder of the signing key can understate it, and that could as well sign with mirror keys of its own. The ledger has no other list of mirrors. A rule that the number never falls could halt an honest venue while its archives take new files one by one. |
+
+## No promise is broken
+
+| limit | why |
+|---|---|
+| A thief who fills the ledger's queue stops settlement. | Promise 8 lets settlement lag while a fault lasts. It goes on after `rotate`. |
+| A signed entry of a dead generation misleads a reader that begins there. | Promise 78 is about those who lack the key. An honest archive signs for one parent, up to which it has read, so it never signs after a succession. |
+| A stolen node can crash its peers, and a lone executor's hashes are believed. | The table of promise 54 says so. No result changes (84). A false root takes a lie and a second fault together, and the referee then halts the venue. |
+
+## Could be narrowed, and was not tried
+
+- **A restarted referee is late.** It must execute the chain again from its checkpoint. Saving the codec's model would shorten that, and a second referee hides it.
+- **`rotate` keeps the store's key,** and a 0.4 venue's signing key until its first recovery. Stored objects would need a ring of keys, which is a new format.
+- **Some failed venue transactions from before `activate 2` are hidden.** Their entries do not say which accounts were open, and to show them all would leak (45). An index of when each account was opened would settle it. They have no legs.
