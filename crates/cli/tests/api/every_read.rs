@@ -292,7 +292,10 @@ async fn after_a_take_over_the_old_venue_shows_only_its_status_and_queries_with_
         recover.args(["recover", "--confirm", "--take-over", "--dir"]).arg(spare.path()).output().unwrap();
     assert!(done.status.success(), "{done:?}");
     let mut answers = walk(&venue.broker(1, 0), &news).await;
-    answers.retain(|_, answer| *answer != Answer::Unsure);
+    answers.retain(|_, answer| match answer {
+        Answer::Denied(text) => !text.contains("only the venue may do this"),
+        answer => *answer != Answer::Unsure,
+    });
     assert_eq!(Vec::from_iter(answers.into_keys()), ["/v1/query", "/v1/status", "getstatus", "query"]);
 }
 
