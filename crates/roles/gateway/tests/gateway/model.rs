@@ -237,6 +237,7 @@ impl Model {
             Read::Precedent(reference) => {
                 ReadResult::Precedent(self.registry.precedent(reference), self.registry.position().seq)
             }
+            Read::DryRun(..) => ReadResult::DryRun(Vec::new()),
             _ => ReadResult::Keys(self.registry.keys_version(), self.registry.keys()),
         }
     }
