@@ -56,13 +56,13 @@ impl Plan {
     /// Makes the venue's store, unless the plan is wrong or the store holds something else.
     pub(crate) fn found_store(&self) -> anyhow::Result<()> {
         let config = self.store_config()?;
-        let (location, owner) = (config.store_location()?, config.store_owner()?);
+        let location = config.store_location()?;
         if self.is_new() {
             self.save_as(DRAFT)?;
         }
         let failure = || format!("cannot make the venue's store at {location}");
-        let objects = keelhaul_store::make(&location).with_context(failure)?;
-        let store = VenueStore::new(objects, owner).at(&config.store).patient();
+        keelhaul_store::make(&location).with_context(failure)?;
+        let store = config.open_store()?.patient();
         // A move back takes the store's mark away. Until the plan on disk names that store, it owes it another.
         if !self.is_new() && store.standing().with_context(failure)? == Standing::Left {
             let mut saved = Self::open(&self.dir)?;

@@ -810,3 +810,16 @@ fn a_plan_whose_founders_0_4_would_drop_has_a_format_that_it_refuses() {
     let plan = Plan::open(dir.path()).unwrap();
     assert!(plan.format != 4 && plan.formats().is_old());
 }
+
+#[test]
+fn a_recovered_venue_moves_its_store_and_moves_back() {
+    let dir = TempDir::new().unwrap();
+    let generation_name = Some(keelhaul_protocol::settlement::GenerationName([7; 16]));
+    let plan = Plan { generation: 1, generation_name, ..try_init(&dir, MACHINES, &[]).unwrap() };
+    plan.write().unwrap();
+    read(&plan, "archive-0").open_store().unwrap().take_over().unwrap();
+    for name in ["second", "store"] {
+        let config = read(&init_with_store(&dir, name, Some(StoreChange::Move)).unwrap(), "archive-0");
+        config.open_store().unwrap().backup().put("piece", "".into()).unwrap();
+    }
+}
