@@ -77,6 +77,7 @@ If you read only a few, read these, in this order:
 - [Signing whole entries](signing-whole-entries.md)
 - [Sixty million ids](sixty-million-ids.md)
 - [Stalls that no strike ends](stalls-that-no-strike-ends.md)
+- [Stalls and overloads that remain](stalls-and-overloads-that-remain.md)
 - [Striking slow requests](striking-slow-requests.md)
 - [The annex: a recovery that does not guess](the-annex.md)
 - [The console with a million assets, and at level 2](the-console-at-full-size.md)

@@ -1,0 +1,27 @@
+# Stalls and overloads that remain
+
+All figures are from single runs, on five cores of a busy machine.
+
+## A stall that no strike ends
+
+A slow rule is [now suspended without a strike](bugs/exec-slow-calls-in-small-requests-are-never-struck.md), so further brokers cannot repeat a stall. But the calls that are in the log when a resolver dies still all run,
+as [a script](../tests/known-bugs/exec-stall-outlasts-a-dead-resolver.py) shows. We went through [the earlier options](stalls-that-no-strike-ends.md#why-the-survivor-cannot-strike-alone) again, and built none.
+A gateway cannot tell those calls from honest ones, so a bound needs a new promise between the resolvers, and with it a new model of its safety.
+
+We suspected that one `settle` of the venue's could be struck for ever, as it cannot be split. By reading, not with an honest rule: its calls together may cost what one group's may, which takes about 40 ms.
+
+## Overloads
+
+| case | result |
+|---|---|
+| 20,000 calls a second at a venue that serves 1,200, over HTTP/1.1 and HTTP/2 | All were answered within 0.6 s, and all were served again a second after the overload. |
+| a pause of 0.4 s of a gateway on one core, at 10,000 calls a second | All were served. |
+| a pause of 0.3 s, with clients that hang up after 250 ms, at 15,000 a second | All were served again from the next second on. |
+| the same at 28,000 a second | Under half were served until the load fell. |
+| 60,000 transactions a second of `market-heavy` at a venue on three cores, in sessions | None was unknown, and the p99 of answers was under 0.8 s. |
+| the same in plain gRPC calls | 9,000 to 111,000 were unknown in three runs, and the p99 was 11 to 13 s. |
+| the same over HTTP/1.1 | 204 were unknown and 31,000 unsent, and the p99 was 11 s. |
+
+In the two runs over gRPC whose metrics we read, the gateways had counted no `outcome_unknown`. So those were probably the client's own timeouts, of calls that no gateway had the time to read. We tried no fix.
+
+At 28,000 a second, about 13,000 were served before [half-closed calls were answered](bugs/outside-half-closed-call-is-paid-unanswered.md), and 11,000 after. That may be the cost of the refusal that an abandoned connection now gets.
