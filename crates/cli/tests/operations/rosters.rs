@@ -38,11 +38,17 @@ fn with_a_sequencer_and_a_ledger_gone_the_others_need_an_operator_only_for_an_em
             cluster.wipe(id).unwrap();
             cluster.restart(id).unwrap();
         }
-        until("the empty disks are admitted", || {
-            let mut resume = Command::new(PROGRAM);
-            resume.args("resume --dir . --confirm".split(' ')).current_dir(&dir).output().unwrap();
-            replicas(1).into_iter().all(|id| cluster.is_ready(id))
+        until("both have copied the log, and wait", || {
+            let [whole, emptied] =
+                [0, 1].map(|it| replicas(it).map(|id| cluster.metric(id, "log_last_index")));
+            let preview = Command::new(PROGRAM).args(["resume", "--dir", "."]).current_dir(&dir).output();
+            whole == emptied
+                && String::from_utf8_lossy(&preview.unwrap().stdout).matches("can go on").count() == 2
         });
+        assert!(replicas(1).into_iter().all(|id| !cluster.is_ready(id)));
+        let report = keelhaul(&dir, "resume --dir . --confirm");
+        assert!(report.matches("can go on").count() == 2 && report.contains("They have resumed"), "{report}");
+        cluster.wait_until_ready(&replicas(1)).unwrap();
         traffic.flows();
         restart_the_rest(&mut cluster);
         traffic.flows();

@@ -169,3 +169,21 @@ fn a_checkpoint_of_0_4_is_read_past_its_memos_and_left_in_place() {
     assert_eq!(files.load().unwrap().applied, LogIndex(50));
     assert!(record::read(&mut *files.0, CHECKPOINT_OF_0_4, 0).unwrap().is_ok_and(|kept| kept == old));
 }
+
+#[test]
+fn a_checkpoint_is_discarded_if_an_intact_record_stands_in_the_place_of_a_note() {
+    let note = |number| Note {
+        number,
+        slot: 0,
+        author: keelhaul_protocol::ledger::Author::Public,
+        body: "hello".into(),
+    };
+    for misplaced in [encode(&note(2)), encode(&(note(1), "only begins like a note"))] {
+        let mut files = CheckpointFiles(Box::new(keelhaul_disk::SimulatedDisk::new()));
+        let notes_bytes = files.write_note(0, &note(1)).unwrap();
+        files.save(&Checkpoint { applied: LogIndex(9), notes_bytes, ..Checkpoint::default() }).unwrap();
+        assert_eq!(files.load().unwrap().applied, LogIndex(9));
+        record::replace(&mut *files.0, NOTES, &misplaced).unwrap();
+        assert_eq!(files.load().unwrap().applied, LogIndex(0));
+    }
+}

@@ -46,10 +46,15 @@ fn stop_and_damage(cluster: &mut Cluster, victim: usize, damage: Damage) {
 
 /// The last entries were only on the leader's disk and the damaged one. All but the leader start again.
 fn without_the_leader(damage: Damage) -> (Cluster, usize) {
+    without_the_leader_after(damage, |_| {})
+}
+
+fn without_the_leader_after(damage: Damage, change: fn(&mut SimulatedDisk)) -> (Cluster, usize) {
     let mut cluster = Cluster::with_settings(3, 0, Settings::default());
     let [leader, damaged, lagging] = cluster.ranks();
     cluster.world.kill(node(lagging));
     stop_and_damage(&mut cluster, damaged, damage);
+    cluster.disks.iter_mut().for_each(change);
     [damaged, lagging].into_iter().for_each(|index| cluster.start(index));
     cluster.assert_stands_still();
     (cluster, leader)
@@ -175,4 +180,47 @@ fn a_log_without_its_end_does_not_take_the_word_of_one_replica_that_has_restarte
     cluster.disks[damaged].remove(&name).unwrap();
     [put_back, damaged].into_iter().for_each(|index| cluster.start(index));
     cluster.assert_stands_still();
+}
+
+/// Takes away the high-water mark, and the metadata's note that there is one.
+fn as_of_an_older_release(disk: &mut SimulatedDisk) {
+    disk.remove("high-water").unwrap();
+    for name in ["head-0", "head-1"] {
+        let mut save = disk.read(name, 0, 40).unwrap();
+        save.extend(1u64.to_le_bytes());
+        save.extend(crc32fast::hash(&save).to_le_bytes());
+        disk.write(name, 0, &save.repeat(2)).unwrap();
+    }
+    assert!(StoppedLog::open(disk.share()).unwrap().has_taken_part());
+}
+
+#[test]
+fn an_older_releases_log_with_a_damaged_end_makes_no_majority_with_one_that_lagged() {
+    for damage in [Damage::FlippedBit, Damage::Rubbish] {
+        let (mut cluster, leader) = without_the_leader_after(damage, as_of_an_older_release);
+        assert!(operator::resume(&cluster.survey()).is_err(), "{damage:?}");
+        let true_disk = cluster.disks[leader].snapshot();
+        cluster.disks[leader].wipe();
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.assert_stands_still();
+
+        cluster.disks[leader].restore(&true_disk);
+        cluster.start(leader);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn an_older_releases_logs_start_by_themselves_though_a_power_cut_has_torn_them_all() {
+    for size in [1, 3] {
+        let mut cluster = Cluster::with_settings(size, 0, Settings::default());
+        cluster.all().for_each(|index| cluster.world.kill(node(index)));
+        for disk in &mut cluster.disks {
+            let name = last_file(disk);
+            disk.write(&name, disk.filled_bytes(&name) + 512, &[7; 100]).unwrap();
+            as_of_an_older_release(disk);
+        }
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.settle();
+    }
 }

@@ -98,6 +98,27 @@ fn after_a_loss_either_of_the_others_restarts_with_a_sound_an_old_or_an_empty_di
 }
 
 #[test]
+fn after_a_loss_an_empty_disk_can_be_admitted_though_the_only_whole_one_has_restarted() {
+    for wait_ms in [0, 2_000] {
+        let (mut cluster, [whole, emptied, _]) = Cluster::after_a_loss(0);
+        cluster.restart_empty(emptied);
+        cluster.load_for(wait_ms);
+        cluster.start(whole);
+        cluster.admit();
+    }
+}
+
+#[test]
+fn an_excused_replicas_disk_admits_no_empty_one() {
+    let (mut cluster, [lost, emptied, excused]) = Cluster::after_a_loss(0);
+    cluster.world.kill(node(lost));
+    cluster.restart_empty(emptied);
+    cluster.start(excused);
+    cluster.assert_stands_still();
+    assert!(operator::resume(&cluster.survey()).is_err());
+}
+
+#[test]
 fn after_the_loss_of_a_minority_power_cuts_in_mid_write_need_no_operator() {
     for seed in 0..40 {
         let size = [3, 5][seed as usize % 2];
@@ -266,10 +287,12 @@ fn a_roster_outlives_the_pruning_of_its_entry() {
     cluster.load_for(1_000);
     let through = LogIndex(cluster.committed().0 - 20);
     [leader, follower].into_iter().for_each(|index| cluster.prune(index, through));
-    cluster.restart_empty(follower);
-    cluster.admit();
-    cluster.restart_empty(leader);
-    cluster.admit();
+    for emptied in [follower, leader] {
+        cluster.restart_empty(emptied);
+        // The order that admits it would excuse the third anew.
+        cluster.until("it has copied the roster", |it| it.metric(emptied, "log_excused_voters") == 1);
+        cluster.admit();
+    }
     cluster.black_out(&[leader, follower]);
     cluster.settle();
 }

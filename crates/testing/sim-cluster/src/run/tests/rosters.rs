@@ -28,7 +28,9 @@ fn after_a_minority_of_each_log_is_lost_only_an_empty_disk_needs_an_operator() -
                 1 => {
                     run.cluster.drive(id).disk.wipe();
                     run.pass(Duration::from_secs(5))?;
-                    for (id, order) in operator::resume(&run.cluster.survey(id.role)).unwrap() {
+                    let surveys = run.cluster.survey(id.role);
+                    assert!(operator::has_started(&surveys).is_err(), "{id} did not wait for the order");
+                    for (id, order) in operator::resume(&surveys).unwrap() {
                         run.cluster.tell_replica(id, Some(order));
                     }
                 }
