@@ -1,6 +1,6 @@
 //! A log that has lost synced entries proves nothing by lacking them.
 
-use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_replicated_log::{Settings, StoppedLog, operator};
 
 use crate::{
@@ -186,9 +186,8 @@ fn a_log_without_its_end_does_not_take_the_word_of_one_replica_that_has_restarte
 fn as_of_an_older_release(disk: &mut SimulatedDisk) {
     disk.remove("high-water").unwrap();
     for name in ["head-0", "head-1"] {
-        let mut save = disk.read(name, 0, 40).unwrap();
-        save.extend(1u64.to_le_bytes());
-        save.extend(crc32fast::hash(&save).to_le_bytes());
+        let (mut save, numbers) = (Vec::new(), disk.read(name, record::HEADER_BYTES as u64, 40).unwrap());
+        record::append(&mut save, &[&numbers[..], &1u64.to_le_bytes()].concat());
         disk.write(name, 0, &save.repeat(2)).unwrap();
     }
     assert!(StoppedLog::open(disk.share()).unwrap().has_taken_part());
