@@ -16,6 +16,8 @@ pub struct Lives {
     /// Of the process that is in its place.
     own: u8,
     aside: Option<(Replica, u8)>,
+    /// Whether the second process began on an empty disk.
+    began_empty: bool,
     /// The newest that each peer knows of.
     known: [u8; REPLICAS_MAX],
     /// The least that a peer which has restarted will hear in the first round of a census.
@@ -60,7 +62,7 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
             recovery::act(state, restart, check)?;
             // Nobody else notices, and the first process may still answer a census.
             let twin = std::mem::replace(&mut state.replicas, before)[doubled].clone();
-            state.lives.aside = Some((twin, 1));
+            (state.lives.aside, state.lives.began_empty) = (Some((twin, 1)), length.is_none());
         }
         Action::Swap => {
             let (replica, life) = state.lives.aside.as_mut()?;
@@ -100,13 +102,17 @@ pub fn admit(state: &mut State, action: Any, check: &Check) -> Option<()> {
         Any::Recovery(RestartEmpty(id) | RestartOld(id, _)) => {
             (Some(own) > other).then_some(())?;
             // Only the excused replica could tell this disk that the older life is outlived, so that life stays an old disk.
-            (other.is_none() || check.history.is_none() || check.has(Flaw::ForgetsBesideATwin))
-                .then_some(())?;
+            (other.is_none()
+                || state.lives.began_empty
+                || check.history.is_none()
+                || check.has(Flaw::ForgetsBesideATwin))
+            .then_some(())?;
             state.lives.known[id] = 0;
             let heard = state.lives.known.into_iter().max().filter(|_| check.flaw != Some(Flaw::NoHearsay));
             state.lives.in_first_round[id] = heard.unwrap_or(0);
             return Some(());
         }
+        Any::Recovery(Admit) => return other.is_none().then_some(()),
         // A twin is an old disk, of which there may be none once `resume` has overruled a roster.
         Any::Recovery(Resume { .. }) => return check.history.is_none().then_some(()),
         _ => return Some(()),

@@ -70,6 +70,8 @@ enum Flaw {
     ForgetsAfterOverruling,
     /// With one replica excused, a disk forgets while an outlived process of the third runs on.
     ForgetsBesideATwin,
+    /// With one replica excused, an empty disk joins without an operator.
+    AdmitsUnasked,
 }
 
 #[derive(Clone)]
@@ -113,6 +115,7 @@ impl Check {
             .chain(self.history.map(|_| Action::Raft(raft::Action::Resign(0))))
             // With four replicas, `resume` makes too many states.
             .filter(|it| self.size == 3 || !matches!(it, Action::Recovery(recovery::Action::Resume { .. })))
+            .filter(|it| self.history.is_some() || *it != Action::Recovery(recovery::Action::Admit))
             .collect();
         Self { all_actions, ..self }
     }
@@ -220,7 +223,7 @@ fn main() -> ExitCode {
     let mut outcome = ExitCode::SUCCESS;
     for check in checks.into_iter().filter(|check| check.name().contains(&filter)).map(Check::with_actions) {
         let must_hold = check.flaw.is_none() && (check.forgetting != Forgetting::Any || check.has_witnesses);
-        let is_long = check.has(Flaw::ForgetsBesideATwin);
+        let is_long = check.has(Flaw::ForgetsBesideATwin) || check.has(Flaw::AdmitsUnasked);
         print!("{}: ", check.name());
         let threads = std::thread::available_parallelism().map_or(1, usize::from);
         let checker = check.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);

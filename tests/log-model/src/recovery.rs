@@ -18,6 +18,8 @@ pub struct Recovery {
     is_covered: bool,
     /// The peer that `resume` has excused.
     absent: Option<usize>,
+    /// Whether `resume` has said that no disk is old, and that no replica has a second process.
+    is_admitted: bool,
     pub memory: Memory,
 }
 
@@ -61,6 +63,7 @@ pub enum Action {
     },
     Join(usize),
     Bootstrap,
+    Admit,
     Resume {
         absent: usize,
     },
@@ -76,7 +79,7 @@ pub fn actions(size: usize, entries: usize) -> impl Iterator<Item = Action> {
         let old = (0..=entries).map(move |length| Action::RestartOld(id, length));
         pairs.chain(own).chain(old).chain([Action::Resume { absent: id }])
     };
-    (0..size).flat_map(of_one).chain([Action::Bootstrap])
+    (0..size).flat_map(of_one).chain([Action::Bootstrap, Action::Admit])
 }
 
 /// `None` if the action is not possible in this state.
@@ -117,7 +120,8 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
         Action::Join(id) => {
             let is_cleared = !check.has_witnesses || state.replicas[id].log.starts_with(&state.committed);
             let own = &mut state.replicas[id];
-            let Recovery { warm, cold, is_covered, absent, .. } = *recovery_of(own)?;
+            let Recovery { warm, cold, is_covered, absent, is_admitted, .. } = *recovery_of(own)?;
+            let is_covered = is_covered && (is_admitted || has(Flaw::AdmitsUnasked));
             let cold = cold.filter(|_| (own.is_whole || is_covered) && is_cleared);
             (own.last() >= warm.or(cold)?).then_some(())?;
             absent.into_iter().for_each(|absent| vouch(own, absent, check));
@@ -134,6 +138,13 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
             let is_blank = state.replicas.iter().all(|replica| replica.term == 0);
             (is_blank && check.has_witnesses && state.committed.is_empty()).then_some(())?;
             state.replicas.iter_mut().for_each(|replica| replica.is_whole = true);
+        }
+        Action::Admit => {
+            state.replicas.iter().any(|replica| !replica.is_whole).then_some(())?;
+            for recovery in state.replicas.iter_mut().filter_map(recovery_of) {
+                (recovery.memory != Memory::Old).then_some(())?;
+                recovery.is_admitted = true;
+            }
         }
         Action::Resume { absent } => {
             for (_, replica) in state.replicas.iter_mut().enumerate().filter(|&(id, _)| id != absent) {
@@ -200,7 +211,7 @@ fn hear_answer(state: &mut State, id: usize, peer: usize, check: &Check) -> Opti
     let unknown = if check.doubled == Some(id) { state.lives.unaware(id, check) } else { 0 };
     let [own, answer] = state.replicas.get_disjoint_mut([id, peer]).ok()?;
     own.term = own.term.max(answer.term);
-    let (last, own_roster) = (own.last(), own.roster(check));
+    let (last, own_roster, is_whole) = (own.last(), own.roster(check), own.is_whole);
     let recovery = recovery_of(own).filter(|it| it.warm.is_none_or(|target| last < target))?;
     recovery.census.take_if(|census| census.unknown & 1 << peer != 0);
     let census = recovery.census.get_or_insert(Census { answered: 1 << id, unknown, ..Census::default() });
@@ -222,7 +233,8 @@ fn hear_answer(state: &mut State, id: usize, peer: usize, check: &Check) -> Opti
             prove(recovery, best);
         }
         if recovery.warm.is_none() {
-            let stopped = (roster.awaited & !joined).count_ones();
+            let remembering = if recovery.is_admitted && is_whole { whole | 1 << id } else { joined };
+            let stopped = (roster.awaited & !remembering).count_ones();
             recovery.is_covered = 2 * stopped < roster.voters.count_ones() && recovery.absent.is_none();
             recovery.cold = (recovery.is_covered || roster.has_majority(whole | 1 << id)).then_some(best);
         }

@@ -68,7 +68,12 @@ impl CheckpointFiles {
         };
         let mut offset = 0;
         while offset < checkpoint.notes_bytes {
-            let Some((note, size)) = self.read(NOTES, offset)? else {
+            // A misdirected write leaves an intact record of something else.
+            let is_next = |(note, size): &(Note, u64)| {
+                note.number == checkpoint.chain.board.len() + 1
+                    && *size == (record::HEADER_BYTES + encode(note).len()) as u64
+            };
+            let Some((note, size)) = self.read(NOTES, offset)?.filter(is_next) else {
                 return self.discard("a note is damaged");
             };
             checkpoint.chain.board.push(note);

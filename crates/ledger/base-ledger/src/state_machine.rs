@@ -177,7 +177,7 @@ impl StateMachine {
         let Some(index) = append else { return Ok(Some(entry)) };
         let Some(bytes) = replica.read(index, 1)?.into_iter().next() else { return Ok(None) };
         let Command::Serve(_, Request::Append(append)) = Command::decode(&bytes)? else {
-            panic!("the log has changed under the entry at {height:?}");
+            return self.start_again("a final entry is not this log's").map(|()| None);
         };
         Ok(Some(LedgerEntry { payload: append.payload, ..entry }))
     }

@@ -208,7 +208,9 @@ impl ClusterView {
     /// Why the disks have no room for a job, if they have none.
     pub fn lack_of_room(&self, growth: Growth, now: Time) -> Option<Failure> {
         let archive = |id| self.archives.get(&id).filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now);
+        let votes =
+            |id| self.reports.get(&id).is_none_or(|(report, _)| report.metric("log_is_non_voter") == 0);
+        let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now) && votes(id);
         let is_store_away =
             || self.topology.of(Role::Archive).filter_map(archive).all(|(status, _)| status.backup.is_none());
         let log_voters = || {
@@ -367,5 +369,24 @@ impl ClusterView {
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
         }
+    }
+}
+
+#[test]
+fn room_on_sequencers_that_do_not_vote_yet_does_not_release_the_brake() {
+    let nodes = Vec::from_iter((0..5).map(|index| NodeId { role: Role::Sequencer, index }));
+    let topology = Topology { nodes: nodes.clone(), ..Topology::default() };
+    let mut view =
+        ClusterView::new(NodeId { role: Role::Gateway, index: 0 }, &topology, &Settings::default());
+    for &id in &nodes {
+        view.sequencers.on_pong(id, Time::ZERO, SequencerStatus::default(), Time::ZERO);
+        view.on_report(id, Report::healthy().gauge("log_is_non_voter", "", id.index >= 3), Time::ZERO);
+    }
+    for (id, brakes) in [(nodes[0], false), (nodes[1], true)] {
+        let status = SequencerStatus { leader: Some(nodes[2]), ..SequencerStatus::default() };
+        view.on_sequencer_status(nodes[2], &status, Time::ZERO);
+        view.on_report(nodes[2], Report::healthy().gauge("log_voters", "", 3u64), Time::ZERO);
+        view.disk_brake.on_warning(id, keelhaul_protocol::Room::Low, Time::ZERO);
+        assert_eq!(view.lack_of_room(Growth::Transactions, Time::ZERO).is_some(), brakes);
     }
 }

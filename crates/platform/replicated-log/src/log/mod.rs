@@ -4,6 +4,7 @@
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
 //! Every method that writes has synced by the time it returns, unless the log has been told to [`Log::write_behind`].
 
+mod doubted_end;
 mod high_water;
 mod metadata;
 mod mirrored;
@@ -43,6 +44,8 @@ const LOADED_SEGMENTS_MAX: usize = 4;
 const ZEROS_BYTES: u64 = 256 << 10;
 /// Writes as large as this would use the zeros up too soon to be worth writing everything twice.
 const LARGE_WRITE_BYTES: usize = 32 << 10;
+/// A file that is to replace another, until it is complete.
+const DRAFT_FILE: &str = "draft";
 
 /// Names an entry: two with the same position are equal, and so is all before them. Of two logs, the
 /// one whose last position is greater is the more up to date.
@@ -68,6 +71,7 @@ pub struct Log {
     segment_bytes: u64,
     metadata: Metadata,
     high_water: HighWater,
+    doubted_end: Position,
     /// The files, by their first indexes.
     segments: BTreeMap<u64, Name>,
     last_index: u64,
@@ -87,6 +91,10 @@ pub struct Log {
 impl Log {
     pub fn open(disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
         let mut log = Self::list(disk, settings)?;
+        if log.metadata.is_whole && !log.metadata.has_mark {
+            let last_file = log.segment_of(u64::MAX);
+            log.doubted_end = doubted_end::find(&mut log.disk, last_file)?;
+        }
         let end = log.replace_lost_segments()?;
         // Once the files after a loss are gone, nothing else would show it.
         if end.is_some() && std::mem::take(&mut log.metadata.is_whole) {
@@ -117,6 +125,7 @@ impl Log {
         Ok(Self {
             scrubber: Scrubber::new(&*disk, segments.keys().next_back().copied()),
             high_water,
+            doubted_end: Position::default(),
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
@@ -208,6 +217,16 @@ impl Log {
         self.was_whole() && self.sound_end() >= self.high_water()
     }
 
+    /// Whether it lacks entries that an older release may or may not have synced.
+    pub fn is_in_doubt(&self) -> bool {
+        self.sound_end() < self.doubted_end
+    }
+
+    /// The last entry that was synced here, or is in such doubt.
+    pub fn furthest_end(&self) -> Position {
+        self.high_water().max(self.doubted_end)
+    }
+
     /// Where the log would end without the holes that may have to be dropped, and all after them.
     fn sound_end(&self) -> Position {
         let first_in_doubt = self.holes.range(self.committed + 1..).next();
@@ -241,6 +260,9 @@ impl Log {
         self.raise_high_water()?;
         if self.metadata.is_whole && self.metadata.has_mark {
             return Ok(());
+        }
+        if std::mem::take(&mut self.doubted_end) != Position::default() {
+            self.disk.remove(doubted_end::FILE)?;
         }
         self.high_water.create(&mut self.disk)?;
         (self.metadata.is_whole, self.metadata.has_mark) = (true, true);
@@ -481,7 +503,7 @@ impl Log {
         // Beyond a lost header nothing can be found, so what is missing there is repaired one by one.
         let start = first.index.max(self.metadata.pruned.index + 1);
         if segment.end_index() < start && start < end {
-            return self.replace_segment(Position { index: start, ..first }, name.roster);
+            return self.replace_segment(&segment, Position { index: start, ..first });
         }
         if segment.end_index() < end {
             self.lost_headers.insert(segment.end_index());
@@ -497,9 +519,14 @@ impl Log {
         Ok(segment)
     }
 
-    /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost.
-    fn replace_segment(&mut self, first: Position, roster: Option<Roster>) -> io::Result<Segment> {
-        let name = self.create_segment(first, roster)?;
+    /// Starts a file afresh after the pruned point, as no peer may have the entry whose header was lost. What that header
+    /// hid may be the only copy, so it stays hidden in the new file until it is repaired.
+    fn replace_segment(&mut self, old: &Segment, first: Position) -> io::Result<Segment> {
+        let name = self.add_segment(first, old.name.roster);
+        self.disk.remove(DRAFT_FILE)?;
+        self.disk.write(DRAFT_FILE, 0, &old.hidden_behind_zeros())?;
+        self.disk.sync(DRAFT_FILE)?;
+        self.disk.rename(DRAFT_FILE, &name.text())?;
         // If this is the last file, its length is not known until it is repaired. Append to another.
         self.last_segment_bytes = u64::MAX;
         self.prune(first.index - 1)?;

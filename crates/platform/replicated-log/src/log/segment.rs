@@ -145,9 +145,23 @@ impl Segment {
         })
     }
 
+    /// What lies beyond the last slot, if that has any entries, after enough zeros for all the file's to be written again.
+    pub fn hidden_behind_zeros(&self) -> Vec<u8> {
+        if self.hidden().next().is_none() {
+            return Vec::new();
+        }
+        [&vec![0; self.end_offset as usize + self.tail.len()], &self.tail[..]].concat()
+    }
+
     /// The index after the last slot.
     pub fn end_index(&self) -> u64 {
         self.name.first.index + self.slots.len() as u64
+    }
+
+    /// The same, if all that lies beyond that and is not zeros was entries.
+    pub fn end_index_max(&self) -> u64 {
+        let last = self.hidden().find(|hidden| hidden.ends_file);
+        last.map_or(self.end_index() + self.stray_bytes.div_ceil(HEADER_BYTES) as u64, |last| last.index + 1)
     }
 
     /// Whether it has every entry before `end`, and nothing needs mending.

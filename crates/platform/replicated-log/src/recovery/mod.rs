@@ -55,7 +55,7 @@ pub struct Recovery {
 impl Recovery {
     /// Draws its conclusions from this turn's answers.
     pub fn review(&mut self, _: &Durable, member: &Member) {
-        self.target.review(member);
+        self.target.review(member, self.is_admitted);
     }
 
     /// The roster of the best log that it has heard of lately.
@@ -73,6 +73,7 @@ impl Recovery {
         // An empty disk may be a successor's, whose predecessor still runs. Too few would remember that it was replaced.
         let is_admitted = member.log().was_whole() || self.is_admitted;
         (member.log().is_whole() || self.target.is_covered && is_admitted)
+            && !self.is_in_doubt(member)
             && self.target.warm().is_none()
             && self.foreign_at().is_none()
             && holds(member, self.target.cold)
@@ -81,7 +82,8 @@ impl Recovery {
     /// Whether so many disks are known to be empty that there can be no majority.
     pub fn lacks_whole_disks(&self, member: &Member) -> bool {
         let empty = self.peers.iter().filter(|(_, state)| state.stage == Stage::Empty).map(|(&peer, _)| peer);
-        let empty: Peers = empty.chain((!member.log().is_whole()).then_some(member.raft.id)).collect();
+        let is_empty = !member.log().is_whole() || self.is_in_doubt(member);
+        let empty: Peers = empty.chain(is_empty.then_some(member.raft.id)).collect();
         let voters = self.roster(member).voters;
         !(voters - empty).are_most_of(voters) && !self.target.is_covered
     }
@@ -92,7 +94,17 @@ impl Recovery {
         self.target.is_covered
             || self.target.warm().is_some()
             || whole.collect::<Peers>().are_most_of(self.roster(member).voters)
-            || self.peers.values().any(|it| it.stage >= Stage::Whole && it.last >= member.log().high_water())
+            || self
+                .peers
+                .values()
+                .any(|it| it.stage >= Stage::Whole && it.last >= member.log().furthest_end())
+    }
+
+    /// Whether the damaged end of an older release's log may have held the only copy in reach of an acknowledged entry.
+    /// With every awaited disk present it counts as a torn write, or one power cut could stop the log for good.
+    pub fn is_in_doubt(&self, member: &Member) -> bool {
+        let is_present = |peer| self.peers.get(&peer).is_some_and(|state| state.stage >= Stage::Whole);
+        member.log().is_in_doubt() && !self.is_dispensable(member) && !member.awaited().iter().all(is_present)
     }
 
     /// A stranger that is still awaited, and the index at which its log differs.

@@ -68,9 +68,10 @@ impl Replica {
             }
         }
         let last = (self.member.log().last().term, self.last());
+        let is_in_doubt = self.recovery.as_ref().is_some_and(|it| it.is_in_doubt(&self.member));
         Ok(Survey {
             incarnation,
-            stage: self.stage(),
+            stage: if is_in_doubt { Stage::Empty } else { self.stage() },
             last,
             outage: self
                 .outage()
