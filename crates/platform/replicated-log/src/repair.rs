@@ -46,6 +46,7 @@ impl Repair {
         _: &Durable,
         member: &mut Member,
         is_dispensable: bool,
+        is_in_doubt: bool,
         io: &mut dyn Io,
     ) -> Result<bool, Fatal> {
         let now = member.now();
@@ -69,6 +70,7 @@ impl Repair {
         if member.awaited().iter().all(|peer| self.lacking.contains(&peer))
             && hole.index > member.raft.raft_log.committed
             && (is_dispensable || !member.log().was_synced(hole.index))
+            && !is_in_doubt
         {
             return truncate_at(member, hole).map(|()| true);
         }

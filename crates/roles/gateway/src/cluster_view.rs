@@ -208,14 +208,17 @@ impl ClusterView {
     /// Why the disks have no room for a job, if they have none.
     pub fn lack_of_room(&self, growth: Growth, now: Time) -> Option<Failure> {
         let archive = |id| self.archives.get(&id).filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        let votes =
-            |id| self.reports.get(&id).is_none_or(|(report, _)| report.metric("log_is_non_voter") == 0);
+        let votes = |id| {
+            self.reports
+                .get(&id)
+                .is_none_or(|(report, _)| report.find_metric("log_is_non_voter") != Some(1.0))
+        };
         let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now) && votes(id);
         let is_store_away =
             || self.topology.of(Role::Archive).filter_map(archive).all(|(status, _)| status.backup.is_none());
         let log_voters = || {
             let (report, _) = self.reports.get(&self.sequencers.leader?.id)?;
-            Some(report.metric("log_voters") as usize).filter(|&voters| voters > 0)
+            Some(report.find_metric("log_voters")? as usize).filter(|&voters| voters > 0)
         };
         self.disk_brake.refusal(growth, &self.topology, log_voters, is_up, is_store_away, now)
     }
@@ -386,7 +389,10 @@ fn room_on_sequencers_that_do_not_vote_yet_does_not_release_the_brake() {
         let status = SequencerStatus { leader: Some(nodes[2]), ..SequencerStatus::default() };
         view.on_sequencer_status(nodes[2], &status, Time::ZERO);
         view.on_report(nodes[2], Report::healthy().gauge("log_voters", "", 3u64), Time::ZERO);
-        view.disk_brake.on_warning(id, keelhaul_protocol::Room::Low, Time::ZERO);
-        assert_eq!(view.lack_of_room(Growth::Transactions, Time::ZERO).is_some(), brakes);
+        view.disk_brake.on_warning(id, keelhaul_protocol::Room::Spent, Time::ZERO);
+        assert_eq!(view.lack_of_room(Growth::Urgent, Time::ZERO).is_some(), brakes);
     }
+    // A leader of 0.4 has neither gauge.
+    view.on_report(nodes[2], Report::healthy(), Time::ZERO);
+    assert!(view.lack_of_room(Growth::Urgent, Time::ZERO).is_some());
 }

@@ -10,7 +10,7 @@ use keelhaul_disk::{Disk, or_missing};
 
 use super::{Position, mirrored, write_behind::WriteBehind};
 
-const FILE: &str = "high-water";
+pub const FILE: &str = "high-water";
 
 /// What a log was opened with.
 #[derive(Clone, Copy, PartialEq)]

@@ -15,7 +15,7 @@ use crate::{
     wire::{Incarnation, Peer},
 };
 
-const FILES: [&str; 2] = ["head-0", "head-1"];
+pub const FILES: [&str; 2] = ["head-0", "head-1"];
 /// The numbers in a save, without a roster and with one.
 const SHORT: usize = 6;
 const LONG: usize = 10;

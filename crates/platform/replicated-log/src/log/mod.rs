@@ -22,7 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_disk::{Disk, OverlayDisk};
+use keelhaul_disk::{Disk, OverlayDisk, or_missing};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -44,8 +44,6 @@ const LOADED_SEGMENTS_MAX: usize = 4;
 const ZEROS_BYTES: u64 = 256 << 10;
 /// Writes as large as this would use the zeros up too soon to be worth writing everything twice.
 const LARGE_WRITE_BYTES: usize = 32 << 10;
-/// A file that is to replace another, until it is complete.
-const DRAFT_FILE: &str = "draft";
 
 /// Names an entry: two with the same position are equal, and so is all before them. Of two logs, the
 /// one whose last position is greater is the more up to date.
@@ -153,7 +151,7 @@ impl Log {
                 Some(before) if (before.first.term, before.roster) == (previous.term, previous_roster) => {
                     continue;
                 }
-                Some(before) => Segment::read(&mut self.disk, before)?.end_index(),
+                Some(before) => self.read_segment(before)?.end_index(),
                 None => 0,
             };
             if previous.index > start.max(end) || previous.index < end {
@@ -220,11 +218,6 @@ impl Log {
     /// Whether it lacks entries that an older release may or may not have synced.
     pub fn is_in_doubt(&self) -> bool {
         self.sound_end() < self.doubted_end
-    }
-
-    /// The last entry that was synced here, or is in such doubt.
-    pub fn furthest_end(&self) -> Position {
-        self.high_water().max(self.doubted_end)
     }
 
     /// Where the log would end without the holes that may have to be dropped, and all after them.
@@ -394,7 +387,7 @@ impl Log {
         assert!(index > self.committed, "a committed entry is never dropped");
         self.tail_cache.drop_last(self.last_index + 1 - index);
         let kept = self.segment_of(index - 1).filter(|_| index - 1 > self.metadata.pruned.index);
-        match kept.map(|name| Segment::read(&mut self.disk, name)).transpose()? {
+        match kept.map(|name| self.read_segment(name)).transpose()? {
             Some(segment) if segment.end_index() < index => self.cut_beyond_lost_header(segment, index),
             _ => self.cut(index),
         }
@@ -448,7 +441,7 @@ impl Log {
         }
         self.lost_headers.remove(&index);
         let name = self.segment_of(index).expect("a hole is in a file");
-        let segment = Segment::read(&mut self.disk, name)?;
+        let segment = self.read_segment(name)?;
         if index <= segment.end_index() {
             segment.rewrite(&mut self.disk, index, &entry.payload)?;
         }
@@ -483,6 +476,16 @@ impl Log {
         self.tail_cache.before_last(self.last_index - index).or_else(loaded).cloned()
     }
 
+    /// A file that is gone is made again, empty, so that its entries are holes.
+    fn read_segment(&mut self, name: Name) -> io::Result<Segment> {
+        if let Some(segment) = or_missing(Segment::read(&mut self.disk, name).map(Some))? {
+            return Ok(segment);
+        }
+        self.disk.relink(&name.text())?;
+        self.disk.write(&name.text(), 0, &[])?;
+        Segment::read(&mut self.disk, name)
+    }
+
     fn load(&mut self, index: u64) -> io::Result<()> {
         let name = self.segment_of(index).expect("an entry that is not pruned is in a file");
         let segment = self.inspect(name)?;
@@ -494,7 +497,7 @@ impl Log {
 
     /// Reads a file, notes its holes, and renews its damaged headers and its zeros.
     fn inspect(&mut self, name: Name) -> io::Result<Segment> {
-        let (first, mut segment) = (name.first, Segment::read(&mut self.disk, name)?);
+        let (first, mut segment) = (name.first, self.read_segment(name)?);
         let end = self.end_of(name);
         if segment.end_index() == end {
             segment.clear_tail(&mut self.disk)?;
@@ -523,10 +526,7 @@ impl Log {
     /// hid may be the only copy, so it stays hidden in the new file until it is repaired.
     fn replace_segment(&mut self, old: &Segment, first: Position) -> io::Result<Segment> {
         let name = self.add_segment(first, old.name.roster);
-        self.disk.remove(DRAFT_FILE)?;
-        self.disk.write(DRAFT_FILE, 0, &old.hidden_behind_zeros())?;
-        self.disk.sync(DRAFT_FILE)?;
-        self.disk.rename(DRAFT_FILE, &name.text())?;
+        self.disk.replace(&name.text(), &old.hidden_behind_zeros())?;
         // If this is the last file, its length is not known until it is repaired. Append to another.
         self.last_segment_bytes = u64::MAX;
         self.prune(first.index - 1)?;
@@ -568,7 +568,7 @@ impl Log {
         let mut last = None;
         while let Some(name) = self.segment_of(u64::MAX) {
             if name.first.index < end {
-                let segment = Segment::read(&mut self.disk, name)?;
+                let segment = self.read_segment(name)?;
                 let hidden =
                     segment.hidden().max_by_key(|hidden| hidden.index).filter(|hidden| hidden.index < end);
                 let reach = hidden.as_ref().map_or(segment.end_index(), |hidden| hidden.index + 1);

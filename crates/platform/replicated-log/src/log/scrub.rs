@@ -4,7 +4,7 @@ use std::io;
 
 use keelhaul_disk::{Disk, Worker};
 
-use super::{HighWater, Log, Name, Segment};
+use super::{HighWater, Log, Name, Segment, high_water, metadata};
 
 /// The most files in one job. A job is begun only once a turn, and cannot be interrupted.
 const JOB_FILES_MAX: usize = 32;
@@ -34,10 +34,14 @@ impl Log {
         self.scrubber.first_pass_end.is_none()
     }
 
+    pub(super) fn is_scrubbing(&self) -> bool {
+        self.scrubber.worker.is_busy()
+    }
+
     /// Has the next files read on another thread, and after the last writes the metadata afresh. Entries after `durable`
     /// may not have reached their file yet. That thread also syncs the high-water mark.
     pub fn start_scrub(&mut self, durable: u64) -> io::Result<()> {
-        if self.scrubber.worker.is_busy() {
+        if self.is_scrubbing() {
             return Ok(());
         }
         // The jobs of the first pass begin small, as the replica's owner is still busy with its start.
@@ -47,6 +51,11 @@ impl Log {
         let mut files = Vec::from_iter(next.map(|(_, &name)| (name, self.end_of(name).min(durable + 1))));
         self.scrubber.handed = files.last().map_or(0, |(name, _)| name.first.index);
         if files.is_empty() {
+            for name in metadata::FILES.into_iter().chain([high_water::FILE]) {
+                if self.disk.share().length(name).is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
+                    self.disk.relink(name)?;
+                }
+            }
             self.metadata.save(&mut self.disk)?;
         }
         let mut disk = self.disk.share();
@@ -65,6 +74,7 @@ impl Log {
         let Some(suspects) = self.scrubber.worker.poll().transpose()? else { return Ok(()) };
         for name in suspects {
             if self.segment_of(name.first.index) == Some(name) {
+                self.disk.relink(&name.text())?;
                 self.inspect(name)?;
             }
         }

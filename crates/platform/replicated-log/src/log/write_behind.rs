@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, io, mem};
 
-use keelhaul_disk::{Disk, Worker};
+use keelhaul_disk::{Disk, Worker, or_missing};
 
 enum Change {
     Write(u64, Vec<u8>),
@@ -101,6 +101,26 @@ impl WriteBehind {
             self.queued.remove(place);
         }
         self.write(name, 0, bytes)
+    }
+
+    /// Gives a file these contents, atomically and at once.
+    pub fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        const DRAFT: &str = "draft";
+        self.write(DRAFT, 0, bytes)?;
+        self.truncate(DRAFT, bytes.len() as u64)?;
+        self.sync(DRAFT)?;
+        self.rename(DRAFT, name)
+    }
+
+    /// Writes a file again if it is open here, but has been deleted or replaced in the folder.
+    pub fn relink(&mut self, name: &str) -> io::Result<()> {
+        self.drain()?;
+        let Some(open) = or_missing(self.disk.read(name, 0, usize::MAX).map(Some))? else { return Ok(()) };
+        if or_missing(self.disk.share().read(name, 0, usize::MAX).map(|named| named == open))? {
+            return Ok(());
+        }
+        tracing::warn!(name, "a file of the log was deleted or replaced; writing it again");
+        self.replace(name, &open)
     }
 
     fn take_queue(&mut self) -> Vec<(String, Change)> {

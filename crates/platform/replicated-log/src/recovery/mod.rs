@@ -94,17 +94,12 @@ impl Recovery {
         self.target.is_covered
             || self.target.warm().is_some()
             || whole.collect::<Peers>().are_most_of(self.roster(member).voters)
-            || self
-                .peers
-                .values()
-                .any(|it| it.stage >= Stage::Whole && it.last >= member.log().furthest_end())
+            || self.peers.values().any(|it| it.stage >= Stage::Whole && it.last >= member.log().high_water())
     }
 
     /// Whether the damaged end of an older release's log may have held the only copy in reach of an acknowledged entry.
-    /// With every awaited disk present it counts as a torn write, or one power cut could stop the log for good.
     pub fn is_in_doubt(&self, member: &Member) -> bool {
-        let is_present = |peer| self.peers.get(&peer).is_some_and(|state| state.stage >= Stage::Whole);
-        member.log().is_in_doubt() && !self.is_dispensable(member) && !member.awaited().iter().all(is_present)
+        member.log().is_in_doubt() && !self.target.settles_doubt && self.target.warm().is_none()
     }
 
     /// A stranger that is still awaited, and the index at which its log differs.

@@ -39,6 +39,9 @@ pub struct Target {
     pub cold: Option<Position>,
     /// Whether that census found a replica of every quorum at work, so that this disk need not be whole.
     pub is_covered: bool,
+    /// Whether it found enough disks for an end that is in doubt to count as a torn write. All that are awaited are enough even
+    /// if they are in doubt too, or one power cut could stop the log for good.
+    pub settles_doubt: bool,
 }
 
 impl Target {
@@ -99,6 +102,9 @@ impl Target {
         let is_vouched_for = is_admitted && member.log().is_whole() && !member.log().is_in_doubt();
         let remembering = if is_vouched_for { whole | own } else { joined };
         self.is_covered = roster.is_covered_by(remembering) && (member.absent & roster.awaited).is_empty();
+        self.settles_doubt = self.is_covered
+            || whole.are_most_of(roster.voters)
+            || (roster.awaited - (whole | own)).is_empty();
         self.cold = (self.is_covered || (whole | own).are_most_of(roster.voters)).then_some(best);
     }
 }

@@ -68,10 +68,9 @@ impl Replica {
             }
         }
         let last = (self.member.log().last().term, self.last());
-        let is_in_doubt = self.recovery.as_ref().is_some_and(|it| it.is_in_doubt(&self.member));
         Ok(Survey {
             incarnation,
-            stage: if is_in_doubt { Stage::Empty } else { self.stage() },
+            stage: if self.is_in_doubt() { Stage::Empty } else { self.stage() },
             last,
             outage: self
                 .outage()
@@ -104,6 +103,10 @@ impl Replica {
             None => (self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2)
                 .then(|| self.lack(OutageKind::NoLeader)),
         }
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.is_in_doubt(&self.member))
     }
 
     fn silent(&self) -> Peers {
