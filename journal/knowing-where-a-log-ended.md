@@ -19,8 +19,7 @@ Headers beyond a lost one give only the log's length. Their payloads are read on
 Only `recover` reads them without that, as it checks each against the chain of hashes.
 
 **What remains.** After a loss of power the mark may be one scrub period behind, which is 2 s. Damage that wipes only entries of that time, on a disk that the majority needs, still passes for a torn write.
-Only a second sync before each acknowledgement would close that. A folder from an earlier release has no mark until its replica has joined once.
-If the lost header is that of a pruned entry, no peer need have it, so a sequencer that starts gives up the rest of that file. It then counts as an empty disk, and `recover` reports a possible loss.
+Only a second sync before each acknowledgement would close that. A folder from an earlier release has no mark until its replica has joined once, so [only damage that shows](bugs/log-older-releases-folder-hides-a-damaged-end.md) counts there.
 
 **A seed moved.** Seed 81000959, in which `recover` refused a whole backup, stopped failing while this was built. Nothing here was aimed at it, and the order of events has probably only shifted. Its passing does not show that bug to be fixed.
 

@@ -14,4 +14,4 @@ We thought of admitting it unasked if B had seen A's port refuse connections. Bu
 
 **Cost.** With one of three gone for good, emptying a second stops the log until an operator acts.
 
-**What remains.** A successor on a *copy* of the disk [cannot be told from a restart](../a-fork-that-no-roster-avoids.md). The model still admits an empty disk unasked, which covers an operator who confirms too soon.
+**What remains.** A successor on a *copy* of the disk [cannot be told from a restart](../a-fork-that-no-roster-avoids.md). The model has the rule, and forks without it (`AdmitsUnasked`).

@@ -1,0 +1,18 @@
+# `resume` drops a payment at the damaged end of an older release's log
+
+**Found by** an independent test of the log's fixes, by a model.
+
+**How it showed.** One sequencer was lost, one lagged, and the third's last entry had a flipped bit. 0.4 had written the folders. `resume --confirm` dropped that entry, which had been acknowledged.
+
+**Cause.** Such a folder has no [high-water mark](../knowing-where-a-log-ended.md), so all damage at its end passed for a torn write.
+
+**Fix.** Opening it saves how far the damage may have reached, in `doubted-end`. Until it has copied that much, the disk starts cold only if the others can do without it, or if every awaited disk is present and has taken part.
+
+**What did not work.** To count such a disk as empty would let one power cut tear a majority, and stop a venue as it is upgraded. We first took rubbish for one lost entry, and a lagging peer that had this one then cleared the doubt.
+We also judged who was present by the latest answers, but joined by an earlier census, and so left out a disk that had just returned. The test caught that.
+
+**Tests.** `an_older_releases_log_with_a_damaged_end_makes_no_majority_with_one_that_lagged`, and `an_older_releases_logs_start_by_themselves_though_a_power_cut_has_torn_them_all`.
+
+**Cost.** A true torn write in such a folder, together with a lost machine, can need `recover` where `resume` used to do.
+
+**What remains.** An end that was zeroed, cut at an entry's edge or deleted has the same bytes as a log that was never longer. The older release saved nothing else that could tell them apart, and to refuse every such folder would bring back no entry.

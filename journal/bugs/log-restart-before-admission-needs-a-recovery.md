@@ -1,0 +1,14 @@
+# A restart before an empty disk is admitted leaves only `recover`
+
+**Found by** an independent test of the log's fixes, by a model.
+
+**How it showed.** One of three sequencers was excused, and a second was emptied and waited for `resume`. The third restarted with a sound disk, and `resume` then refused for good.
+
+**Cause.** An empty disk could join only beside a replica that had run on, since one that has restarted may have an old disk. But the operator's order says just that it has not.
+
+**Fix.** Under that order, whole disks may start the log if every quorum has one of them. The empty ones then join as before.
+We thought of having the empty disk note that it had copied everything, but that would not help if the two stopped together.
+
+**Tests.** `after_a_loss_an_empty_disk_can_be_admitted_though_the_only_whole_one_has_restarted` and `an_excused_replicas_disk_admits_no_empty_one`. The log's model has the rule too.
+
+**Cost.** None. As before, an operator who confirms an old disk can lose what no witness holds.
