@@ -69,6 +69,7 @@ fn flawed_rosters(plain: &Check) -> Vec<Check> {
         check(ReadmitsAtOnce, 3, &AWAY_AND_BACK[..2], (2, 1, 1)),
         check(ForgetsAfterOverruling, 3, &AWAY_AND_BACK[..2], (2, 1, 1)),
         Check { doubled: Some(1), ..check(ForgetsBesideATwin, 3, &AWAY_AND_BACK[..2], (2, 1, 2)) },
+        Check { doubled: Some(1), ..check(AdmitsUnasked, 3, &AWAY_AND_BACK[..2], (2, 1, 2)) },
         check(GoesByItsOwnRoster, 3, AWAY_AND_BACK, (2, 1, 1)),
         check(ChangesOverlap, 3, UNCHANGED, (2, 2, 1)),
         check(ChangesBeforeCommitting, 4, &[], (3, 2, 0)),

@@ -304,7 +304,8 @@ impl Ledger {
         } else {
             return Ok(false);
         };
-        leadership.in_flight = self.replica.propose(command.encode()).map(|index| (index, caller));
+        leadership.in_flight =
+            self.replica.propose(command.encode(io.wall_clock())).map(|index| (index, caller));
         Ok(leadership.in_flight.is_some())
     }
 }

@@ -7,7 +7,7 @@ use std::io;
 
 use bytes::Bytes;
 use keelhaul_protocol::{
-    Fatal,
+    Fatal, Timestamp,
     ledger::{Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
     log::LogIndex,
 };
@@ -38,8 +38,10 @@ pub(crate) enum Command {
 }
 
 impl Command {
-    pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("encoding into memory cannot fail").into()
+    /// Nothing reads the time. It makes the entries of two histories differ, even in idle slots, and replicas tell a folder
+    /// of another history by that.
+    pub fn encode(&self, proposed_at: Timestamp) -> Bytes {
+        postcard::to_stdvec(&(self, proposed_at)).expect("encoding into memory cannot fail").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Fatal> {

@@ -321,7 +321,12 @@ fn a_restart_reads_only_the_end_of_a_long_log_before_it_takes_part() {
                 report.not_ready.as_ref().is_none_or(|why| why.contains("not checked all its files"));
             takes_part && report.metric("final_height") >= height.0
         }));
-        cluster.disks[0].bytes_read() - before
+        let read = cluster.disks[0].bytes_read() - before;
+        assert!(cluster.world.run_until(TIMEOUT, |world| world.report(replica(0)).unwrap().is_ready()));
+        let (checked, log) =
+            (cluster.disks[0].bytes_read() - before, u64::from(slots) * ENTRY_BYTES_MAX as u64);
+        assert!(checked < log + (40 << 20), "{checked} bytes were read to check a log of {log}");
+        read
     };
     // The log's last files and the checkpoint come to some megabytes, of a log of 157.
     let (short, long) = (read_to_restart(60), read_to_restart(600));
@@ -368,4 +373,30 @@ fn a_checkpoint_beyond_the_end_of_the_log_is_given_up() {
     }
     (0..cluster.disks.len()).for_each(|index| cluster.start(index));
     assert!(cluster.ask(Request::Head).head.slot < before / 2);
+}
+
+#[test]
+fn a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots() {
+    let mut cluster = Cluster::new(5, NO_REWRITES);
+    let copies = cluster.disks.each_ref().map(SimulatedDisk::snapshot);
+    let [foreign, _] = [("rehearsal", 40), ("true", 20)].map(|(payload, slots)| {
+        (0..3).for_each(|index| cluster.world.kill(replica(index)));
+        cluster.disks.iter().zip(&copies).for_each(|(disk, copy)| disk.restore(copy));
+        (0..3).for_each(|index| cluster.start(index));
+        cluster.heads.clear();
+        let tip = cluster.ask(Request::Head).head.tip();
+        cluster.ask(Request::Append(Append {
+            height: tip.height.next(),
+            parent: tip.hash,
+            payload: payload.into(),
+        }));
+        cluster.world.run_for(slots * SLOT);
+        cluster.disks[0].snapshot()
+    });
+    (0..3).for_each(|index| cluster.world.kill(replica(index)));
+    cluster.disks[0].restore(&foreign);
+    (0..3).for_each(|index| cluster.start(index));
+    cluster.world.run_for(TIMEOUT);
+    let reason = cluster.world.report(replica(0)).unwrap().not_ready;
+    assert!(reason.as_ref().is_some_and(|it| it.contains("has another history")), "{reason:?}");
 }

@@ -183,7 +183,7 @@ impl Disk for FileDisk {
             other => other?,
         };
         let file = self.open.remove(name);
-        fs::remove_file(self.folder.path.join(name))?;
+        crate::or_missing(fs::remove_file(self.folder.path.join(name)))?;
         *self.folder.names_changed.lock() = true;
         // The kernel frees a file's blocks at its last close, which for a large file is slow.
         thread::Builder::new().spawn(move || drop(file)).map(drop)

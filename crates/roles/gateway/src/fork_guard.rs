@@ -35,6 +35,7 @@ pub(crate) struct ForkGuard {
     short_end: Option<Seq>,
     /// Whether a sequencer or another gateway has said that this is no cold start.
     is_vouched_for: bool,
+    ledger_leader_heard_at: Time,
     /// Why nothing may be served, as of the last update.
     objection: Option<String>,
 }
@@ -79,6 +80,8 @@ impl ForkGuard {
     pub fn on_report(&mut self, from: NodeId, report: &Report, now: Time) {
         if from.role == Role::Gateway && report.is_ready() {
             self.on_vouched(now);
+        } else if from.role == Role::Ledger && report.leader {
+            self.ledger_leader_heard_at = now;
         }
     }
 
@@ -127,7 +130,8 @@ impl ForkGuard {
             // An old header proves little, so the gateway first gets the time to find a newer one.
             return !check.is_stale || now >= LEDGER_TIMEOUT;
         }
-        self.is_vouched_for || now >= LEDGER_TIMEOUT && self.may_start_unchecked && self.check.is_none()
+        let is_ledger_away = now >= self.ledger_leader_heard_at + LEDGER_TIMEOUT;
+        self.is_vouched_for || is_ledger_away && self.may_start_unchecked && self.check.is_none()
     }
 
     /// Whether the history has passed the check or failed it, if either is known.
@@ -204,6 +208,14 @@ mod tests {
         assert!(!serves(&mut guard, 0, LATER));
         guard.on_report(NodeId { role: Role::Gateway, index: 1 }, &Report::healthy(), LATER);
         assert!(serves(&mut guard, 0, LATER));
+    }
+
+    #[test]
+    fn an_operators_word_does_not_skip_the_check_while_the_ledger_is_up() {
+        let mut guard = ForkGuard { may_start_unchecked: true, ..guard() };
+        guard.on_report(NodeId { role: Role::Ledger, index: 0 }, &Report::healthy().leading(true), LATER);
+        assert!(!serves(&mut guard, 0, LATER));
+        assert!(serves(&mut guard, 0, 2 * LATER));
     }
 
     #[test]

@@ -108,7 +108,8 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
     } else if orders.is_empty() {
         report += "Nothing was changed. Check the clocks first, since the log's time can never go back.";
     } else {
-        report += "Nothing was changed. If none of these disks was put back to an older copy, run this with --confirm.";
+        report += "Nothing was changed. If none of these disks was put back to an older copy, and no machine that was \
+                   replaced still runs, run this with --confirm.";
     }
     Ok(report.trim_end().into())
 }

@@ -1,0 +1,14 @@
+# A ledger's folder of another history joins unnoticed
+
+**Found by** the model that fixed the sequencers' case, on real processes, following a lead of an independent test.
+
+**How it showed.** One ledger got its folder from a rehearsal that had appended other entries. All three were healthy, with two different chains between them.
+
+**Cause.** Replicas compare one or two entries, which vouches for all before them only if entries are unique to a history. A sequencer's have a hash chain. But every idle slot of the ledger had the same bytes.
+Our first try was noticed, as the poster had been running until both histories stopped.
+
+**Fix.** Each entry ends with the time at which it was proposed. Older releases ignore those bytes, and compare them all the same.
+
+**Test.** `a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots`.
+
+**Cost.** Six bytes an entry. Two histories that older releases wrote to their ends can still be confused.
