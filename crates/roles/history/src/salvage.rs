@@ -201,15 +201,33 @@ impl Tables {
     /// Sets aside the manifest of each run that holds a part of a hole, of those that begin by `last`. A run stays if it
     /// could not be made again from the transactions after `after`.
     pub fn unindex_holes(&self, after: Seq, last: Seq, store: &VenueStore) -> io::Result<()> {
-        let has_hole = |run: &Span| {
-            self.lost_after(after).any(|lost| lost.start <= run.last.min(last) && run.first < lost.end)
-        };
-        for run in catalog::list_runs(store)?.into_iter().filter(has_hole) {
+        for run in self.runs_with_holes(after, last)? {
             if self.are_intact(run.first..Seq(after.0 + 1))? {
                 store.set_aside(&run.manifest_key())?;
             }
         }
         Ok(())
+    }
+
+    /// What the store says of a file that cannot be read, if only that keeps [such a run](Self::unindex_holes) in the index.
+    pub fn obstacle_to_mending(&self, after: Seq, last: Seq) -> io::Result<Option<String>> {
+        for run in self.runs_with_holes(after, last)? {
+            let earlier = run.first..Seq(after.0 + 1);
+            if !self.holes.iter().any(|hole| earlier.contains(hole)) && !self.are_intact(earlier.clone())? {
+                let mut unread =
+                    self.files.store.unread().into_iter().filter(|it| !Self::is_derived(&it.key));
+                let found = unread.find(|it| first_of(&it.key).is_some_and(|first| earlier.contains(&first)));
+                return Ok(found.map(|it| it.message));
+            }
+        }
+        Ok(None)
+    }
+
+    fn runs_with_holes(&self, after: Seq, last: Seq) -> io::Result<Vec<Span>> {
+        let has_hole = |run: &Span| {
+            self.lost_after(after).any(|lost| lost.start <= run.last.min(last) && run.first < lost.end)
+        };
+        Ok(catalog::list_runs(&self.files.store)?.into_iter().filter(has_hole).collect())
     }
 
     /// Whether the files have all of a stretch that begins with one. It may be older than what was [checked](Self::check).

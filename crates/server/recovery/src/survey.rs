@@ -210,10 +210,17 @@ impl<'a> Survey<'a> {
     /// Sets aside what the new archives must store again. The index goes back to a hole, or they might prune the history
     /// that fills it before their checks came round. In long tables a run can take hours, so recent holes are left to those.
     pub fn trim_tables(&self, store: &VenueStore) -> io::Result<()> {
-        let backup_start = self.archives[0].1.start.unwrap_or_default();
-        let last = if self.tables.are_short() { self.tables.last() } else { backup_start };
-        self.tables.unindex_holes(self.needed_after(), last, store)?;
+        self.tables.unindex_holes(self.needed_after(), self.unindexed_through(), store)?;
         self.tables.trim(store)
+    }
+
+    /// The last transaction at which a hole takes its run out of the index.
+    pub fn unindexed_through(&self) -> Seq {
+        if self.tables.are_short() {
+            self.tables.last()
+        } else {
+            self.archives[0].1.start.unwrap_or_default()
+        }
     }
 
     /// The earliest record in any archive whose end `is_wanted`. Each archive forgets those before.

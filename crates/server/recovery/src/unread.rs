@@ -28,6 +28,15 @@ impl Survey<'_> {
             Some(unread) => anyhow!("{error:#}. But first, {unread}. {WAY_OUT}"),
             None => error,
         })?;
+        if !self.assurances.accepts_lost_tables
+            && let Some(message) =
+                self.tables.obstacle_to_mending(self.needed_after(), self.unindexed_through())?
+        {
+            return Err(anyhow!(
+                "an object cannot be read, and a lost file of transactions/ might stay lost without it: {message}. \
+                 Restore it or grant access, or take that risk with --accept-lost-tables"
+            ));
+        }
         match unread.iter().find_map(|object| Some((object, self.need_of(object, &rebuilt.kept)?))) {
             Some((Unread { message, .. }, need)) => {
                 Err(anyhow!("an object cannot be read, and {need}: {message}. {WAY_OUT}"))

@@ -100,3 +100,17 @@ fn an_annex_that_the_index_has_yet_to_reach_is_not_denied() {
     let mut rig = Rig::new(book(1, 100, &mut ChaCha8Rng::seed_from_u64(1)), 1);
     assert!(rig.ask(0, &Lookup::Annexes { from: BatchNumber(1), first: Seq(1), last: Seq(9) }).is_none());
 }
+
+#[test]
+fn an_unreadable_file_is_an_obstacle_to_mending_only_before_a_hole_in_its_run() {
+    for (place, is_obstacle) in [(0, true), (15, false)] {
+        let (rig, hole, _) = venue_with_a_hole_across_two_runs();
+        let key =
+            rig.store.list("transactions").unwrap().into_iter().take(place + 1).next_back().unwrap().key;
+        rig.store.make_unreadable(&key);
+        let mut tables = Tables::open(&VenueStore::simulated(&rig.store).skipping()).unwrap();
+        tables.check(Seq(0)).unwrap();
+        let obstacle = tables.obstacle_to_mending(Seq(hole.0 - 1), tables.last()).unwrap();
+        assert_eq!(obstacle.map(|it| it.contains(&key)), is_obstacle.then_some(true));
+    }
+}
