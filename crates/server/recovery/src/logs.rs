@@ -241,11 +241,13 @@ impl Logs {
     }
 
     /// Fails if the logs show that a request was committed after the last entry that is kept.
-    pub fn ensure_none_committed_after(&mut self, last: LogIndex) -> anyhow::Result<()> {
+    ///
+    /// A seed shows only what its recovery kept, which the store says more exactly if it `has_cut`.
+    pub fn ensure_none_committed_after(&mut self, last: LogIndex, has_cut: bool) -> anyhow::Result<()> {
         let committed: Vec<_> = self.logs.iter().map(|log| self.committed_in(log)).collect();
         for (log, committed) in self.logs.iter_mut().zip(committed) {
             ensure!(
-                !log.has_requests_between(last, committed)?,
+                log.is_seed && has_cut || !log.has_requests_between(last, committed)?,
                 "{} shows that the log was committed up to entry {}, but it can be followed only up to entry {}",
                 log.name,
                 committed.0,

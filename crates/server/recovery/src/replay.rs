@@ -522,7 +522,9 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     fn finish(mut self) -> anyhow::Result<Rebuilt> {
-        self.survey.logs.ensure_none_committed_after(self.reached.index)?;
+        self.survey
+            .logs
+            .ensure_none_committed_after(self.reached.index, !self.survey.lineage.cuts.is_empty())?;
         self.seal_executed(None)?;
         let last = self.last_seq;
         assert!(last >= self.survey.last_shown().1, "the pass ends only when no source shows more");

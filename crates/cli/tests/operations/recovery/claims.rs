@@ -52,3 +52,15 @@ fn a_recovery_that_is_interrupted_in_its_last_wait_and_repeated_keeps_the_keys()
     assert_eq!(recover(&venue.dir, flags)["may_have_lost"], "nothing");
     assert_eq!(venue.start().manifest().keys[&1], key);
 }
+
+#[test]
+fn logs_that_a_recovery_wrote_and_no_node_ran_on_do_not_block_the_next() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    drop(cluster);
+    venue.recover();
+    fs::remove_dir_all(venue.path("store/backup")).unwrap();
+    assert_eq!(kept(&recover(&venue.dir, "")), 100);
+}
