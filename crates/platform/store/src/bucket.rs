@@ -41,8 +41,10 @@ pub fn open(
     // Calls are tried again above this, in the same way for every kind of store.
     let retry = RetryConfig { max_retries: 0, ..Default::default() };
     let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+    let credentials = crate::server_time::Credentials::default();
     // A bulk delete reports its failure inside an answer of success, where the cause is lost.
-    builder = builder.with_http_connector(listing::Connector).with_disable_bulk_delete(true);
+    builder =
+        builder.with_http_connector(listing::Connector(credentials.clone())).with_disable_bulk_delete(true);
     if let Some(endpoint) = endpoint {
         builder = builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
     }
@@ -52,6 +54,7 @@ pub fn open(
     // Plain HTTP is used only where the operator wrote an endpoint that begins with http://.
     let bucket =
         builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp), "true").build()?;
+    credentials.get_or_init(|| Arc::downgrade(bucket.credentials()));
     let runtime = RUNTIME.get_or_init(|| {
         let runtime = Builder::new_multi_thread().worker_threads(1).thread_name("store").enable_all().build();
         runtime.expect("a process can start a thread")

@@ -15,6 +15,7 @@ mod listing;
 mod location;
 mod memory;
 mod retry;
+mod server_time;
 mod transport;
 mod venue;
 

@@ -11,7 +11,10 @@ use object_store::{
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 
-use crate::transport::Transport;
+use crate::{
+    server_time::{ByServerTime, Credentials},
+    transport::Transport,
+};
 
 /// No key has more parts, so a listing goes no deeper, whatever loops a folder's links make.
 pub(crate) const PARTS_MAX: usize = 8;
@@ -34,14 +37,15 @@ pub(crate) fn is_below(key: &str, folder: &str) -> bool {
 
 /// Makes the HTTP client of a bucket.
 #[derive(Debug)]
-pub(crate) struct Connector;
+pub(crate) struct Connector(pub Credentials);
 
 #[derive(Debug)]
 struct Sieve(HttpClient);
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Sieve(HttpClient::new(Transport::new(options)?))))
+        let timely = ByServerTime::new(HttpClient::new(Transport::new(options)?), self.0.clone());
+        Ok(HttpClient::new(Sieve(HttpClient::new(timely))))
     }
 }
 

@@ -103,6 +103,21 @@ fn a_delete_that_meets_a_passing_error_is_tried_again() {
 }
 
 #[test]
+fn calls_are_signed_by_the_servers_clock_once_it_has_refused_this_machines() {
+    if has_run_again(&[]) {
+        return;
+    }
+    let has_refused = AtomicBool::new(false);
+    let store = bucket(move |head, socket| {
+        let is_timely = head.contains("x-amz-date: 20000101T00") && head.contains("/20000101/any/s3/");
+        assert!(is_timely || !has_refused.swap(true, Ordering::Relaxed), "the time is asked for once");
+        begin_answer(socket, if is_timely { 200 } else { 403 }, 0);
+    });
+    assert_eq!(store.size("a").unwrap(), 0);
+    store.put("a", Default::default()).unwrap();
+}
+
+#[test]
 #[cfg(target_os = "linux")]
 fn a_folder_needs_no_hard_links() {
     let folder = tempfile::tempdir().unwrap();
