@@ -223,6 +223,12 @@ impl Tables {
         Ok(None)
     }
 
+    /// Whether [that](Self::unindex_holes) or a [trim](Self::trim) may have anything to set aside.
+    pub fn need_deletes(&self, after: Seq, last: Seq) -> io::Result<bool> {
+        Ok(!named_after(&self.files.store, self.last_intact)?.is_empty()
+            || !self.runs_with_holes(after, last)?.is_empty())
+    }
+
     fn runs_with_holes(&self, after: Seq, last: Seq) -> io::Result<Vec<Span>> {
         let has_hole = |run: &Span| {
             self.lost_after(after).any(|lost| lost.start <= run.last.min(last) && run.first < lost.end)

@@ -29,9 +29,14 @@ pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
             File::options().write(true).create(true).truncate(true).mode(0o600).open(&temporary)?;
         file.write_all(contents.as_bytes())?;
         file.sync_all()?;
-        fs::rename(temporary, path)
+        fs::rename(temporary, path).and_then(|()| sync_name(path))
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Makes it durable that a file or a folder has come to a path, or has left it.
+pub(crate) fn sync_name(path: &Path) -> std::io::Result<()> {
+    std::path::absolute(path)?.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 /// Makes a private folder if it is missing, and keeps other processes out for as long as the result is open.

@@ -139,6 +139,8 @@ pub struct Rehearsal {
     /// The generation that it read, and what it made of that.
     rebuilt: Option<(Lineage, Rebuilt)>,
     predecessor: Option<Predecessor>,
+    /// A store may deny them, and most recoveries need none.
+    needs_deletes: bool,
 }
 
 impl Rehearsal {
@@ -148,7 +150,7 @@ impl Rehearsal {
         let predecessor = self.predecessor.as_ref().context("the rehearsal failed")?;
         predecessor.ensure_may_be_succeeded()?;
         self.rebuilt.iter().try_for_each(|(_, rebuilt)| sources.assurances.ensure_cover(&rebuilt.kept))?;
-        if lineage::marked_generation(&sources.store)?.is_some() {
+        if self.needs_deletes && lineage::marked_generation(&sources.store)?.is_some() {
             sources.store.try_changes()?;
         }
         if take_over { Ok(()) } else { predecessor.ensure_has_stopped(sources) }
@@ -158,7 +160,15 @@ impl Rehearsal {
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
     let mut report = Report::default();
-    let rebuild = |mut survey: Survey| survey.rebuild(None, None).map(|rebuilt| (survey.lineage, rebuilt));
+    let mut needs_deletes = false;
+    let rebuild = |mut survey: Survey| {
+        let rebuilt = survey.rebuild(None, None)?;
+        needs_deletes = survey
+            .tables
+            .need_deletes(survey.needed_after(), survey.unindexed_through())
+            .context("cannot read the store")?;
+        Ok((survey.lineage, rebuilt))
+    };
     let found = Predecessor::find(sources);
     let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
     match &rebuilt {
@@ -174,7 +184,7 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
         Ok(predecessor) => predecessor.describe(&mut report),
         Err(error) => (report.kept, report.refusal) = (None, report.refusal.or(Some(format!("{error:#}")))),
     }
-    Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok() }
+    Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok(), needs_deletes }
 }
 
 /// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.

@@ -64,3 +64,73 @@ fn logs_that_a_recovery_wrote_and_no_node_ran_on_do_not_block_the_next() {
     fs::remove_dir_all(venue.path("store/backup")).unwrap();
     assert_eq!(kept(&recover(&venue.dir, "")), 100);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_recovery_ends_only_when_every_file_that_it_renamed_would_outlast_a_loss_of_power() {
+    const TRACER: &str = r#"
+        #define _GNU_SOURCE
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int rename(const char *from, const char *to) {
+            dprintf(2, "rename %s\nrename %s\n", from, to);
+            return renameat(AT_FDCWD, from, AT_FDCWD, to);
+        }
+        int fsync(int file) {
+            char link[64], path[4096] = {0};
+            sprintf(link, "/proc/self/fd/%d", file);
+            if (readlink(link, path, sizeof path - 1) > 0) dprintf(2, "fsync %s\n", path);
+            return syscall(SYS_fsync, file);
+        }"#;
+    let venue = Venue::new();
+    drop(venue.start());
+    let output = recover_under(TRACER, &venue);
+    let (trace, mut unsynced) =
+        (String::from_utf8(output.stderr).unwrap(), std::collections::BTreeSet::new());
+    assert!(output.status.success() && trace.contains("plan.json"), "{trace}");
+    for line in trace.lines() {
+        match line.split_once(' ') {
+            Some(("rename", path)) if !path.contains("/drafts/") => unsynced.extend(Path::new(path).parent()),
+            Some(("fsync", path)) => _ = unsynced.remove(Path::new(path)),
+            _ => {}
+        }
+    }
+    assert!(unsynced.is_empty(), "{unsynced:?}");
+}
+
+/// Recovers with some of the C library's functions replaced by these.
+#[cfg(target_os = "linux")]
+fn recover_under(functions: &str, venue: &Venue) -> std::process::Output {
+    let tools = TempDir::new().unwrap();
+    let (source, shim) = (tools.path().join("shim.c"), tools.path().join("shim.so"));
+    fs::write(&source, functions).unwrap();
+    let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&shim, &source]).status();
+    assert!(built.unwrap().success());
+    recover_command(&venue.dir, " --confirm --take-over").env("LD_PRELOAD", shim).output().unwrap()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_store_that_denies_deletes_is_refused_only_by_a_recovery_that_needs_them() {
+    const NO_DELETES: &str = r#"
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <string.h>
+        #include <unistd.h>
+        int unlink(const char *path) {
+            return strstr(path, "/store/") ? (errno = EACCES, -1) : unlinkat(AT_FDCWD, path, 0);
+        }"#;
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    drop(cluster);
+    let output = recover_under(NO_DELETES, &venue);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    fs::write(contents(&venue.path("store/transactions")).into_keys().next().unwrap(), "damaged").unwrap();
+    let said = String::from_utf8(recover_under(NO_DELETES, &venue).stderr).unwrap();
+    assert!(said.contains("nothing was changed") && said.contains("delete"), "{said}");
+}

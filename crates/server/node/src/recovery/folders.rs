@@ -200,7 +200,7 @@ pub fn move_away(path: &Path, kept: &Path, inside: Option<&Path>) -> io::Result<
     ];
     match fs::rename(path, kept) {
         Err(error) if BOUND.contains(&error.kind()) => {}
-        other => return other,
+        other => return other.and_then(|()| [kept, path].into_iter().try_for_each(crate::files::sync_name)),
     }
     let Some(kept) = inside.map(|inside| path.join(inside)) else { return Ok(()) };
     fs::create_dir_all(&kept)?;
@@ -208,7 +208,10 @@ pub fn move_away(path: &Path, kept: &Path, inside: Option<&Path>) -> io::Result<
     entries.retain(|entry| entry.file_name() == "disk" || entry.path().is_file());
     // The stamp goes last, or an interruption would leave a disk that passes for one of the new generation.
     entries.sort_by_key(|entry| entry.file_name() != "disk");
-    entries.iter().try_for_each(|entry| fs::rename(entry.path(), kept.join(entry.file_name())))
+    entries.iter().try_for_each(|entry| {
+        let (from, to) = (entry.path(), kept.join(entry.file_name()));
+        fs::rename(&from, &to).and_then(|()| [&*to, &from].into_iter().try_for_each(crate::files::sync_name))
+    })
 }
 
 #[cfg(test)]
