@@ -83,6 +83,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "Each shard has four copies or more. With `--shards {shards}`, which takes a stop of all nodes, each executor holds and hashes less."
         );
     }
+    for store in plan.unmarked_stores() {
+        remark!(
+            "keelhaul: warning: cannot mark {store} as left, so an archive with its old file would still back up there. Make it writable and run this again, or take it away"
+        );
+    }
     if let Err(weakness) = plan.check_sites() {
         remark!("keelhaul: warning: {weakness:#}");
     }

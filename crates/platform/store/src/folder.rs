@@ -113,11 +113,11 @@ impl Folder {
     }
 }
 
-/// A lease may use the reserve. It replaces a few bytes, and the venue needs it to trade and to start.
+/// A lease or a mark may use the reserve. They take a few bytes, and the venue needs them to trade, to start and to move.
 fn check_room(disk: &rustix::fs::StatVfs, key: &str, size: usize) -> io::Result<()> {
     let reserved = (disk.f_blocks * disk.f_frsize / RESERVE_DIVISOR).min(RESERVE_BYTES_MAX);
     let reserved_inodes = (disk.f_files / RESERVE_DIVISOR).min(RESERVE_INODES_MAX);
-    let reason = if key.starts_with("leases/") {
+    let reason = if key.starts_with("leases/") || key.starts_with(OWNER_FOLDER) {
         return Ok(());
     } else if disk.f_bavail * disk.f_frsize < reserved + size as u64 {
         format!("the disk is full, but for {} MiB in reserve", reserved >> 20)
@@ -346,7 +346,7 @@ pub fn sync(folder: &Path) -> io::Result<()> {
 }
 
 #[test]
-fn only_a_lease_may_use_the_last_bytes_or_inodes() {
+fn only_a_lease_or_a_mark_may_use_the_last_bytes_or_inodes() {
     for (free_blocks, inodes, free_inodes, has_room) in
         [(500, 1000, 500, true), (500, 0, 0, true), (500, 1000, 50, false), (49, 1000, 500, false)]
     {
@@ -354,6 +354,7 @@ fn only_a_lease_may_use_the_last_bytes_or_inodes() {
         (disk.f_blocks, disk.f_frsize, disk.f_bavail) = (1000, 4096, free_blocks);
         (disk.f_files, disk.f_favail) = (inodes, free_inodes);
         assert_eq!(check_room(&disk, "legs/1", 40).is_ok(), has_room, "{free_blocks}, {free_inodes}");
+        check_room(&disk, &format!("{OWNER_FOLDER}/venue.left"), 0).unwrap();
         check_room(&disk, "leases/0/archive-0", 40).unwrap();
     }
 }

@@ -71,11 +71,9 @@ impl LocalCluster {
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
         let has_note = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
         let has_switched = plan.endpoints().into_keys().any(has_note);
-        let keeps_0_4 = plan.suits_0_4() && !has_switched;
+        let novelties = plan.novelties();
         options.apply(&mut plan, &mut ports, has_switched)?;
-        if keeps_0_4 {
-            plan.ensure_suits_0_4()?;
-        }
+        plan.ensure_no_early_novelty(novelties, || has_switched)?;
         if plan.is_new() {
             plan.found_store()?;
         }

@@ -4,6 +4,7 @@
 //! `executor*4` for four executors on each. `site=east` says which site the hosts are in, and `auto` leaves their roles open.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv6Addr},
     path::Path,
@@ -37,6 +38,27 @@ impl MachineList {
     fn hosts_of(&self, wanted: Role) -> Vec<String> {
         self.nodes.iter().filter(|(_, role)| *role == wanted).map(|(host, _)| host.clone()).collect()
     }
+
+    /// Adds so many nodes on the machines of their `neighbours`: first where they are `placed`, and then site by site.
+    fn add_beside(
+        &mut self,
+        neighbours: Role,
+        role: Role,
+        count: usize,
+        placed: &BTreeMap<NodeId, Endpoint>,
+    ) {
+        for _ in 0..count.min(NODES_MAX) {
+            let taken = self.hosts_of(role);
+            let host = self.hosts_of(neighbours).into_iter().min_by_key(|host| {
+                let here = taken.iter().filter(|&other| other == host).count();
+                let before = placed.iter().filter(|(id, at)| id.role == role && at.host == *host).count();
+                let in_site =
+                    taken.iter().filter(|other| self.sites.of(other) == self.sites.of(host)).count();
+                (here >= before, in_site, here)
+            });
+            self.nodes.extend(host.map(|host| (host, role)));
+        }
+    }
 }
 
 /// Writes the files for a list of machines into `dir`. If a plan is there already, its secrets are kept, and
@@ -51,14 +73,14 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
-    let keeps_0_4 = plan.suits_0_4() && !starting::have_switched(&plan);
-    if plan.auto_hosts.is_empty() {
-        // A plan from 0.5.0 does not name them. It is the first replicas that `auto` places, and later ones are named.
+    let before = plan.clone();
+    let has_switched = LazyCell::new(|| !before.formats().is_old() || starting::have_switched(&before));
+    // It is the first replicas that `auto` places, and later ones are named.
+    let were_free = plan.auto_hosts.replace(list.free_hosts.clone()).unwrap_or_else(|| {
         let is_first =
             |id: &NodeId| LOG_ROLES.contains(&id.role) && usize::from(id.index) < placement::VOTING_SITES;
-        plan.auto_hosts =
-            plan.endpoints().into_iter().filter(|(id, _)| is_first(id)).map(|(_, at)| at.host).collect();
-    }
+        plan.endpoints().into_iter().filter(|(id, _)| is_first(id)).map(|(_, at)| at.host).collect()
+    });
     let placed = plan
         .endpoints()
         .into_iter()
@@ -67,30 +89,26 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         &mut list.nodes,
         &list.sites,
         &list.free_hosts,
-        &plan.auto_hosts,
+        &were_free,
         placed.map(|(id, at)| (at.host, id.role)),
     )?;
-    plan.auto_hosts.clone_from(&list.free_hosts);
     plan.mirrors = options.mirrors.or(plan.mirrors);
     let listed = list.hosts_of(Role::Mirror).len();
     ensure!(
         options.mirrors.is_none_or(|wanted| usize::from(wanted) >= listed),
         "the list has {listed} mirrors, which is more than --mirrors asks for"
     );
-    let spare_hosts = list.hosts_of(Role::Archive).into_iter().cycle();
     let unlisted = usize::from(plan.mirrors.unwrap_or(0)).saturating_sub(listed);
-    list.nodes.extend(spare_hosts.take(unlisted.min(NODES_MAX)).map(|host| (host, Role::Mirror)));
-    plan.clerks = options
-        .clerks
-        .or(plan.clerks)
-        .or((!list.free_hosts.is_empty() && !keeps_0_4).then_some(placement::TRADING_SITES as u16));
+    list.add_beside(Role::Archive, Role::Mirror, unlisted, &before.endpoints());
+    plan.clerks = options.clerks.or(plan.clerks).or_else(|| {
+        (!list.free_hosts.is_empty() && *has_switched).then_some(placement::TRADING_SITES as u16)
+    });
     let (listed, wanted) = (list.hosts_of(Role::Clerk).len(), plan.clerks.unwrap_or(0).into());
     ensure!(
         listed == 0 || listed == wanted || options.clerks.is_none(),
         "the list has {listed} clerks, but --clerks asks for {wanted}"
     );
-    let spare_hosts = list.hosts_of(Role::Poster).into_iter().filter(|_| listed == 0).cycle();
-    list.nodes.extend(spare_hosts.take(NODES_MAX.min(wanted)).map(|host| (host, Role::Clerk)));
+    list.add_beside(Role::Poster, Role::Clerk, if listed == 0 { wanted } else { 0 }, &before.endpoints());
     let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));
@@ -111,9 +129,8 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     endpoints.extend(plan.endpoints().into_iter().filter(|(id, _)| leaving.contains(id)));
     plan.place(endpoints, leaving)?;
     plan.tune(options)?;
-    if keeps_0_4 {
-        plan.ensure_suits_0_4().context("no sequencer in reach says that the venue is activated")?;
-    }
+    plan.ensure_no_early_novelty(before.novelties(), || *has_switched)
+        .context("no sequencer in reach says that the venue is activated")?;
     // A venue that has lost a site is better off with its nodes in the two that are left than without them.
     if plan.is_new() {
         plan.check_sites()?;

@@ -140,9 +140,8 @@ pub struct Plan {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     leaving: Vec<NodeId>,
     sites: Vec<SiteMembers>,
-    /// The hosts that the last list marked `auto`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    auto_hosts: Vec<String>,
+    /// The hosts that the last list marked `auto`. A plan from 0.5.0 does not say.
+    auto_hosts: Option<Vec<String>>,
     /// The keys that the venue began with. They give it its name, so they stay when they are voided.
     keys: BTreeMap<u16, String>,
     /// Those that replace them since the last recovery that voided any.
@@ -301,16 +300,20 @@ impl Plan {
         &self.leaving
     }
 
-    /// Whether 0.4 began the venue, and can read the files of this plan.
-    pub(crate) fn suits_0_4(&self) -> bool {
+    /// Whether it has roles that 0.4 lacks, and whether it has changed its replicas, if 0.4 began the venue.
+    pub(crate) fn novelties(&self) -> [bool; 2] {
         let has_later_roles = self.members.keys().any(|id| matches!(id.role, Role::Clerk | Role::Mirror));
-        self.formats().is_old() && self.founders.is_empty() && !has_later_roles
+        [has_later_roles, !self.founders.is_empty()].map(|has| has && self.formats().is_old())
     }
 
-    /// For a venue in which 0.4 may still run, or be put back.
-    pub(crate) fn ensure_suits_0_4(&self) -> anyhow::Result<()> {
+    /// Until the switch of formats, 0.4 may run or be put back, and no log keeps a roster.
+    pub(crate) fn ensure_no_early_novelty(
+        &self,
+        before: [bool; 2],
+        has_switched: impl FnOnce() -> bool,
+    ) -> anyhow::Result<()> {
         ensure!(
-            self.suits_0_4(),
+            self.novelties().iter().zip(&before).all(|(has, had)| has <= had) || has_switched(),
             "0.4 began this venue, so it can get clerks, mirrors, or another number of sequencers or ledgers, only after \
              `keelhaul activate 2`"
         );

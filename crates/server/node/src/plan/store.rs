@@ -84,9 +84,17 @@ impl Plan {
         // A name that leads nowhere on this machine may still lead to the store on another.
         for (way, name) in names.iter().flat_map(|way| std::iter::repeat(way).zip(&names)) {
             let store = Config { store: way.clone(), ..config.clone() }.open_store();
-            _ = store.map(|store| store.at(name).patient().leave());
+            let Ok(store) = store.map(|store| store.at(name).patient()) else { continue };
+            if store.standing().is_ok() && store.leave().is_err() {
+                self.stores_to_leave.clone_from(&names);
+            }
         }
         Ok(())
+    }
+
+    /// The stores that the venue has moved from, and that answer but have refused their marks.
+    pub fn unmarked_stores(&self) -> &[String] {
+        &self.stores_to_leave
     }
 
     /// Whether the store shows that no sequencer or archive has ever started.

@@ -775,11 +775,51 @@ fn a_plan_whose_certificates_or_clerks_would_end_with_one_site_is_refused() {
 
 #[test]
 fn a_plan_that_does_not_name_its_auto_machines_keeps_the_replicas_of_one_that_goes() {
-    let (dir, five) = (TempDir::new().unwrap(), format!("{AUTO_SITES}127.0.9.[5-6] site=north sequencer"));
-    try_init(&dir, AUTO_SITES, &[]).unwrap();
-    Plan { auto_hosts: Vec::new(), ..try_init(&dir, &five, &[]).unwrap() }.save().unwrap();
-    let plan = try_init(&dir, &five.replace("[3-4]", "4"), &[]).unwrap();
-    assert_eq!(plan.nodes(Role::Sequencer).count(), 5);
+    for far_hosts in ["4", "[7-8]"] {
+        let (dir, five) =
+            (TempDir::new().unwrap(), format!("{AUTO_SITES}127.0.9.[5-6] site=north sequencer"));
+        try_init(&dir, AUTO_SITES, &[]).unwrap();
+        Plan { auto_hosts: Default::default(), ..try_init(&dir, &five, &[]).unwrap() }.save().unwrap();
+        let plan = try_init(&dir, &five.replace("[3-4]", far_hosts), &[]).unwrap();
+        assert_eq!(plan.nodes(Role::Sequencer).count(), 5);
+    }
+}
+
+#[test]
+fn a_lists_first_auto_machine_does_not_inherit_a_replica_that_was_named() {
+    let dir = TempDir::new().unwrap();
+    try_init(&dir, &format!("127.0.9.2 sequencer*2\n{}", with_sequencers(3, "")), &[]).unwrap();
+    let plan = try_init(&dir, &format!("127.0.9.3 auto\n{}", with_sequencers(3, "")), &[]).unwrap();
+    assert_eq!(plan.nodes(Role::Sequencer).count(), 3);
+}
+
+#[test]
+fn clerks_that_are_not_listed_are_spread_over_the_sites() {
+    let list = format!("127.0.9.[5-6] site=east poster\n{AUTO_SITES}");
+    assert_eq!(try_init(&TempDir::new().unwrap(), &list, &[]).unwrap().nodes(Role::Clerk).count(), 2);
+}
+
+#[test]
+fn clerks_do_not_show_that_a_venue_from_0_4_is_activated() {
+    let dir = TempDir::new().unwrap();
+    let plan = Plan { format: 4, ..try_init(&dir, &with_sequencers(3, "clerk"), &[]).unwrap() };
+    plan.write().and_then(|()| Ok(plan.mark_begun()?)).unwrap();
+    try_init(&dir, &with_sequencers(3, "clerk executor"), &[]).unwrap();
+    assert!(try_init(&dir, &with_sequencers(5, "clerk"), &[]).is_err_and(|it| it.contains("activate 2")));
+}
+
+#[test]
+fn a_store_that_refuses_its_mark_is_owed_it_until_a_later_init() {
+    let dir = TempDir::new().unwrap();
+    let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    let drafts = dir.path().join("store/drafts");
+    _ = fs::remove_dir_all(&drafts);
+    fs::write(&drafts, "no folder").unwrap();
+    let plan = init_with_store(&dir, "second", Some(StoreChange::Move)).unwrap();
+    assert_eq!(plan.stores_to_leave, [old.store.as_str()]);
+    fs::remove_file(drafts).unwrap();
+    assert!(init_with_store(&dir, "second", None).unwrap().stores_to_leave.is_empty());
+    assert_eq!(old.open_store().unwrap().standing().unwrap(), keelhaul_store::Standing::Left);
 }
 
 fn begin_with_0_4(dir: &TempDir) -> Plan {
