@@ -10,3 +10,5 @@ The library's timeout for reads runs through a whole upload, so it alone would h
 **Test.** `only_silence_ends_a_call_and_a_slow_line_does_not`.
 
 **Cost.** A server that takes 8 MB and then hangs is given up after about 90 s, or longer beside other uploads. One that trickles is waited for.
+
+At first an upload had a fixed 30 s, and so ignored `AWS_TIMEOUT`. An independent test of this fix, by a model, noticed that. The same test now holds uploads to the setting.

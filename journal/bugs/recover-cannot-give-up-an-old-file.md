@@ -11,3 +11,5 @@
 **Cost.** A new mirror cannot fetch the lost batches and so signs nothing. The venue must go on with `--publish always`.
 
 **Left open.** If that run's manifest in the index is lost too, it still refuses, since the new archives could store nothing. That is [the hole at which a running venue waits](store-live-hole-stops-storing.md).
+
+An independent test of this fix, by a model, saw `pruned` say that the base ledger has the lost entries. The message no longer claims that. Its `next` is still where the archives' own files begin, and can pass over entries that can be read.

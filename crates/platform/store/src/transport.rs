@@ -16,7 +16,6 @@ use tokio::time::timeout;
 /// The library does not show how far an upload has come. So its silence begins once a line of 1 Mbit/s, shared with the
 /// other uploads, would have carried it. TCP ends one whose bytes are not taken.
 const LINE_BYTES_PER_SECOND_MIN: usize = 128 << 10;
-const UPLOAD_SILENCE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(crate) struct Transport {
@@ -24,16 +23,18 @@ pub(crate) struct Transport {
     reader: HttpClient,
     /// Each upload holds a clone, which counts them.
     writer: Arc<HttpClient>,
+    silence_max: Duration,
 }
 
 impl Transport {
     pub fn new(options: &ClientOptions) -> object_store::Result<Self> {
-        let (connector, unlimited) = (ReqwestConnector::default(), options.clone().with_timeout_disabled());
-        let writer = Arc::new(connector.connect(&unlimited)?);
-        let silence_max = options.get_config_value(&ClientConfigKey::Timeout);
-        let reading =
-            silence_max.iter().fold(unlimited, |it, max| it.with_config(ClientConfigKey::ReadTimeout, max));
-        Ok(Self { reader: connector.connect(&reading)?, writer })
+        let setting = options.get_config_value(&ClientConfigKey::Timeout);
+        let silence_max = setting.map_or(Ok(Duration::MAX), |text| humantime::parse_duration(&text));
+        let silence_max = silence_max
+            .map_err(|error| object_store::Error::Generic { store: "AWS_TIMEOUT", source: error.into() })?;
+        let (connector, options) = (ReqwestConnector::default(), options.clone().with_timeout_disabled());
+        let writer = Arc::new(connector.connect(&options)?);
+        Ok(Self { reader: connector.connect(&options.with_read_timeout(silence_max))?, writer, silence_max })
     }
 }
 
@@ -56,7 +57,7 @@ impl HttpService for Transport {
                 return answer;
             }
         }
-        timeout(UPLOAD_SILENCE_MAX, upload)
+        timeout(self.silence_max, upload)
             .await
             .map_err(|error| HttpError::new(HttpErrorKind::Timeout, error))?
     }

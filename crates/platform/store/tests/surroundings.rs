@@ -59,7 +59,10 @@ fn only_silence_ends_a_call_and_a_slow_line_does_not() {
             if head.contains("body") {
                 begin_answer(socket, 200, 1);
             }
+            // A caller that waits for the default 30 s gets an answer after all.
+            _ = socket.get_ref().set_read_timeout(Some(Duration::from_secs(28)));
             _ = socket.read_to_end(&mut Vec::new());
+            begin_answer(socket, 200, 0);
         } else if head.starts_with("GET") {
             begin_answer(socket, 200, 50);
             for _ in 0..50 {

@@ -247,7 +247,9 @@ impl Service {
     pub async fn look_up(&self, lookup: Lookup) -> Result<LookupResult, Failure> {
         match self.call(Call::Lookup(lookup)).await?.unwrap_lookup() {
             LookupResult::Pruned(kept) => {
-                let message = format!("the store has lost the history before {kept}; the base ledger has it");
+                let message = format!(
+                    "the store has lost some of the history before {kept}; look on the base ledger, or in a mirror if it was not published"
+                );
                 Err(Code::Pruned.because(message).with_next(kept.0))
             }
             result => Ok(result),
