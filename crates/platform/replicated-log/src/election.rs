@@ -42,7 +42,7 @@ enum Resignation {
     /// It can commit nothing, but its followers may still hear it, and would then never elect another.
     QuorumIsSilent,
     HeirIsQuicker,
-    PreferredSiteIsReady,
+    PreferredSiteIsReady(Site),
     /// A leader never changes its own standing, so another must let it go.
     IsLeaving,
 }
@@ -80,7 +80,10 @@ pub struct Election {
     /// The term in which each peer last voted for this replica, and where its log ended then.
     voters: BTreeMap<Peer, (u64, Position)>,
     handover_delay: Backoff,
-    handed_over_at: Duration,
+    /// The site for which this replica last resigned, until that has shown that it can keep the lead.
+    handed_to: Option<Site>,
+    /// When this replica began to follow the last leader.
+    followed_since: Duration,
     /// The furthest that a leader has said the log is committed.
     pub leader_committed: u64,
     /// Shows an operator how much room the election timeout leaves.
@@ -104,7 +107,8 @@ impl Election {
             followers: BTreeMap::new(),
             voters: BTreeMap::new(),
             handover_delay: Backoff::new(HANDOVER_DELAY_MIN, HANDOVER_DELAY_MAX),
-            handed_over_at: Duration::ZERO,
+            handed_to: None,
+            followed_since: Duration::ZERO,
             leader_committed: 0,
             leader_silences: Histogram::default(),
         }
@@ -296,8 +300,14 @@ impl Election {
         let heard_at = self.leader_heard_at.replace(member.now());
         if self.last_leader != leader {
             tracing::info!(leader = %member.node_of(leader), term = member.raft.term, "following a new leader");
+            self.followed_since = member.now();
         } else if let Some(heard_at) = heard_at {
             self.leader_silences.observe(1, member.now() - heard_at);
+        }
+        if member.now() >= self.followed_since + LEAD_PROOF_TIME
+            && self.handed_to.take_if(|site| self.sites.get(&leader) == Some(site)).is_some()
+        {
+            self.handover_delay.reset();
         }
         (self.last_leader, self.outdone) = (leader, raft::INVALID_ID);
         (self.awaited_since, self.voting_until) = (None, Duration::ZERO);
@@ -339,9 +349,6 @@ impl Election {
             self.followers = member.peers().iter().map(|peer| (peer, fresh)).collect();
             (self.last_leader, self.outdone) = (member.raft.id, raft::INVALID_ID);
             self.ranking.outranked_since = None;
-            if member.now() >= self.handed_over_at + LEAD_PROOF_TIME {
-                self.handover_delay.reset();
-            }
             for (&voter, &(term, last)) in &self.voters {
                 if term == member.raft.term {
                     member.replicate_after(voter, last);
@@ -384,19 +391,21 @@ impl Election {
         } else if is_outranked {
             Some(Resignation::HeirIsQuicker)
         } else {
+            // The best site that is up campaigns first, whichever was found ready.
+            let (_, site) = heard.clone().map(|(&peer, _)| self.preference(member, peer)).min()?;
             heard.any(can_take_over).then_some(if is_leaving {
                 Resignation::IsLeaving
             } else {
-                Resignation::PreferredSiteIsReady
+                Resignation::PreferredSiteIsReady(site)
             })
         }
     }
 
     fn resign(&mut self, member: &mut Member, cause: Resignation, io: &mut dyn Io) {
         tracing::warn!(term = member.raft.term, ?cause, "resigning as leader");
-        if matches!(cause, Resignation::PreferredSiteIsReady) {
+        if let Resignation::PreferredSiteIsReady(site) = cause {
             self.handover_delay.fail();
-            self.handed_over_at = member.now();
+            self.handed_to = Some(site);
         }
         self.ranking.on_resignation(member);
         member.broadcast(&PeerMessage::Resign(member.raft.term), io);

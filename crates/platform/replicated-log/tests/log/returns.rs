@@ -35,6 +35,24 @@ fn the_first_site_waits_longer_for_the_lead_only_while_it_cannot_keep_it() {
 }
 
 #[test]
+fn the_first_site_waits_ever_longer_though_two_others_take_turns_at_replacing_it() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.spread_over_sites();
+    cluster.world.run_for(Duration::from_secs(25));
+    let waits = [1, 2, 1, 2, 1, 2].map(|loser| {
+        cluster.world.run_for(Duration::from_secs(1));
+        // A shorter log loses the election.
+        cluster
+            .world
+            .set_filter(move |_, to, _| if to == node(loser) { Delivery::Drop } else { Delivery::Pass });
+        cluster.load_for(6);
+        cluster.world.set_filter(|_, _, _| Delivery::Pass);
+        seconds_without_the_lead(&mut cluster)
+    });
+    assert_eq!(waits, [5, 5, 10, 10, 20, 20]);
+}
+
+#[test]
 fn a_replica_behind_a_slow_link_is_sent_little_more_than_it_lacks() {
     const ENTRY_BYTES: usize = 60_000;
     const ENTRIES: usize = 200;
