@@ -8,7 +8,7 @@
 
 **Fix.** Gateways show [receipts](../receipts-for-the-log.md).
 
-**Test.** `a_gateways_receipt_stops_a_log_that_was_put_back_but_a_forged_one_stops_nothing`. `gateways_and_posters_that_run_through_a_restore_acknowledge_nothing_after_it` now takes the advice to recover from the sequencers too, as they refuse first.
+**Test.** `a_gateways_receipt_stops_a_log_that_was_put_back_but_a_forged_one_stops_nothing`. We also loosened `gateways_and_posters_that_run_through_a_restore_acknowledge_nothing_after_it` to take any advice to recover. An independent test objected, and it again asks for the gateway's own finding.
 
 **What we had wrong.** With the log held back, a gateway never saw it end, and went on saying that the archives might only lag. The simulation caught that.
 

@@ -549,7 +549,7 @@ fn gateways_and_posters_that_run_through_a_restore_acknowledge_nothing_after_it(
     // More than was lost, so that the shorter log would at once be the longer one.
     let other_history: Vec<_> = workload.traffic().skip(100).take(300).collect();
     assert!(venue.try_submit(&other_history).is_err());
-    venue.assert_refuses("run `keelhaul recover`", other_history[0].clone());
+    venue.assert_refuses("holds transactions that this venue lacks", other_history[0].clone());
 }
 
 #[test]
