@@ -16,3 +16,4 @@ We also judged who was present by the latest answers, but joined by an earlier c
 **Cost.** A true torn write in such a folder, together with a lost machine, can need `recover` where `resume` used to do.
 
 **What remains.** An end that was zeroed, cut at an entry's edge or deleted has the same bytes as a log that was never longer. The older release saved nothing else that could tell them apart, and to refuse every such folder would bring back no entry.
+The three tests `an_older_releases_log_whose_end_was_…` show it, and are expected to fail.

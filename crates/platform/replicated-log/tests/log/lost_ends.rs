@@ -209,6 +209,30 @@ fn an_older_releases_log_with_a_damaged_end_makes_no_majority_with_one_that_lagg
     }
 }
 
+/// It fails, as docs/known-issues.md says under "Folders of older releases hide some faults".
+fn assert_an_older_release_does_not_resume(damage: Damage) {
+    let (mut cluster, _) = without_the_leader_after(damage, as_of_an_older_release);
+    assert!(operator::resume(&cluster.survey()).is_err(), "resume would drop committed entries");
+}
+
+#[test]
+#[should_panic(expected = "resume would drop committed entries")]
+fn an_older_releases_log_whose_end_was_zeroed_makes_no_majority_with_one_that_lagged() {
+    assert_an_older_release_does_not_resume(Damage::Zeroed);
+}
+
+#[test]
+#[should_panic(expected = "resume would drop committed entries")]
+fn an_older_releases_log_whose_end_was_cut_makes_no_majority_with_one_that_lagged() {
+    assert_an_older_release_does_not_resume(Damage::CutShort);
+}
+
+#[test]
+#[should_panic(expected = "resume would drop committed entries")]
+fn an_older_releases_log_whose_end_was_deleted_makes_no_majority_with_one_that_lagged() {
+    assert_an_older_release_does_not_resume(Damage::Gone);
+}
+
 #[test]
 fn an_older_releases_logs_start_by_themselves_though_a_power_cut_has_torn_them_all() {
     for size in [1, 3] {

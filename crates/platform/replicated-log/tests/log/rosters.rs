@@ -108,6 +108,34 @@ fn after_a_loss_an_empty_disk_can_be_admitted_though_the_only_whole_one_has_rest
     }
 }
 
+/// It fails, as docs/known-issues.md says under "A log waits though a majority is up".
+fn assert_the_majority_commits(cluster: &mut Cluster) {
+    cluster.world.run_for(std::time::Duration::from_millis(2 * EXCUSE_MS));
+    let before = cluster.committed();
+    cluster.load_for(100);
+    assert!(cluster.committed() > before, "the majority waits for the third");
+}
+
+#[test]
+#[should_panic(expected = "the majority waits for the third")]
+fn a_follower_restarts_beside_its_leader_before_the_third_is_excused() {
+    let mut cluster = Cluster::with_roster(3, 0, EXCUSE_MS);
+    let [_, restarted, silent] = cluster.ranks();
+    cluster.isolate(&[silent]);
+    cluster.load_for(500);
+    cluster.start(restarted);
+    assert_the_majority_commits(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the majority waits for the third")]
+fn an_excused_replica_returns_to_its_leader_after_the_third_is_lost() {
+    let (mut cluster, [_, lost, excused]) = Cluster::after_a_loss(0);
+    cluster.world.kill(node(lost));
+    cluster.start(excused);
+    assert_the_majority_commits(&mut cluster);
+}
+
 #[test]
 fn an_excused_replicas_disk_admits_no_empty_one() {
     let (mut cluster, [lost, emptied, excused]) = Cluster::after_a_loss(0);
