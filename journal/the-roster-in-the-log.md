@@ -67,7 +67,7 @@ So a refused port is enough after 1 s, and silence only after 60 s. Followers te
 ## What stays
 
 A power cut from which a machine never returns needs `resume`, once. Nobody was running to excuse it, and [no protocol can go on](restarting-without-trusting-the-disk.md#what-cannot-be-done).
-The same holds for a restart within the 1 s or 60 s before an excuse.
+We said the same of a restart within the 1 s or 60 s before an excuse, but that is [an open bug](bugs/log-majority-waits-for-the-third.md).
 
 **A replaced machine that still runs is an old disk.** We thought that [lives](bugs/log-replaced-sequencer-returns.md) were untouched, and the model forked in some 40 steps. C is excused and silent. A is replaced while it is cut off, and its successor commits with B.
 B's disk is then put back, and B hears only the old A. In 0.4, C would have told B of the newer life. But B sees just what it would see after an ordinary restart beside A, so whatever lets it rejoin then [has this case](a-fork-that-no-roster-avoids.md).
