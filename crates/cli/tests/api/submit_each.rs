@@ -56,3 +56,30 @@ async fn each_request_of_a_call_has_its_own_outcome_over_http_and_grpc() {
     let read = broker.post("/v1/query", json!({"accounts": [10]})).await.unwrap();
     assert_eq!(read["accounts"][0]["balances"]["1"], "997");
 }
+
+#[tokio::test]
+async fn a_request_whose_legs_find_no_room_beside_anothers_is_refused_before_it_is_applied() {
+    let venue = Venue::funded().await;
+    // Most of these accounts are not open. So the issues fail and the answer is small, which no gateway can foresee.
+    let request = |amount| {
+        let mut txs = vec![json!({"op": "issue", "asset": 1, "first": 1, "count": 1_000, "amount": 1}); 700];
+        txs.push(json!({"op": "issue", "asset": 1, "first": 10, "amount": amount}));
+        json!({"id": keelhaul_client::new_id().to_string(), "txs": txs, "legs": true})
+    };
+    let (operator, requests) = (venue.broker(0, 0), [request(1), request(2)]);
+    let answers_to = async |requests: &[serde_json::Value]| {
+        until(async || {
+            let mut reply = operator.post("/v1/submissions", json!({"requests": requests})).await.ok()?;
+            reply["answers"][0].get("error").is_none().then(|| reply["answers"].take())
+        })
+        .await
+    };
+    let balance = async || {
+        operator.post("/v1/query", json!({"accounts": [10]})).await.unwrap()["accounts"][0]["balances"]["1"]
+            .take()
+    };
+    assert_eq!(answers_to(&requests).await[1]["error"]["code"], "overloaded");
+    assert_eq!(balance().await, "1001");
+    answers_to(&requests[1..]).await;
+    assert_eq!(balance().await, "1003");
+}

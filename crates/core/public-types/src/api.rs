@@ -22,6 +22,17 @@ pub const GENERATION_HEADER: &str = "keelhaul-generation";
 pub const URL_HEADER: &str = "keelhaul-url";
 /// The answer to such a call has this header if the call came through a proxy, which may have sent other copies.
 pub const PROXIED_HEADER: &str = "keelhaul-proxied";
+/// An answer with so many legs takes three quarters of its broker's memory. Only an `issue` can bring a request near that.
+pub const REQUEST_LEGS_MAX: usize = 800_000;
+
+/// The most legs that an operation can have.
+pub fn legs_max(operation: &keelhaul_clearing::Operation) -> usize {
+    const STEP_LEGS: usize = 4;
+    match *operation {
+        keelhaul_clearing::Operation::Issue { count, .. } => count as usize,
+        _ => STEP_LEGS * operation.steps() as usize,
+    }
+}
 
 /// Why a request failed. Every code but [`Code::OutcomeUnknown`] means that the request added nothing to
 /// the sequence, and never will.

@@ -6,10 +6,10 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Demands, Operation};
+use keelhaul_clearing::{BrokerId, Demands};
 use keelhaul_protocol::{
     Time,
-    api::{Code, Failure, Share},
+    api::{Code, Failure, REQUEST_LEGS_MAX, Share, legs_max},
     results::Holdup,
     timing::{HOLDUP_MIN, PENALTY_FACTOR},
 };
@@ -25,9 +25,6 @@ use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
-/// An answer with so many legs takes three quarters of its broker's memory. Only an `issue` can bring a request near that.
-const REQUEST_LEGS_MAX: u32 = 800_000;
-const STEP_LEGS: u32 = 4;
 /// If calls can be struck, a broker that uses half of its bound earns room for two more with each quick one, up to
 /// so many. The whole then holds a quarter of 300,000 calls a second for as long as results are in time.
 /// A call is quick if the whole bound of such calls would take no longer than [`RISK_MAX`].
@@ -93,11 +90,9 @@ impl<Ticket> Admission<Ticket> {
             if !demands.fit() {
                 return Err(too_large(fits));
             }
-            legs += match transaction.operation {
-                _ if !submission.wants_legs => 0,
-                Operation::Issue { count, .. } => count,
-                ref operation => STEP_LEGS * operation.steps(),
-            };
+            if submission.wants_legs {
+                legs += legs_max(&transaction.operation);
+            }
             if legs > REQUEST_LEGS_MAX {
                 let message = format!(
                     "its legs would not fit in one answer: ask for none, or send its first {fits} transactions alone"

@@ -6,7 +6,7 @@
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    api::{Code, Failure},
+    api::{Code, Failure, REQUEST_LEGS_MAX},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 use tokio::{
@@ -27,13 +27,28 @@ pub struct LegsWanted {
     broker: BrokerId,
     follower: Follower,
     deadline: Instant,
+    /// For how many more legs there is room already.
+    reserved: usize,
 }
 
 impl LegsWanted {
-    pub fn new(service: &Service, broker: BrokerId) -> Self {
+    /// Reserves room for them now, as the request can still be refused.
+    pub fn new(
+        service: &Service,
+        broker: BrokerId,
+        legs_max: usize,
+        memory: &Reservation,
+    ) -> Result<Self, Failure> {
+        // One that could never find room is left for the gateway to refuse as too large.
+        let reserved = if legs_max > REQUEST_LEGS_MAX { 0 } else { legs_max };
+        memory.add(reserved * ITEM_BYTES).map_err(|_| {
+            Code::Overloaded.because(
+                "its legs find no room beside this broker's other answers: send it again, in a call of its own",
+            )
+        })?;
         let (follower, deadline) =
             (Follower::new(service, broker, false), Instant::now() + GATEWAY_CALL_TIMEOUT);
-        Self { service: service.clone(), broker, follower, deadline }
+        Ok(Self { service: service.clone(), broker, follower, deadline, reserved })
     }
 
     /// The transactions are sequenced by now, so a failure can only say to send the request again.
@@ -48,7 +63,10 @@ impl LegsWanted {
             for result in &mut reply.results {
                 let stretch = self.follower.stretch_with(Seq(result.seq)).await.ok()?;
                 let legs = stretch.legs(Seq(result.seq), self.broker, &self.service.directory().known());
-                memory.add(legs.len() * ITEM_BYTES).ok()?;
+                match self.reserved.checked_sub(legs.len()) {
+                    Some(left) => self.reserved = left,
+                    None => memory.add(legs.len() * ITEM_BYTES).ok()?,
+                }
                 unbroken += legs.len();
                 result.legs = Some(rpc::Legs { legs });
                 if unbroken > QUICK_PARTIES_MAX {

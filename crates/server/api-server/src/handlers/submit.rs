@@ -15,7 +15,7 @@ use keelhaul_clearing::{
 use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent};
 use keelhaul_protocol::{
     RequestId,
-    api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX},
+    api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX, legs_max},
     log::{Reference, fingerprint},
     results::reasons_of,
 };
@@ -42,6 +42,8 @@ pub struct CheckedRequest {
     /// The highest feature level that it would set.
     level: FeatureLevel,
     demands: Demands,
+    /// The most legs that its answer can have.
+    legs: usize,
     warning: Option<String>,
     is_dry_run: bool,
     /// Whether its results are to be packed.
@@ -227,11 +229,12 @@ fn check_and_pack(
         }
     };
     let (wants_legs, is_dry_run) = (legs == Some(true), dry_run == Some(true));
+    let legs = if wants_legs { transactions.iter().map(|it| legs_max(&it.operation)).sum() } else { 0 };
     let (submission, packed) = (
         Submission { broker, key, reference, transactions, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
-    Ok(CheckedRequest { submission, level, demands, warning, is_dry_run, packed })
+    Ok(CheckedRequest { submission, level, demands, legs, warning, is_dry_run, packed })
 }
 
 pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
@@ -394,7 +397,7 @@ pub async fn submit(
     arrived_at: Instant,
 ) -> Result<Submitted, Failure> {
     request.reserve(memory)?;
-    let (is_plain, CheckedRequest { submission, warning, is_dry_run, packed, .. }) =
+    let (is_plain, CheckedRequest { submission, legs, warning, is_dry_run, packed, .. }) =
         (request.is_plain(), request);
     let send =
         |submission| Submitted::Sent { call: service.send(Call::Submit(submission), arrived_at), packed };
@@ -410,7 +413,10 @@ pub async fn submit(
         {
             ensure_unused(service, broker, id).await?;
         }
-        let legs = submission.wants_legs.then(|| LegsWanted::new(service, submission.broker));
+        let legs = submission
+            .wants_legs
+            .then(|| LegsWanted::new(service, submission.broker, legs, memory))
+            .transpose()?;
         match (send(submission).answer().await?, legs) {
             ((reply, timing), Some(legs)) => legs.add_to(reply, memory).await.map(|reply| (reply, timing)),
             (answer, None) => Ok(answer),
