@@ -44,6 +44,15 @@ pub struct CallTime {
     pub by: BrokerId,
     /// The time.
     pub us: u32,
+    /// The part of it that went on finding the causes of traps. Of an executor of 0.5.0, that may be all.
+    pub diagnosing_us: u32,
+}
+
+impl CallTime {
+    fn decode(encoding: &[u8]) -> Option<Self> {
+        let ((seq, by, us), rest) = postcard::take_from_bytes(encoding).ok()?;
+        Some(Self { seq, by, us, diagnosing_us: postcard::from_bytes(rest).unwrap_or(us).min(us) })
+    }
 }
 
 /// Traces in sequence order. Each is its length in two bytes, and then its encoding.
@@ -87,7 +96,7 @@ impl PackedTraces {
         let (mut bytes, mut times) = (self.bytes.clone(), Vec::new());
         for encoding in self.encodings().take_while(|it| it.len() < size_of::<ModuleHash>()) {
             bytes.advance(size_of::<u16>() + encoding.len());
-            times.extend(postcard::from_bytes::<CallTime>(encoding));
+            times.extend(CallTime::decode(encoding));
         }
         (Self { last: self.last, bytes }, times)
     }
@@ -228,4 +237,18 @@ pub enum SpeculationMessage {
     Heartbeat(Heartbeat),
     /// A chunk, with the rows that its rules depend on.
     ChunkWithRows(Box<Chunk>, Packed<Row>),
+}
+
+#[test]
+fn call_times_pass_both_ways_between_this_release_and_0_5_0() {
+    let (time, old) = (
+        CallTime { seq: Seq(1), by: BrokerId(2), us: 300, diagnosing_us: 4 },
+        (Seq(1), BrokerId(2), 300_u32),
+    );
+    let encoding = postcard::to_stdvec(&time).unwrap();
+    assert_eq!((CallTime::decode(&encoding), postcard::from_bytes(&encoding)), (Some(time), Ok(old)));
+    assert_eq!(
+        CallTime::decode(&postcard::to_stdvec(&old).unwrap()),
+        Some(CallTime { diagnosing_us: 300, ..time })
+    );
 }

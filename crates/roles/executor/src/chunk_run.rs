@@ -272,7 +272,12 @@ impl ChunkRun {
         let total_us: f32 = workers.iter().flat_map(|worker| &worker.times).map(|time| time.us as f32).sum();
         let share = (elapsed.as_micros() as f32 / total_us).min(1.0);
         let times = workers.iter_mut().flat_map(|worker| worker.times.drain(..));
-        self.times.extend(times.map(|time| CallTime { us: (time.us as f32 * share) as u32, ..time }));
+        let part = |us| (us as f32 * share) as u32;
+        self.times.extend(times.map(|it| CallTime {
+            us: part(it.us),
+            diagnosing_us: part(it.diagnosing_us),
+            ..it
+        }));
     }
 
     fn run_one(&self, place: usize, catalog: &Catalog, is_timed: bool, worker: &mut Worker) {
@@ -293,7 +298,8 @@ impl ChunkRun {
         } else if let ((), timed) = runner.timed(calls)
             && timed.own >= REPORTED_TIME_MIN
         {
-            times.push(CallTime { seq, by: transaction.by, us: timed.own.as_micros() as u32 });
+            let [us, diagnosing_us] = [timed.own, timed.diagnosing].map(|time| time.as_micros() as u32);
+            times.push(CallTime { seq, by: transaction.by, us, diagnosing_us });
         }
         *rule_cost += traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
         let misses = view.into_misses();

@@ -42,6 +42,12 @@ const DOUBTED_DIVISOR: f32 = 4.0;
 const EVIDENCE_DIVISOR: f32 = 25.0;
 /// A stall may last so many times the limit, which by default makes 750 ms. A gateway lets in about a third of that.
 const STALL_FACTOR: f32 = 3.0;
+/// Slow calls may take one part in so many of the time for ever.
+const SLOW_CALLS_TOLERATED_DIVISOR: u32 = 100;
+/// Explaining a trap is slow even if the rule and the broker are honest. So that may take half of the time for ever, and
+/// so many times the limit besides.
+const TRAPS_TOLERATED_DIVISOR: u32 = 2;
+const TRAPS_LIMIT_FACTOR: u32 = 8;
 
 /// Calls that all waited in the log at once.
 #[derive(Clone, Copy, Default)]
@@ -109,12 +115,23 @@ pub(crate) struct Debts {
     /// Those that have passed their limit.
     pub suspects: Vec<Suspect>,
     /// Unlike debts, these are remembered when the log moves on.
-    pub slow_calls: SlowCalls,
+    slow_calls: SlowCalls,
+    traps: SlowCalls,
 }
 
 impl Debts {
     pub fn new(limit: Duration) -> Self {
-        Self { limit_seconds: limit.as_secs_f32(), slow_calls: SlowCalls::new(limit), ..Self::default() }
+        Self {
+            limit_seconds: limit.as_secs_f32(),
+            slow_calls: SlowCalls::new(limit, SLOW_CALLS_TOLERATED_DIVISOR),
+            traps: SlowCalls::new(limit.saturating_mul(TRAPS_LIMIT_FACTOR), TRAPS_TOLERATED_DIVISOR),
+            ..Self::default()
+        }
+    }
+
+    /// Those whose slow calls or traps have added up to too much, across requests.
+    pub fn take_offenders(&mut self) -> Vec<Suspect> {
+        [self.slow_calls.take_offenders(), self.traps.take_offenders()].concat()
     }
 
     /// Counts the calls of the engine's last step, which took `elapsed`.
@@ -167,7 +184,7 @@ impl Debts {
                 let seconds = run.time.as_secs_f32();
                 self.lengthen_stall(id, seconds * share);
                 self.charge(id, seconds - allowance);
-                self.count_if_slow(Suspect::Broker(id), run.time);
+                self.count_brokers_call(id, run.time, run.time - run.rule_time);
                 if self.count_if_slow(Suspect::Rule(run.rule), run.rule_time) {
                     self.rules.retain(|_, debt| debt.through >= index);
                     let debt = self.rules.entry(run.rule).or_insert(Debt { through: taken, seconds: 0.0 });
@@ -203,13 +220,24 @@ impl Debts {
             for time in times {
                 // A group or a `settle` may make many calls, none of which is slow.
                 let calls = pipeline.transaction(time.seq).operation.steps().max(1);
-                self.count_if_slow(Suspect::Broker(id), Duration::from_micros(time.us.into()) / calls);
+                let of_one = |us: u32| Duration::from_micros(us.into()) / calls;
+                self.count_brokers_call(id, of_one(time.us), of_one(time.diagnosing_us));
             }
         }
     }
 
+    fn count_brokers_call(&mut self, id: BrokerId, time: Duration, diagnosing: Duration) {
+        if !self.count_if_slow(Suspect::Broker(id), time.saturating_sub(diagnosing)) && self.is_slow(time) {
+            self.traps.add(Suspect::Broker(id), time, self.now);
+        }
+    }
+
+    fn is_slow(&self, time: Duration) -> bool {
+        time.as_secs_f32() * SLOW_CALL_DIVISOR > self.limit_seconds
+    }
+
     fn count_if_slow(&mut self, suspect: Suspect, time: Duration) -> bool {
-        let is_slow = time.as_secs_f32() * SLOW_CALL_DIVISOR > self.limit_seconds;
+        let is_slow = self.is_slow(time);
         if is_slow {
             self.slow_calls.add(suspect, time, self.now);
         }
@@ -292,6 +320,7 @@ impl Debts {
     pub fn review(&mut self, now: Time) {
         self.doubted.retain(|_, until| now < *until);
         self.slow_calls.review(now);
+        self.traps.review(now);
     }
 }
 
@@ -308,4 +337,16 @@ fn by_request<'a, T>(
         let own = calls.split_off(..calls.iter().take_while(|call| seq(call) <= last).count())?;
         Some((request.sender()?, place.index, own))
     })
+}
+
+#[test]
+fn a_quick_rules_traps_throttle_a_broker_only_if_they_take_most_of_the_time() {
+    for (diagnosing_ms, period_ms, is_throttled) in [(39, 250, false), (39, 45, true), (0, 250, true)] {
+        let (ms, mut debts) = (Duration::from_millis, Debts::new(Duration::from_millis(250)));
+        for _ in 0..1_000 {
+            debts.now += ms(period_ms);
+            debts.count_brokers_call(BrokerId(1), ms(40), ms(diagnosing_ms));
+        }
+        assert_eq!(!debts.take_offenders().is_empty(), is_throttled, "{diagnosing_ms} ms in {period_ms}");
+    }
 }

@@ -236,7 +236,7 @@ impl Resolver {
 
     /// Has the gateways hold back those whose calls keep being slow. That undoes nothing, and so needs no ruling.
     pub(crate) fn restrain_slow_calls(&mut self, now: Time, io: &mut dyn Io) {
-        let suspects = self.strikes.debts.slow_calls.take_offenders();
+        let suspects = self.strikes.debts.take_offenders();
         if !suspects.is_empty() && self.is_current() {
             log_limited!(warn, ?suspects, "slow calls to rules keep holding up the log");
             self.restrain(&suspects, now, io);

@@ -397,7 +397,12 @@ fn calls_that_stall_the_executors_are_objected_to_unless_their_number_is_now_ano
                 cost: 1,
                 is_leading: true,
             };
-            let traces = PackedTraces::default().with_times(&[CallTime { seq, by: BrokerId(by), us }]);
+            let traces = PackedTraces::default().with_times(&[CallTime {
+                seq,
+                by: BrokerId(by),
+                us,
+                diagnosing_us: 0,
+            }]);
             let traces = Traces { header, traces, busy_us: 100_000, repeated: 0 };
             venue.tell(NodeId { role: Role::Executor, index: 0 }, SpeculationMessage::Traces(traces));
         }
