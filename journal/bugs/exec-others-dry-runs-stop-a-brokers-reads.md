@@ -13,5 +13,5 @@ On the dry runs' thread, their queue would have delayed honest listings.
 
 **Cost.** Listings may use one more core. A call's question may wait 0.5 ms for its answer.
 
-**What remains.** Dear dry runs still queue behind each other. And if what a listed instruction's rule read has changed by the end of the call, it is made again in place.
+**What remains.** Dry runs of [slow rules](exec-others-listings-hold-up-a-brokers-instructions.md) still queue behind each other. And if what a listed instruction's rule read has changed by the end of the call, it is made again in place.
 To show the stale verdict would give a status that may never have been true, and to try again might never end.

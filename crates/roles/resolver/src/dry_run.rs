@@ -71,8 +71,10 @@ struct Remembered {
 }
 
 /// What one dry run's rules have done so far.
-#[derive(Default)]
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct RuleWork {
+    #[default(BrokerId::VENUE)]
+    reader: BrokerId,
     /// By the place of their transaction, and then of the call in that.
     calls: BTreeMap<(usize, usize), Remembered>,
     /// For rules that only this dry run has installed. They must not crowd out those in use.
@@ -86,6 +88,10 @@ pub(crate) struct RuleWork {
 }
 
 impl RuleWork {
+    pub fn of(reader: BrokerId) -> Self {
+        Self { reader, ..Self::default() }
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.is_waiting
     }
@@ -169,7 +175,8 @@ impl<'a> MeteredRules<'a> {
             return Some((Ending::of(run, runner, self.io.processor_time() - began), answers));
         };
         let wait = if sideline.is_idle() { FIRST_WAIT } else { Duration::ZERO };
-        let replaced = done.side_call.replace((call, sideline.begin(rule, module.clone(), *arguments)));
+        let replaced =
+            done.side_call.replace((call, sideline.begin(done.reader, rule, module.clone(), *arguments)));
         done.doublings += u32::from(replaced.is_some());
         done.await_side_call(view, wait * (1 << done.doublings.min(DOUBLINGS_MAX)))
     }
@@ -221,7 +228,7 @@ impl DryRun {
             transactions.extend(is_allowed.then_some(transaction));
             is_allowed && work < WORK_MAX && transactions.len() < REQUEST_TRANSACTIONS_MAX
         });
-        Self { transactions, wants_legs, rules: RuleWork::default(), furthest: (0, 0) }
+        Self { transactions, wants_legs, rules: RuleWork::of(broker), furthest: (0, 0) }
     }
 
     /// Makes one pass. If no other is to follow, it gives what the first transactions would come to.

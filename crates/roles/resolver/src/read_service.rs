@@ -409,7 +409,7 @@ impl BrokerReads {
                     LongRead::DryRun(run)
                 }
                 (true, Read::OpenItems(wanted)) => {
-                    LongRead::Listing(Box::new(Listing { wanted, rules: RuleWork::default() }))
+                    LongRead::Listing(Box::new(Listing { wanted, rules: RuleWork::of(broker) }))
                 }
                 (_, read) => {
                     let (found, time) = answers::find(broker, read, pipeline, slice.means, slice.io);

@@ -1,9 +1,10 @@
-//! A thread for the dear calls of reads. A call cannot be interrupted, and may take a quarter of a second.
+//! Threads for the dear calls of reads. A call cannot be interrupted, and may take a quarter of a second.
 //!
 //! The state stays with the resolver's thread, which answers the call's questions in its next pass.
 
 use std::{
-    cell::OnceCell,
+    cell::{LazyCell, OnceCell},
+    collections::HashMap,
     sync::{
         Arc,
         mpsc::{Receiver, RecvTimeoutError, Sender, TryRecvError, channel},
@@ -11,23 +12,50 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{RuleId, View, answer};
-use keelhaul_rule_engine::Runner;
-use keelhaul_rules::{Arguments, HostCall, Module};
+use keelhaul_clearing::{BrokerId, RuleId, View, answer};
+use keelhaul_rule_engine::{Runner, Timed};
+use keelhaul_rules::{Arguments, HostCall, Module, ModuleHash};
 
 use super::Ending;
 
-type Job = Box<dyn FnOnce() + Send>;
+/// This is twelve times what the dearest honest call takes.
+const SLOW_CALL: Duration = Duration::from_millis(20);
+/// For how long a slow call is held against its rule or its reader.
+const SLOW_MEMORY: Duration = Duration::from_secs(60);
 
-/// It runs one call at a time, so it takes one more core at most.
-#[derive(Default)]
+/// Each of its two threads runs one call at a time. The second has those of the rules and readers that have proved slow.
+#[derive(smart_default::SmartDefault)]
 pub(crate) struct Sideline {
-    queue: OnceCell<Sender<Job>>,
-    /// Each call holds a copy until it has ended.
+    first: OnceCell<Worker>,
+    #[default(SLOW_CALL)]
+    slow_call: Duration,
+}
+
+struct Worker {
+    queue: Sender<(Job, Arc<()>)>,
+    /// Each call holds a copy until it has ended, or is passed on.
     ticket: Arc<()>,
 }
 
+struct Job {
+    reader: BrokerId,
+    rule: RuleId,
+    module: Module,
+    arguments: Arguments,
+    report: Sender<Event>,
+    replied: Receiver<i64>,
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Culprit {
+    Rule(ModuleHash),
+    /// It made a quick rule trap, which is slow to explain.
+    Reader(BrokerId),
+}
+
 enum Event {
+    /// It is behind slow calls, and so is not worth waiting for.
+    Queued,
     Asked(HostCall),
     Ended(Ending),
 }
@@ -44,32 +72,75 @@ pub(super) struct SideCall {
 
 impl Sideline {
     pub(super) fn is_idle(&self) -> bool {
-        Arc::strong_count(&self.ticket) == 1
+        self.first.get().is_none_or(Worker::is_idle)
     }
 
-    pub(super) fn begin(&self, rule: RuleId, module: Module, arguments: Arguments) -> SideCall {
+    pub(super) fn begin(
+        &self,
+        reader: BrokerId,
+        rule: RuleId,
+        module: Module,
+        arguments: Arguments,
+    ) -> SideCall {
         let ((report, events), (replies, replied)) = (channel(), channel());
-        let ticket = self.ticket.clone();
-        let job = move || {
-            if replied.try_recv() == Err(TryRecvError::Disconnected) {
-                return;
-            }
-            let mut host = |asked| report.send(Event::Asked(asked)).ok().and_then(|()| replied.recv().ok());
-            let mut runner = Runner::new();
-            let (run, timed) = runner.timed(|it| it.run(rule.0, &module, &arguments, &mut host));
-            drop(ticket);
-            _ = report.send(Event::Ended(Ending::of(run, &runner, timed.running)));
-        };
-        self.queue.get_or_init(start_thread).send(Box::new(job)).expect("the thread outlives its queue");
+        let first = self.first.get_or_init(|| start_first(self.slow_call));
+        first.push(Job { reader, rule, module, arguments, report, replied });
         SideCall { events, next: None, replies, answers: Vec::new() }
     }
 }
 
-fn start_thread() -> Sender<Job> {
-    let (queue, jobs) = channel::<Job>();
-    let thread = std::thread::Builder::new().name("dry-runs".into());
-    thread.spawn(|| jobs.into_iter().for_each(|job| job())).expect("the process can start a thread");
-    queue
+/// It sorts a call only when that has its turn, so a whole queue of one slow rule's calls holds it up just once.
+fn start_first(slow_call: Duration) -> Worker {
+    let second = LazyCell::new(|| Worker::start(|job, ticket| _ = job.run(ticket)));
+    let mut culprits = HashMap::<Culprit, Instant>::new();
+    Worker::start(move |job, ticket| {
+        culprits.retain(|_, since| since.elapsed() < SLOW_MEMORY);
+        let (rule, reader) = (Culprit::Rule(job.module.hash()), Culprit::Reader(job.reader));
+        if culprits.contains_key(&rule) || culprits.contains_key(&reader) {
+            if !second.is_idle() {
+                _ = job.report.send(Event::Queued);
+            }
+            second.push(job);
+        } else if let Some(timed) = job.run(ticket).filter(|timed| timed.own >= slow_call) {
+            let is_rules = timed.own.saturating_sub(timed.diagnosing) >= slow_call;
+            culprits.insert(if is_rules { rule } else { reader }, Instant::now());
+        }
+    })
+}
+
+impl Worker {
+    fn start(mut take: impl FnMut(Job, Arc<()>) + Send + 'static) -> Self {
+        let (queue, jobs) = channel();
+        let work = move || jobs.into_iter().for_each(|(job, ticket)| take(job, ticket));
+        std::thread::Builder::new()
+            .name("dry-runs".into())
+            .spawn(work)
+            .expect("the process can start a thread");
+        Self { queue, ticket: Arc::default() }
+    }
+
+    fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.ticket) == 1
+    }
+
+    fn push(&self, job: Job) {
+        self.queue.send((job, self.ticket.clone())).expect("the thread outlives its queue");
+    }
+}
+
+impl Job {
+    fn run(self, ticket: Arc<()>) -> Option<Timed> {
+        let Self { rule, module, arguments, report, replied, .. } = self;
+        if replied.try_recv() == Err(TryRecvError::Disconnected) {
+            return None;
+        }
+        let mut host = |asked| report.send(Event::Asked(asked)).ok().and_then(|()| replied.recv().ok());
+        let mut runner = Runner::new();
+        let (run, timed) = runner.timed(|it| it.run(rule.0, &module, &arguments, &mut host));
+        drop(ticket);
+        _ = report.send(Event::Ended(Ending::of(run, &runner, timed.running)));
+        Some(timed)
+    }
 }
 
 impl SideCall {
@@ -91,9 +162,25 @@ impl SideCall {
                     _ = self.replies.send(given);
                 }
                 Ok(Event::Ended(ending)) => return Some(ending),
-                Err(RecvTimeoutError::Timeout) => return None,
+                Ok(Event::Queued) | Err(RecvTimeoutError::Timeout) => return None,
                 Err(RecvTimeoutError::Disconnected) => panic!("a call ends before its thread does"),
             }
         }
     }
+}
+
+#[test]
+fn a_call_does_not_queue_behind_those_of_a_rule_that_has_proved_slow() {
+    use super::tests::{DEAR_ARGUMENTS, obstruct, venue};
+
+    let (serial, sideline) = (venue(), Sideline { slow_call: Duration::ZERO, ..Sideline::default() });
+    let ends = |module| {
+        let mut call = sideline.begin(BrokerId(1), RuleId(1), module, DEAR_ARGUMENTS);
+        call.wait(serial.state(), Duration::from_secs(60)).is_some()
+    };
+    assert!(ends(serial.state().rule(RuleId(1)).unwrap().clone()));
+    let _obstacle = obstruct(&sideline, serial.state());
+    let quick =
+        r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (i64.const 0)))"#;
+    assert!(ends(Module::new(wat::parse_str(quick).unwrap().into())));
 }

@@ -63,19 +63,20 @@ pub(crate) fn call(amount: u32) -> Transaction {
     parse(&format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#))
 }
 
+pub(super) const DEAR_ARGUMENTS: Arguments = Arguments {
+    op: 1,
+    from: 1,
+    to: 2,
+    asset: 2,
+    quantity: READS as _,
+    price: 1,
+    param: 0,
+    cost_max: COST_MAX,
+};
+
 /// Nobody answers this call's question, so the next one takes as long as a test likes.
 pub(crate) fn obstruct(sideline: &Sideline, state: &State) -> impl Sized + use<> {
-    let arguments = Arguments {
-        op: 1,
-        from: 1,
-        to: 2,
-        asset: 2,
-        quantity: READS.into(),
-        price: 1,
-        param: 0,
-        cost_max: COST_MAX,
-    };
-    sideline.begin(RuleId(1), state.rule(RuleId(1)).unwrap().clone(), arguments)
+    sideline.begin(BrokerId::VENUE, RuleId(1), state.rule(RuleId(1)).unwrap().clone(), DEAR_ARGUMENTS)
 }
 
 fn dry_run(quantities: &[u32]) -> DryRun {
