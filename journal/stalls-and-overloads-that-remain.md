@@ -25,3 +25,17 @@ We suspected that one `settle` of the venue's could be struck for ever, as it ca
 In the two runs over gRPC whose metrics we read, the gateways had counted no `outcome_unknown`. So those were probably the client's own timeouts, of calls that no gateway had the time to read. We tried no fix.
 
 At 28,000 a second, about 13,000 were served before [half-closed calls were answered](bugs/outside-half-closed-call-is-paid-unanswered.md), and 11,000 after. That may be the cost of the refusal that an abandoned connection now gets.
+
+### Where the plain calls waited
+
+We then watched the sockets. In the script's run over gRPC, `bench` was stuck at about one core. Up to 670 KB of answers lay unread in its sockets, the gateways' were nearly empty, and another client of the largest broker was always answered within 0.7 s.
+So the script's 61,000 unknown outcomes were the load's own backlog.
+
+With four cores and `--workers 4` for `bench`, and the same three cores for the venue, none was unknown. The p99 of the answers was 1.0 and 2.4 s in two runs over gRPC, and 2.9 s in one over HTTP/1.1. Only 5 to 7% of the transactions were served.
+
+## A slow opening
+
+The sweep of 198 seeds in [overload.rs](../crates/roles/gateway/tests/gateway/overload.rs) passes, both with the log 120 ms away and with a flood from the start.
+
+A market that opens at 80,000 a second, while the cluster does 40,000 for 400 ms, has 15,000 transactions refused. One that was open before has none.
+Until the slow spell ends, a gateway sees just what it sees when a market opens at twice the capacity, and that must be refused within 200 ms. To tell them apart it would have to be told the capacity, or remember it from other days.

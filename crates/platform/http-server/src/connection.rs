@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{
-        Arc, Mutex, OnceLock,
+        Arc, Mutex, OnceLock, Weak,
         atomic::{
             AtomicBool, AtomicIsize, AtomicU32, AtomicUsize,
             Ordering::{Acquire, Relaxed},
@@ -20,6 +20,7 @@ use crate::{
     connections::Connections,
     lock,
     metered::Meter,
+    small_frames::UnreadFrames,
     turns::{Class, Flow, Turns, Waiter},
 };
 
@@ -54,6 +55,8 @@ pub(crate) struct Record {
     owner: OnceLock<(Owner, Arc<Account>)>,
     /// Says whether the key that gave it priority still holds.
     priority: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
+    /// Whether a request has come since that key ceased to hold, and has not given it priority again.
+    has_called_without_priority: AtomicBool,
     pub last_arrival: Mutex<Instant>,
     /// Whether it waits to be read, or has yet to be looked at.
     pub has_unread: AtomicBool,
@@ -70,6 +73,7 @@ pub(crate) struct Record {
     /// It is far below 0 once the connection is closed, and no longer counts in any account.
     held_bytes: AtomicIsize,
     pub meter: Meter,
+    pub unread_frames: Mutex<Weak<UnreadFrames>>,
     /// Of its task.
     pub waker: OnceLock<Waker>,
 }
@@ -83,6 +87,7 @@ impl Connection {
             table,
             owner: OnceLock::new(),
             priority: None.into(),
+            has_called_without_priority: false.into(),
             last_arrival: Instant::now().into(),
             has_unread: true.into(),
             is_running: false.into(),
@@ -94,6 +99,7 @@ impl Connection {
             is_dismissed: false.into(),
             held_bytes: 0.into(),
             meter: Meter::default(),
+            unread_frames: Mutex::default(),
             waker: OnceLock::new(),
         }))
     }
@@ -111,9 +117,19 @@ impl Connection {
     }
 
     /// Gives one of the venue's its turns and bandwidth until the key that it has just shown no longer holds. That is asked
-    /// before each turn, and from then on it takes turns as a stranger, until this is called again.
+    /// before each turn, and from then on it takes turns as a new connection, until this is called again.
     pub fn give_priority_while(&self, key_holds: impl Fn() -> bool + Send + 'static) {
         *lock(&self.0.priority) = Some(Box::new(key_holds));
+        self.0.has_called_without_priority.store(false, Relaxed);
+    }
+
+    pub(crate) fn note_request(&self) {
+        self.0.request_count.fetch_add(1, Relaxed);
+        self.0.has_called_without_priority.store(self.has_lost_priority(), Relaxed);
+    }
+
+    pub(crate) fn has_called_without_priority(&self) -> bool {
+        self.0.has_called_without_priority.load(Relaxed)
     }
 
     fn has_priority(&self) -> bool {
@@ -145,7 +161,7 @@ impl Connection {
     }
 
     /// Has nothing more read until the result is dropped. A call needs that while it leaves a stream unread, because the
-    /// library of HTTP/2 takes some thousands of small unread frames for an attack, even within the window.
+    /// library of HTTP/2 takes too many small unread frames for an attack, even within the window.
     pub fn pause_reading(&self) -> impl Send + Sync + use<> {
         self.0.pauses.fetch_add(1, Relaxed);
         Pause(self.clone())
@@ -161,6 +177,10 @@ impl Connection {
         match (self.payer(), traffic) {
             // Each is a flow of its own, so that a freeze does not wait behind the venue's other calls either.
             (Some(Owner::Venue), Traffic::Calls) => (Class::Venue, Flow::Connection(self.0.number)),
+            // Its next call may show the venue's new key, and must not wait behind those that are known not to.
+            (None, Traffic::Calls) if self.has_lost_priority() && !self.has_called_without_priority() => {
+                (Class::Handshakes, Flow::Address(self.0.address.ip()))
+            }
             (owner, _) => (Class::Brokers, Flow::Owner(owner, traffic)),
         }
     }
@@ -208,6 +228,12 @@ impl Connection {
     fn count(&self, change: isize) -> isize {
         let is_open = self.0.held_bytes.fetch_add(change, Relaxed) >= 0;
         if is_open { self.account().held_bytes.fetch_add(change, Relaxed) + change } else { 0 }
+    }
+
+    /// Whether its account has used three quarters of its budget.
+    pub(crate) fn is_short_of_memory(&self) -> bool {
+        self.account().held_bytes.load(Relaxed)
+            > (self.0.table.budgets.bytes_of(self.owner()) / 4 * 3) as isize
     }
 
     pub(crate) fn held_bytes(&self) -> usize {

@@ -17,7 +17,7 @@ use std::{
 };
 
 use keelhaul_timing::{REQUEST_DEADLINE, log_limited};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Connection, Owner,
@@ -37,6 +37,10 @@ const CANDIDATES: usize = 16;
 const VENUE_CANDIDATES: usize = 1_024;
 /// Leaving connections may have one in so many of the files, and anonymous ones are sure of twice that.
 const SPARE_FILES_PART: usize = 64;
+/// An address with one in so many of the anonymous connections may be part of a flood.
+const FLOOD_PART: usize = 256;
+/// So many addresses that have shown a key are remembered, and then all are forgotten.
+const KEYED_ADDRESSES_MAX: usize = 1 << 16;
 
 /// What those who connect to one port may hold.
 #[derive(Clone, Copy, Debug, smart_default::SmartDefault)]
@@ -73,6 +77,12 @@ impl Budgets {
         self.kept_connections.min(self.files - 3 * self.files / SPARE_FILES_PART)
     }
 
+    /// One that is pushed out keeps its file until its thread wakes. If each new connection had to wait for that, only
+    /// 4,000 would be accepted in a second.
+    fn closing_max(&self) -> usize {
+        self.files.div_ceil(4 * SPARE_FILES_PART)
+    }
+
     fn leaving_max(&self) -> usize {
         (self.kept_connections / 3).min(self.files / SPARE_FILES_PART)
     }
@@ -92,6 +102,7 @@ pub(crate) struct Connections {
 struct Open {
     next_number: u64,
     anonymous: Pools<IpAddr>,
+    keyed_addresses: FxHashSet<IpAddr>,
     kept: Pools<Owner>,
     leaving: Pools<Owner>,
     accounts: FxHashMap<Owner, Arc<Account>>,
@@ -110,10 +121,11 @@ impl Connections {
         now: Instant,
     ) -> Option<Connection> {
         let mut open = self.lock();
-        // One file is left over, for the connection that pushes another out.
-        let files = self.budgets.files - open.kept.len() - open.leaving.len() - 1;
+        let files = self.budgets.files - open.kept.len() - open.leaving.len() - self.budgets.closing_max();
         while open.anonymous.len() >= self.budgets.anonymous_connections.min(files) {
-            let victim = open.anonymous_victim(self.budgets.anonymous_connections, now)?;
+            let victim = open
+                .anonymous_victim(self.budgets.anonymous_connections, now)
+                .or_else(|| open.flood_victim(address.ip(), now))?;
             open.evict(&victim, "too many connections have shown no key");
         }
         open.next_number += 1;
@@ -122,9 +134,19 @@ impl Connections {
         Some(connection)
     }
 
+    /// Whether an address has many connections, and has had the time to show a key, but never has. Its next connection
+    /// is not worth waiting for, as the kernel's queue is first come, first served, and a freeze may be behind it.
+    pub fn is_flooding(&self, address: IpAddr, now: Instant) -> bool {
+        self.lock().is_flooding(address, now)
+    }
+
     /// Gives an anonymous connection to an owner, and says whether there was room.
     pub fn promote(&self, connection: &Connection, owner: Owner, now: Instant) -> bool {
         let mut open = self.lock();
+        if open.keyed_addresses.len() == KEYED_ADDRESSES_MAX {
+            open.keyed_addresses.clear();
+        }
+        open.keyed_addresses.insert(connection.0.address.ip());
         let largest = open.kept.largest().filter(|_| open.kept.len() >= self.budgets.kept_max());
         let is_large =
             owner != Owner::Venue && largest.is_some_and(|(most, _)| 2 * open.kept.size_of(owner) >= most);
@@ -197,6 +219,21 @@ impl Connections {
 }
 
 impl Open {
+    fn is_flooding(&self, address: IpAddr, now: Instant) -> bool {
+        !self.keyed_addresses.contains(&address)
+            && self.anonymous.size_of(address) > self.anonymous.len().div_ceil(FLOOD_PART)
+            && self.anonymous.of(address).next().is_some_and(|oldest| now >= oldest.since + GRACE / 4)
+    }
+
+    /// A flood's connection, which gives way at once to one from any other address.
+    fn flood_victim(&self, newcomer: IpAddr, now: Instant) -> Option<Connection> {
+        let (_, largest) = self.anonymous.largest()?;
+        if !self.is_flooding(largest, now) || self.is_flooding(newcomer, now) {
+            return None;
+        }
+        Some(idlest(self.anonymous.of(largest), now)?.connection)
+    }
+
     /// One of the oldest, as a broker's connection is anonymous only until its first request. But an address that has
     /// over an eighth of them goes first, and gets no time to send a request, or it could keep everybody out.
     fn anonymous_victim(&self, usual_room: usize, now: Instant) -> Option<Connection> {
@@ -210,10 +247,12 @@ impl Open {
         (now >= since + grace).then_some(connection)
     }
 
-    /// A connection that is in the venue's pool by a key that no longer holds, if this is that pool.
+    /// A connection that is in the venue's pool by a key that no longer holds, if this is that pool. One that has
+    /// not called since may yet show a good key, and goes last.
     fn find_revoked(&self, pool: Owner) -> Option<Connection> {
-        let mut candidates = self.kept.of(pool).take(if pool == Owner::Venue { VENUE_CANDIDATES } else { 0 });
-        candidates.find(|it| it.connection.has_lost_priority()).map(|it| it.connection.clone())
+        let candidates = self.kept.of(pool).take(if pool == Owner::Venue { VENUE_CANDIDATES } else { 0 });
+        let revoked = candidates.map(|it| &it.connection).filter(|it| it.has_lost_priority());
+        revoked.min_by_key(|it| !it.has_called_without_priority()).cloned()
     }
 
     /// Whether one more connection may be dismissed. Half of that room is kept for the owners of small pools, and only

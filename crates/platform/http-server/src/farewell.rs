@@ -4,7 +4,8 @@
 //! taken. So the port answers it in advance, with a refusal. A client that has sent nothing drops the connection.
 
 use std::{
-    io,
+    io::{self, Read, Write},
+    net::TcpStream,
     pin::Pin,
     task::{Context, Poll, Waker},
 };
@@ -19,15 +20,24 @@ pub(crate) fn say_farewell(
     body: &str,
 ) -> Poll<io::Result<()>> {
     let (mut socket, context) = (Pin::new(socket), &mut Context::from_waker(Waker::noop()));
-    // No call has been read, so nothing shows whether a proxy has sent it before.
-    let refusal = format!(
-        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nretry-after: 1\r\n\
-         keelhaul-proxied: unknown\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-        body.len()
-    );
-    _ = socket.as_mut().poll_write(context, refusal.as_bytes())?;
+    _ = socket.as_mut().poll_write(context, refusal(body).as_bytes())?;
     _ = socket.as_mut().poll_shutdown(context)?;
     // A socket that is closed with bytes unread resets its connection, which can overtake the refusal.
     socket
         .poll_read(context, &mut ReadBuf::uninit(Vec::with_capacity(HTTP1_BUFFER_BYTES).spare_capacity_mut()))
+}
+
+/// The same, for a connection that the port has not taken in. Its socket does not block.
+pub(crate) fn turn_away(mut socket: TcpStream, body: &str) -> io::Result<u64> {
+    socket.write_all(refusal(body).as_bytes())?;
+    io::copy(&mut socket.take(HTTP1_BUFFER_BYTES as u64), &mut io::sink())
+}
+
+fn refusal(body: &str) -> String {
+    // No call has been read, so nothing shows whether a proxy has sent it before.
+    format!(
+        "HTTP/1.1 429 Too Many Requests\r\ncontent-type: application/json\r\nretry-after: 1\r\n\
+         keelhaul-proxied: unknown\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
 }

@@ -1,7 +1,7 @@
 //! A node's HTTP port, with budgets for whoever connects to it.
 //!
 //! Each thread has a runtime of its own, and a connection stays on one. Connections take `turns` at being read, so a
-//! backlog stays in the kernel and with its sender, and whatever is read is served. The port refuses nothing for load.
+//! backlog stays in the kernel and with its sender, and whatever is read is served. The port refuses no call for load.
 //!
 //! A connection is *anonymous* until a request on it shows a valid key, and a route then names its owner with
 //! [`Connection::identify`]. All anonymous ones share one `account` of memory and bandwidth, and each owner has its own.
@@ -19,6 +19,7 @@ mod farewell;
 mod listener;
 mod metered;
 mod pools;
+mod small_frames;
 mod socket;
 mod threads;
 mod turns;
@@ -30,6 +31,7 @@ pub use connection::{Connection, Owner, Traffic};
 pub use connections::Budgets;
 pub use hyper::body::Incoming;
 pub use listener::{Routes, Unsent, serve};
+pub use small_frames::UnreadFrames;
 /// Once cancelled, it tells a listener and its routes to take nothing new.
 pub use tokio_util::sync::CancellationToken as Stopping;
 

@@ -25,6 +25,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto::Builder,
 };
+use keelhaul_timing::log_limited;
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
@@ -38,7 +39,9 @@ use tower_service::Service;
 use crate::{
     Budgets, Connection, Stopping, Traffic,
     connections::Connections,
+    farewell::turn_away,
     metered::{MeteredSocket, OpenRequest, Socket},
+    small_frames::RECORDS_BYTES_MAX,
     socket::GatedReader,
     threads::start_thread,
     turns::Turns,
@@ -102,10 +105,10 @@ impl Routes for Router {
 
 /// Serves until it is `stopping`, and has answered what it took before that. `tls` is asked anew for each connection.
 /// The caller's thread only accepts connections, and deals them out to the others.
-pub async fn serve(
+pub async fn serve<R: Routes>(
     listener: std::net::TcpListener,
     tls: impl Fn() -> Option<Arc<ServerConfig>>,
-    routes: impl Routes,
+    routes: R,
     budgets: Budgets,
     stopping: Stopping,
 ) -> io::Result<()> {
@@ -122,13 +125,16 @@ pub async fn serve(
     for (runtime, turns) in threads.iter().cycle() {
         let next = async {
             // Without TLS a client writes its call before it is accepted, and one that the kernel then drops is in doubt.
-            paced_count += usize::from(turns.is_congested() && tls().is_some());
+            let has_tls = tls().is_some();
+            let is_paced = has_tls && turns.is_congested();
+            paced_count += usize::from(is_paced);
             if paced_count == CONGESTED_ACCEPTS * threads.len() {
                 paced_count = 0;
                 sleep(PAUSE).await;
             }
             let file = files.clone().acquire_owned().await.expect("it is never closed");
-            (file, accept(&listener, &connections, turns).await)
+            let farewell = (!has_tls).then_some(R::FAREWELL);
+            (file, accept(&listener, &connections, turns, is_paced, farewell).await)
         };
         let Some((file, (socket, connection))) = stopping.run_until_cancelled(next).await else { break };
         let (tls, routes, connections) = (tls(), routes.clone(), connections.clone());
@@ -155,22 +161,32 @@ pub async fn serve(
     Ok(())
 }
 
-/// The next connection for which there is room.
+/// The next connection for which there is room. Those of a flood are turned away if others would have to wait for them.
 async fn accept(
     listener: &TcpListener,
     connections: &Arc<Connections>,
     turns: &Arc<Turns>,
+    is_paced: bool,
+    farewell: Option<&str>,
 ) -> (std::net::TcpStream, Connection) {
-    let (socket, address) = loop {
-        match listener.accept().await.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
-            Ok(accepted) => break accepted,
-            Err(_) => sleep(PAUSE).await,
-        }
-    };
     loop {
-        match connections.admit(address, turns, Instant::now()) {
-            Some(connection) => return (socket, connection),
-            None => sleep(PAUSE).await,
+        let accepted =
+            listener.accept().await.and_then(|(socket, address)| Ok((socket.into_std()?, address)));
+        let Ok((socket, address)) = accepted else {
+            sleep(PAUSE).await;
+            continue;
+        };
+        let is_flooding = || connections.is_flooding(address.ip(), Instant::now());
+        while !(is_paced && is_flooding()) {
+            match connections.admit(address, turns, Instant::now()) {
+                Some(connection) => return (socket, connection),
+                None if is_flooding() => break,
+                None => sleep(PAUSE).await,
+            }
+        }
+        log_limited!(warn, %address, "turned a connection away: its address has many, and has shown no key");
+        if let Some(body) = farewell {
+            _ = turn_away(socket, body);
         }
     }
 }
@@ -225,7 +241,7 @@ async fn serve_requests(
     // Each request counts a reference, which is cheap only if no other thread does.
     let (connection, routes) = (socket.connection.clone(), Arc::new(routes));
     let service = service_fn(|request: Request<Incoming>| {
-        connection.0.request_count.fetch_add(1, Relaxed);
+        connection.note_request();
         let (connection, routes) = (connection.clone(), routes.clone());
         async move {
             if connection.is_closed() {
@@ -253,7 +269,7 @@ async fn serve_requests(
         // A client that hedges its reads may cancel all of them while this node is stalled.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION_MAX as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES);
+        .initial_connection_window_size(2 * RECORDS_BYTES_MAX as u32);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
     let mut is_stopping = false;
     let step = poll_fn(|context| {

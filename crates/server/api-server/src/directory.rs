@@ -10,8 +10,9 @@ use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Seq, Status, Te
 use keelhaul_protocol::history::{Audience, Entry, Move};
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::task::yield_now;
 
-use crate::moves::Moves;
+use crate::{entries::QUICK_PARTIES_MAX, moves::Moves};
 
 /// The cache has 4,194,304 places, in 32 MiB of which a small venue touches little.
 const CACHE_BITS: u32 = 22;
@@ -110,38 +111,87 @@ impl Directory {
     }
 
     /// What the cache has of these entries' accounts, and the accounts that it lacks, in ranges of up to `range_max`.
-    pub fn cached_carriers(&self, entries: &[Entry], range_max: u32) -> (Carriers, Vec<Accounts>) {
-        let (known, mut ranges) = (self.known(), Vec::new());
-        entries.iter().for_each(|entry| for_each_range(entry, &known, |range| ranges.push(range)));
+    pub async fn cached_carriers(&self, entries: &[Entry<'_>], range_max: u32) -> (Carriers, Vec<Accounts>) {
+        let mut ranges = Vec::new();
+        in_steps(
+            entries,
+            || self.known(),
+            |known, entry| {
+                let before = ranges.len();
+                for_each_range(entry, known, |range| ranges.push(range));
+                ranges.len() - before
+            },
+        )
+        .await;
         ranges.sort_unstable_by_key(|&(first, _)| first);
         let (mut carriers, mut lacking, mut next) = (Carriers::default(), Vec::<Accounts>::new(), 0);
-        for (first, count) in ranges {
-            let end = (u64::from(first.0) + u64::from(count)).min(1 << 32);
-            for account in (next.max(first.0.into())..end).map(|id| AccountId(id as u32)) {
-                match (known.cached(account), lacking.last_mut()) {
-                    (Some(broker), _) => carriers.push(account, broker),
-                    (None, Some((first, count))) if account.0 - first.0 == *count && *count < range_max => {
-                        *count += 1
+        in_steps(
+            ranges,
+            || self.known(),
+            |known, (first, count)| {
+                let end = (u64::from(first.0) + u64::from(count)).min(1 << 32);
+                for account in (next.max(first.0.into())..end).map(|id| AccountId(id as u32)) {
+                    match (known.cached(account), lacking.last_mut()) {
+                        (Some(broker), _) => carriers.push(account, broker),
+                        (None, Some((first, count)))
+                            if account.0 - first.0 == *count && *count < range_max =>
+                        {
+                            *count += 1
+                        }
+                        (None, _) => lacking.push((account, 1)),
                     }
-                    (None, _) => lacking.push((account, 1)),
                 }
-            }
-            next = end.max(next);
-        }
+                next = end.max(next);
+                count as usize
+            },
+        )
+        .await;
         (carriers, lacking)
     }
 
     /// Adds what a resolver has said of the accounts that were lacking, to their `carriers` and to the cache.
-    pub fn complete(&self, carriers: &mut Carriers, lacking: &[Accounts], brokers: &[Option<BrokerId>]) {
-        let mut known = self.0.write();
-        for (account, &broker) in lacking.iter().flat_map(|&(first, count)| first.range(count)).zip(brokers) {
-            let Some(broker) = broker else { continue };
-            known.cache[cache_place(account)] = (u64::from(broker.0) + 1) << 32 | u64::from(account.0);
-            carriers.push(account, broker);
-        }
-        drop(known);
+    pub async fn complete(
+        &self,
+        carriers: &mut Carriers,
+        lacking: &[Accounts],
+        brokers: &[Option<BrokerId>],
+    ) {
+        let mut brokers = brokers.iter();
+        in_steps(
+            lacking,
+            || self.0.write(),
+            |known, &(first, count)| {
+                for (account, &broker) in first.range(count).zip(&mut brokers) {
+                    let Some(broker) = broker else { continue };
+                    known.cache[cache_place(account)] =
+                        (u64::from(broker.0) + 1) << 32 | u64::from(account.0);
+                    carriers.push(account, broker);
+                }
+                count as usize
+            },
+        )
+        .await;
         carriers.runs.sort_by_key(|&((first, _), _)| first);
         carriers.runs.shrink_to_fit();
+    }
+}
+
+/// Visits items under a lock, but lets go of that and of the thread whenever `visit` has told of many accounts.
+async fn in_steps<Item, Guard>(
+    items: impl IntoIterator<Item = Item>,
+    lock: impl Fn() -> Guard,
+    mut visit: impl FnMut(&mut Guard, Item) -> usize,
+) {
+    let mut items = items.into_iter();
+    let mut step = move || {
+        let (mut guard, mut account_count) = (lock(), 0);
+        items.any(|item| {
+            account_count += visit(&mut guard, item);
+            account_count > QUICK_PARTIES_MAX
+        })
+    };
+    while step() {
+        yield_now().await;
     }
 }
 
@@ -167,10 +217,10 @@ pub fn for_each_range(entry: &Entry, known: &Known, mut visit: impl FnMut(Accoun
     }
 }
 
-#[test]
-fn entries_keep_their_brokers_when_other_accounts_take_their_places_in_the_cache() {
+#[cfg(test)]
+fn issue(first: u32, count: u32) -> Entry<'static> {
     use keelhaul_clearing::{Amount, Outcome, Transaction};
-    let issue = |first, count| Entry {
+    Entry {
         seq: Seq(1),
         time: Default::default(),
         date: Default::default(),
@@ -186,19 +236,35 @@ fn entries_keep_their_brokers_when_other_accounts_take_their_places_in_the_cache
         outcome: Outcome { status: Status::Ok, amount: Amount(0) },
         detail: None,
         reference: None,
-    };
+    }
+}
+
+#[tokio::test]
+async fn the_brokers_of_many_accounts_are_looked_up_and_kept_in_several_steps() {
+    use futures_util::FutureExt;
+    let (directory, brokers) = (Directory::default(), vec![Some(BrokerId(3)); 100_000]);
+    let entries = Vec::from_iter((0..100).map(|place| issue(place * 1_000, 1_000)));
+    assert!(directory.cached_carriers(&entries, 500).now_or_never().is_none());
+    let (mut carriers, lacking) = directory.cached_carriers(&entries, 500).await;
+    assert!(directory.complete(&mut Carriers::default(), &lacking, &brokers).now_or_never().is_none());
+    directory.complete(&mut carriers, &lacking, &brokers).await;
+    assert_eq!(carriers.runs, [((AccountId(0), 100_000), BrokerId(3))]);
+}
+
+#[tokio::test]
+async fn entries_keep_their_brokers_when_other_accounts_take_their_places_in_the_cache() {
     let rival = (100..).find(|&id| cache_place(AccountId(id)) == cache_place(AccountId(0))).unwrap();
     let directory = Directory::default();
-    let learn = |entries: &[Entry], broker| {
-        let (mut carriers, lacking) = directory.cached_carriers(entries, 4);
-        directory.complete(&mut carriers, &lacking, &[Some(BrokerId(broker)); 9]);
+    let learn = async |entries: &[Entry], broker| {
+        let (mut carriers, lacking) = directory.cached_carriers(entries, 4).await;
+        directory.complete(&mut carriers, &lacking, &[Some(BrokerId(broker)); 9]).await;
         (carriers, Vec::from_iter(lacking.iter().map(|&(first, count)| (first.0, count))))
     };
     let entries = [issue(u32::MAX, 1), issue(3, 3), issue(0, 5)];
-    let (carriers, asked) = learn(&entries, u16::MAX);
+    let (carriers, asked) = learn(&entries, u16::MAX).await;
     assert_eq!(asked, [(0, 4), (4, 2), (u32::MAX, 1)]);
-    assert_eq!(learn(&[issue(rival, 1)], 0).1, [(rival, 1)]);
+    assert_eq!(learn(&[issue(rival, 1)], 0).await.1, [(rival, 1)]);
     let brokers = [0, 5, 6].map(|id| carriers.broker(AccountId(id), &entries[0], &directory.known()));
     assert_eq!(brokers, [Some(BrokerId(u16::MAX)), Some(BrokerId(u16::MAX)), None]);
-    assert_eq!(learn(&entries, u16::MAX).1, [(0, 1)]);
+    assert_eq!(learn(&entries, u16::MAX).await.1, [(0, 1)]);
 }

@@ -65,8 +65,8 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carr
         let terms = found.map(|(asset, record, _)| (asset, record.listing.security.map(|it| it.terms())));
         directory.add_terms(terms);
     }
-    let (mut carriers, lacking) = directory.cached_carriers(entries, READ_ACCOUNTS_MAX as u32);
-    directory.complete(&mut carriers, &lacking, &brokers(service, &lacking, last).await?);
+    let (mut carriers, lacking) = directory.cached_carriers(entries, READ_ACCOUNTS_MAX as u32).await;
+    directory.complete(&mut carriers, &lacking, &brokers(service, &lacking, last).await?).await;
     Ok(carriers)
 }
 

@@ -10,17 +10,18 @@
 use std::{
     pin::pin,
     sync::Arc,
-    task::{Poll, ready},
+    task::Poll,
     time::{Duration, Instant},
 };
 
+use axum::body::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, poll, stream};
 use keelhaul_api_types::{Answer, Answers, Submission, Submissions, SubmitReply, answer};
 use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::Traffic;
 use keelhaul_protocol::{
-    api::{Code, Failure},
+    api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
     keys::KeyProof,
 };
 use prost::Message;
@@ -32,7 +33,7 @@ use tokio::{
 
 use crate::{
     caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
-    grpc::{ARRIVAL_PRECISION, Messages, decode_with},
+    grpc::{ARRIVAL_PRECISION, Messages, decode_with, encode},
     handlers::submit::{self, Submitted},
     inbox::Recipient,
     memory::Reservation,
@@ -64,7 +65,7 @@ pub struct SessionTicket {
 struct Finished {
     id: u64,
     outcome: Result<Outcome, Failure>,
-    _memory: Reservation,
+    memory: Reservation,
 }
 
 enum Outcome {
@@ -72,8 +73,22 @@ enum Outcome {
     Reply(Reply, bool),
     /// An answer that took more than that: one with legs or a warning, or that of a dry run.
     Made(Box<SubmitReply>),
+    /// The same, but with so many legs that it is a message of its own, which was encoded on another thread.
+    Encoded(Bytes),
     /// No answer, but a mark that is dropped once the transport has taken all before it.
     Mark(oneshot::Sender<()>),
+}
+
+impl Outcome {
+    async fn made(id: u64, reply: SubmitReply) -> Self {
+        let item_count = submit::item_count(&reply);
+        if item_count <= REQUEST_TRANSACTIONS_MAX {
+            return Self::Made(reply.into());
+        }
+        let answers = vec![Answer { id, result: Some(answer::Result::Reply(reply)) }];
+        let encode = move || encode(&Answers { answers, ..Answers::default() });
+        Self::Encoded(submit::encode_results(item_count, encode).await)
+    }
 }
 
 impl SessionTicket {
@@ -83,7 +98,7 @@ impl SessionTicket {
     }
 
     fn finish(self, outcome: Result<Outcome, Failure>) {
-        _ = self.outbox.send(Finished { id: self.id, outcome, _memory: self.memory });
+        _ = self.outbox.send(Finished { id: self.id, outcome, memory: self.memory });
     }
 }
 
@@ -103,7 +118,7 @@ struct Pace {
 pub fn open(
     caller: &Arc<Caller>,
     mut messages: Messages,
-) -> Result<impl Stream<Item = Result<Answers, Failure>> + use<>, Failure> {
+) -> Result<impl Stream<Item = Result<Bytes, Failure>> + use<>, Failure> {
     let is_venues = caller.write_access().is_ok_and(|access| access.broker == BrokerId::VENUE);
     // One of the venue's may bring a freeze, and so needs no room.
     if is_venues {
@@ -122,15 +137,10 @@ pub fn open(
         drop(session);
         messages.discard().await;
     });
-    let answers = stream::poll_fn(move |context| {
-        while let Some(first) = ready!(finished.poll_recv(context)) {
-            let message = gather(first, &mut finished);
-            if message != Answers::default() {
-                return Poll::Ready(Some(Ok(message)));
-            }
-        }
-        Poll::Ready(None)
+    let batches = stream::poll_fn(move |context| {
+        finished.poll_recv(context).map(|first| Some(gather(first?, &mut finished)))
     });
+    let answers = batches.flat_map(stream::iter).map(Ok);
     Ok(answers.chain(stream::once(end).filter_map(async |end| end.ok()?.err().map(Err))))
 }
 
@@ -247,8 +257,9 @@ impl Session {
                     let submitted = submit::submit(&service, &ticket.memory, request, arrived_at);
                     let steps = Box::pin(deadline.keep(submitted.and_then(Submitted::answer)));
                     let room = ticket.memory.add(TASK_BYTES + size_of_val(&*steps));
-                    let answer = std::future::ready(room).and_then(|()| steps).await;
-                    ticket.finish(answer.map(|(reply, _)| Outcome::Made(reply.into())));
+                    let answer = std::future::ready(room).and_then(|()| steps);
+                    let outcome = answer.and_then(|(reply, _)| Outcome::made(id, reply).map(Ok)).await;
+                    ticket.finish(outcome);
                 }
                 .boxed();
                 // Its first step sends the call, which so keeps its place among the session's others.
@@ -267,10 +278,14 @@ impl Session {
     }
 }
 
-/// One message, with an answer and those that are ready behind it.
-fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answers {
-    let (mut message, mut bytes) = (Answers::default(), 0);
-    for Finished { id, outcome, .. } in [first].into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok()))
+/// The encoded messages for an answer and those that are ready behind it: one for the small ones, and perhaps a large one.
+fn gather(
+    first: Finished,
+    rest: &mut mpsc::UnboundedReceiver<Finished>,
+) -> impl Iterator<Item = Bytes> + use<> {
+    let (mut message, mut bytes, mut large) = (Answers::default(), 0, None);
+    for Finished { id, outcome, memory } in
+        [first].into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok()))
     {
         let result = match outcome {
             Ok(Outcome::Reply(Reply::Results(results, provenance), packed)) => {
@@ -288,6 +303,10 @@ fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answ
                 drop(mark);
                 continue;
             }
+            Ok(Outcome::Encoded(bytes)) => {
+                large = Some((bytes, memory));
+                break;
+            }
             Ok(Outcome::Made(reply)) => answer::Result::Reply(*reply),
             Err(failure) => answer::Result::Error(failure.into()),
         };
@@ -298,5 +317,26 @@ fn gather(first: Finished, rest: &mut mpsc::UnboundedReceiver<Finished>) -> Answ
             break;
         }
     }
-    message
+    let small = (message != Answers::default()).then(|| encode(&message));
+    small.into_iter().chain(large.into_iter().map(|(bytes, _memory)| bytes))
+}
+
+#[test]
+fn an_answer_with_many_legs_is_encoded_away_from_the_serving_thread() {
+    use keelhaul_api_types::{Legs, TransactionResult};
+    let legs = Some(Legs { legs: vec![Default::default(); 1_000] });
+    let results = vec![TransactionResult { legs, ..Default::default() }; 9];
+    let reply = SubmitReply { results, ..Default::default() };
+    tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (other_thread, is_freed) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || is_freed.recv());
+        let mut making = pin!(Outcome::made(7, reply.clone()));
+        assert!(poll!(&mut making).is_pending(), "it needs no other thread");
+        drop(other_thread);
+        let memory = crate::memory::Memory::new(Default::default()).reserve(0).unwrap();
+        let finished = Finished { id: 7, outcome: Ok(making.await), memory };
+        let answers = vec![Answer { id: 7, result: Some(answer::Result::Reply(reply)) }];
+        let expected = encode(&Answers { answers, ..Default::default() });
+        assert!(gather(finished, &mut mpsc::unbounded_channel().1).eq([expected]));
+    });
 }

@@ -117,6 +117,19 @@ fn new_connections_get_time_to_send_a_request_unless_one_address_crowds_the_port
 }
 
 #[test]
+fn a_flood_gives_way_to_other_addresses_unless_its_own_have_shown_a_key() {
+    for broker in [None, Some(1)] {
+        let mut port = Port::new();
+        (0..16).for_each(|host| port.table.remove(&port.connect(host, broker)));
+        (0..96).for_each(|number| drop(port.connect(number % 16, None)));
+        port.now += GRACE / 2;
+        assert!(port.try_connect(3).is_none());
+        assert_eq!(port.table.is_flooding([10, 0, 0, 3].into(), port.now), broker.is_none());
+        assert_eq!(port.try_connect(99).is_some(), broker.is_none());
+    }
+}
+
+#[test]
 fn a_broker_that_fills_the_port_and_will_not_leave_costs_small_ones_nothing() {
     let mut port = Port::new();
     let mut others = vec![port.connect(2, Some(2))];
@@ -192,6 +205,13 @@ fn a_process_with_20_000_files_keeps_15_000_connections_and_stays_within_its_fil
     let pool: Vec<_> = (0..20_000).map(|number| port.connect_busy(number % 3_000)).collect();
     assert!(pool.iter().filter(|it| is_kept(it)).count() >= 15_000);
     assert!(pool.iter().filter(|it| !it.is_closed()).count() < port.table.budgets.files);
+}
+
+#[test]
+fn a_full_port_has_files_to_accept_many_connections_while_those_that_were_pushed_out_close() {
+    let port = Port::with(Budgets { files: 10_000, ..Budgets::default() });
+    (0..10_000).for_each(|_| drop(port.connect(1, None)));
+    assert!((9_900..9_970).contains(&port.table.lock().anonymous.len()));
 }
 
 #[test]

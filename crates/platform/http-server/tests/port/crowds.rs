@@ -252,3 +252,41 @@ async fn nor_are_they_if_each_connection_has_first_made_a_call_that_needs_no_key
 async fn a_burst_is_served_though_a_call_without_a_key_is_read_just_ahead_of_it() {
     burst_after_a_keyless_call(&[&keyless_call(3)[..], &calls(5, 100)].concat(), 101).await;
 }
+
+/// Sixteen addresses fill the port, so that none of them loses its connections at once.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_new_connection_does_not_wait_behind_a_flood_from_addresses_that_show_no_key() {
+    let port = Recorder::start(Budgets { anonymous_connections: 32, ..Budgets::default() });
+    let mut flood = Vec::new();
+    for host in (2..18).cycle().take(320) {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+        flood.push(socket.connect(port.address).await.unwrap());
+    }
+    // To give each of those its time to send a request takes 18 s.
+    let freeze = tokio::time::timeout(Duration::from_secs(15), port.pool("/key/0", 1));
+    freeze.await.expect("it passes the flood");
+}
+
+#[tokio::test]
+async fn small_frames_that_wait_unread_count_against_the_budget_of_memory() {
+    let wait = async |Extension(connection): Extension<Connection>, body: axum::body::Body| {
+        let unread = (connection.hold_window(), body);
+        let silence = futures_util::stream::poll_fn(move |_| {
+            let _kept = &unread;
+            std::task::Poll::<Option<std::io::Result<String>>>::Pending
+        });
+        axum::body::Body::from_stream(silence)
+    };
+    let budgets = Budgets { anonymous_bytes: 4 << 20, ..Budgets::default() };
+    let mut socket = TcpStream::connect(start(Router::new().route("/", get(wait)), budgets)).await.unwrap();
+    socket
+        .write_all(&[OPENING, &[0, 0, 3, HEADERS, 4, 0, 0, 0, 1, 0x82, 0x86, 0x84]].concat())
+        .await
+        .unwrap();
+    while read_frame(&mut socket).await != HEADERS {}
+    _ = socket.write_all(&[0, 0, 1, 0, 0, 0, 0, 0, 1, b'a'].repeat(20_000)).await;
+    let ending = tokio::time::timeout(Duration::from_secs(60), socket.read_to_end(&mut Vec::new())).await;
+    assert!(ending.is_ok(), "the connection is still open");
+}

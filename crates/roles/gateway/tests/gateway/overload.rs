@@ -419,3 +419,17 @@ fn archives_that_have_lost_their_disks_do_not_stop_the_venue() {
     let [summary] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), [market(5_000)], lose_disks);
     summary.assert_undisturbed();
 }
+
+/// For 400 ms the cluster does half of what is offered. A market that was open before is only late then.
+#[test]
+#[should_panic(expected = "it opened at 3000 ms")]
+fn known_issue_a_market_that_opens_into_a_slow_spell_is_not_refused() {
+    let slow_spell = |scene: &mut Scene, now_ms| {
+        scene.model.borrow_mut().rate = if (3_000..3_400).contains(&now_ms) { 40_000 } else { 1_000_000 };
+    };
+    for start_ms in [0, 3_000] {
+        let loads = [market(200), Load { during_ms: start_ms..4_000, ..market(80_000) }];
+        let [_, summary] = offer(&mut Scene::new(1, 1_000_000, Settings::default()), loads, slow_spell);
+        assert_eq!(summary.refused, 0, "it opened at {start_ms} ms");
+    }
+}

@@ -271,9 +271,18 @@ async fn a_read_only_key_of_the_venues_has_only_a_few_listings_of_the_keys_under
     }
 }
 
-/// The thief has a broker's key too, so that the order in which its calls are read shows at the gateway.
 #[tokio::test]
 async fn a_freeze_does_not_wait_behind_the_connections_of_a_revoked_key_of_the_venues() {
+    freeze_beside_a_thief("venue", false).await;
+}
+
+#[tokio::test]
+async fn a_freeze_passes_a_busy_thief_though_its_own_connection_last_showed_the_revoked_key() {
+    freeze_beside_a_thief("stolen", true).await;
+}
+
+/// The thief has a broker's key too, so that the order in which its calls are read shows at the gateway.
+async fn freeze_beside_a_thief(earlier_key: &str, has_thief_gone_on: bool) {
     const FLOOD: usize = 300;
     let (stall, stalls) = oneshot::channel::<std::sync::mpsc::Receiver<()>>();
     let (stalled, has_stalled) = oneshot::channel();
@@ -300,7 +309,7 @@ async fn a_freeze_does_not_wait_behind_the_connections_of_a_revoked_key_of_the_v
         String::from_utf8(answer).unwrap()
     };
     let mut pool = Vec::new();
-    for key in std::iter::repeat_n("stolen", FLOOD).chain(["venue"]) {
+    for key in std::iter::repeat_n("stolen", FLOOD).chain([earlier_key]) {
         let mut socket = TcpStream::connect(rig.address).await.unwrap();
         send(&mut socket, key).await;
         rig.calls.recv().await.unwrap().ticket.answer(Err(Code::Halted.because("the test says so")));
@@ -309,6 +318,11 @@ async fn a_freeze_does_not_wait_behind_the_connections_of_a_revoked_key_of_the_v
     }
     let kept = KEYS.iter().map(|&(key, broker)| (KeyProof::of(key).key_id(), KeyGrant::full(broker)));
     rig.keyring.send_replace(Some(Arc::new(kept.collect())));
+    for socket in pool[..FLOOD].iter_mut().filter(|_| has_thief_gone_on) {
+        send(socket, "broker").await;
+        rig.calls.recv().await.unwrap().ticket.answer(Err(Code::Halted.because("the test says so")));
+        answer(socket).await;
+    }
 
     let (resume, resumed) = std::sync::mpsc::channel();
     stall.send(resumed).unwrap();

@@ -71,8 +71,8 @@ impl LazyEntries {
     }
 }
 
-#[test]
-fn an_unread_lookup_is_charged_for_the_brokers_of_its_accounts() {
+#[tokio::test]
+async fn an_unread_lookup_is_charged_for_the_brokers_of_its_accounts() {
     use keelhaul_clearing::{AccountId, BrokerId};
 
     use crate::{
@@ -80,12 +80,12 @@ fn an_unread_lookup_is_charged_for_the_brokers_of_its_accounts() {
         memory::{Memory, Pool},
     };
 
-    let push_into_one_mib = |broker_count: u32| {
+    let push_into_one_mib = async |broker_count: u32| {
         let brokers = Vec::from_iter((0..100_000).map(|it| Some(BrokerId((1 + it % broker_count) as _))));
         let mut carriers = Carriers::default();
-        Directory::default().complete(&mut carriers, &[(AccountId(0), 100_000)], &brokers);
+        Directory::default().complete(&mut carriers, &[(AccountId(0), 100_000)], &brokers).await;
         let memory = Memory::new(Pool::default()).reserve(BUDGET_BYTES - (1 << 20)).unwrap();
         LazyEntries::default().push(Stretch::new(Seq(1), 0, carriers), &memory).map_err(|it| it.code)
     };
-    assert_eq!([1, 2].map(push_into_one_mib), [Ok(()), Err(Code::Overloaded)]);
+    assert_eq!([push_into_one_mib(1).await, push_into_one_mib(2).await], [Ok(()), Err(Code::Overloaded)]);
 }
