@@ -39,3 +39,9 @@ The sweep of 198 seeds in [overload.rs](../crates/roles/gateway/tests/gateway/ov
 
 A market that opens at 80,000 a second, while the cluster does 40,000 for 400 ms, has 15,000 transactions refused. One that was open before has none.
 Until the slow spell ends, a gateway sees just what it sees when a market opens at twice the capacity, and that must be refused within 200 ms. To tell them apart it would have to be told the capacity, or remember it from other days.
+
+We tried having the gateway go on believing in the nominal capacity, however late its results are. The opening then had no refusal. But a true overload had nothing in time for two or three seconds, and its refusals took 1.2 s, so we undid it.
+
+## Clients that hang up under TLS
+
+With [the port's load](../experiments/port-scheduler/README.md) at 15,000 a second and no pause, a gateway on one core fell to about 2,000 served a second. In a second run the load went down to 2,000, and the clients' backlog still had not cleared after 4 s. We tried no fix.
