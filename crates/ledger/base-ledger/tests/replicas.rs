@@ -47,8 +47,13 @@ impl Cluster {
     }
 
     fn open(&self, index: usize, disk: SimulatedDisk) -> Ledger {
-        let topology =
-            Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT, ..Topology::default() };
+        let topology = Topology {
+            nodes: (0..3).map(replica).collect(),
+            shards: 1,
+            slot: SLOT,
+            formats: keelhaul_sim_world::formats::under_test(),
+            ..Topology::default()
+        };
         Ledger::new(replica(index), &topology, self.settings.clone(), Box::new(disk)).unwrap()
     }
 
@@ -399,4 +404,9 @@ fn a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots() {
     cluster.world.run_for(TIMEOUT);
     let reason = cluster.world.report(replica(0)).unwrap().not_ready;
     assert!(reason.as_ref().is_some_and(|it| it.contains("has another history")), "{reason:?}");
+}
+
+#[test]
+fn every_test_also_passes_in_the_formats_of_0_4() {
+    keelhaul_sim_world::formats::rerun_in_old();
 }

@@ -41,6 +41,7 @@ fn attackers(count: u16) -> Load {
 
 #[test]
 fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = vetting_scene();
     for (asset, fits) in [(BOND, 2_048), (CAPPED_EXOTIC, 51), (EXOTIC, 2)] {
         let refusal = scene.ask(0, submit(1, transfers(asset, 1, 8_000))).unwrap_err();
@@ -123,6 +124,7 @@ fn a_broker_that_has_stalled_the_log_gets_no_more_calls_in_while_the_stall_lasts
 /// Five brokers behave for two seconds, and then each of their calls takes as long as any can.
 #[test]
 fn a_hostile_rule_stalls_the_others_for_under_a_second_unless_it_passes_for_vetted() {
+    keelhaul_sim_world::formats::keep_old();
     for (mut scene, is_vetted) in [(vetting_scene(), false), (scene(), true)] {
         let polite = Load { asset: EXOTIC, rate: 500, size: 1, during_ms: 1_000..3_000, ..attackers(5) };
         let abuse = Load { rule_us: 120_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };

@@ -122,11 +122,13 @@ fn strike(scene: &mut Scene) {
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_before_the_resolvers_tell_of_it() {
+    keelhaul_sim_world::formats::keep_old();
     (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
 }
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.model.borrow_mut().pause(ms(10_000));
     assert_eq!(scene.ask(1, set_rule(PLAIN_BOND)).unwrap_err().code, Code::OutcomeUnknown);
@@ -136,6 +138,7 @@ fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_a_gateway_is_slow_to_get_the_rules() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.world.set_filter(|_, _, message| match message {
         Message::Results(ResultMessage::Read { read: Read::Rules | Read::RulePage(_), .. }) => Delivery::Drop,
@@ -163,6 +166,7 @@ fn calls_to_a_first_rule_are_bounded_if_the_gateway_starts_while_the_set_rule_wa
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_the_venues_gateway_has_not_heard_that_the_asset_lost_its_last_rule() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     give_rule(&mut scene);
     scene.world.run_for(ms(100));
@@ -177,6 +181,7 @@ fn calls_to_a_first_rule_are_bounded_if_the_venues_gateway_has_not_heard_that_th
 
 #[test]
 fn calls_to_an_unvetted_rule_count_at_their_worst_from_before_it_is_set() {
+    keelhaul_sim_world::formats::keep_old();
     for asset in [PLAIN_BOND, BOND] {
         let mut scene =
             trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
@@ -192,6 +197,7 @@ fn calls_to_an_unvetted_rule_count_at_their_worst_from_before_it_is_set() {
 /// The later one may fail, be a repeat of an old one, or reach the log first.
 #[test]
 fn calls_to_a_coming_unvetted_rule_count_at_their_worst_if_a_set_rule_with_a_vetted_one_follows() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene =
         trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
     for rule in [RuleId(2), RuleId(1)] {
@@ -206,6 +212,7 @@ fn calls_to_a_coming_unvetted_rule_count_at_their_worst_if_a_set_rule_with_a_vet
 
 #[test]
 fn a_cheap_unvetted_rule_does_not_hide_a_costly_vetted_one_from_the_bound_of_a_named_broker() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene =
         trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
     scene.model.borrow_mut().holdups = vec![Holdup { broker: BrokerId(1), time: ms(10_000), ago: ms(0) }];
@@ -218,6 +225,7 @@ fn a_cheap_unvetted_rule_does_not_hide_a_costly_vetted_one_from_the_bound_of_a_n
 
 #[test]
 fn a_set_rule_without_effect_limits_its_asset_only_for_a_time_and_only_if_it_is_the_venues() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene =
         trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
     let is_limited = |scene: &mut Scene| scene.ask(0, submit(1, transfers(BOND, 1, 100))).is_err();
@@ -237,6 +245,7 @@ fn a_set_rule_without_effect_limits_its_asset_only_for_a_time_and_only_if_it_is_
 #[test]
 #[should_panic(expected = "calls were not counted")]
 fn known_issue_calls_to_a_first_rule_are_bounded_at_a_gateway_that_does_not_hear_the_others() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.world.set_filter(|from, to, _| if from.role == to.role { Delivery::Drop } else { Delivery::Pass });
     strike_after_first_rule(&mut scene, 1);
@@ -254,6 +263,7 @@ fn a_set_rule_that_comes_to_nothing_limits_only_its_asset_and_only_for_seconds()
 /// The model's resolvers strike nothing, as when one of them has just failed.
 #[test]
 fn only_a_broker_that_has_needed_more_in_a_venue_that_can_strike_gets_more_calls_into_the_log() {
+    keelhaul_sim_world::formats::keep_old();
     for (formats, rate, expected) in
         [(Formats::V0_5, 1_000, 2_048), (Formats::V0_5, 250_000, 16_384), (Formats::V0_4, 40_000, 2_048)]
     {

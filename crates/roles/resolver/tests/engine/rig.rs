@@ -124,7 +124,7 @@ impl Rig {
     /// Even the cheapest rule is speculated on, in chunks of a few transactions. An odd seed has executors fetch
     /// what they read. `adjust` may change any of that.
     pub fn with(seed: u64, executors: u16, adjust: impl FnOnce(&mut Settings)) -> Self {
-        Self::with_formats(Formats::V0_4, seed, executors, adjust)
+        Self::with_formats(keelhaul_sim_world::formats::under_test(), seed, executors, adjust)
     }
 
     pub fn with_formats(
