@@ -62,7 +62,7 @@ fn follow(guide: &str, clone: &Path) {
                         .ok_or(format!("{guide}: `{command}` printed\n{printed}\nand not\n{expected}"))
                 };
                 // A test types faster than a clerk settles.
-                match command.starts_with("keelhaul balance") {
+                match guide == "docs/tutorial-bond-life.md" && command.starts_with("keelhaul balance") {
                     true => until(attempt),
                     false => attempt().unwrap_or_else(|found| panic!("{found}")),
                 }

@@ -116,8 +116,18 @@ impl Venue {
 
 #[test]
 fn the_chain_is_gapless_through_crashes_of_archives_posters_and_mirrors_and_rewrites() {
-    let history = History::new(bulky_traffic(20_000), [1, 14_000, 7].into_iter().chain(repeat(50)))
-        .with_annexes_from(1);
+    assert_gapless_through_faults(20_000, 50);
+}
+
+#[test]
+fn the_chain_is_gapless_through_crashes_and_rewrites_with_a_deep_backlog() {
+    assert_gapless_through_faults(60_000, 400);
+}
+
+fn assert_gapless_through_faults(transactions: usize, per_batch: usize) {
+    let history =
+        History::new(bulky_traffic(transactions), [1, 14_000, 7].into_iter().chain(repeat(per_batch)))
+            .with_annexes_from(1);
     for (seed, publish) in (0..).zip([Publish::Overflow, Publish::Overflow, Publish::Never]) {
         let mut venue = Venue::new(seed, history.clone(), 3, publish);
         venue.stage.world.set_network_conditions(NetworkConditions::LOSSY);
