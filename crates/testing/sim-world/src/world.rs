@@ -256,7 +256,11 @@ impl World {
     /// # Panics
     /// If it is too large. A real link would drop it every time that it was sent, and stall the sender for ever.
     pub fn send(&mut self, sender: NodeId, to: NodeId, message: Message) {
-        let from = NodeId { index: sender.index & !TWIN_BIT, ..sender };
+        let from = if sender == NodeId::SIGNER {
+            sender
+        } else {
+            NodeId { index: sender.index & !TWIN_BIT, ..sender }
+        };
         let end_at = |id, peer| match id == peer {
             true => sender,
             false if self.twin_links.contains(&(id, peer)) => twin_of(id),

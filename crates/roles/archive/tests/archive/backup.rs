@@ -27,7 +27,10 @@ fn settle_everything(rig: &mut Rig) {
 
 /// The last transaction whose header an archive gives to a poster.
 fn anchorable_seq(rig: &mut Rig, index: u16) -> u64 {
-    let (poster, lookup) = (node(Role::Poster, 1), Lookup::Headers { from: BatchNumber(1), limit: u32::MAX });
+    // After the switch only the archive's own signer is given headers.
+    let poster =
+        if crate::SWITCH_AT.is_some() { keelhaul_protocol::NodeId::SIGNER } else { node(Role::Poster, 1) };
+    let lookup = Lookup::Headers { from: BatchNumber(1), limit: u32::MAX };
     rig.start(poster);
     rig.world.send(poster, archive(index), ArchiveMessage::Lookup { id: 0, lookup }.into());
     rig.world.run_for(Duration::from_millis(50));
@@ -45,23 +48,18 @@ fn nothing_is_anchored_pruned_or_released_beyond_the_backup() {
     rig.play(300);
     rig.world.run_for(A_WHILE);
     let backed_up = rig.position();
-    // After the switch a poster is given no header at all.
-    let is_switched = crate::SWITCH_AT.is_some();
     rig.store.set_condition(Condition::Away);
     rig.play_out();
     settle_everything(&mut rig);
     for index in ARCHIVES {
-        assert!(is_switched || (1..=backed_up.seq.0).contains(&anchorable_seq(&mut rig, index)));
+        assert!((1..=backed_up.seq.0).contains(&anchorable_seq(&mut rig, index)));
         assert!(rig.metric(index, "pruned_seq") <= backed_up.seq.0);
         assert!(rig.released(index).is_some_and(|released| released <= backed_up.index));
     }
 
     rig.store.set_condition(Condition::Healthy);
     rig.world.run_for(A_WHILE);
-    assert!(
-        is_switched
-            || ARCHIVES.into_iter().all(|index| anchorable_seq(&mut rig, index) == rig.position().seq.0)
-    );
+    assert!(ARCHIVES.into_iter().all(|index| anchorable_seq(&mut rig, index) == rig.position().seq.0));
 }
 
 #[test]
