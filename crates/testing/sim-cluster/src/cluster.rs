@@ -146,6 +146,23 @@ impl Cluster {
         self.scenario.topology.nodes.clone()
     }
 
+    /// The nodes that are started again when they stop. In a mixed seed, so are the replicas that are leaving.
+    pub fn supervised(&self) -> Vec<NodeId> {
+        let topology = &self.scenario.topology;
+        let leaving =
+            topology.leaving.iter().filter(|id| self.scenario.is_mixed && topology.founders.contains(id));
+        topology.nodes.iter().chain(leaving).copied().collect()
+    }
+
+    /// Whether the formats of 0.5 are known to be in force. Only then do the resolvers keep a roster.
+    pub fn has_switched(&self) -> bool {
+        !self.scenario.topology.formats.is_old()
+            || self
+                .of(Role::Resolver)
+                .into_iter()
+                .any(|id| self.world.report(id).is_some_and(|it| it.metric("on_roster") > 0))
+    }
+
     pub fn drive(&mut self, id: NodeId) -> &mut FaultyDisk {
         self.drives.entry(id).or_default()
     }
@@ -181,8 +198,7 @@ impl Cluster {
         let Self { world, scenario, .. } = self;
         let topology = &scenario.topology;
         let halt_key = HALT_KEY.of_generation(topology.generation_name);
-        let compression =
-            Compression { has_thread: false, segment_bytes: Some(scenario.poster_segment_bytes) };
+        let compression = Compression { has_thread: false, segment_bytes: scenario.poster_segment_bytes };
         match id.role {
             Role::Gateway => {
                 let gateway = Gateway::new(

@@ -8,7 +8,7 @@ use std::{
 use keelhaul_protocol::{NodeId, Time, ledger::Rewrite};
 use keelhaul_sim_world::NetworkConditions;
 
-use crate::cluster::Cluster;
+use crate::{cluster::Cluster, scenario::LOG_ROLES};
 
 /// Holds while a phase lasts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +40,8 @@ pub(crate) enum Action {
     StartTwin(NodeId),
     EndTwin(NodeId),
     FlipBit(NodeId),
+    /// The last bytes of its log go bad.
+    DamageEnd(NodeId),
     JumpClock(NodeId, Duration),
     Rewrite(NodeId, Rewrite),
     Join(NodeId),
@@ -63,6 +65,10 @@ pub(crate) struct UntrustedDisks {
 
 impl UntrustedDisks {
     pub fn has_room_for(&self, node: NodeId, cluster: &Cluster) -> bool {
+        if cluster.scenario.is_mixed && LOG_ROLES.contains(&node.role) {
+            // However many are listed, the log may have only three voters, now or soon.
+            return self.forgetful.keys().chain(&self.flipped).all(|&id| id.role != node.role || id == node);
+        }
         let is_untrusted =
             |id: &&NodeId| **id == node || self.forgetful.contains_key(id) || self.flipped.contains(id);
         let replicas = cluster.of(node.role);
@@ -71,7 +77,7 @@ impl UntrustedDisks {
 
     pub fn note(&mut self, action: Action, ends: Time) {
         match action {
-            Action::Wipe(id) | Action::Restore(id) | Action::StartTwin(id) => {
+            Action::Wipe(id) | Action::Restore(id) | Action::StartTwin(id) | Action::DamageEnd(id) => {
                 let forgetting = self.forgetful.entry(id).or_default();
                 *forgetting = ends.max(*forgetting);
             }

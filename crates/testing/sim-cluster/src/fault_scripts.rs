@@ -81,6 +81,9 @@ impl ScriptBuilder<'_> {
             FaultKind::BareMajority => self.bare_majority(),
             FaultKind::PowerLoss => self.power_loss_everywhere(),
             FaultKind::TornWrite => Some((vec![durable], self.power_loss(&[durable], 12))),
+            FaultKind::FlippedBit if self.cluster.scenario.is_mixed && self.rng.random_ratio(3, 4) => {
+                self.damage_end()
+            }
             FaultKind::FlippedBit => self.flip_bits(durable),
             FaultKind::FailedSync => self.failed_sync(durable),
             FaultKind::FullDisk => self.hold(vec![durable], vec![Condition::Full(durable)]),
@@ -250,6 +253,16 @@ impl ScriptBuilder<'_> {
         let flips = vec![Action::FlipBit(node); self.rng.random_range(1..=4)];
         let down = self.rng.random::<bool>().then_some(Condition::Down(node));
         Some((vec![node], vec![phase(self.duration, down, flips)]))
+    }
+
+    /// One replica stops, or all do at once. One then finds the end of its log damaged.
+    fn damage_end(&mut self) -> Option<Script> {
+        let node = self.one_of(&REPLICATED);
+        self.untrusted_disks.has_room_for(node, self.cluster).then_some(())?;
+        let stopped = if self.rng.random() { self.cluster.of(node.role) } else { vec![node] };
+        let down =
+            phase(self.duration, stopped.iter().copied().map(Condition::Down), [Action::DamageEnd(node)]);
+        Some((stopped, vec![down]))
     }
 
     /// What a failed sync was to write may be gone afterwards.

@@ -44,6 +44,7 @@ pub(crate) struct Nemesis {
     /// Whether the cluster may differ from what the conditions say.
     is_stale: bool,
     pub incidents: Vec<Incident>,
+    pub damaged_ends: u64,
 }
 
 impl Nemesis {
@@ -58,6 +59,7 @@ impl Nemesis {
             review_at: Time::ZERO,
             is_stale: false,
             incidents: Vec::new(),
+            damaged_ends: 0,
         }
     }
 
@@ -99,7 +101,7 @@ impl Nemesis {
             self.review_at = now + REVIEW_PERIOD;
             self.untrusted_disks.review(cluster);
             self.is_stale |= cluster
-                .nodes()
+                .supervised()
                 .into_iter()
                 .any(|id| !cluster.world.is_up(id) && !self.withheld.contains(&id));
         }
@@ -146,7 +148,7 @@ impl Nemesis {
         cluster.world.heal();
         cluster.store.set_condition(Default::default());
         cluster.world.set_network_conditions(NetworkConditions::RELIABLE);
-        for id in cluster.nodes() {
+        for id in cluster.supervised() {
             let disk = &cluster.drive(id).disk;
             disk.fail_syncs(holds(Condition::SyncFails(id)));
             disk.set_full(holds(Condition::Full(id)));
@@ -187,6 +189,9 @@ impl Nemesis {
             Action::StartTwin(id) => cluster.start_twin(id),
             Action::EndTwin(id) => cluster.world.kill(twin_of(id)),
             Action::FlipBit(id) => flip_bit(id, &mut self.rng, cluster),
+            Action::DamageEnd(id) => {
+                self.damaged_ends += u64::from(damage_end(id, &mut self.rng, cluster).is_some())
+            }
             Action::JumpClock(id, by) => cluster.world.jump_clock(id, by),
             Action::Rewrite(id, rewrite) => {
                 drop(cluster.ask_ledger(id, Author::Venue, Request::Rewrite(rewrite)))
@@ -210,4 +215,19 @@ fn flip_bit(id: NodeId, rng: &mut SeededRng, cluster: &mut Cluster) {
         let bits = 8 * disk.filled_bytes(name);
         disk.flip_bit_in(name, rng.random_range(0..=bits));
     }
+}
+
+/// Spoils, zeroes or cuts off the last bytes of a log, though they were synced.
+fn damage_end(id: NodeId, rng: &mut SeededRng, cluster: &mut Cluster) -> Option<()> {
+    let disk = &mut cluster.drive(id).disk;
+    let is_segment = |name: &String| name.starts_with("log-") && disk.filled_bytes(name) > 0;
+    let name = disk.list().ok()?.into_iter().filter(is_segment).max()?;
+    let end = disk.filled_bytes(&name);
+    let from = end - rng.random_range(1..=end.min(400));
+    match rng.random_range(0..3) {
+        0 => disk.flip_bit_in(&name, 8 * from),
+        1 => disk.write(&name, from, &vec![0; (end - from) as usize]).ok()?,
+        _ => disk.truncate(&name, from).ok()?,
+    }
+    disk.sync(&name).ok()
 }

@@ -21,6 +21,9 @@ const ACCOUNTS_FEW: u32 = 200;
 /// So many make a checkpoint of several pages.
 const ACCOUNTS_MANY: u32 = 40_000;
 
+/// The roles that keep a replicated log.
+pub(crate) const LOG_ROLES: [Role; 2] = [Role::Sequencer, Role::Ledger];
+
 pub(crate) struct Scenario {
     pub topology: Topology,
     pub gateway: keelhaul_gateway::Settings,
@@ -28,7 +31,7 @@ pub(crate) struct Scenario {
     pub resolver: keelhaul_resolver::Settings,
     pub archive: keelhaul_archive::Settings,
     pub ledger: keelhaul_base_ledger::Settings,
-    pub poster_segment_bytes: u64,
+    pub poster_segment_bytes: Option<u64>,
     /// A workload's name, `conflict` or `level-2`.
     pub traffic: &'static str,
     /// How many accounts a workload has.
@@ -39,6 +42,10 @@ pub(crate) struct Scenario {
     pub has_floods: bool,
     /// Whether requests are often struck.
     pub has_strikes: bool,
+    /// Whether the logs are also resized, and their ends damaged.
+    pub is_mixed: bool,
+    /// Whether a mixed seed has the settings and slots of service.
+    pub has_defaults: bool,
 }
 
 /// Transactions to send, and accounts to read.
@@ -46,6 +53,8 @@ pub(crate) struct Traffic {
     pub setup: Vec<Transaction>,
     pub endless: Box<dyn Iterator<Item = Transaction>>,
     pub accounts: Vec<AccountId>,
+    /// When a venue of 0.4 begins to activate level 2, and what replaces `endless` once it has.
+    pub after_switch: Option<(Duration, Vec<Transaction>)>,
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
@@ -92,12 +101,14 @@ impl Scenario {
                 rewrite_one_in: pick(rng, &[0, 6, 15]),
                 rewrite_seed: rng.random(),
             },
-            poster_segment_bytes: pick(rng, &[4 << 10, 16 << 10, 1 << 30]),
+            poster_segment_bytes: Some(pick(rng, &[4 << 10, 16 << 10, 1 << 30])),
             traffic: if has_floods { "plain" } else { pick(rng, &workloads) },
             accounts: if rng.random_ratio(1, 30) { ACCOUNTS_MANY } else { ACCOUNTS_FEW },
             request_gap: Duration::from_millis(pick(rng, &[5, 10, 10, 20, 100])),
             has_floods,
             has_strikes: false,
+            is_mixed: false,
+            has_defaults: false,
         }
     }
 
@@ -171,8 +182,16 @@ impl Scenario {
                 // A request with any of the venue's own operations is never struck.
                 rest.chunks_mut(100).for_each(|some| some.sort_by_key(|it| !it.operation.is_venue_only()));
             }
+            let mut after_switch = None;
+            if self.is_mixed && self.topology.formats.is_old() {
+                // The venue trades at level 1 first, so that the switch falls among the faults.
+                after_switch = Some((Duration::from_secs(1 + seed % 7), [setup, rest].concat()));
+                setup = conflict::random(seed, CONFLICT_TRANSACTIONS);
+                rest = setup.split_off(CONFLICT_SETUP_TRANSACTIONS);
+                rest.retain(|it| !it.operation.is_venue_only());
+            }
             let endless = Box::new(rest.into_iter().cycle());
-            return Traffic { setup, endless, accounts: conflict::accounts().collect() };
+            return Traffic { setup, after_switch, endless, accounts: conflict::accounts().collect() };
         }
         let params = Params {
             param: Some(5),
@@ -182,7 +201,12 @@ impl Scenario {
         };
         let workload = Workload::new(params);
         let accounts = AccountId(0).range(ACCOUNTS_FEW).collect();
-        Traffic { setup: workload.setup().collect(), endless: Box::new(workload.traffic()), accounts }
+        Traffic {
+            setup: workload.setup().collect(),
+            endless: Box::new(workload.traffic()),
+            accounts,
+            after_switch: None,
+        }
     }
 }
 

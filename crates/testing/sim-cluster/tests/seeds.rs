@@ -5,8 +5,8 @@ use std::{num::NonZeroUsize, thread};
 use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::Role;
 use keelhaul_sim_cluster::{
-    Coverage, FIRST_CLERK_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_STRIKE_SEED,
-    FIRST_STRUCK_CLERK_SEED, Mistake, count, simulate, simulate_all,
+    Coverage, FIRST_CLERK_SEED, FIRST_DEFAULTS_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_MIXED_SEED,
+    FIRST_STRIKE_SEED, FIRST_STRUCK_CLERK_SEED, Mistake, count, simulate, simulate_all,
 };
 
 const SEEDS: u64 = 200;
@@ -110,6 +110,37 @@ fn clerks_leave_nothing_undone_though_a_rule_is_suspended() {
 #[test]
 fn clerks_leave_nothing_undone_after_requests_are_struck() {
     assert_passes(FIRST_STRUCK_CLERK_SEED + 3);
+}
+
+#[test]
+fn every_promise_holds_and_the_venue_comes_to_rest_when_all_mechanisms_meet() {
+    let coverage = assert_all_pass(FIRST_MIXED_SEED..FIRST_MIXED_SEED + 24);
+    let resizings = ["logs resized to 3", "logs resized to 5"];
+    let others = [
+        "requests struck",
+        "ends of logs damaged",
+        "switches of formats",
+        "chains with certificates: overflow",
+    ];
+    for name in resizings.into_iter().chain(others) {
+        assert!(coverage.get(name) > Some(&0), "there were no {name}");
+    }
+}
+
+#[test]
+fn every_promise_holds_and_the_venue_comes_to_rest_with_the_default_settings() {
+    assert_all_pass(FIRST_DEFAULTS_SEED..FIRST_DEFAULTS_SEED + 4);
+}
+
+fn assert_all_pass(seeds: std::ops::Range<u64>) -> Coverage {
+    let (mut coverage, mut failures) = (Coverage::new(), Vec::new());
+    simulate_all(seeds, thread::available_parallelism().map_or(1, NonZeroUsize::get), |outcome| {
+        outcome.coverage.iter().for_each(|(name, &times)| count(&mut coverage, name, times));
+        failures.extend(outcome.failure.map(|failure| format!("seed {}: {failure}", outcome.seed)));
+        true
+    });
+    assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+    coverage
 }
 
 fn assert_passes(seed: u64) {

@@ -11,6 +11,7 @@ mod disaster;
 #[cfg(test)]
 mod gaps;
 mod mistakes;
+mod mixed;
 mod objections;
 #[cfg(test)]
 mod prefix;
@@ -64,6 +65,8 @@ const STORM_GAPS: u64 = 6;
 const TIMES_PER_BYTE: [Duration; 3] = [Duration::ZERO, Duration::from_nanos(30), Duration::from_nanos(300)];
 /// How long the cluster may take for each part of its recovery.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
+/// With the default settings, a slow rule is suspended for ten minutes, and finality takes several slots of 12 s.
+const DEFAULTS_RECOVERY_MAX: Duration = Duration::from_secs(660);
 /// An archive's check of the backup is slow on purpose. It takes up to this long for each small piece...
 const CHECK_TIME_PER_PIECE: Duration = Duration::from_micros(17_500);
 /// ...and rests this long before the next check.
@@ -104,7 +107,11 @@ pub(crate) fn run(seed: u64) -> Outcome {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = SeededRng::seed_from_u64(seed);
-        let scenario = Scenario::draw(&mut rng).at_level_of(seed).with_mirrors_of(seed).with_strikes_of(seed);
+        let scenario = Scenario::draw(&mut rng)
+            .at_level_of(seed)
+            .with_mirrors_of(seed)
+            .with_strikes_of(seed)
+            .mixed_for(seed);
         let mut world = World::new(rng.random())
             .checking_permissions()
             .with_time_per_byte(TIMES_PER_BYTE[seed as usize % TIMES_PER_BYTE.len()]);
@@ -138,6 +145,9 @@ impl Run {
             self.run_degraded()?;
         }
         self.heal()?;
+        if self.cluster.scenario.is_mixed {
+            self.finish_resizing()?;
+        }
         if self.cluster.is_store_harmed {
             self.prove_backup()?;
         }
@@ -199,7 +209,10 @@ impl Run {
 
     /// Lets time pass until `lacking` has nothing more to say.
     fn wait(&mut self, lacking: impl FnMut(&mut Self) -> Option<String>) -> Result<(), Violation> {
-        self.wait_up_to(RECOVERY_MAX, lacking)
+        self.wait_up_to(
+            if self.cluster.scenario.has_defaults { DEFAULTS_RECOVERY_MAX } else { RECOVERY_MAX },
+            lacking,
+        )
     }
 
     fn wait_up_to(
@@ -234,6 +247,7 @@ impl Run {
             FaultKind::LostRole if incident.nodes[0].role > Role::Resolver => Expectation::Reads(Vec::new()),
             FaultKind::LostRole | FaultKind::Partition | FaultKind::RoughNetwork => Expectation::None,
             FaultKind::BareMajority | FaultKind::PowerLoss | FaultKind::RollingRestart => Expectation::None,
+            FaultKind::FlippedBit if incident.nodes.len() > 1 => Expectation::None,
             _ => Expectation::Reads(incident.nodes.clone()),
         });
         self.pass(incident.ended - incident.began)?;
@@ -246,6 +260,7 @@ impl Run {
         let variety = pick(&mut self.rng, &[2, 4, 8, FaultKind::ALL.len()]);
         let mut kinds: Vec<_> = FaultKind::ALL.choose_multiple(&mut self.rng, variety).copied().collect();
         kinds.extend(self.cluster.of(Role::Mirror).first().map(|_| FaultKind::Rewrite));
+        kinds.extend(self.cluster.scenario.is_mixed.then_some(FaultKind::FlippedBit));
         let gap_ms = pick(&mut self.rng, &GAPS_MS);
         let end = self.cluster.world.now() + Duration::from_millis(STORM_GAPS * gap_ms.max(800));
         let mut floods = self.cluster.scenario.has_floods;
@@ -257,6 +272,9 @@ impl Run {
                 Duration::from_millis(duration_ms),
                 &mut self.cluster,
             );
+            if self.cluster.scenario.is_mixed {
+                self.maybe_resize();
+            }
             self.pass_some(1..gap_ms)?;
             if self.cluster.scenario.has_strikes {
                 self.disturb_objections()?;
@@ -351,6 +369,15 @@ impl Run {
     }
 
     fn check(&mut self) -> Result<(), Violation> {
+        if self.cluster.scenario.is_mixed {
+            self.await_rest()?;
+            count(&mut self.coverage, "ends of logs damaged", self.nemesis.damaged_ends);
+            count(
+                &mut self.coverage,
+                "switches of formats",
+                (self.cluster.scenario.topology.formats.is_old() && self.cluster.has_switched()).into(),
+            );
+        }
         self.await_clerks()?;
         let end = self.await_finality()?;
         self.await_health()?;

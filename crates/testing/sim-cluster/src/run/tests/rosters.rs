@@ -4,8 +4,7 @@ use keelhaul_protocol::{Formats, log::LogMessage};
 use keelhaul_replicated_log::operator;
 
 use super::*;
-
-const LOG_ROLES: [Role; 2] = [Role::Sequencer, Role::Ledger];
+use crate::scenario::LOG_ROLES;
 
 #[test]
 fn after_a_minority_of_each_log_is_lost_only_an_empty_disk_needs_an_operator() -> Result<(), Violation> {
@@ -53,21 +52,6 @@ fn after_a_minority_of_each_log_is_lost_only_an_empty_disk_needs_an_operator() -
     Ok(())
 }
 
-/// Lists so many replicas of each log. The rest of five are leaving, and run on until they are killed.
-fn resize(run: &mut Run, count: u16) {
-    let topology = &mut run.cluster.scenario.topology;
-    if topology.founders.is_empty() {
-        topology.founders = LOG_ROLES.into_iter().flat_map(|role| topology.of(role)).collect();
-    }
-    let all = LOG_ROLES.into_iter().flat_map(|role| (0..5).map(move |index| NodeId { role, index }));
-    let (listed, leaving): (Vec<_>, _) = all.partition(|id| id.index < count);
-    topology.nodes.retain(|id| !LOG_ROLES.contains(&id.role));
-    topology.nodes.extend(listed);
-    topology.nodes.sort_unstable();
-    topology.leaving = leaving;
-    run.cluster.world.reconfigure(topology);
-}
-
 fn await_voters(run: &mut Run, count: u16) -> Result<(), Violation> {
     run.wait(|run| {
         let mut replicas = LOG_ROLES.into_iter().flat_map(|role| run.cluster.of(role));
@@ -87,7 +71,7 @@ fn both_logs_grow_and_shrink_under_load_while_replicas_crash_and_one_disk_goes_b
         run.is_trading = true;
         let mut old_disks = vec![run.copy_disks()];
         for count in [5, 3, 5, 3] {
-            resize(&mut run, count);
+            run.resize(count);
             let forgetful = run.rng.random_range(0..3);
             for _ in 0..12 {
                 run.pass_some(1..150)?;

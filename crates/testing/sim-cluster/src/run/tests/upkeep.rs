@@ -196,7 +196,7 @@ fn a_backlog_that_only_the_tables_hold_is_published_with_its_annexes() -> Result
 /// An archive keeps the whole of the segment that is being posted, so a small disk needs small ones.
 fn venue_for_small_archives() -> Result<Run, Violation> {
     let mut run = Run::new(0);
-    run.cluster.scenario.poster_segment_bytes = 256 << 10;
+    run.cluster.scenario.poster_segment_bytes = Some(256 << 10);
     season(run)
 }
 
