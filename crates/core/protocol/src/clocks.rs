@@ -6,6 +6,35 @@ use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
 
+/// What the store's clock shows. It is a span, since the store stamped a write at some moment while that was under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreTime {
+    /// It shows at least this.
+    pub earliest: Timestamp,
+    /// It may show this much more.
+    pub width: Duration,
+}
+
+impl StoreTime {
+    /// The moment of the span that is nearest to `expected`.
+    pub fn nearest_to(self, expected: Timestamp) -> Timestamp {
+        let latest = self.earliest.0.saturating_add(self.width.as_millis() as u64);
+        Timestamp(expected.0.clamp(self.earliest.0, latest))
+    }
+
+    /// What the clock shows once this much has `passed`.
+    #[must_use]
+    pub fn after(self, passed: Duration) -> Self {
+        Self { earliest: Timestamp(self.earliest.0.saturating_add(passed.as_millis() as u64)), ..self }
+    }
+}
+
+impl From<Timestamp> for StoreTime {
+    fn from(earliest: Timestamp) -> Self {
+        Self { earliest, width: Duration::ZERO }
+    }
+}
+
 /// How many milliseconds the clocks of most sequencers are ahead of the venue's time. It is negative if they are behind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skew(pub i64);

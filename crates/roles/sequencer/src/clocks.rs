@@ -14,7 +14,7 @@ use std::{cmp::Reverse, collections::BTreeMap, io, time::Duration};
 use keelhaul_disk::{Disk, Worker, or_missing, record};
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp,
-    clocks::{ClockDoubt, ClockReading, Skew},
+    clocks::{ClockDoubt, ClockReading, Skew, StoreTime},
     log::LogMessage,
     timing::{LEASE_RENEWAL_PERIOD, Periodic, log_limited},
 };
@@ -111,7 +111,7 @@ pub struct Clocks {
     /// When most clocks last seemed to have stepped, and to where. No answer to an earlier question counts.
     step: (Time, Skew),
     /// When the store's clock was last read, and what it showed.
-    store_clock: Option<(Time, Timestamp)>,
+    store_clock: Option<(Time, StoreTime)>,
     /// How far that was ahead of the venue's time when both were last known.
     store_skew: Skew,
     /// Since when it has led without a reckoning.
@@ -222,7 +222,7 @@ impl Clocks {
         }
     }
 
-    pub fn hear_store(&mut self, shown: Timestamp, io: &dyn Io) {
+    pub fn hear_store(&mut self, shown: StoreTime, io: &dyn Io) {
         if self.store_clock.replace((io.uptime(), shown)).is_none() {
             self.save_timer = Periodic::new(SAVE_PERIOD);
         }
@@ -330,8 +330,13 @@ impl Clocks {
     }
 
     /// What the store's clock shows now, if it has been read lately.
-    fn store_time(&self) -> Option<Timestamp> {
-        self.store_clock.map(|(read_at, shown)| timestamp(since_1970(shown) + (self.now - read_at)))
+    fn store_time(&self) -> Option<StoreTime> {
+        self.store_clock.map(|(read_at, shown)| shown.after(self.now - read_at))
+    }
+
+    /// How far the store's clock is ahead of `time`. Only what the reading's span rules out counts as a change.
+    fn store_skew_at(&self, time: Timestamp, store_time: StoreTime) -> Skew {
+        Skew::between(time, store_time.nearest_to(self.store_skew.added_to(time)))
     }
 
     fn have_settled(&self) -> bool {
@@ -393,9 +398,10 @@ impl Clocks {
 
     /// Whether the store's clock has run on by as much as the venue's time would, if that were set to `time`. If the two
     /// then show the same, one of them may also have been corrected meanwhile.
-    fn is_borne_out_by(&self, store_time: Timestamp, time: Duration) -> bool {
-        let skew = Skew::between(timestamp(time), store_time);
-        let change = Skew(skew.0.wrapping_sub(self.store_skew.0));
+    fn is_borne_out_by(&self, store_time: StoreTime, time: Duration) -> bool {
+        let time = timestamp(time);
+        let skew = Skew::between(time, store_time.nearest_to(time));
+        let change = Skew(self.store_skew_at(time, store_time).0.wrapping_sub(self.store_skew.0));
         change.size() <= TOLERANCE || skew.size() <= TOLERANCE && change.is_plausible()
     }
 
@@ -432,7 +438,8 @@ impl Clocks {
             && !self.saver.is_busy()
             && self.save_timer.due(self.now)
         {
-            self.store_skew = self.store_time().map_or(self.store_skew, |shown| Skew::between(time, shown));
+            self.store_skew =
+                self.store_time().map_or(self.store_skew, |shown| self.store_skew_at(time, shown));
             let (mut disk, store_skew) = (self.disk.share(), self.store_skew.0.to_le_bytes());
             self.saver.start(move || {
                 save_reckoning(&mut *disk, time)?;
@@ -448,4 +455,14 @@ fn since_1970(time: Timestamp) -> Duration {
 
 fn timestamp(time: Duration) -> Timestamp {
     Timestamp(time.as_millis() as u64)
+}
+
+#[test]
+fn a_slow_reading_of_the_store_is_judged_by_the_known_offset() {
+    let mut clocks = Clocks::new(Box::new(keelhaul_disk::SimulatedDisk::new())).unwrap();
+    clocks.store_skew = Skew(-30_000);
+    let reading = StoreTime { earliest: Timestamp(970_000), width: Duration::from_secs(7) };
+    let verdicts =
+        [994, 1_000, 1_012, 1_013].map(|it| clocks.is_borne_out_by(reading, Duration::from_secs(it)));
+    assert_eq!(verdicts, [false, true, true, false]);
 }

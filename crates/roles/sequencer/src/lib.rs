@@ -19,6 +19,7 @@ use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     chain::ChainKey,
+    clocks::StoreTime,
     keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, OutageKind, Proposal, SequencerStatus},
     timing::log_limited,
@@ -118,8 +119,8 @@ impl Sequencer {
     }
 
     /// Takes a reading of the store's clock, by which it tells a stop from a jump of the sequencers' own.
-    pub fn hear_store_clock(&mut self, shown: keelhaul_protocol::Timestamp, io: &dyn Io) {
-        self.clocks.hear_store(shown, io);
+    pub fn hear_store_clock(&mut self, shown: impl Into<StoreTime>, io: &dyn Io) {
+        self.clocks.hear_store(shown.into(), io);
     }
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) -> Result<(), Fatal> {

@@ -42,6 +42,6 @@ pub struct Attestation {
 }
 
 /// Reads a message's last field, before which those of older releases end.
-pub(super) fn or_end<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
+pub(crate) fn or_end<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(from).unwrap_or_default())
 }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use keelhaul_disk::{Disk, or_missing, record};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
+    clocks::StoreTime,
     lease::LeaseMessage,
     ledger::LedgerMessage,
     log::{LogMessage, OutageKind},
@@ -45,7 +46,7 @@ pub struct Leaseholder<N> {
     store: StoreCheck,
     /// Only a sequencer has one.
     lease: Option<Lease>,
-    hear_store_clock: fn(&mut N, Timestamp, &dyn Io),
+    hear_store_clock: fn(&mut N, StoreTime, &dyn Io),
     /// Whether an archive has seen a successor on the ledger. The store's word then counts for nothing, as it may be a copy.
     is_superseded: fn(&N) -> bool,
     /// Once it has stopped for good, when to tell the others so again.
@@ -188,9 +189,11 @@ impl<N> Leaseholder<N> {
             (LeaseMessage::Ask(id) | LeaseMessage::AskForRepeats(id), lease) => {
                 let own = lease.as_ref().map(|lease| lease.left(lease.own_end, now));
                 let left = own.unwrap_or(self.store_end().saturating_sub(now));
-                io.send(from, LeaseMessage::Answer { id, left, store_clock: self.store.clock(now) }.into());
+                let store_time = self.store.clock(now);
+                let store_clock = store_time.map(|shown| shown.nearest_to(io.wall_clock()));
+                io.send(from, LeaseMessage::Answer { id, left, store_clock, store_time }.into());
             }
-            (LeaseMessage::Answer { id, left, store_clock }, Some(lease)) => {
+            (LeaseMessage::Answer { id, left, store_clock, store_time }, Some(lease)) => {
                 let Some(&(_, asked_at)) = lease.questions.iter().find(|question| question.0 == id) else {
                     return;
                 };
@@ -199,7 +202,8 @@ impl<N> Leaseholder<N> {
                 if from.role == Role::Archive {
                     self.store.hear_archive(asked_at, left);
                 }
-                if let Some(shown) = store_clock.filter(|_| now < asked_at + LEASE_RENEWAL_PERIOD) {
+                let shown = store_time.or(store_clock.map(StoreTime::from));
+                if let Some(shown) = shown.filter(|_| now < asked_at + LEASE_RENEWAL_PERIOD) {
                     (self.hear_store_clock)(&mut self.node, shown, io);
                 }
             }

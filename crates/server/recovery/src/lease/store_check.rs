@@ -11,6 +11,7 @@ use std::{
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp,
+    clocks::StoreTime,
     timing::{LEASE_RENEWAL_PERIOD, Periodic, lease_term, store_renewal_period},
 };
 use keelhaul_store::{Standing, Store, VenueStore, if_intact};
@@ -39,7 +40,7 @@ pub struct StoreCheck {
     /// When the last renewal that succeeded was begun.
     renewed: Option<Time>,
     /// When that ended, and what the store's clock showed then.
-    reading: Option<(Time, Duration)>,
+    reading: Option<(Time, StoreTime)>,
 }
 
 impl StoreCheck {
@@ -72,10 +73,10 @@ impl StoreCheck {
     }
 
     /// What the store's clock shows, if it has just been read.
-    pub fn clock(&self, now: Time) -> Option<Timestamp> {
+    pub fn clock(&self, now: Time) -> Option<StoreTime> {
         let life = store_renewal_period(self.slot) + 2 * LEASE_RENEWAL_PERIOD;
         let (read_at, shown) = self.reading.filter(|&(read_at, _)| now < read_at + life)?;
-        Some(Timestamp((shown + (now - read_at)).as_millis() as u64))
+        Some(shown.after(now - read_at))
     }
 
     /// Learns how much of the store's word an archive had `left` when it was asked. While that shows it to renew in time,
@@ -97,10 +98,10 @@ impl StoreCheck {
     pub fn advance(&mut self, io: &mut dyn Io) -> Time {
         match self.worker.poll() {
             Some((asked_at, Renewal::Written(shown))) => {
-                let (now, own) = (io.uptime(), Duration::from_millis(io.wall_clock().0));
+                let now = io.uptime();
                 let shown = shown.filter(|_| now < asked_at + CLOCK_DELAY_MAX);
-                // The store stamped it at some moment of the renewal. Only a difference beyond that span is the clocks'.
-                self.reading = shown.map(|shown| (now, own.clamp(shown, shown + (now - asked_at))));
+                let earliest = shown.map(|shown| Timestamp(shown.as_millis() as u64));
+                self.reading = earliest.map(|earliest| (now, StoreTime { earliest, width: now - asked_at }));
                 self.renewed = Some(asked_at);
                 self.learn(Standing::Ours);
             }
@@ -203,6 +204,7 @@ fn a_slow_store_shows_the_time_and_still_betrays_a_jump_of_this_nodes_clock() {
         machine.0 = renewal;
         check.advance(&mut machine);
         let expected = START + renewal + Duration::from_secs(error_seconds);
-        assert_eq!(check.clock(renewal), Some(Timestamp(expected.as_millis() as u64)));
+        let nearest = check.clock(renewal).map(|shown| shown.nearest_to(machine.wall_clock()));
+        assert_eq!(nearest, Some(Timestamp(expected.as_millis() as u64)));
     }
 }
