@@ -21,4 +21,4 @@ It forgets that once it has been paused or without a leader for over a second, s
 **Cost.** About 80 bytes and a keyed hash in each ping and pong. A cold start waits 500 ms for a gateway that is down, as for a resolver.
 
 **What remains.** A start of every node while the ledger is away still waits for the ledger or an operator, as it has the same bytes as a restore.
-A gateway is no witness if it is cut off during the start, nor for its last 20 ms.
+A gateway that is cut off during the start [stops the log only when it returns](bugs/log-late-receipt-is-ignored.md), and none is a witness for its last 20 ms.

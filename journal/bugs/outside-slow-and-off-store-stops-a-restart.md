@@ -8,6 +8,6 @@
 
 **Fix.** The span goes whole to the sequencer, which takes the moment nearest to the offset that it knows, both to judge a stop and to save the offset. To add the offset in the reader would not do, since archives read the clock too and know none.
 
-**Test.** `a_slow_reading_of_the_store_is_judged_by_the_known_offset`.
+**Test.** `a_slow_store_whose_clock_is_always_wrong_bears_out_a_stop_but_no_jump`.
 
 **Cost.** The lease's answer gains an optional last field. An older release's reading is still one moment. If the store has been slow at every save since the venue began, the saved offset can be off by as much as a write takes.

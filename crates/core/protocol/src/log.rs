@@ -315,13 +315,13 @@ pub enum OutageKind {
     /// The log is starting cold, and has yet to hear how far the archives and the store have come.
     #[display("must hear how far the archives and the store have come before the log starts")]
     Unwitnessed,
-    /// The log is starting cold, and ends before what was made from it.
+    /// The log ends before what was made from it.
     #[display(
         "has a log that ends at entry {}, but {witness} holds entry {} and transaction {}",
         last.0, theirs.index.0, theirs.seq
     )]
     Shorter { witness: Witness, theirs: Position, last: LogIndex },
-    /// The log is starting cold, and is not the one that a witness was made from.
+    /// The log is not the one that a witness was made from.
     #[display(
         "has another history than {witness}, with the hash {ours} and not {} up to entry {}",
         theirs.hash, theirs.index.0

@@ -382,7 +382,20 @@ fn a_checkpoint_beyond_the_end_of_the_log_is_given_up() {
 
 #[test]
 fn a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots() {
+    assert_another_history_is_noticed(Cluster::new(5, NO_REWRITES));
+}
+
+/// It fails, as docs/known-issues.md says under "Folders of older releases hide some faults". Their entries have no time,
+/// and clocks that stand at zero make them just as alike.
+#[test]
+#[should_panic(expected = "the other history went unnoticed: None")]
+fn a_disk_of_another_history_is_noticed_even_if_older_releases_wrote_both() {
     let mut cluster = Cluster::new(5, NO_REWRITES);
+    (0..3).for_each(|index| cluster.world.set_wall_clock_error(replica(index), i64::MIN));
+    assert_another_history_is_noticed(cluster);
+}
+
+fn assert_another_history_is_noticed(mut cluster: Cluster) {
     let copies = cluster.disks.each_ref().map(SimulatedDisk::snapshot);
     let [foreign, _] = [("rehearsal", 40), ("true", 20)].map(|(payload, slots)| {
         (0..3).for_each(|index| cluster.world.kill(replica(index)));
@@ -403,7 +416,10 @@ fn a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots() {
     (0..3).for_each(|index| cluster.start(index));
     cluster.world.run_for(TIMEOUT);
     let reason = cluster.world.report(replica(0)).unwrap().not_ready;
-    assert!(reason.as_ref().is_some_and(|it| it.contains("has another history")), "{reason:?}");
+    assert!(
+        reason.as_ref().is_some_and(|it| it.contains("has another history")),
+        "the other history went unnoticed: {reason:?}"
+    );
 }
 
 #[test]

@@ -172,9 +172,17 @@ impl Sequencers {
         self.links.iter().any(|link| link.sequencer == id && link.status(now, FAILOVER_MAX).is_some())
     }
 
+    fn leaders_contradiction(&self, now: Time) -> Option<OutageKind> {
+        let leader = self.leader?.id;
+        let status = self.links.iter().find(|link| link.sequencer == leader)?.status(now, FAILOVER_MAX)?;
+        Some(status.outage.as_ref()?.kind).filter(|kind| kind.is_lasting())
+    }
+
     /// The links that have answered within `timeout`, from sequencers that are in touch with the leader.
     fn routes(&self, now: Time, timeout: Duration) -> impl Iterator<Item = &Link> + Clone {
-        let leader = self.leader.map(|leader| leader.id);
+        // Only the leader can tell that a running log lacks what was committed, so its followers go on naming it.
+        let leader =
+            self.leader.map(|leader| leader.id).filter(|_| self.leaders_contradiction(now).is_none());
         self.links.iter().filter(move |link| {
             leader.is_some() && link.status(now, timeout).and_then(|it| it.leader) == leader
         })
@@ -218,10 +226,11 @@ impl Sequencers {
             && self.reachable_leader(now, FAILOVER_MAX).is_none()
     }
 
-    /// Whether every sequencer's log ends before what was made from it.
+    /// Whether the leader's log, or every sequencer's, ends before what was made from it.
     pub fn is_log_short(&self, now: Time) -> bool {
         let outage = |link: &Link| Some(link.status(now, FAILOVER_MAX)?.outage.as_ref()?.kind);
-        self.links.iter().all(|link| matches!(outage(link), Some(OutageKind::Shorter { .. })))
+        let is_short = |kind| matches!(kind, Some(OutageKind::Shorter { .. }));
+        is_short(self.leaders_contradiction(now)) || self.links.iter().map(outage).all(is_short)
     }
 
     /// Why there is no way to a leader, in words for a broker or an operator.

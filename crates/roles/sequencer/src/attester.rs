@@ -1,32 +1,78 @@
 //! The sequencer's side of the [receipts](keelhaul_protocol::log::receipts).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use keelhaul_protocol::{
     Fatal, NodeId, Time,
+    archive::Position,
     keys::HaltKeys,
-    log::receipts::{Attestation, LogReceipt, Testimony},
+    log::{
+        OutageKind, Witness,
+        receipts::{Attestation, Testimony},
+    },
     timing::FAILOVER_MAX,
 };
 use keelhaul_replicated_log::Replica;
 
-use crate::payload;
+use crate::{payload, witnesses};
 
 /// Each `Time` here is an uptime.
-#[derive(Default)]
 pub struct Attester {
+    id: NodeId,
+    /// When receipts were last compared.
+    now: Time,
     /// The gateways whose receipts this log was found to hold. Looking only once keeps them from causing reads of old files.
     compared: BTreeSet<NodeId>,
+    /// The furthest receipt of each other gateway. It stands even if that gateway then stops.
+    unmatched: BTreeMap<NodeId, Position>,
+    /// How one of those contradicts this node's log as it leads, and since when.
+    contradiction: Option<(OutageKind, Time)>,
     /// The log counts as checked until then. That lapses without a leader, as the others may meanwhile be put back.
     checked_until: Time,
 }
 
 impl Attester {
-    /// Call it in every turn.
-    pub fn advance(&mut self, replica: &Replica, now: Time) {
-        if now < self.checked_until && replica.outage().is_none() {
+    pub fn new(id: NodeId) -> Self {
+        let (now, compared, unmatched, contradiction, checked_until) = Default::default();
+        Self { id, now, compared, unmatched, contradiction, checked_until }
+    }
+
+    /// Call it in every turn, before anything is appended.
+    pub fn advance(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
+        if replica.outage().is_some() {
+            self.compared.clear();
+        } else if now < self.checked_until {
             self.checked_until = now + FAILOVER_MAX;
         }
+        self.compare(replica, now)
+    }
+
+    /// A follower may only lag, but a leader holds all that was committed. One that lacks a receipt's entry has been
+    /// deposed, or its log was put back. Either way it must sequence nothing.
+    pub fn is_contradicted(&self) -> bool {
+        self.contradiction.is_some()
+    }
+
+    /// The contradiction, once a deposed leader would have stepped down.
+    pub fn outage(&self) -> Option<OutageKind> {
+        self.contradiction.filter(|&(_, since)| self.now >= since + FAILOVER_MAX).map(|(kind, _)| kind)
+    }
+
+    fn compare(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
+        let (last, committed, leads) =
+            (replica.last(), replica.committed(), replica.leader() == Some(self.id));
+        let mut found = None;
+        for (&gateway, &theirs) in self.unmatched.iter().filter(|(_, it)| leads || it.index <= committed) {
+            let contradiction = witnesses::compare(replica, last, Witness::Node(gateway), theirs)?;
+            if contradiction.is_none() && theirs.index <= committed {
+                self.compared.insert(gateway);
+            }
+            found = found.or(contradiction);
+        }
+        self.unmatched.retain(|gateway, _| !self.compared.contains(gateway));
+        let since = self.contradiction.map_or(now, |(_, since)| since);
+        (self.contradiction, self.now) = (found.filter(|_| leads).map(|kind| (kind, since)), now);
+        Ok(())
     }
 
     /// Answers a gateway's ping. The signature of its receipt must have been verified.
@@ -41,12 +87,20 @@ impl Attester {
         if replica.outage().is_some() {
             return Ok(None);
         }
-        if let Some(Testimony { receipt, verdict, .. }) = testimony {
-            if !self.compared.contains(&gateway) && !holds(replica, receipt)? {
+        if let Some(testimony) = testimony {
+            if !self.compared.contains(&gateway) {
+                let shown = witnesses::position_of(testimony);
+                let known = self.unmatched.entry(gateway).or_insert(shown);
+                // A gateway that has restarted may show one of the other history, which must not erase the proof.
+                if shown.index > known.index && self.contradiction.is_none() {
+                    *known = shown;
+                }
+                self.compare(replica, now)?;
+            }
+            if !self.compared.contains(&gateway) {
                 return Ok(None);
             }
-            self.compared.insert(gateway);
-            if let Some(has_passed) = verdict {
+            if let Some(has_passed) = testimony.verdict {
                 self.checked_until = if has_passed { now + FAILOVER_MAX } else { Time::ZERO };
             }
         }
@@ -54,8 +108,4 @@ impl Attester {
         let hash = payload::hash_through(replica, index)?;
         Ok(hash.map(|hash| Attestation { receipt: keys.sign_receipt(index, hash), is_checked }))
     }
-}
-
-fn holds(replica: &mut Replica, LogReceipt { index, hash, .. }: LogReceipt) -> Result<bool, Fatal> {
-    Ok(index <= replica.committed() && payload::hash_through(replica, index)?.is_none_or(|ours| ours == hash))
 }

@@ -21,7 +21,7 @@ use keelhaul_protocol::{
     chain::ChainKey,
     clocks::StoreTime,
     keys::HaltKeys,
-    log::{Command, LogIndex, LogMessage, OutageKind, Proposal, SequencerStatus},
+    log::{Command, LogIndex, LogMessage, Outage, OutageKind, Proposal, SequencerStatus},
     timing::log_limited,
     timing::{CatchUp, DISK_CHECK_PERIOD, Periodic, SEQUENCER_STATUS_PERIOD},
 };
@@ -86,7 +86,7 @@ impl Sequencer {
             topology: topology.clone(),
             disk_watch,
             witnesses: Witnesses::new(&mut replica),
-            attester: Attester::default(),
+            attester: Attester::new(id),
             replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
@@ -237,7 +237,8 @@ impl Sequencer {
 
     fn status(&self) -> SequencerStatus {
         let doubt = self.clocks.doubt().filter(|doubt| doubt.is_outage());
-        let outage = self.replica.outage().or(doubt.map(|doubt| OutageKind::Clocks(doubt).into()));
+        let outage = self.replica.outage().or(self.attester.outage().map(Into::into));
+        let outage = outage.or(doubt.map(|doubt| OutageKind::Clocks(doubt).into()));
         let outage = outage.or(self.disk_watch.is_exhausted().then(|| OutageKind::NoLeader.into()));
         SequencerStatus {
             term: self.replica.term(),
@@ -305,7 +306,8 @@ impl Node for Sequencer {
         self.inbox.expire(io.now(), grace);
         self.clocks.follow_roster(self.replica.other_voters());
         self.clocks.advance(self.leadership.is_some(), self.replica.leader().is_some(), io);
-        if let Some(leadership) = &mut self.leadership {
+        self.attester.advance(&mut self.replica, io.uptime())?;
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| !self.attester.is_contradicted()) {
             leadership.announce(self.replica.formats(), &mut self.replica);
             if let Some(stamp) = self.clocks.stamp() {
                 let until = self.clocks.stamp_serves_until(io);
@@ -317,7 +319,6 @@ impl Node for Sequencer {
         // What this burst brought goes out first, so that it does not wait for the next entries' fsync.
         self.publish(io)?;
         self.witnesses.review(&mut self.replica, &self.topology, io)?;
-        self.attester.advance(&self.replica, io.uptime());
         let committed = self.replica.committed();
         let due = self.replica.advance(io)?;
         if self.replica.leading().is_some() {
@@ -346,10 +347,12 @@ impl Node for Sequencer {
 
     fn report(&self) -> Report {
         let trouble = self.clocks.trouble().map(|doubt| format!("it {doubt}"));
+        let fork = self.attester.outage().map(|kind| format!("it {}", Outage::from(kind)));
         let skew = self.clocks.stamp().map(|(_, skew)| skew).unwrap_or_default();
         let is_waiting = self.clocks.doubt().is_some_and(|doubt| doubt.is_outage());
         self.disk_watch
             .report(self.replica.report())
+            .not_ready_if(fork.is_some(), fork.unwrap_or_default())
             .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
             .not_ready_if(trouble.is_some(), trouble.unwrap_or_default())
             .gauge(

@@ -57,13 +57,7 @@ impl Witnesses {
 
     /// The signature of its receipt must have been verified.
     pub fn hear_gateway(&mut self, gateway: NodeId, testimony: Option<Testimony>) {
-        let held = testimony.map(|Testimony { receipt, seq, .. }| Position {
-            index: receipt.index,
-            seq,
-            hash: receipt.hash,
-            ..Position::default()
-        });
-        self.hear(gateway, held.unwrap_or_default(), None);
+        self.hear(gateway, testimony.map(position_of).unwrap_or_default(), None);
     }
 
     /// While the log has no leader, keeps asking, and tells the replica what speaks against a cold start from its log.
@@ -111,19 +105,32 @@ impl Witnesses {
         held(Witness::Store).max(by_most.unwrap_or_default())
     }
 
-    /// What is pruned or damaged cannot be compared here. A witness that differs there stops at the next link.
     fn contradiction(&self, replica: &mut Replica) -> Result<Option<OutageKind>, Fatal> {
         let last = replica.last();
         for (&witness, &theirs) in &self.shown {
-            if theirs.index > last {
-                return Ok(Some(OutageKind::Shorter { witness, theirs, last }));
-            }
-            if let Some(ours) = payload::hash_through(replica, theirs.index)?
-                && ours != theirs.hash
-            {
-                return Ok(Some(OutageKind::Forked { witness, theirs, ours }));
+            if let Some(kind) = compare(replica, last, witness, theirs)? {
+                return Ok(Some(kind));
             }
         }
         Ok(None)
     }
+}
+
+pub fn position_of(Testimony { receipt, seq, .. }: Testimony) -> Position {
+    Position { index: receipt.index, seq, hash: receipt.hash, ..Position::default() }
+}
+
+/// Says how a witness contradicts the log up to `last`, if it does. What is pruned or damaged cannot be compared here.
+/// A witness that differs there stops at the next link.
+pub fn compare(
+    replica: &mut Replica,
+    last: LogIndex,
+    witness: Witness,
+    theirs: Position,
+) -> Result<Option<OutageKind>, Fatal> {
+    if theirs.index > last {
+        return Ok(Some(OutageKind::Shorter { witness, theirs, last }));
+    }
+    let ours = payload::hash_through(replica, theirs.index)?.filter(|&ours| ours != theirs.hash);
+    Ok(ours.map(|ours| OutageKind::Forked { witness, theirs, ours }))
 }

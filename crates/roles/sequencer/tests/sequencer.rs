@@ -7,6 +7,7 @@ use keelhaul_protocol::{
     Message, NodeId, Role, Timestamp, Topology,
     archive::Position,
     chain::{ChainHash, ChainKey},
+    clocks::StoreTime,
     keys::{HaltKey, HaltOrder, KeyProof},
     log::{
         Bundle, Channel, Command, Committed, LogEntry, LogIndex, LogMessage, Proposal,
@@ -279,13 +280,56 @@ fn a_gateways_receipt_stops_a_log_that_was_put_back_but_a_forged_one_stops_nothi
         let reason = scene.world.report(id).unwrap().not_ready.unwrap_or_default();
         assert_eq!(reason.contains("but gateway-0 holds entry"), shown == receipt, "{reason}");
     }
-    // A gateway that missed the start vouches for the other history neither while that is shorter nor once it is longer.
-    for number in 0..20 {
+}
+
+#[test]
+fn a_receipt_that_comes_after_the_start_stops_a_log_that_was_put_back() {
+    for (bundles, words) in [(0, "but gateway-0 holds entry"), (20, "another history than gateway-0")] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
+        assert!((0..10).all(|number| scene.commit(number)));
+        let receipt = scene.attestations(None)[0].receipt;
+        scene.kill_sequencers();
+        scene.disks.iter().zip(&copies).for_each(|(disk, copy)| disk.restore(copy));
+        scene.start_cold(Position::default());
+        let leader = scene.leader().unwrap();
+        assert!((0..bundles).all(|number| scene.commit(number)));
+
         assert!(scene.attestations(Some((receipt, Some(true)))).is_empty());
-        assert!(scene.commit(number));
+        assert_eq!(scene.count_checked(), 0);
+        assert!(!scene.commit(bundles), "the log went on");
+        scene.wait_seconds(2);
+        let reason = scene.world.report(leader).unwrap().not_ready.unwrap();
+        assert!(reason.contains(words) && reason.contains("keelhaul recover"), "{reason}");
+        scene.world.kill(leader);
+        scene.leader().unwrap();
+        assert!(!scene.commit(bundles), "the next leader went on");
     }
-    assert!(scene.attestations(None)[0].receipt.index > receipt.index);
-    assert_eq!(scene.count_checked(), 0);
+}
+
+#[test]
+fn a_receipt_that_a_sequencer_has_yet_to_reach_does_not_stop_it_as_leader() {
+    let mut scene = Scene::new();
+    let deposed = scene.leader().unwrap();
+    scene.world.set_paused(deposed, true);
+    assert_ne!(scene.leader().unwrap(), deposed);
+    assert!((0..5).all(|number| scene.commit(number)));
+    let receipt = scene.attestations(None)[0].receipt;
+    scene.world.set_paused(deposed, false);
+    let shown = ping(Some((receipt, None))).into();
+    scene.world.call(deposed, |it: &mut Sequencer, io| {
+        keelhaul_protocol::Node::receive(it, GATEWAY, shown, io).unwrap()
+    });
+    for number in 5..10 {
+        let leader = scene.leader().unwrap();
+        assert!(scene.commit(number));
+        if leader == deposed {
+            return;
+        }
+        scene.restart(leader);
+    }
+    panic!("it never led again");
 }
 
 #[test]
@@ -948,6 +992,36 @@ fn a_store_whose_clock_is_always_wrong_or_has_been_corrected_still_bears_out_a_w
         scene.store_error_ms = Some(after_ms);
         scene.stop_and_start(60 * HOUR_MS, 0);
         assert_eq!(scene.last_stamp(0), (0, 0));
+    }
+}
+
+#[test]
+fn a_slow_store_whose_clock_is_always_wrong_bears_out_a_stop_but_no_jump() {
+    // The store's error, how long before a renewal's end it stamps the write, and the jump of the sequencers' clocks.
+    for (error_ms, age_ms, jump_ms) in
+        [(-30_000, 0, 0), (30_000, 7_000, 0), (-30_000, 0, 13_000), (-30_000, 0, -6_000)]
+    {
+        let read_slowly = |scene: &mut Scene| {
+            for _ in 0..12 {
+                let earliest = Timestamp(scene.world.wall_clock().0.saturating_add_signed(error_ms - age_ms));
+                let shown = StoreTime { earliest, width: Duration::from_secs(7) };
+                for id in scene.sequencers() {
+                    scene.world.call(id, |it: &mut Sequencer, io| it.hear_store_clock(shown, io));
+                }
+                scene.wait(1_000);
+            }
+        };
+        let mut scene = Scene::new();
+        scene.store_error_ms = Some(error_ms);
+        scene.wait_seconds(12);
+        scene.store_error_ms = None;
+        scene.stop_and_start(600_000, jump_ms);
+        read_slowly(&mut scene);
+        assert_eq!(scene.commit(0), jump_ms == 0, "{error_ms} ms off, and a jump of {jump_ms} ms");
+        scene.store_error_ms = Some(error_ms);
+        scene.stop_and_start(600_000, 0);
+        scene.wait_seconds(5);
+        assert!(scene.commit(1), "slow readings spoiled the saved offset");
     }
 }
 
