@@ -632,3 +632,37 @@ async fn a_record_date_does_not_reopen_what_the_former_stream_paid() {
     venue.apply(&[announce(2, "2028-01-15")]).await;
     assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, json!([]), json!([])));
 }
+
+#[tokio::test]
+async fn the_declare_of_a_coupon_that_was_never_listed_does_not_pay_the_next() {
+    for first_day in ["2028-01-15", "2028-01-17", "2028-02-10"] {
+        let venue = Venue::funded().await;
+        let date = |date| json!({"op": "set_date", "date": date});
+        let level = json!({"op": "set_feature_level", "level": 2});
+        venue.apply(&[level, date(first_day), issue(1, 10, 1 << 40)]).await;
+        venue.apply(&monthly_bond(2)).await;
+        venue.apply(&by_hand(2, first_day, None)).await;
+        venue.apply(&[date("2028-02-15")]).await;
+        assert_eq!(venue.open_day("2028-02-16 --confirm"), (2, json!([[2, COUPON, "in_doubt"]]), json!([])));
+    }
+}
+
+/// Each month's coupon is `COUPON`.
+fn monthly_bond(asset: u32) -> [Value; 2] {
+    bond(asset, 10, json!({"coupon_bps": 2_475, "coupon_hundredths": 0, "frequency": 12}))
+}
+
+#[tokio::test]
+async fn a_declare_that_may_be_late_for_one_coupon_or_early_for_the_next_leaves_both_listed() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[2, 3, 4].map(monthly_bond).concat()).await;
+    for (date, declared) in
+        [("2028-01-15", &[3][..]), ("2028-01-18", &[4]), ("2028-02-14", &[2, 3]), ("2028-02-15", &[4])]
+    {
+        venue.apply(&[json!({"op": "set_date", "date": date})]).await;
+        for &asset in declared {
+            venue.apply(&by_hand(asset, date, None)).await;
+        }
+    }
+    assert_eq!(venue.open_day("2028-02-16 --confirm"), (2, json!([[2, 2 * COUPON, "in_doubt"]]), json!([])));
+}

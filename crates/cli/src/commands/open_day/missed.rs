@@ -83,7 +83,7 @@ pub async fn find(
             unpaid.remove(0);
         }
         'declares: for declare in declares.iter().filter(|it| !it.is_former) {
-            let Some(covered) = declare.covers(bond.schedule, &unpaid) else { continue };
+            let Some(covered) = declare.surely_covers(bond, &unpaid) else { continue };
             let paid = holders::entitled(client, issuer, holders::after(asset, declare.seq)).await?;
             for &date in &unpaid[covered.clone()] {
                 if at_close(date).await? != paid {
@@ -114,17 +114,33 @@ struct Declare {
 }
 
 impl Declare {
-    /// The places of the dates whose payments come to just its rate: the latest up to its own date, or else the next.
+    /// Whether the payments of these dates come to just its rate.
+    fn fits(&self, schedule: Schedule, dates: &[Date]) -> bool {
+        dates.last().and_then(|&last| schedule.joined(dates, last)).is_some_and(|due| {
+            // Each coupon's rate may have been rounded either way.
+            due.rate().0.abs_diff(self.rate.0) <= dates.len() as u64
+                && self.retire_ppm == if due.next.is_none() { WHOLE_PPM } else { 0 }
+        })
+    }
+
+    /// The places of the latest dates up to its own that it fits.
     fn covers(&self, schedule: Schedule, unpaid: &[Date]) -> Option<Range<usize>> {
         let end = unpaid.partition_point(|&date| date <= self.date);
-        let early = (end < unpaid.len() && !self.is_former).then_some(end..end + 1);
-        (0..end).rev().map(|start| start..end).chain(early).find(|places| {
-            schedule.joined(&unpaid[places.clone()], unpaid[places.end - 1]).is_some_and(|due| {
-                // Each coupon's rate may have been rounded either way.
-                due.rate().0.abs_diff(self.rate.0) <= places.len() as u64
-                    && self.retire_ppm == if due.next.is_none() { WHOLE_PPM } else { 0 }
-            })
-        })
+        (0..end).rev().map(|start| start..end).find(|places| self.fits(schedule, &unpaid[places.clone()]))
+    }
+
+    /// The same of one by hand, which may be early if it is nearer to the next payment than to the last. If it may as well be
+    /// late, even for a date that this command would never list, it covers nothing.
+    fn surely_covers(&self, bond: &Bond, unpaid: &[Date]) -> Option<Range<usize>> {
+        let (schedule, day) = (bond.schedule, self.date);
+        let last = schedule.dates(Date(day.0.saturating_sub(366)), day).last();
+        let is_nearer = |next: Date| last.is_none_or(|last| next.0 - day.0 < day.0 - last.0);
+        let next = schedule.dates(day, schedule.0.maturity).next();
+        let late = self.covers(schedule, unpaid);
+        let Some(next) = next.filter(|&it| is_nearer(it) && self.fits(schedule, &[it])) else { return late };
+        let may_be_late =
+            late.is_some() || last.is_some_and(|it| !bond.paid.contains(&it) && self.fits(schedule, &[it]));
+        unpaid.binary_search(&next).ok().filter(|_| !may_be_late).map(|place| place..place + 1)
     }
 }
 
