@@ -58,7 +58,7 @@ impl Registry {
     }
 
     /// Only those of remembered runs have a name, but the log has that of any other. Of the venue's, a broker gets those of
-    /// files that began with its own line.
+    /// files that began with its own line. One that may be a forgotten run's counts as the same file.
     fn streams_of(&self, owner: BrokerId, reader: BrokerId) -> Vec<(EarlierRun, u64)> {
         let is_own = [owner, BrokerId::VENUE].contains(&reader);
         let runs = self.file_runs.lists.get(&owner).into_iter().flat_map(|runs| runs.iter());
@@ -66,10 +66,12 @@ impl Registry {
         let named = BTreeMap::from_iter(runs.map(|it| (StreamKey::of(&it.run.stream), &it.run.stream.name)));
         let streams = self.streams.kept.range(StreamKey::all_of(owner));
         let shown = streams.filter(|(key, kept)| kept.is_in_history() && (is_own || named.contains_key(key)));
+        let has_made_room = self.file_runs.forgotten.is_raised(owner, Filter::HasMadeRoom);
         let listed = shown.map(|(key, kept)| {
             let stream =
                 StreamId { broker: owner, name: named.get(&key).copied().cloned().unwrap_or_default() };
-            (EarlierRun { stream, is_same_file: false, is_finished: true }, kept.last_used.0)
+            let is_same_file = has_made_room && !named.contains_key(&key);
+            (EarlierRun { stream, is_same_file, is_finished: true }, kept.last_used.0)
         });
         listed.collect()
     }

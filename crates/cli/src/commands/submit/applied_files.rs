@@ -65,7 +65,8 @@ pub async fn ensure_unambiguous(
         )
         .await;
     }
-    let doubts = doubtful_runs::after_running_ones(run, timeout).await?;
+    let mut doubts = doubtful_runs::after_running_ones(run, timeout).await?;
+    doubtful_runs::excuse_own_marks(run, &mut doubts).await?;
     let mut comparison = Comparison::new(run, snapshot, EarlierFiles::new(status), timeout)?;
     // It comes before the verdict on finished runs, as only it can give the name of a file that had none.
     if doubts.iter().all(|it| it.finished) {

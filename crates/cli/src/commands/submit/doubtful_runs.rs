@@ -48,6 +48,25 @@ pub async fn ask_about(
     Ok(client.applied_files(request).await.context("cannot ask about earlier files")?.doubts)
 }
 
+/// Whether a finished run on one of `owner`'s streams has left a mark of this line.
+pub async fn is_marked(run: &Run<'_>, owner: u32, by: BrokerId, line: Digest) -> anyhow::Result<bool> {
+    let doubts = ask_about(run.client, run.survey, by, line).await?;
+    Ok(doubts.iter().any(|it| it.broker == owner && it.same_file && is_forgotten(it)))
+}
+
+/// Leaves out the marks of the file's ends, if a run of this very file was the first to make them, as it stepped back.
+pub async fn excuse_own_marks(run: &mut Run<'_>, doubts: &mut Vec<EarlierRun>) -> anyhow::Result<()> {
+    let owner = run.whose(run.stream());
+    let is_marks = |it: &EarlierRun| it.broker == owner && it.finished && is_forgotten(it);
+    if let Some((marks, first)) = doubts.iter().find(|it| is_marks(it)).zip(run.survey.first.as_ref())
+        && is_marked(run, owner, first.by, run.mark_of_stepping_back()).await?
+    {
+        run.given_up.push(marks.stream.clone());
+        doubts.retain(|it| !is_marks(it));
+    }
+    Ok(())
+}
+
 async fn others(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {
     let mut doubts = ask(run.client, run.survey).await?;
     doubts.retain(|it| it.stream != run.stream() && !(it.finished && run.given_up.contains(&it.stream)));
@@ -88,13 +107,18 @@ pub async fn take_turn(run: &Run<'_>, timeout: Duration) -> anyhow::Result<()> {
     );
     // A broker is not told the names of the venue's runs.
     let may_be_unnamed = |it: &EarlierRun| it.stream.is_empty() || parse_name(&it.stream).is_some();
+    let mut has_stepped_back = false;
     while rivals.iter().any(|it| !it.finished && may_be_unnamed(it)) {
+        if std::mem::replace(&mut has_stepped_back, true) {
+            run.withdraw().await;
+        } else {
+            run.step_back().await;
+        }
         ensure!(
             Instant::now() < deadline,
             "other files kept beginning. {NEW_NAME}, such as {}",
             run.stream()
         );
-        run.withdraw().await;
         let mut stopped = after_running_ones(run, deadline.saturating_duration_since(Instant::now())).await?;
         stopped.retain(|it| !it.finished);
         ensure_none(run, &stopped)?;

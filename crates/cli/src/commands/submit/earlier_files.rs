@@ -8,12 +8,12 @@ use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelhaul_clearing::{Amount, BrokerId, FeatureLevel, Outcome, Seq, files};
 use keelhaul_client::{
-    Client, Entry,
+    Client, Code, Entry,
     rpc::{AppliedFilesRequest, EarlierRun, LogEntry, StatusReply},
 };
 use keelhaul_protocol::file_runs::{digest_of_line, parse_name};
 
-use super::{applied_files::is_understood, earlier_runs::Run};
+use super::{applied_files::is_understood, doubtful_runs::is_marked, earlier_runs::Run};
 use crate::commands::export::page_size::PageSize;
 
 pub const LOOKUPS_AT_ONCE: usize = 16;
@@ -64,14 +64,17 @@ impl EarlierFiles {
         let mut unlisted_through = if self.are_listed { 0 } else { client.query_at(&[], None).await?.seq };
         let mut streams = streams(run).await?;
         streams.retain(|it| self.are_listed && self.read.insert(it.last_seq));
-        let ends = stream::iter(&streams).map(|it| entry_at(client, it.last_seq));
+        let ends = stream::iter(&streams).map(async |used| {
+            let end = entry_at(client, used.last_seq).await?.and_then(|it| it.stream.zip(it.number));
+            let Some((stream, length)) = end else { return anyhow::Ok(None) };
+            Ok(Some((may_be_file(run, used, &stream).await?, stream, length)))
+        });
         let ends: Vec<_> = ends.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         for (used, end) in streams.into_iter().zip(ends) {
-            match end.and_then(|it| it.stream.zip(it.number)) {
+            match end {
                 // A broker sees no stream of the venue's, and a recovery may have lost which it was.
                 None => unlisted_through = unlisted_through.max(used.last_seq),
-                Some((stream, length)) => {
-                    let is_file = stream == used.stream || parse_name(&stream).is_some();
+                Some((is_file, stream, length)) => {
                     if is_file && run.must_differ_from(&stream) {
                         let file = EarlierFile { broker: used.broker, stream };
                         read_backwards(run, &file, length, used.last_seq, &mut visit).await?;
@@ -131,6 +134,31 @@ async fn streams(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {
     Ok(stream::iter(brokers).map(list).buffered(LOOKUPS_AT_ONCE).map_ok(|it| it.doubts).try_concat().await?)
 }
 
+/// Whether `submit` may have sent a stream. Of a forgotten run the venue has kept a mark of the first line.
+async fn may_be_file(run: &Run<'_>, used: &EarlierRun, name: &str) -> anyhow::Result<bool> {
+    let (is_known, may_be_forgotten) = (name == used.stream || parse_name(name).is_some(), used.same_file);
+    if !is_known
+        && may_be_forgotten
+        && used.broker == run.whose(name)
+        && let Ok(first) = run.client.stream_entry(name, 1).await
+    {
+        let first = decoded(&first)?.transaction;
+        return is_marked(run, used.broker, first.by, digest_of_line(Some(&first))).await;
+    }
+    Ok(is_known || may_be_forgotten)
+}
+
+/// Whether a line is surely the file's. The log names its stream, but not whether that is the venue's or the line's broker's.
+async fn is_own(run: &Run<'_>, file: &EarlierFile, number: u64, line: &Entry) -> bool {
+    if run.whose(&file.stream) != 0 || line.transaction.by == BrokerId::VENUE {
+        return true;
+    }
+    match run.client.stream_entry(&file.stream, number).await {
+        Ok(venues) => (venues.seq == line.seq.0) == (file.broker == 0),
+        Err(failure) => failure.code == Code::NotFound && file.broker != 0,
+    }
+}
+
 /// Reads the `left` lines that a file has up to transaction `last`.
 async fn read_backwards(
     run: &Run<'_>,
@@ -140,20 +168,19 @@ async fn read_backwards(
     visit: &mut impl FnMut(&EarlierFile, u64, &Entry),
 ) -> anyhow::Result<()> {
     let (client, mut size, mut is_sparse, mut start) = (run.client, PageSize::new(), false, 1);
-    let mut can_look_up = file.broker == run.whose(&file.stream);
+    let (mut can_look_up, end) = (file.broker == run.whose(&file.stream), Seq(last));
     while left > 0 && last >= start {
         let reach = (last + 1 - start).min(if is_sparse { u64::MAX } else { left });
         let read =
             async |count| anyhow::Ok((count, lines_among(client, file, last + 1 - count, last).await?));
         let (count, lines) = size.read(reach, read).await?;
         lines.iter().for_each(|(number, entry)| visit(file, *number, entry));
-        // The log does not tell a stream of the venue's from a broker's of the same name, so the numbers may be of either.
-        let is_regular = lines.iter().map(|it| it.0).rev().eq((1..=left).rev().take(lines.len()));
-        let was_sparse = std::mem::replace(&mut is_sparse, lines.is_empty() || !is_regular);
         last -= count;
-        if !is_sparse {
-            left -= lines.len() as u64;
-        } else if was_sparse && can_look_up {
+        if let Some((number, line)) = lines.first()
+            && (line.seq == end || is_own(run, file, *number, line).await)
+        {
+            (left, is_sparse) = (number - 1, false);
+        } else if std::mem::replace(&mut is_sparse, true) && can_look_up {
             // A file may have grown over days. Without the lookups, the log between its pieces is read too.
             let [first, latest] = [1, left].map(|number| client.stream_entry(&file.stream, number));
             match tokio::try_join!(first, latest) {

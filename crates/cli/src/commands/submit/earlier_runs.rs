@@ -9,7 +9,9 @@ use keelhaul_client::{
     Client, Code, Failure,
     rpc::{EarlierRun, FileRun, StatusReply, file_run_change::Change},
 };
-use keelhaul_protocol::file_runs::{digest_of_line, name_of_forgotten, parse_lost, stream_name, stream_of};
+use keelhaul_protocol::file_runs::{
+    Digest, digest, digest_of_line, name_of_forgotten, parse_lost, stream_name, stream_of,
+};
 
 use super::{
     Args, applied_files, doubtful_runs,
@@ -40,7 +42,7 @@ pub struct Run<'a> {
     claims_name: bool,
     /// There is one if its stream is unused, and the user has not said that the file is new.
     pub comparison: Option<Comparison>,
-    /// The streams whose finished runs do not count against it, as the user has just given those up.
+    /// The streams whose finished runs do not count against it, as the user has just given those up, or they were its own.
     pub given_up: Vec<String>,
     /// Whether the venue lacks or has to change its record of this file, even if no line is new.
     is_record_stale: bool,
@@ -162,12 +164,12 @@ impl<'a> Run<'a> {
         let failure = "cannot begin, and has sent none of the new lines";
         self.record_beginning().await.context(failure)?;
         if let Some(mut comparison) = self.comparison.take() {
-            let verdict = async {
-                doubtful_runs::take_turn(self, comparison.timeout).await?;
-                comparison.ensure_new(self).await
-            };
-            if let Err(refusal) = verdict.await {
+            if let Err(refusal) = doubtful_runs::take_turn(self, comparison.timeout).await {
                 self.withdraw().await;
+                return Err(refusal);
+            }
+            if let Err(refusal) = comparison.ensure_new(self).await {
+                self.step_back().await;
                 return Err(refusal);
             }
         }
@@ -191,11 +193,25 @@ impl<'a> Run<'a> {
         }
     }
 
-    pub async fn withdraw(&self) {
+    /// Ends a run that has applied nothing, and says whether it did. Like any end, that marks the file's first and last lines.
+    pub async fn withdraw(&self) -> bool {
         // A request may have been split, and only a later piece refused.
-        if self.is_first && self.client.stream_next(self.stream()).await == Ok(1) {
-            _ = self.client.record_run(Change::Finish(self.file.clone())).await;
+        self.is_first
+            && self.client.stream_next(self.stream()).await == Ok(1)
+            && self.client.record_run(Change::Finish(self.file.clone())).await.is_ok()
+    }
+
+    /// Withdraws a run that has found no file like its own, and leaves a further mark, by which a rerun knows that.
+    pub async fn step_back(&self) {
+        let marked = FileRun { first: self.mark_of_stepping_back().to_vec().into(), ..self.file.clone() };
+        if self.withdraw().await {
+            _ = self.client.record_run(Change::Begin(marked)).await;
+            self.withdraw().await;
         }
+    }
+
+    pub fn mark_of_stepping_back(&self) -> Digest {
+        digest(blake3::derive_key("keelhaul file that stepped back", &self.survey.contents).into())
     }
 
     /// A pipe's last line is known only once all are sent.

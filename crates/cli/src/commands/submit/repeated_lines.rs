@@ -4,7 +4,7 @@
 //! cannot be compared.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -26,11 +26,14 @@ const SHARED_ONE_IN: u64 = 3;
 pub struct Comparison {
     lines: Vec<Digest>,
     earlier: EarlierFiles,
+    /// Its payments that were each the whole of an earlier file.
+    whole_files: HashSet<Digest>,
     pub timeout: Duration,
 }
 
-/// The lines of an earlier file that the new one has too, by their numbers, each with whether it made a payment.
-type Shared = BTreeMap<u64, (Digest, bool)>;
+/// The lines of an earlier file that the new one has too, by their numbers, each with whether it made a payment. Another
+/// key's stream of the same name can bring a number twice.
+type Shared = BTreeSet<(u64, Digest, bool)>;
 
 impl Comparison {
     pub fn new(
@@ -40,7 +43,12 @@ impl Comparison {
         timeout: Duration,
     ) -> anyhow::Result<Self> {
         let lines = snapshot.lines(run.broker)?.map(|line| Ok(digest_of_line(Some(&line?.1))));
-        Ok(Self { lines: lines.collect::<anyhow::Result<_>>()?, earlier, timeout })
+        Ok(Self {
+            lines: lines.collect::<anyhow::Result<_>>()?,
+            earlier,
+            whole_files: HashSet::new(),
+            timeout,
+        })
     }
 
     /// A later call reads only the files that have been sent, or have grown, since the last.
@@ -50,7 +58,7 @@ impl Comparison {
         let visit = |file: &EarlierFile, number, entry: &Entry| {
             let line = digest_of_line(Some(&entry.transaction));
             if copies.contains_key(&line) {
-                shared.entry(file.clone()).or_default().insert(number, (line, has_paid(entry)));
+                shared.entry(file.clone()).or_default().insert((number, line, has_paid(entry)));
             }
         };
         let own_name = format!("{NEW_NAME}, such as {}", run.stream());
@@ -61,13 +69,23 @@ impl Comparison {
                 anyhow!("cannot compare this file with the earlier ones ({cause:#}). {own_name}")
             })?;
 
+        let single = shared.iter().filter(|(file, _)| lengths[file] == 1).flat_map(|(_, shared)| shared);
+        self.whole_files.extend(single.filter(|it| it.2).map(|it| it.1));
         let repeated = shared.iter().filter(|(file, shared)| self.repeats(shared, lengths[file], &copies));
         let begins_with = |file, shared: &Shared| {
             shared.len() as u64 == lengths[file]
-                && self.lines.starts_with(&Vec::from_iter(shared.values().map(|it| it.0)))
+                && self.lines.starts_with(&Vec::from_iter(shared.iter().map(|it| it.1)))
         };
         let nearest = repeated.max_by_key(|&(file, shared)| (begins_with(file, shared), shared.len()));
-        let Some((file, shared)) = nearest else { return Ok(()) };
+        let Some((file, shared)) = nearest else {
+            ensure!(
+                !self.merges_whole_files(),
+                "this file repeats {} files of one line that were applied. If it is made of those, put only the lines that \
+                 are not yet applied in a file. {own_name}",
+                self.whole_files.len()
+            );
+            return Ok(());
+        };
         let (EarlierFile { broker, stream }, length) = (file, lengths[file]);
         ensure!(*broker == run.whose(stream), other_key(*broker));
         ensure!(
@@ -91,18 +109,27 @@ impl Comparison {
         )
     }
 
+    /// Files of one line count together, as one file in any order.
+    fn merges_whole_files(&self) -> bool {
+        let count = self.whole_files.len() as u64;
+        let are_two =
+            |pair: &[Digest]| pair[0] != pair[1] && pair.iter().all(|it| self.whole_files.contains(it));
+        count > 1 && (count * SHARED_ONE_IN >= self.lines.len() as u64 || self.lines.windows(2).any(are_two))
+    }
+
     fn repeats(&self, shared: &Shared, length: u64, copies: &HashMap<Digest, u64>) -> bool {
         if length == 1 {
             // Anywhere else it is a lone line.
-            return shared.values().any(|it| self.lines.first() == Some(&it.0));
+            return shared.iter().any(|it| self.lines.first() == Some(&it.1));
         }
         let mut times = HashMap::<Digest, u64>::new();
-        shared.values().for_each(|&(line, _)| *times.entry(line).or_default() += 1);
+        shared.iter().for_each(|&(_, line, _)| *times.entry(line).or_default() += 1);
         let count: u64 = times.iter().map(|(line, &times)| times.min(copies[line])).sum();
-        let in_a_row = |(number, &(line, has_paid)): (&u64, &(Digest, bool))| {
-            shared.get(&(number + 1)).filter(|next| has_paid && next.1).map(|next| [line, next.0])
+        let in_a_row = |&(number, line, has_paid): &(u64, Digest, bool)| {
+            let [from, to] = [1, 2].map(|step| (number + step, Digest::default(), false));
+            shared.range(from..to).filter(move |next| has_paid && next.2).map(move |next| [line, next.1])
         };
-        let pairs: HashSet<_> = shared.iter().filter_map(in_a_row).collect();
+        let pairs: HashSet<_> = shared.iter().flat_map(in_a_row).collect();
         count * SHARED_ONE_IN >= length.min(self.lines.len() as u64)
             || !pairs.is_empty() && self.lines.windows(2).any(|pair| pairs.contains(pair))
     }

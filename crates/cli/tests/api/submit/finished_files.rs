@@ -377,3 +377,78 @@ async fn a_refused_rerun_keeps_the_file_of_results() {
         assert!(venue.read("told") == told);
     }
 }
+
+#[tokio::test]
+async fn another_keys_stream_of_the_same_name_hides_no_lines_of_a_file_that_has_grown() {
+    let venue = Venue::funded().await;
+    for (first, key, other_key, by) in [(2_000, 0, 2, 2), (3_000, 0, 1, 1), (4_000, 1, 0, 1)] {
+        let amounts = Vec::from_iter(first..first + 12);
+        venue.write_payments(&amounts[..10]);
+        venue.run(&submit(&format!("file --as {key} --stream {first}")));
+        let others = Vec::from_iter(amounts[..10].iter().map(|it| payment(by, it + 500)));
+        venue.write("other", &[&others.join("\n")]);
+        venue.run(&submit(&format!("other --as {other_key} --stream {first}")));
+        venue.write_payments(&amounts);
+        venue.run(&submit(&format!("file --as {key} --stream {first}")));
+        venue.write_payments(&amounts[1..9]);
+        assert!(venue.refusal(&submit("file")).contains(["this file repeats 8", "broker 1's key"][key]));
+    }
+}
+
+#[tokio::test]
+async fn a_named_file_is_compared_after_its_run_is_forgotten_and_a_programs_stream_is_not() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 3, 4]);
+    venue.run(&submit("file --as 1 --stream payroll"));
+    venue.broker(1, 0).submit("program", 1, json!([5, 6, 7].map(|it| transfer(10, 11, it)))).await.unwrap();
+    let options = Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) };
+    let client = Client::new(options).unwrap().with_key(&venue.manifest.keys[&1]);
+    for version in 0..FILE_RUNS_MAX as u128 {
+        let [contents, first] = [(); 2].map(|()| version.to_be_bytes().to_vec().into());
+        let run = rpc::FileRun { stream: "later".into(), contents, first, first_by: 1, ..Default::default() };
+        client.record_run(rpc::file_run_change::Change::Begin(run)).await.unwrap();
+    }
+    client.record_run(rpc::file_run_change::Change::Abandon("later".into())).await.unwrap();
+    venue.write_payments(&[2, 3]);
+    assert!(venue.refusal(&submit("file --as 1")).contains("--stream payroll"));
+    assert!(venue.refusal(&submit("file")).contains("broker 1's key"));
+    venue.write_payments(&[6, 7]);
+    venue.run(&submit("file --as 1"));
+}
+
+#[tokio::test]
+async fn files_of_one_line_are_not_paid_again_when_merged_into_another() {
+    let venue = Venue::funded().await;
+    for amount in 1..=5 {
+        venue.write_payments(&[amount]);
+        venue.run(&submit("file"));
+    }
+    for merged in [&[10, 1, 2, 3, 4, 5, 11][..], &[10, 11, 12, 4, 2, 13, 14, 15], &[10, 1, 11, 3, 12]] {
+        venue.write_payments(merged);
+        assert!(venue.refusal(&submit("file")).contains("files of one line"), "{merged:?}");
+    }
+    venue.write_payments(&[10, 1, 11, 3, 12, 13, 14]);
+    venue.run(&submit("file"));
+}
+
+#[tokio::test]
+async fn a_file_that_lost_its_turn_is_applied_when_it_is_run_again() {
+    let venue = Venue::funded().await;
+    let files = 1..=16;
+    for file in files.clone() {
+        venue.write(&file.to_string(), &[&payment(1, file), &payment(1, 20 + file)]);
+    }
+    // Whichever gets its turn stops unfinished, and so all that have stepped back for it are refused.
+    let start = |file| {
+        let mut command = venue.command(&submit(&format!("{file} --results /dev/full")));
+        command.stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let runs = Vec::from_iter(files.clone().map(start));
+    let said = runs.into_iter().map(|run| String::from_utf8(run.wait_with_output().unwrap().stderr).unwrap());
+    let mut ended = Vec::from_iter(files.clone().zip(said));
+    ended.sort_by_key(|(_, said)| !said.contains("/dev/full"));
+    for (file, _) in ended {
+        venue.run(&submit(&file.to_string()));
+    }
+    assert_eq!(venue.paid().await, files.map(|it| 2 * it + 20).sum::<u64>());
+}
