@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What failed, and what is left.** Behind a proxy, a stream's first copy beyond the level is still called refused, though a held copy could land at an activation. Calling it unknown would keep a loop of resends going for ever. A request with an id does stay in doubt, as the gateway checks the level before the id's age. Both need the log to close the reference, which we did not build.
+
+**Undone,** with both tests. An independent test of the fix, by a model, found that it called paid requests refused. `replayed` is one flag for a whole request, so a second sender's [A, B] after [A] paid B and raised `Refused`. A request that had given way lost its doubt at the next failure, and a bare `resend` could send it in place of another. Both bugs are open again.

@@ -13,3 +13,5 @@ We weighed two other ways. To say `unavailable` would blind operators in every o
 **Test.** `on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has_done`.
 
 **Cost.** A program that reads those two fields of the JSON fails in an outage. That includes `status()` of the Python client of 0.5.0.
+
+**Undone in part.** The API's contract lists both fields in every status, and monitors would have failed just when they are needed. JSON has them again, and `executed_at_least` marks them, as over gRPC. The bug stays open for a program that ignores the mark. An error for the plain call, with a parameter by which commands ask for the gateway's own view, was not tried.

@@ -12,3 +12,5 @@ We thought of having the empty disk note that it had copied everything, but that
 **Tests.** `after_a_loss_an_empty_disk_can_be_admitted_though_the_only_whole_one_has_restarted` and `an_excused_replicas_disk_admits_no_empty_one`. The log's model has the rule too.
 
 **Cost.** None. As before, an operator who confirms an old disk can lose what no witness holds.
+
+**Undone.** The cost was not none. An independent test of the fix, by a model, had `resume --confirm` take back final entries of the base ledger, from height 3 to 1. A replica that an earlier `resume` had left out still had the older roster, by which its one disk covered every quorum. No disk had been put back, so the operator's word was true. The model leaves that case out. That is worse than a needless recovery, so the rule is gone from the code and the model, and the first test is expected to fail.

@@ -193,8 +193,7 @@ def final_through_restarts(venue, brokers, chance):
         for url in venue.gateways:
             status, answer = venue.ask(url, "/v1/status", venue.keys["0"])
             if status == 200 and "final" in answer:
-                ends = ("executed", "sequenced") if "executed" in answer else ("executed_at_least",)
-                stages = [int(answer[stage]) for stage in ("final", "published", "anchored", *ends)]
+                stages = [int(answer[stage]) for stage in ("final", "published", "anchored", "executed", "sequenced")]
                 require(stages == sorted(stages), f"the stages, from `final` on, are {stages}")
                 require(stages[0] >= highest[url], f"`final` went back from {highest[url]} to {stages[0]} at {url}")
                 highest[url] = stages[0]

@@ -1927,8 +1927,8 @@ type StatusReply struct {
 	Sequenced uint64 `protobuf:"varint,2,opt,name=sequenced,proto3" json:"sequenced,omitempty"`
 	// Has its result.
 	Executed uint64 `protobuf:"varint,3,opt,name=executed,proto3" json:"executed,omitempty"`
-	// Given if this gateway cannot tell where the log ends, as in an outage. More may have been acknowledged. JSON then
-	// leaves out the last two, and here they are only lower bounds too.
+	// Given if this gateway cannot tell where the log ends, as in an outage. More may have been acknowledged. The last two
+	// are then only lower bounds.
 	ExecutedAtLeast *uint64 `protobuf:"varint,62,opt,name=executed_at_least,json=executedAtLeast,proto3,oneof" json:"executed_at_least,omitempty"`
 	// Its batch's header is on the base ledger. This and the next three are left out by a gateway that has not been able
 	// to look there since it started.

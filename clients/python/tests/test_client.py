@@ -89,22 +89,6 @@ class Calls(ClusterTest):
             stream.submit([tx.transfer(10, 11, asset=1, amount=100 * FUNDS)])
         self.assertEqual(stream.next, 2)
 
-    def test_a_reopened_stream_goes_on_after_a_request_beyond_the_feature_level(self) -> None:
-        stream = self.client().stream(self.id(), next=1)
-        self.assertRaisesRegex(OutcomeUnknown, "feature level 2", stream.submit, [tx.order(10, asset=1, units=7)])
-        stream.submit([tx.transfer(10, 11, asset=1, amount=100 * FUNDS)])
-        self.assertRaisesRegex(Refused, "feature level 2", stream.resend)
-
-    def test_a_second_sender_of_the_same_is_refused_unless_a_proxy_may_have_sent_the_first_copy(self) -> None:
-        txs = [tx.set_authority(26, broker=2, allowed=False)]
-        first, second = (self.client().stream(self.id()) for _ in range(2))
-        first.submit(txs)
-        for is_proxied in False, True:
-            marked = patch("keelhaul.gateways.Gateways._is_proxied", return_value=is_proxied)
-            with marked, self.assertRaises(Replayed) as caught:
-                second.submit(txs)
-            self.assertEqual(isinstance(caught.exception, Refused), not is_proxied)
-
     def test_an_account_is_read_in_pages_or_for_some_assets(self) -> None:
         txs: list[tx.Transaction] = [{"op": "open_accounts", "first": 70, "count": 1, "broker": 1}]
         for asset in 73, 71, 72:

@@ -76,7 +76,7 @@ const FIELDS: [(&str, &str); 13] = [
         r#"#[serde(serialize_with = "crate::json::decimal", skip_serializing_if = "crate::json::is_zero")]
            #[schema(value_type = String, required = false)]"#,
     ),
-    ("QueryRequest.assets StatusReply.sequenced StatusReply.executed", "#[schema(required = false)]"),
+    ("QueryRequest.assets", "#[schema(required = false)]"),
     (BINARY, "#[serde(skip)]"),
     (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
@@ -126,8 +126,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .btree_map(".")
-        .type_attribute(".", "#[derive(serde::Serialize, utoipa::ToSchema)]")
-        .type_attribute("StatusReply", r#"#[serde(remote = "Self")]"#);
+        .type_attribute(".", "#[derive(serde::Serialize, utoipa::ToSchema)]");
     for (fields, attribute) in FIELDS {
         for field in fields.split_whitespace() {
             builder = builder.field_attribute(format!(".keelhaul.v1.{field}"), attribute);

@@ -211,7 +211,7 @@ fn hear_answer(state: &mut State, id: usize, peer: usize, check: &Check) -> Opti
     let unknown = if check.doubled == Some(id) { state.lives.unaware(id, check) } else { 0 };
     let [own, answer] = state.replicas.get_disjoint_mut([id, peer]).ok()?;
     own.term = own.term.max(answer.term);
-    let (last, own_roster, is_whole) = (own.last(), own.roster(check), own.is_whole);
+    let (last, own_roster) = (own.last(), own.roster(check));
     let recovery = recovery_of(own).filter(|it| it.warm.is_none_or(|target| last < target))?;
     recovery.census.take_if(|census| census.unknown & 1 << peer != 0);
     let census = recovery.census.get_or_insert(Census { answered: 1 << id, unknown, ..Census::default() });
@@ -233,8 +233,7 @@ fn hear_answer(state: &mut State, id: usize, peer: usize, check: &Check) -> Opti
             prove(recovery, best);
         }
         if recovery.warm.is_none() {
-            let remembering = if recovery.is_admitted && is_whole { whole | 1 << id } else { joined };
-            let stopped = (roster.awaited & !remembering).count_ones();
+            let stopped = (roster.awaited & !joined).count_ones();
             recovery.is_covered = 2 * stopped < roster.voters.count_ones() && recovery.absent.is_none();
             recovery.cold = (recovery.is_covered || roster.has_majority(whole | 1 << id)).then_some(best);
         }

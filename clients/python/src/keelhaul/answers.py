@@ -150,9 +150,8 @@ class Node:
 class Status:
     """The last sequence number at each stage, and the nodes."""
 
-    sequenced: int | None
-    """This and the next are None at a gateway that cannot tell where the log ends, as in an outage."""
-    executed: int | None
+    sequenced: int
+    executed: int
     anchored: int | None
     """This and the next two are None at a gateway that has not reached the base ledger since it started."""
     published: int | None
@@ -244,11 +243,12 @@ def balances(body: dict[str, Any]) -> Balances:
 
 
 def status(body: dict[str, Any]) -> Status:
+    names = ("sequenced", "executed", "backlog_bytes")
     nodes = [
         Node(node["name"], node["role"], node["up"], node["ready"], node["leader"], node["metrics"])
         for node in body["nodes"]
     ]
-    stages = ("sequenced", "executed", "anchored", "published", "certified", "final", "checked")
+    stages = ("anchored", "published", "certified", "final", "checked")
     settled: dict[str, Any] = {name: _optional(body.get(name)) for name in stages}
     settled |= {name: None if body.get("store_unknown") else int(body[name]) for name in ("backed_up", "stored")}
-    return Status(**settled, backlog_bytes=int(body["backlog_bytes"]), nodes=nodes)
+    return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes)

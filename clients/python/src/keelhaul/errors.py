@@ -74,10 +74,6 @@ class Replayed(Error):
     results: list[Result]
 
 
-class Preceded(Replayed, Refused):
-    """A second sender had sent just these transactions, so this call is known to have added nothing."""
-
-
 class AlreadyApplied(Error):
     """A stream's numbers were used for these transactions long ago, so their results are not returned.
 

@@ -70,8 +70,6 @@ class Request:
     # How many copies got the results of an earlier one. On a stream it matters whether that one was ours.
     replays: int = 0
     is_on_stream: bool = False
-    # Whether any answer came through a proxy.
-    is_proxied: bool = False
     # Whether it may share a call with others.
     is_payment: bool = False
     # The generation in which its position in the sequence was learnt.
@@ -370,7 +368,6 @@ class Gateways:
                 self._deliver(place, request, inbox, copy.copy(reply), is_proxied)
 
     def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any, is_proxied: bool) -> None:
-        request.is_proxied |= is_proxied
         if isinstance(answer, Refused):
             # A stream's doubt never expires. Its `malformed` means a feature level that no copy has found in force.
             request.unrefused -= not is_proxied or (request.is_on_stream and answer.code == "malformed")

@@ -24,8 +24,6 @@ class Submission:
     results: list[Result] = field(default_factory=list)
     # Whether its caller is still in `submit`, and so is not the one who calls `resend`.
     is_awaited: bool = False
-    # Whether it is beyond the feature level. Only another request on its numbers can then end its doubt.
-    gives_way: bool = False
 
 
 def _caller() -> object:
@@ -72,7 +70,7 @@ class AsyncStream:
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
         """
         listed, caller = list(txs), _caller()
-        is_overlapping = any(it.is_awaited or not (it is self._open or it.gives_way) for it in list(self._unsettled))
+        is_overlapping = any(it.is_awaited or it is not self._open for it in list(self._unsettled))
         self._is_shared |= is_overlapping or self._caller not in (None, caller)
         self._caller = caller
         # It is noted here, since a task may be cancelled before its first step.
@@ -106,9 +104,8 @@ class AsyncStream:
 
     async def _settle(self, submission: Submission) -> list[Result]:
         try:
-            if self._open and self._open is not submission and not self._open.gives_way:
+            if self._open not in (None, submission):
                 raise Refused("in_doubt", "an earlier request has no known outcome: its caller must resend it first")
-            submission.gives_way = False
             was_sent, self._open = self._may_repeat or self._open is submission, submission
             return await self._send(submission, was_sent=was_sent)
         finally:
@@ -140,14 +137,11 @@ class AsyncStream:
                     submission.piece_size, was_sent = failure.fits, request.in_doubt
                     continue
                 if confirmed or (request.in_doubt and not failure.is_final):
-                    submission.gives_way = failure.code == "malformed" and not confirmed
                     raise errors.in_doubt(failure) from failure
                 self._open = None
                 raise
             if request.replays == request.unrefused and not self._may_repeat:
-                may_have_added = confirmed or request.is_proxied or not all(result.replayed for result in results)
-                kind = Replayed if may_have_added else errors.Preceded
-                replayed = kind("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
+                replayed = Replayed("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
                 replayed.results, self._open = submission.results + results, None
                 raise replayed
             # Numbers are used in order, so if these were new, no later one has been used.

@@ -212,7 +212,7 @@ async fn on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has
     });
     assert_eq!(answers, BTreeMap::new());
     let status = agent.get("/v1/status").await.unwrap();
-    assert_eq!([status.get("sequenced"), status.get("executed")], [None; 2]);
+    assert!(status["sequenced"].is_string() && status["executed"] == status["executed_at_least"]);
     assert!(status["executed_at_least"].is_string() && status["outage"].is_string());
     // Its issuer has been frozen on the other side.
     let register = agent.call_once(Method::GET, "/v1/assets/2/holders?at=7", String::new()).await;

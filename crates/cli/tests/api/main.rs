@@ -144,7 +144,11 @@ impl Caller {
 
     /// A stage of the status, once the gateway can tell.
     async fn stage(&self, name: &str) -> u64 {
-        until(async || self.get("/v1/status").await.unwrap()[name].as_str()?.parse().ok()).await
+        until(async || {
+            let status = self.get("/v1/status").await.unwrap();
+            status[name].as_str().filter(|_| status["executed_at_least"].is_null())?.parse().ok()
+        })
+        .await
     }
 
     async fn post(&self, path: &str, body: Value) -> Result<Value, Refused> {

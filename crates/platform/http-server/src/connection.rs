@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     sync::{
-        Arc, Mutex, OnceLock, Weak,
+        Arc, Mutex, OnceLock,
         atomic::{
             AtomicBool, AtomicIsize, AtomicU32, AtomicUsize,
             Ordering::{Acquire, Relaxed},
@@ -20,7 +20,6 @@ use crate::{
     connections::Connections,
     lock,
     metered::Meter,
-    small_frames::UnreadFrames,
     turns::{Class, Flow, Turns, Waiter},
 };
 
@@ -73,7 +72,6 @@ pub(crate) struct Record {
     /// It is far below 0 once the connection is closed, and no longer counts in any account.
     held_bytes: AtomicIsize,
     pub meter: Meter,
-    pub unread_frames: Mutex<Weak<UnreadFrames>>,
     /// Of its task.
     pub waker: OnceLock<Waker>,
 }
@@ -99,7 +97,6 @@ impl Connection {
             is_dismissed: false.into(),
             held_bytes: 0.into(),
             meter: Meter::default(),
-            unread_frames: Mutex::default(),
             waker: OnceLock::new(),
         }))
     }
@@ -228,12 +225,6 @@ impl Connection {
     fn count(&self, change: isize) -> isize {
         let is_open = self.0.held_bytes.fetch_add(change, Relaxed) >= 0;
         if is_open { self.account().held_bytes.fetch_add(change, Relaxed) + change } else { 0 }
-    }
-
-    /// Whether its account has used three quarters of its budget.
-    pub(crate) fn is_short_of_memory(&self) -> bool {
-        self.account().held_bytes.load(Relaxed)
-            > (self.0.table.budgets.bytes_of(self.owner()) / 4 * 3) as isize
     }
 
     pub(crate) fn held_bytes(&self) -> usize {

@@ -19,7 +19,6 @@ mod farewell;
 mod listener;
 mod metered;
 mod pools;
-mod small_frames;
 mod socket;
 mod threads;
 mod turns;
@@ -31,7 +30,6 @@ pub use connection::{Connection, Owner, Traffic};
 pub use connections::Budgets;
 pub use hyper::body::Incoming;
 pub use listener::{Routes, Unsent, serve};
-pub use small_frames::UnreadFrames;
 /// Once cancelled, it tells a listener and its routes to take nothing new.
 pub use tokio_util::sync::CancellationToken as Stopping;
 

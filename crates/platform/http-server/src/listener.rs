@@ -41,7 +41,6 @@ use crate::{
     connections::Connections,
     farewell::turn_away,
     metered::{MeteredSocket, OpenRequest, Socket},
-    small_frames::RECORDS_BYTES_MAX,
     socket::GatedReader,
     threads::start_thread,
     turns::Turns,
@@ -269,7 +268,7 @@ async fn serve_requests(
         // A client that hedges its reads may cancel all of them while this node is stalled.
         .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION_MAX as usize)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(2 * RECORDS_BYTES_MAX as u32);
+        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
     let mut is_stopping = false;
     let step = poll_fn(|context| {

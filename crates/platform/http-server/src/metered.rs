@@ -20,7 +20,6 @@ use crate::{
     account::Throttle,
     farewell::say_farewell,
     listener::{HTTP1_BUFFER_BYTES, STREAM_WINDOW_BYTES},
-    small_frames::FrameScanner,
 };
 
 /// About what a request's task and stream take, besides its headers and body.
@@ -62,7 +61,7 @@ impl Connection {
     /// quota, and goes on reading while it answers.
     pub fn hold_window(&self) -> impl Send + Sync + use<> {
         self.hold(STREAM_WINDOW_BYTES as usize);
-        (Window(self.clone()), self.count_unread_frames())
+        Window(self.clone())
     }
 
     pub(crate) fn owes_http1_answer(&self) -> bool {
@@ -194,12 +193,11 @@ pub(crate) struct MeteredSocket<S: Socket> {
     pub connection: Connection,
     farewell: &'static str,
     has_begun: bool,
-    frames: FrameScanner,
 }
 
 impl<S: Socket> MeteredSocket<S> {
     pub fn new(socket: S, connection: Connection, farewell: &'static str) -> Self {
-        Self { socket, connection, farewell, has_begun: false, frames: FrameScanner::default() }
+        Self { socket, connection, farewell, has_begun: false }
     }
 }
 
@@ -225,9 +223,6 @@ impl<S: Socket> AsyncRead for MeteredSocket<S> {
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         if !std::mem::replace(&mut self.has_begun, true) {
             self.connection.0.is_multiplexed.store(buffer.filled()[before..].starts_with(b"PRI"), Relaxed);
-        }
-        if let charge @ 1.. = self.frames.scan(&buffer.filled()[before..]) {
-            self.connection.note_small_frames(charge);
         }
         Poll::Ready(Ok(()))
     }

@@ -173,14 +173,14 @@ pub fn has_started(surveys: &Surveys) -> Result<(), Refusal> {
     })
 }
 
-/// Whether every quorum of a log has a whole disk, and all that it awaits answer.
+/// Whether every quorum of a log has a replica that has run on, and all that it awaits answer.
 fn is_covered(log: &Survey, surveys: &Surveys) -> bool {
     let at_least =
         |stage| answers(surveys).filter(|(_, it)| it.stage >= stage).map(|(id, _)| peer_of(id)).collect();
     let peers = |nodes: &[NodeId]| nodes.iter().copied().map(peer_of).collect();
     let awaited: Peers = peers(log.awaited.as_ref().unwrap_or(&log.voters));
     let roster = Roster { awaited, ..Roster::of_founders(peers(&log.voters)) };
-    roster.is_covered_by(at_least(Stage::Whole)) && (awaited - at_least(Stage::Empty)).is_empty()
+    roster.is_covered_by(at_least(Stage::Joined)) && (awaited - at_least(Stage::Empty)).is_empty()
 }
 
 fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {

@@ -38,16 +38,3 @@ pub fn raw<S: Serializer>(text: &str, serializer: S) -> Result<S::Ok, S::Error> 
 pub fn is_zero(number: &u64) -> bool {
     *number == 0
 }
-
-impl Serialize for crate::StatusReply {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.executed_at_least.is_none() {
-            return Self::serialize(self, serializer);
-        }
-        let mut status = Self::serialize(self, serde_json::value::Serializer).map_err(S::Error::custom)?;
-        if let Some(fields) = status.as_object_mut() {
-            fields.retain(|name, _| name != "sequenced" && name != "executed");
-        }
-        status.serialize(serializer)
-    }
-}

@@ -143,14 +143,14 @@ impl Api {
     ) -> Result<Caller, Failure> {
         let text = bearer(request.headers())
             .ok_or_else(|| Code::Unauthenticated.because("send `Authorization: Bearer KEY`"))?;
-        connection.with_unread_body(self.service.await_keys()).await;
+        self.service.await_keys().await;
         self.service.ensure_running()?;
         let (key, path) = (KeyProof::of(text), request.uri().path());
         let to_renew = path == "/v1/keys/renew" || path.strip_prefix(grpc::PREFIX) == Some("RenewKey");
         let grant = match self.service.admit_at_once(text, &key, to_renew && request.method() == Method::POST)
         {
             Some(verdict) => verdict,
-            None => connection.with_unread_body(self.service.admit_when_sure(&key)).boxed().await,
+            None => self.service.admit_when_sure(&key).boxed().await,
         }?;
         if grant.access == Access::Auditor && !is_download(path) && !to_renew {
             return Err(Code::Forbidden.because("an auditor's key reads only bodies and snapshots"));

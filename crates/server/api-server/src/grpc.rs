@@ -29,7 +29,7 @@ use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
 use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
-use keelhaul_http_server::{Connection, UnreadFrames};
+use keelhaul_http_server::Connection;
 use keelhaul_protocol::{
     api::{Code, Failure},
     timing::{MovingAverage, REQUEST_DEADLINE},
@@ -63,7 +63,7 @@ const HEAD_BYTES: usize = 5;
 /// waits no longer than what is seen.
 const AHEAD_BYTES_MAX: usize = 2 << 20;
 pub const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
-/// The library of HTTP/2 closes a connection that has too many frames unread which are smaller than this.
+/// The library of HTTP/2 closes a connection that has some thousands of frames unread which are smaller than this.
 const SMALL_FRAME_BYTES: f64 = 256.0;
 /// The weight of the newest frame in a stream's mean size.
 const FRAME_WEIGHT: f64 = 1.0 / 256.0;
@@ -219,21 +219,12 @@ pub struct Messages {
     /// When each part of the buffer arrived, and how many of its bytes are left.
     arrivals: VecDeque<(Instant, usize)>,
     frame_bytes: MovingAverage,
-    /// From when it is held back until nothing is left unread.
-    unread: Option<Arc<UnreadFrames>>,
 }
 
 impl Messages {
     fn new(body: Incoming, connection: Connection) -> Self {
         let (buffer, arrivals) = Default::default();
-        Self {
-            body: Some(body),
-            connection,
-            buffer,
-            arrivals,
-            frame_bytes: MovingAverage::new(FRAME_WEIGHT),
-            unread: None,
-        }
+        Self { body: Some(body), connection, buffer, arrivals, frame_bytes: MovingAverage::new(FRAME_WEIGHT) }
     }
 
     /// The next message and when its end arrived, or `None` after the last. The buffer does not shrink, so `memory`
@@ -273,8 +264,7 @@ impl Messages {
     }
 
     /// Lets flow control stop the client until it has `caught_up` with its answers. The connection is still read, as it
-    /// brings the leave to send those. Frames so small that the port cannot keep a window of them end the stream, while
-    /// that breaks no call.
+    /// brings the leave to send those. So a stream of small frames cannot be stopped, and is ended while that breaks no call.
     pub async fn hold_back(
         &mut self,
         memory: &Reservation,
@@ -284,15 +274,11 @@ impl Messages {
             Either::Left(_) => return Ok(()),
             Either::Right((outcome, caught_up)) => outcome.map(|()| caught_up)?,
         };
-        let frames = self.unread.insert(self.connection.count_unread_frames());
-        let has_small_frames = self.body.is_some() && self.frame_bytes.get() < Some(SMALL_FRAME_BYTES);
-        tokio::select! {
-            biased;
-            _ = caught_up => Ok(()),
-            () = frames.nearly_too_many(), if has_small_frames => {
-                Err(Code::Overloaded.because("this session leaves too many answers unread"))
-            }
+        if self.body.is_some() && self.frame_bytes.get() < Some(SMALL_FRAME_BYTES) {
+            return Err(Code::Overloaded.because("this session leaves too many answers unread"));
         }
+        caught_up.await;
+        Ok(())
     }
 
     /// Reads away what the client sends until it has seen the last answer. Small frames that nobody reads would cost it
@@ -314,18 +300,10 @@ impl Messages {
 
     async fn read_piece(&mut self, memory: &Reservation) -> Result<(), Failure> {
         let body = self.body.as_mut().expect("it has not ended");
-        let next = match body::next_piece(body).now_or_never() {
-            Some(next) => next,
-            None => {
-                self.unread = None;
-                body::next_piece(body).await
-            }
-        };
-        let Ok(Some(piece)) = next else {
+        let Ok(Some(piece)) = body::next_piece(body).await else {
             self.body = None;
             return Ok(());
         };
-        self.unread.iter().for_each(|frames| frames.note_read(piece.len()));
         memory.grow_to(self.buffer.len() + piece.len())?;
         self.buffer.extend_from_slice(&piece);
         self.frame_bytes.add(piece.len() as f64);

@@ -268,25 +268,3 @@ async fn a_new_connection_does_not_wait_behind_a_flood_from_addresses_that_show_
     let freeze = tokio::time::timeout(Duration::from_secs(15), port.pool("/key/0", 1));
     freeze.await.expect("it passes the flood");
 }
-
-#[tokio::test]
-async fn small_frames_that_wait_unread_count_against_the_budget_of_memory() {
-    let wait = async |Extension(connection): Extension<Connection>, body: axum::body::Body| {
-        let unread = (connection.hold_window(), body);
-        let silence = futures_util::stream::poll_fn(move |_| {
-            let _kept = &unread;
-            std::task::Poll::<Option<std::io::Result<String>>>::Pending
-        });
-        axum::body::Body::from_stream(silence)
-    };
-    let budgets = Budgets { anonymous_bytes: 4 << 20, ..Budgets::default() };
-    let mut socket = TcpStream::connect(start(Router::new().route("/", get(wait)), budgets)).await.unwrap();
-    socket
-        .write_all(&[OPENING, &[0, 0, 3, HEADERS, 4, 0, 0, 0, 1, 0x82, 0x86, 0x84]].concat())
-        .await
-        .unwrap();
-    while read_frame(&mut socket).await != HEADERS {}
-    _ = socket.write_all(&[0, 0, 1, 0, 0, 0, 0, 0, 1, b'a'].repeat(20_000)).await;
-    let ending = tokio::time::timeout(Duration::from_secs(60), socket.read_to_end(&mut Vec::new())).await;
-    assert!(ending.is_ok(), "the connection is still open");
-}

@@ -55,7 +55,7 @@ pub struct Recovery {
 impl Recovery {
     /// Draws its conclusions from this turn's answers.
     pub fn review(&mut self, _: &Durable, member: &Member) {
-        self.target.review(member, self.is_admitted);
+        self.target.review(member);
     }
 
     /// The roster of the best log that it has heard of lately.

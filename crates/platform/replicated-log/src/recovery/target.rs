@@ -68,8 +68,8 @@ impl Target {
         self.warm().or(self.cold)
     }
 
-    /// Takes a census, if the answers make one. `is_admitted` is an operator's word that this disk was not put back.
-    pub fn review(&mut self, member: &Member, is_admitted: bool) {
+    /// Takes a census, if the answers make one.
+    pub fn review(&mut self, member: &Member) {
         self.answers
             .retain(|&peer, &mut (_, at)| !member.absent.contains(peer) && member.timers.is_recent(at));
         let states = self.answers.iter().map(|(&peer, (state, _))| (peer, state));
@@ -98,10 +98,7 @@ impl Target {
         if joined.are_most_of(roster.voters) && member.absent.is_empty() {
             self.census.get_or_insert(best);
         }
-        // A whole disk that was not put back remembers as much as a replica that has run on.
-        let is_vouched_for = is_admitted && member.log().is_whole() && !member.log().is_in_doubt();
-        let remembering = if is_vouched_for { whole | own } else { joined };
-        self.is_covered = roster.is_covered_by(remembering) && (member.absent & roster.awaited).is_empty();
+        self.is_covered = roster.is_covered_by(joined) && (member.absent & roster.awaited).is_empty();
         self.settles_doubt = self.is_covered
             || whole.are_most_of(roster.voters)
             || (roster.awaited - (whole | own)).is_empty();

@@ -98,6 +98,7 @@ fn after_a_loss_either_of_the_others_restarts_with_a_sound_an_old_or_an_empty_di
 }
 
 #[test]
+#[should_panic(expected = "which is no majority")]
 fn after_a_loss_an_empty_disk_can_be_admitted_though_the_only_whole_one_has_restarted() {
     for wait_ms in [0, 2_000] {
         let (mut cluster, [whole, emptied, _]) = Cluster::after_a_loss(0);

@@ -17,14 +17,6 @@ const BROKER: BrokerId = BrokerId(1);
 
 /// Opens a session that sends so many messages of so many submissions, and returns once the gateway gets no more of them.
 async fn send_unread(message_count: usize, size: usize) -> (Rig, Streaming<Answers>, Arc<AtomicUsize>) {
-    send_unread_to(&"s".repeat(60), message_count, size).await
-}
-
-async fn send_unread_to(
-    stream: &str,
-    message_count: usize,
-    size: usize,
-) -> (Rig, Streaming<Answers>, Arc<AtomicUsize>) {
     let mut rig = Rig::start(&[("key", BROKER)], async {}.boxed());
     let mut calls = std::mem::replace(&mut rig.calls, tokio::sync::mpsc::unbounded_channel().1);
     let (taken, memory) = (Arc::<AtomicUsize>::default(), rig.service.quota(BROKER).memory.clone());
@@ -36,7 +28,7 @@ async fn send_unread_to(
         }
         drop(other_calls);
     });
-    let request = SubmitRequest { stream: Some(stream.into()), first: Some(1), ..Default::default() };
+    let request = SubmitRequest { stream: Some("s".repeat(60)), first: Some(1), ..Default::default() };
     let submissions = vec![Submission { request: Some(request), ..Default::default() }; size];
     let message = Submissions { submissions, ..Default::default() };
     // Each message so has a frame of its own.
@@ -66,7 +58,7 @@ async fn read_all(mut answers: Streaming<Answers>) -> (usize, Option<Code>) {
     loop {
         let message = match answers.message().await {
             Ok(Some(message)) => message,
-            end => return (count, end.err().map(|status| failure_of(&status).ok_or(status).unwrap().code)),
+            end => return (count, end.err().map(|status| failure_of(&status).unwrap().code)),
         };
         assert!(!message.answers.is_empty());
         for answer in message.answers {
@@ -84,19 +76,11 @@ async fn a_session_that_is_not_read_is_held_back_and_later_gets_every_answer() {
     assert_eq!(read_all(answers).await, (300_000, None));
 }
 
+/// It is ended if it sends more than is read ahead before the test begins to read.
 #[tokio::test]
-async fn a_session_of_small_frames_that_is_not_read_is_held_back_and_later_gets_every_answer() {
-    let (rig, answers, _) = send_unread(150_000, 1).await;
-    assert_other_calls_are_served(&rig).await;
-    assert_eq!(read_all(answers).await, (150_000, None));
-}
-
-/// It is ended if it sends more than the port keeps before the test begins to read.
-#[tokio::test]
-async fn a_session_of_tiny_frames_that_is_not_read_loses_no_answer_and_leaves_its_broker_room() {
-    let (rig, answers, taken) = send_unread_to("s", 300_000, 1).await;
-    tokio::time::sleep(Duration::from_secs(3)).await;
+async fn a_session_of_small_frames_that_is_not_read_loses_no_answer_and_leaves_its_broker_room() {
+    let (rig, answers, taken) = send_unread(150_000, 1).await;
     assert_other_calls_are_served(&rig).await;
     let (count, code) = read_all(answers).await;
-    assert_eq!((count + 1, code), (taken.load(Relaxed), (count < 300_000).then_some(Code::Overloaded)));
+    assert_eq!((count + 1, code), (taken.load(Relaxed), (count < 150_000).then_some(Code::Overloaded)));
 }

@@ -109,7 +109,7 @@ table! {
         date: Option<String>,
         /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
         limit: Option<u64>,
-        /// The generation in which `from` was learnt, or else `to`. If a recovery has not kept that position, the answer is `recovered`.
+        /// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
         generation: Option<String>
     ) => books::statement(StatementRequest { account, from, to, date, limit, generation }) -> Statement;
 
