@@ -29,3 +29,19 @@ pub fn find(disk: &mut dyn Disk, last_file: Option<Name>) -> io::Result<Position
     disk.write(FILE, 0, &bytes)?;
     disk.sync(FILE).map(|()| shown)
 }
+
+#[test]
+fn a_recovery_hears_of_a_damaged_end_that_a_start_has_cut_off() {
+    use crate::StoppedLog;
+    let mut disk = keelhaul_disk::SimulatedDisk::new();
+    StoppedLog::create(disk.share(), Default::default(), vec!["entry".into(); 3]).unwrap();
+    let mut log = super::Log::open(disk.share(), &Default::default()).unwrap();
+    log.metadata.has_mark = false;
+    log.metadata.save(&mut log.disk).unwrap();
+    let name = log.segment_of(u64::MAX).unwrap().text();
+    disk.write(&name, log.last_segment_bytes, &[0x55; 300]).unwrap();
+    drop(log);
+    super::Log::open(disk.share(), &Default::default()).unwrap();
+    let damage = StoppedLog::open(disk.share()).unwrap().find_damage().unwrap();
+    assert_eq!(damage, ["what followed entry 3 could not be read"]);
+}

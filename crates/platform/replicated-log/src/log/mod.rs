@@ -104,6 +104,9 @@ impl Log {
     /// Opens a view of a log that Raft will never see. It keeps the files after any loss, as they show what was committed.
     pub fn inspect_remains(disk: Box<dyn Disk>) -> io::Result<Self> {
         let mut log = Self::list(Box::new(OverlayDisk::new(disk)), &Settings::default())?;
+        if !log.metadata.has_mark {
+            log.doubted_end = doubted_end::find(&mut log.disk, None)?;
+        }
         log.replace_lost_segments()?;
         let start = Position { index: log.pruned().index + 1, ..log.pruned() };
         if log.segment_of(start.index).is_none() {
