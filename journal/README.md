@@ -78,6 +78,8 @@ If you read only a few, read these, in this order:
 - [Sixty million ids](sixty-million-ids.md)
 - [Stalls that no strike ends](stalls-that-no-strike-ends.md)
 - [Stalls and overloads that remain](stalls-and-overloads-that-remain.md)
+- [Limits beside the promises](limits-beside-the-promises.md)
+- [Six things that a recovery's sources cannot show](what-no-source-can-show.md)
 - [Striking slow requests](striking-slow-requests.md)
 - [The annex: a recovery that does not guess](the-annex.md)
 - [The console with a million assets, and at level 2](the-console-at-full-size.md)

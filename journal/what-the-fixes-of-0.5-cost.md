@@ -15,4 +15,15 @@ That offers `market` at 80,000 a second over 3,000,000 accounts for 24 s. No run
 
 The median p99 is 4% higher, and the processor time 2.5%. The ranges overlap, and the host was busier during the worst run, so three runs cannot tell that from noise. We did not time any fix by itself.
 
+A later comparison, made in the same way, also had no refusal and equalled serial execution:
+
+| | `beb4e56d` | `679d4131` |
+|---|---|---|
+| median, ms | 4.4, 4.4, 4.5 | 4.6, 4.6, 4.4 |
+| p99, ms | 9.7, 9.7, 9.7 | 10.2, 10.9, 9.9 |
+| longest, ms | 28, 22, 19 | 23, 35, 20 |
+| the whole run's processor time, s | 423, 432, 438 | 447, 458, 426 |
+
+There the median p99 is 6% higher, and the processor time 4%. The host was busier during the two slower runs. Between those commits the trie lost `popcnt`, and the gateways began to check answers and keep receipts. The later one also counted HTTP/2's frames, which has been undone.
+
 The larger costs are in availability, and [each bug's page](bugs/README.md#the-bugs-of-05) has its own.

@@ -197,15 +197,21 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [One buyer's blocked instructions held up everybody's](books-blocked-instructions-starve-the-rest.md)
 - [A late coupon was paid to an account that held none of the bond at the close](books-coupon-goes-to-later-holders.md)
 - [At level 2, an outage of the store stops feeds, the log and lookups](books-feed-and-log-stop-without-the-store.md)
+- [A younger instruction passed one that a third was about to fund, or its rule to allow](books-issue-lets-a-younger-one-overtake-a-chain.md)
+- [Joined coupons were rounded in two ways](books-joined-coupons-are-rounded-in-two-ways.md)
+- [`open-day --confirm` activated level 3 by itself](books-open-day-activates-level-3.md)
 - [A mistyped date made `open-day` exit as if the day were open](books-open-day-exits-as-if-open.md)
 - [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
 - [A coupon paid large holders more than the bond's terms give](books-open-day-rounds-coupons-up.md)
+- [`open-day` took one coupon's `declare` for another's, and dropped an unpaid coupon](books-open-day-takes-a-declare-for-another-coupon.md)
 - [A redemption that was paid by transfers left the bond with its holders](books-paid-redemption-leaves-the-bond-trading.md)
 - [A plain `set_date` hid a bond's first payment from `open-day`](books-plain-set-date-hides-a-first-coupon.md)
 - [The guide's recipe recorded two coupons as paid, and paid nobody](books-recipe-records-an-empty-owed-list-as-paid.md)
 - [The statement of an account that changed brokers did not add up](books-statement-of-a-moved-account-is-wrong.md)
 - [A `set_date` on a stream named `open-day` hid a coupon](books-stream-named-open-day-hides-a-coupon.md)
 - [A younger instruction took what an older one was free to take](books-younger-instruction-overtakes.md)
+- [Another name for a gateway turned refusals into doubt](clients-another-name-turns-refusals-into-doubt.md)
+- [`--as` set `--key` aside](clients-as-overrides-key.md)
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
 - [`export` could never succeed over 10 Mbit/s](clients-export-never-ends-on-a-slow-line.md)
 - [Behind HAProxy, Go called a paid request refused](clients-go-refuses-a-paid-request-behind-haproxy.md)
@@ -218,12 +224,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Python's `log()` ended early while a resolver lagged](clients-python-log-ends-early.md)
 - [Python's `log` never ended beside a busy venue](clients-python-log-never-ends.md)
 - [Python's `minor_units` gave a wrong amount if `decimals` was NumPy's](clients-python-minor-units-wraps-around.md)
+- [Python's `Replayed` escaped `except Refused`, and a reopened stream jammed](clients-python-replayed-escapes-refused.md)
 - [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
 - [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
 - [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
 - [Behind a proxy, one refused request jammed a Python stream](clients-refusal-behind-a-proxy-jams-a-stream.md)
 - [`transfer --id` called a paid request `unavailable`](clients-repeat-with-id-is-refused-though-paid.md)
 - [The Rust client ignored the wait that it was asked for](clients-rust-ignores-the-wait-it-is-asked-for.md)
+- [`--abandon` of a finished run paid its file again](clients-submit-abandon-pays-a-finished-file.md)
 - [`submit` refused a file, and applied hundreds of its lines](clients-submit-applies-lines-of-a-refused-file.md)
 - [`submit` paid most of a file, and then called a line malformed](clients-submit-applies-part-of-a-malformed-file.md)
 - [A file of long lines could not be run again](clients-submit-cannot-rerun-large-settles.md)
@@ -236,43 +244,94 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The venue's key paid a broker's named file again](clients-submit-other-key-repays-a-named-file.md)
 - [`submit`'s summary overwrote its results](clients-submit-overwrites-its-results-on-stdout.md)
 - [A finished file was paid again as the beginning of a corrected one](clients-submit-pays-a-finished-beginning-again.md)
+- [`submit` paid files of one line again when they were merged into another](clients-submit-pays-merged-one-line-files.md)
+- [A refused rerun emptied its file of results](clients-submit-refused-rerun-empties-results.md)
 - [`submit` refused a new file for one standing payment](clients-submit-refuses-a-file-for-one-common-line.md)
+- [`submit` refused a file that had lost its turn as an edit of itself](clients-submit-refuses-a-file-that-lost-its-turn.md)
 - [Before `activate 2`, every edit of a finished file was paid again](clients-submit-repays-edits-before-activation.md)
+- [Reruns of a growing file got its broker's payments refused](clients-submit-reruns-get-the-broker-refused.md)
+- [`submit` did not compare a file with a named one whose run was forgotten](clients-submit-skips-a-forgotten-named-file.md)
+- [`submit` took another key's lines for an earlier file's, and paid that file again](clients-submit-takes-a-namesakes-lines.md)
 - [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)
+- [The console's alarm cleared while settlement was stopped](console-alarm-clears-while-settlement-is-stopped.md)
+- [An instruction's page misled](console-misdescribes-an-instruction.md)
+- [The console misled in outages, and with some keys](console-misleads-in-outages.md)
+- [A redeemed bond "took orders"](console-redeemed-bond-takes-orders.md)
+- [Searches gave misleading errors](console-searches-mislead.md)
+- [The console said "Serving" without clerks](console-serves-without-clerks.md)
+- [Statements and coupons misled](console-statements-and-coupons-mislead.md)
+- [A quiet broker was told "None lately"](console-tells-a-quiet-broker-none.md)
+- [A ledger panics at every start if a record is misplaced among its notes](core-ledger-panics-at-a-misplaced-note.md)
+- [No proof showed that the last open item was gone](core-no-proof-that-the-last-item-is-gone.md)
+- [`prove` exited with 1 when no gateway answered](core-prove-calls-silence-false.md)
 - [`prove` waited for ever at a halted venue](core-prove-waits-for-ever-at-a-halt.md)
+- [One flipped bit in the referee's compiled rule halted an honest venue](core-referee-halts-on-one-flipped-bit-of-a-rule.md)
+- [A running replica never notices that a file of its log is gone](core-running-replica-never-repairs-a-lost-file.md)
 - [`verify` proved a balance that the referee had found false](core-verify-proves-a-balance-that-the-referee-found-false.md)
+- [A quick rule's traps throttled an honest broker](exec-a-rules-traps-throttle-an-honest-broker.md)
 - [Calls that a resolver abandoned while looking ahead stopped it for up to a minute](exec-abandoned-calls-are-free.md)
+- [One entry could make a block of over 4 GiB](exec-block-of-over-4-gib.md)
 - [A dry run of a slow rule stopped every broker's payments for over 200 ms](exec-dry-run-stops-a-resolver.md)
 - [A broker whose earlier calls had trapped could stop the venue for 20 s, and was not struck](exec-failed-calls-buy-a-long-stall.md)
 - [A slow request right behind the venue's first `set_rule` could not be struck](exec-first-rule-cannot-be-struck.md)
 - [An honest file sent with the venue's key was struck at every resend](exec-honest-file-is-struck-for-ever.md)
 - [One request of trapping calls suspended an honest rule for everybody](exec-late-traps-suspend-an-honest-rule.md)
 - [One request that moves accounts stops backup and settlement for good](exec-moving-accounts-stops-settlement-for-good.md)
+- [Others' slow dry runs stopped a broker's reads, and a listing paused a resolver](exec-others-dry-runs-stop-a-brokers-reads.md)
+- [Others' slow listings held up a broker's lookup of an instruction](exec-others-listings-hold-up-a-brokers-instructions.md)
 - [A small dry run got `too_large` if the resolver lost its core during a call that trapped](exec-pause-cuts-a-dry-run-short.md)
 - [A few small requests put the referee minutes behind](exec-referee-runs-calls-that-were-never-made.md)
 - [A resolver that restarted after a strike gave an acknowledged number to another payment](exec-restart-after-a-strike-forks-the-resolvers.md)
 - [Slow calls in small requests raised their broker's bound on calls in flight](exec-slow-calls-earn-room.md)
+- [Slow calls that came one at a time were never restrained](exec-slow-calls-in-small-requests-are-never-struck.md)
 - [After a strike the venue was at level 2, yet refused every request of that level](exec-strike-loses-the-feature-level.md)
 - [The watchdog could sleep through a call of native code](exec-watchdog-sleeps-through-a-call.md)
 - [A crowded port took a connection for idle while its first call was being parsed](gateway-call-is-pushed-out-while-parsed.md)
 - [A day that had closed was called open](gateway-closed-day-is-called-open.md)
+- [The disk brake counts sequencers that do not vote](gateway-disk-brake-counts-non-voters.md)
 - [Many empty requests on a stream ended their session](gateway-empty-requests-end-a-session.md)
+- [The venue's first call after a revocation waited behind the thief's](gateway-first-call-after-a-revocation-waits.md)
+- [A flood of new connections kept a freeze waiting](gateway-flood-of-connections-delays-a-freeze.md)
 - [The repeat of a level 2 request needed a majority](gateway-level-2-repeat-needs-majority.md)
+- [Two long steps ran on a thread that serves everybody](gateway-long-steps-on-a-serving-thread.md)
 - [Looking up a large request stopped the gateway](gateway-lookup-by-id-stops-gateway.md)
+- [A surviving gateway's old report starts a restored venue](gateway-one-survivor-starts-a-restored-venue.md)
 - [Others' idle sessions shut out a large request](gateway-others-sessions-shut-out-a-large-request.md)
 - [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
+- [A request for over a million legs was applied, and stayed in doubt](gateway-request-for-many-legs-stays-in-doubt.md)
+- [A revoked key still got the status](gateway-revoked-key-gets-the-status.md)
 - [A revoked key read new, unpublished transactions](gateway-revoked-key-reads-bodies.md)
+- [Restarts in turn stop trading while the base ledger is away](gateway-rolling-restart-without-ledger-stops-trading.md)
 - [A restored venue forks if it starts while the base ledger is away](gateway-serves-a-restored-venue-unchecked.md)
 - [Dry runs in sessions passed a broker's limit of memory](gateway-session-dry-runs-pass-memory-limit.md)
+- [A slow reader's session of small frames was ended](gateway-slow-reader-of-small-frames.md)
 - [A small body made a gateway hold gigabytes](gateway-small-bodies-take-gigabytes.md)
+- [A status ended before an acknowledged payment](gateway-status-ends-before-an-acknowledged-payment.md)
+- [Two requests for many legs in one call were applied, and stayed in doubt](gateway-submissions-for-many-legs-stay-in-doubt.md)
+- [Another node's answer could abort a gateway, or falsify a proof](gateway-trusts-answers-by-shape.md)
 - [Unread lookups passed the limit of memory](gateway-unread-lookups-pass-memory-limit.md)
 - [Sequencers that are taken off the list come back on `auto` machines](log-auto-venue-cannot-shrink.md)
+- [A replica that caught up flooded a slow link](log-catching-up-floods-a-slow-link.md)
+- [An emptied leader doubted the store's clock](log-emptied-leader-doubts-the-stores-clock.md)
 - [An empty successor can fork a log that has excused a replica](log-empty-successor-forks-beside-an-excused-replica.md)
+- [The first site got the lead back ever later](log-first-site-gets-the-lead-back-ever-later.md)
+- [A ledger's folder of another history joins unnoticed](log-foreign-ledger-folder-is-spliced-in.md)
+- [One machine's foreign folders wipe the true log](log-foreign-machine-wipes-the-log.md)
+- [Full disks were reported as no answer](log-full-disks-are-called-no-answer.md)
+- [`init` accepted mirrors that one site could stop](log-init-puts-two-mirrors-in-one-site.md)
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
+- [Numbers are reused although a gateway has proved that the log is short](log-late-receipt-is-ignored.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
+- [A log waits though a majority is up (open)](log-majority-waits-for-the-third.md)
 - [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)
+- [`resume` drops a payment at the damaged end of an older release's log](log-older-releases-folder-hides-a-damaged-end.md)
 - [One sequencer's folder from another history overwrites the true log](log-one-foreign-folder-overwrites-the-log.md)
+- [`recover` forgot a damaged end that a start had cut off](log-recover-forgets-a-doubted-end.md)
+- [A restart before an empty disk is admitted leaves only `recover`](log-restart-before-admission-needs-a-recovery.md)
 - [`resume` drops acknowledged payments if a surviving disk has a bad sector](log-resume-calls-a-damaged-disk-whole.md)
+- [A restored venue reuses numbers that a running gateway remembers](log-running-gateway-is-no-witness.md)
+- [A start destroys the entries behind a bad sector in a pruned one](log-start-drops-entries-behind-a-pruned-one.md)
+- [A failing first site kept getting the lead back after 5 s](log-two-stand-ins-reset-the-handovers-backoff.md)
 - [A sequencer that is listed but not started costs a spare](log-unstarted-newcomer-costs-a-spare.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)
 - [`audit` passed a venue that was halted for a false root](more-audit-passes-a-halted-venue.md)
@@ -289,40 +348,75 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A stream said `AlreadyApplied` of a request of which most was never paid](more-python-calls-unpaid-pieces-applied.md)
 - [`recover` applied a request that had been refused, under an acknowledged payment's number](more-recover-applies-refused-requests.md)
 - [`recover` took a mirror's one failed answer for a missing body](more-recover-takes-a-busy-mirror-for-a-gap.md)
+- [A recovery kept half of a request, or left its id on one half](more-recovery-keeps-half-a-request.md)
 - [Revoking a key whose renewal a recovery had lost left the older key renewable](more-revoking-a-lost-renewal-spares-the-old-key.md)
 - [The Rust client forgot its own writes](more-rust-forgets-its-own-writes.md)
 - [The Rust client's query missed pieces that it had confirmed](more-rust-query-misses-confirmed-pieces.md)
 - [Splitting a stopped file let lines in a paused gateway be paid twice](more-shortened-file-lets-lines-be-paid-twice.md)
+- [A clerk's health did not show its backlog](ops-clerks-health-hides-its-backlog.md)
 - [The clerks never worked after a recovery with a gap](ops-clerks-never-work-after-a-gap.md)
+- [A list's first `auto` machine inherited a removed sequencer](ops-first-auto-list-keeps-a-removed-sequencer.md)
+- [A first recovery's unused logs blocked the second](ops-first-recoverys-leftovers-block-the-second.md)
+- [`init` refused its own placement](ops-init-refuses-its-own-placement.md)
 - [A move left the old store open under its earlier name](ops-move-misses-the-stores-earlier-spelling.md)
+- [A recovered venue could not move its store](ops-recovered-venue-cannot-move-its-store.md)
+- [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
+- [Archives with wrong clocks stopped the backup on S3](outside-archives-clocks-stop-the-backup.md)
 - [`audit` and `verify` called the venue wrong when their own disk was full](outside-audit-cries-wrong-at-a-full-disk.md)
+- [A client that closed its sending side got no answer, though it had paid](outside-half-closed-call-is-paid-unanswered.md)
+- [The program died on a processor without `popcnt`](outside-illegal-instruction-without-popcnt.md)
 - [`init` took `east` and `East` for two sites](outside-init-takes-one-site-for-two.md)
+- [A folder without hard links stored no tables, and could not be recovered](outside-no-hard-links-no-recovery.md)
+- [The venue did not restart beside a slow store](outside-no-restart-beside-a-slow-store.md)
+- [`recover` always failed over a slow line to S3](outside-recover-fails-on-a-slow-line.md)
+- [One passing error of a delete stopped a recovery halfway](outside-recover-gives-up-at-one-failed-delete.md)
+- [An S3 store lay under another prefix than the one given](outside-s3-prefix-is-mangled.md)
+- [The venue did not restart beside a slow store whose clock is always off](outside-slow-and-off-store-stops-a-restart.md)
+- [A folder store took its disk's last inode](outside-store-takes-the-last-inode.md)
 - [A former agent still got an asset's whole register](record-former-agent-gets-the-register.md)
 - [A second recovery forgot that ids were lost, and an applied one was called `expired`](recover-applied-id-expires-after-second-gap.md)
+- [One lost old file prevented any recovery of a venue that publishes nothing](recover-cannot-give-up-an-old-file.md)
 - [`recover` says that nothing was lost beside a log whose end is damaged](recover-damaged-end-is-called-whole.md)
 - [Setting up a drill shut the live venue out of its store](recover-drill-shuts-the-true-store.md)
 - [Two recoveries left an id on the second half of its request](recover-half-an-id-gives-conflict.md)
 - [A payment that a recovery lost was called final](recover-lost-number-is-called-final.md)
+- [Beside an unreadable file, a recovery's mended history could be pruned unstored](recover-mended-history-is-pruned-unstored.md)
 - [A mirror that refilled while the index was rebuilt kept its bodies without annexes](recover-mirror-refills-without-annexes.md)
+- [A bucket that denies deletes could no longer be recovered](recover-needs-deletes-that-it-does-not-use.md)
 - [An old copy of a mirror's folder kept `recover` from asking that mirror](recover-old-copy-hides-a-running-mirror.md)
 - [After a take-over, the old venue acknowledges resends of payments that were not kept](recover-old-venue-acknowledges-resends.md)
+- [After a take-over, the old venue answered lookups](recover-old-venue-answers-lookups.md)
 - [A rehearsal refused a whole backup](recover-rehearsal-misses-a-replaced-piece.md)
+- [A loss of power could undo the nodes' new files](recover-renames-are-not-synced.md)
 - [`recover` passed over a rescued disk because of its name, and dropped acknowledged payments](recover-skips-folders-by-their-name.md)
+- [A statement did not notice that a recovery had lost its `to`](recover-statement-ends-at-a-lost-number.md)
 - [From old copies of the logs, `recover` called a struck request certain](recover-struck-request-is-called-certain.md)
 - [`recover` failed at its last step over a dead link, or over two folders of one name](recover-trips-over-links-and-names.md)
 - [Nodes advised `recover` while the archives only refilled](refilling-archives-are-called-a-loss.md)
 - [An auditor was told to renew its key, and then refused](settle-auditors-key-cannot-be-renewed.md)
+- [A mirror with a full disk hung at a new key](settle-full-mirror-hangs-at-a-new-key.md)
 - [Every node is healthy while settlement stands still](settle-healthy-while-nothing-moves.md)
+- [A recovery that was interrupted and repeated voided every key](settle-interrupted-correction-voids-keys.md)
+- [A key could disown batches that an audit had passed](settle-key-disowns-an-audited-past.md)
+- [A mirror could not give the public a large body](settle-mirror-cannot-serve-a-large-body.md)
 - [A mirror vouched for a file that held another batch](settle-mirror-keeps-a-misplaced-body.md)
 - [One archive with little to offer wins every slot](settle-one-archive-wins-every-slot.md)
 - [An audit in ranges left out mirrors' keys](settle-range-audit-hides-mirror-keys.md)
 - [An archive that restarts reports published bytes as backlog](settle-restart-inflates-backlog.md)
 - [A resumed audit reported an empty chain](settle-resumed-audit-reports-empty-chain.md)
 - [The status told every broker what the others were doing](status-names-other-brokers.md)
+- [A full store was not marked as left](store-full-store-is-not-marked-as-left.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
 - [The first `up` after `activate 2` added no clerks](upgrade-first-up-adds-no-clerks.md)
 - [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
+- [`init` wrote files that 0.4 could not read before activation](upgrade-init-locks-0.4-out-before-activation.md)
+- [A plan from 0.5.0 lost the replicas of an `auto` machine](upgrade-old-plan-loses-an-auto-sequencer.md)
+- [0.4's `rotate` dropped a resized venue's founders](upgrade-old-rotate-spoils-the-plan.md)
 - [After an upgrade, one plain `set_date` made paid coupons due again](upgrade-one-plain-day-owes-paid-coupons-again.md)
+- [`open-day` hung on an older gateway](upgrade-open-day-hangs-on-an-older-gateway.md)
+- [`open-day` missed unpaid coupons from before its first run, and asked about paid ones](upgrade-open-day-misjudges-earlier-coupons.md)
 - [An older resolver diverged at a request that both activated level 3 and used it](upgrade-raise-and-per-in-one-request-diverge.md)
 - [A second `init` shuts out sequencers that still vote](upgrade-second-init-shuts-out-voters.md)
+- [Turning `start_unchecked` off locks older gateways out](upgrade-start-unchecked-false-locks-old-gateways-out.md)
 - [A store that 2b2a973a wrote could not be read](upgrade-store-without-coupons-cannot-be-read.md)
+- [Clerks let a venue from 0.4 be resized before activation](upgrade-up-resizes-before-activation.md)
