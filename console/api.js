@@ -40,9 +40,9 @@ export async function call(path, body) {
   if (answer.error) throw answer.error;
   if (path === "v1/status") {
     // The last transaction that is known to be executed, whether or not the log ends there.
-    answer.reached = answer.executed;
+    answer.reached = answer.executed_at_least ?? answer.executed;
     // They are only lower bounds then, and are shown as unknown.
-    if (answer.executed_at_least) answer.sequenced = answer.executed = undefined;
+    if (answer.executed_at_least) for (const stage of ["sequenced", "executed"]) delete answer[stage];
     Object.assign(session, { broker: answer.broker, status: answer });
   }
   return answer;
