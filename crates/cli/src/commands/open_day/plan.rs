@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use futures_util::{TryStreamExt, stream};
 use keelhaul_clearing::{
-    AccountId, Accrual, Amount, AssetId, Coupon, Date, FeatureLevel, Operation, Payment, Schedule, Seq,
-    Status,
+    AccountId, Accrual, Amount, AssetId, BrokerId, Coupon, Date, FeatureLevel, Operation, Payment, Schedule,
+    Seq, Status, Transaction,
 };
 use keelhaul_client::{
-    Client, Part,
+    Client, Code, Part,
     rpc::{AssetRecord, CouponHistory, StatusReply},
 };
 use serde::{Serialize, Serializer};
@@ -204,6 +204,13 @@ impl Plan {
             !self.has_level_3 && it.state == State::Ready && exact.level() == FeatureLevel::THIRD
         });
         let check = async |due: &mut Due| {
+            // The status may lag behind an activation, and a dry run does not.
+            let operation = due.payment.declaration(due.asset, Amount(due.supply));
+            match client.dry_run(&[Transaction { by: BrokerId::VENUE, operation }].iter().collect()).await {
+                Ok(_) => return Ok(()),
+                Err(failure) if failure.code == Code::Malformed => {}
+                Err(failure) => return Err(failure.into()),
+            }
             due.is_rounded = holders::bear_rounding(client, due, now).await?;
             if !due.is_rounded {
                 due.state = State::NeedsLevel3;
