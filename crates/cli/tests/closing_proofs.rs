@@ -138,6 +138,10 @@ fn open_items_are_proven_as_they_stood_and_a_file_that_says_otherwise_is_false()
         std::fs::write(dir.path().join("forged"), forged).unwrap();
         assert_eq!(run("verify forged").0, 1);
     }
+    for slip in ["--out absent/proof", "--out cluster.json", "--snapshot nowhere", "--bodies nowhere"] {
+        let (code, said) = run(&format!("prove --item reserved/7/1 --date 2027-01-05 {slip}"));
+        assert_eq!(code, 2, "{slip}: {said}");
+    }
     // The venue had no row at all then.
     for (code, said) in [run("prove --out proof --item reserved/7/1 --date 2027-01-04"), run("verify proof")]
     {

@@ -1,11 +1,11 @@
 //! `keelhaul verify`.
 
-use std::{path::PathBuf, process::ExitCode, thread};
+use std::{fmt, path::PathBuf, process::ExitCode, thread};
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_audit::{Anchored, Error, LedgerSource, Outline, Review, Verdicts};
 use keelhaul_clearing::{AccountId, AssetId};
-use keelhaul_protocol::{api::Failure, settlement::BatchNumber};
+use keelhaul_protocol::settlement::BatchNumber;
 use keelhaul_state::{BalanceProof, Hash, NoRowsProof, RowProof};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -57,17 +57,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     exit_code(|| verify(&args))
 }
 
-/// Tells a proof that could not be fetched or checked from one that is false.
+/// Marks the failure of a check that was made.
+#[derive(Debug)]
+struct Refuted;
+
+impl fmt::Display for Refuted {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str("not proven")
+    }
+}
+
+/// Only a proof or a batch that was found false fails with 1. Whatever else goes wrong leaves it unchecked.
 pub fn exit_code(check: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<ExitCode> {
     _ = crate::output::UNPRINTED_EXIT_CODE.set(2);
     match check() {
-        Err(error)
-            if error.is::<Failure>()
-                || matches!(
-                    error.downcast_ref(),
-                    Some(Error::Unchecked(_) | Error::TooOld(_) | Error::Certified(_))
-                ) =>
-        {
+        Err(error) if !error.is::<Refuted>() && !matches!(error.downcast_ref(), Some(Error::Wrong(_))) => {
             remark!("keelhaul: {error:#}");
             Ok(ExitCode::from(2))
         }
@@ -79,7 +83,8 @@ fn verify(args: &Args) -> anyhow::Result<()> {
     let name = args.file.display();
     let text = keelhaul_environment::read_text(&args.file)
         .map_err(|error| Error::Unchecked(format!("cannot read {name}: {error}")))?;
-    let claim: Claim = serde_json::from_str(&text).with_context(|| format!("{name} is not a proof"))?;
+    let claim: Claim =
+        serde_json::from_str(&text).with_context(|| format!("{name} is not a proof")).context(Refuted)?;
     let mut ledger = args.ledger.client().map_err(|error| Error::Unchecked(format!("{error:#}")))?;
     let mut outline = Outline::default();
     let is_anchored = outline.anchored_header(&mut ledger, claim.batch)?.is_some();
@@ -153,7 +158,7 @@ impl Claim {
             }
             thread::sleep(POLL);
         };
-        let finding = self.finding(&header.root)?;
+        let finding = self.finding(&header.root).context(Refuted)?;
         // This can take half a minute, so it is left to those who asked for finality.
         if until_final {
             outline.confirm_published(ledger, self.batch).context("the batch is not final")?;

@@ -85,7 +85,9 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
         Lookup::Entries { from, limit, .. } if from <= view.catalog.stored() => {
             let read = view.stored_entries(from.max(Seq(1)), limit.clamp(1, ENTRIES_MAX) as usize);
             match (read, view.kept_after_loss) {
-                (Err(error), Some(kept)) if is_damage(&error) => LookupResult::Pruned(kept),
+                (Err(error), Some(kept)) if is_damage(&error) => {
+                    LookupResult::Pruned(view.end_of_loss(from)?.min(kept))
+                }
                 (read, _) => LookupResult::Entries(read?),
             }
         }

@@ -9,6 +9,7 @@ use keelhaul_protocol::{
     history::{Entry, ExecutedBundle, Move},
     log::{Recall, Reference, StreamId},
 };
+use keelhaul_store::if_intact;
 
 use crate::{
     index::{Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
@@ -71,6 +72,24 @@ impl HistoryView {
     /// Up to `limit` transactions from a stored one on, and at least that one.
     pub fn stored_entries(&self, from: Seq, limit: usize) -> io::Result<Vec<ExecutedBundle>> {
         transactions::read(&self.file_of(from)?.0, from, limit)
+    }
+
+    /// The first transaction after a lost one that may be readable. A long loss is passed in several steps.
+    pub fn end_of_loss(&self, mut seq: Seq) -> io::Result<Seq> {
+        /// Each takes a few calls to the store, and a caller is waiting.
+        const PROBES_MAX: usize = 16;
+        for _ in 0..PROBES_MAX {
+            let span = self.catalog.file_span(seq).expect("the transaction is stored");
+            let file = if_intact(transactions::open(&self.files, span.first))?;
+            let mut groups = file.iter().flat_map(|file| {
+                (0..file.group_count()).map(|group| Seq(file.first_key(group).0.cast_unsigned()))
+            });
+            seq = groups.find(|&first| first > seq).unwrap_or(Seq(span.last.0 + 1));
+            if seq > self.catalog.stored() || if_intact(self.stored_entries(seq, 1))?.is_some() {
+                break;
+            }
+        }
+        Ok(seq)
     }
 
     /// The annex of a batch that is stored.

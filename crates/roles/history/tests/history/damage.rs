@@ -256,15 +256,16 @@ fn the_transactions_of_a_lost_file_are_said_to_be_pruned_until_it_is_back() {
         for is_deleted in [false, true] {
             let (mut rig, key, intact) = lose(is_deleted);
             rig.run_for(A_WHILE);
-            let from = Seq(key.rsplit(['/', '.']).nth(1).unwrap().parse().unwrap());
+            let first_of = |key: &String| Seq(key.rsplit(['/', '.']).nth(1).unwrap().parse().unwrap());
+            let from = first_of(&key);
+            let next =
+                objects(&rig, "transactions").into_iter().map(|it| first_of(&it.0)).find(|&it| it > from);
             let read = |rig: &mut Rig, from| {
                 rig.ask(0, &Lookup::Entries { from, limit: 1, min_seq: from, repeater: None })
             };
             let found = read(&mut rig, from);
-            assert!(
-                matches!(found, Some(LookupResult::Pruned(kept)) if kept.0 == rig.pruned.0 + 1),
-                "{found:?}"
-            );
+            assert!(matches!(found, Some(LookupResult::Pruned(kept)) if Some(kept) == next), "{found:?}");
+            assert!(matches!(read(&mut rig, next.unwrap()), Some(LookupResult::Entries(_))));
             assert!(matches!(read(&mut rig, Seq(1)), Some(LookupResult::Entries(_))));
             rig.store.put(&key, intact).unwrap();
             assert!(matches!(read(&mut rig, from), Some(LookupResult::Entries(_))));
