@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -68,6 +68,11 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+fn is_at(file: &File, path: &Path) -> io::Result<bool> {
+    let open = file.metadata()?;
+    crate::or_missing(fs::metadata(path).map(|named| (named.dev(), named.ino()) == (open.dev(), open.ino())))
 }
 
 impl FileDisk {
@@ -187,6 +192,17 @@ impl Disk for FileDisk {
         *self.folder.names_changed.lock() = true;
         // The kernel frees a file's blocks at its last close, which for a large file is slow.
         thread::Builder::new().spawn(move || drop(file)).map(drop)
+    }
+
+    fn is_unlinked(&self, name: &str) -> io::Result<bool> {
+        let Folder { path, file: folder, .. } = &*self.folder;
+        match self.open.get(name) {
+            None => Ok(false),
+            Some(file) if is_at(file, &path.join(name))? => Ok(false),
+            Some(_) if is_at(folder, path)? => Ok(true),
+            // The lock is on the old one, so the new one may be another process's.
+            Some(_) => Err(io::Error::other(format!("{} was moved or deleted while in use", path.display()))),
+        }
     }
 
     fn space(&self) -> io::Result<Space> {

@@ -49,6 +49,10 @@ pub trait Disk: Send {
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
     /// Deletes a file, if it exists. The next sync of any file makes that durable.
     fn remove(&mut self, name: &str) -> io::Result<()>;
+    /// Whether this handle has the file open, but something else has deleted or replaced it in the folder.
+    fn is_unlinked(&self, _name: &str) -> io::Result<bool> {
+        Ok(false)
+    }
     /// How full it is, also of what others have put there.
     fn space(&self) -> io::Result<Space> {
         Err(io::ErrorKind::Unsupported.into())

@@ -50,12 +50,10 @@ impl Log {
         let next = self.segments.range(self.scrubber.handed + 1..).take(count);
         let mut files = Vec::from_iter(next.map(|(_, &name)| (name, self.end_of(name).min(durable + 1))));
         self.scrubber.handed = files.last().map_or(0, |(name, _)| name.first.index);
+        for name in metadata::FILES.into_iter().chain([high_water::FILE]) {
+            self.disk.relink(name)?;
+        }
         if files.is_empty() {
-            for name in metadata::FILES.into_iter().chain([high_water::FILE]) {
-                if self.disk.share().length(name).is_err_and(|it| it.kind() == io::ErrorKind::NotFound) {
-                    self.disk.relink(name)?;
-                }
-            }
             self.metadata.save(&mut self.disk)?;
         }
         let mut disk = self.disk.share();

@@ -5,12 +5,13 @@
 
 use std::{collections::BTreeSet, io, mem};
 
-use keelhaul_disk::{Disk, Worker, or_missing};
+use keelhaul_disk::{Disk, Worker};
 
 enum Change {
     Write(u64, Vec<u8>),
     Truncate(u64),
     Sync,
+    Relink,
     Remove,
 }
 
@@ -19,10 +20,29 @@ impl Change {
         match self {
             Self::Write(offset, bytes) => disk.write(name, *offset, bytes),
             Self::Truncate(length) => disk.truncate(name, *length),
-            Self::Sync => disk.sync(name),
+            Self::Sync => disk.sync(name).and_then(|()| relink(name, disk)),
+            Self::Relink => relink(name, disk),
             Self::Remove => disk.remove(name),
         }
     }
+}
+
+/// What is written to a file that has lost its name would be gone at the next start.
+fn relink(name: &str, disk: &mut dyn Disk) -> io::Result<()> {
+    if !disk.is_unlinked(name)? {
+        return Ok(());
+    }
+    tracing::warn!(name, "a file of the log was deleted or replaced; writing it again");
+    let bytes = disk.read(name, 0, usize::MAX)?;
+    replace(name, &bytes, disk)
+}
+
+fn replace(name: &str, bytes: &[u8], disk: &mut dyn Disk) -> io::Result<()> {
+    const DRAFT: &str = "draft";
+    disk.write(DRAFT, 0, bytes)?;
+    disk.truncate(DRAFT, bytes.len() as u64)?;
+    disk.sync(DRAFT)?;
+    disk.rename(DRAFT, name)
 }
 
 pub struct WriteBehind {
@@ -105,22 +125,12 @@ impl WriteBehind {
 
     /// Gives a file these contents, atomically and at once.
     pub fn replace(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        const DRAFT: &str = "draft";
-        self.write(DRAFT, 0, bytes)?;
-        self.truncate(DRAFT, bytes.len() as u64)?;
-        self.sync(DRAFT)?;
-        self.rename(DRAFT, name)
+        replace(name, bytes, self)
     }
 
     /// Writes a file again if it is open here, but has been deleted or replaced in the folder.
     pub fn relink(&mut self, name: &str) -> io::Result<()> {
-        self.drain()?;
-        let Some(open) = or_missing(self.disk.read(name, 0, usize::MAX).map(Some))? else { return Ok(()) };
-        if or_missing(self.disk.share().read(name, 0, usize::MAX).map(|named| named == open))? {
-            return Ok(());
-        }
-        tracing::warn!(name, "a file of the log was deleted or replaced; writing it again");
-        self.replace(name, &open)
+        self.change(name, Change::Relink)
     }
 
     fn take_queue(&mut self) -> Vec<(String, Change)> {

@@ -4,13 +4,16 @@ use std::{
     fs::{self, File},
     io,
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
 use keelhaul_protocol::{NodeId, Role};
 use keelhaul_replicated_log::{SWITCH_NOTE, StoppedLog};
+use rustix::fs::{Mode, OFlags, openat};
 
 use crate::{
     Config,
@@ -27,41 +30,40 @@ const FORMAT: &str = ".format-4";
 const VOTERS_PREFIX: &str = "voters.";
 /// A second such name makes 0.4 refuse the folder. It would take a log with rosters for a damaged one, and cut it.
 const ROSTER_MARK: &str = "a-roster-that-needs-0.5";
+/// How often a running node looks whether those files are still there.
+const STAMP_CHECK_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct DataDir {
     path: PathBuf,
-    _lock: File,
+    /// It holds the lock.
+    folder: Arc<File>,
+    stamps: Vec<String>,
 }
 
 impl DataDir {
     /// Takes the folder, which may be missing or empty, for this process.
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
-        let lock = lock_folder(path)?;
+        let folder = Arc::new(lock_folder(path)?);
         let check = || Self::check_owner(path, config).and_then(|()| Self::check_voters(path, config));
         if check().is_err() && is_unused(path)? {
             clear(path).with_context(|| format!("cannot empty {}", path.display()))?;
         }
         let voters = check()?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
         let unwritable = || format!("cannot write in {}", path.display());
-        for name in [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters) {
+        let stamps = Vec::from_iter([format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters));
+        for name in &stamps {
             File::create(path.join(name)).with_context(unwritable)?;
         }
-        Ok(Self { path: path.to_owned(), _lock: lock })
+        Ok(Self { path: path.to_owned(), folder, stamps })
     }
 
-    /// In a venue that 0.4 began, closes a replica's folder to that release as soon as the replica has noted the switch.
-    pub fn close_to_the_old_release_once_switched(&self, config: &Config) {
+    /// Makes the stamps again if they are deleted. In a venue that 0.4 began, it also closes a replica's folder to that
+    /// release as soon as the replica has noted the switch.
+    pub fn keep_stamps(&self, config: &Config) {
+        self.stamps.iter().for_each(|name| keep_stamp(&self.folder, name.clone(), || true));
         if config.formats.is_old() && matches!(config.name.role, Role::Sequencer | Role::Ledger) {
-            let (note, path) = (self.path.join("disk").join(SWITCH_NOTE), self.path.clone());
-            let mark = move || {
-                File::create(path.join(format!("{VOTERS_PREFIX}{ROSTER_MARK}")))?;
-                File::open(&path)?.sync_all()
-            };
-            thread::spawn(move || {
-                while !note.exists() || mark().is_err() {
-                    thread::sleep(POLL_PERIOD);
-                }
-            });
+            let note = self.path.join("disk").join(SWITCH_NOTE);
+            keep_stamp(&self.folder, format!("{VOTERS_PREFIX}{ROSTER_MARK}"), move || note.exists());
         }
     }
 
@@ -116,6 +118,27 @@ impl DataDir {
         real_path.ancestors().for_each(|folder| _ = File::open(folder).and_then(|folder| folder.sync_all()));
         Ok(disk)
     }
+}
+
+/// Makes an empty file once it is due, and again whenever it is missing, for as long as the folder is claimed. It goes by
+/// the open folder, so that another which has taken its path is never stamped.
+fn keep_stamp(folder: &Arc<File>, name: String, is_due: impl Fn() -> bool + Send + 'static) {
+    let claim = Arc::downgrade(folder);
+    thread::spawn(move || {
+        while !is_due() {
+            thread::sleep(POLL_PERIOD);
+        }
+        let stamp = |folder: Arc<File>| {
+            openat(&folder, &name, OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
+            folder.sync_all()
+        };
+        while let Some(outcome) = claim.upgrade().map(stamp) {
+            if outcome.is_ok() {
+                tracing::info!(name, "stamped the data folder");
+            }
+            thread::sleep(STAMP_CHECK_PERIOD);
+        }
+    });
 }
 
 /// Whether the node whose stamp a folder bears has done no more than start on it.
@@ -183,4 +206,23 @@ fn names_after(prefix: &str, path: &Path) -> io::Result<Vec<String>> {
 pub fn parse_stamp(stamp: &str, venue: &str) -> Option<(NodeId, u32)> {
     let (node, generation) = stamp.strip_suffix(FORMAT)?.split_once(&format!(".{venue}."))?;
     Some((node.parse().ok()?, generation.split('-').next()?.parse().ok()?))
+}
+
+#[test]
+fn a_running_nodes_stamps_are_made_again_if_they_are_deleted() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let (machines, store) = (dir.path().join("machines"), format!("file://{}/store", dir.path().display()));
+    fs::write(&machines, "venue.test gateway sequencer resolver executor archive poster ledger").unwrap();
+    let options = crate::Options { store: store.parse().ok(), ..Default::default() };
+    let plan = crate::init(&machines, &dir.path().join("venue"), &options).unwrap();
+    let (config, path) = (plan.config("sequencer-0".parse().unwrap()), dir.path().join("data"));
+    let data = DataDir::claim(&path, &config).unwrap();
+    data.keep_stamps(&config);
+    let (stamps, began) = (names_after("", &path).unwrap(), std::time::Instant::now());
+    assert_eq!(stamps.len(), 2);
+    stamps.iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
+    while names_after("", &path).unwrap() != stamps {
+        assert!(began.elapsed() < 15 * STAMP_CHECK_PERIOD, "the folder stays unstamped");
+        thread::sleep(POLL_PERIOD);
+    }
 }
