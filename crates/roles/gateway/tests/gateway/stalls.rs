@@ -122,13 +122,11 @@ fn strike(scene: &mut Scene) {
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_before_the_resolvers_tell_of_it() {
-    keelhaul_sim_world::formats::keep_old();
     (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
 }
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
-    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.model.borrow_mut().pause(ms(10_000));
     assert_eq!(scene.ask(1, set_rule(PLAIN_BOND)).unwrap_err().code, Code::OutcomeUnknown);
@@ -138,7 +136,6 @@ fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_a_gateway_is_slow_to_get_the_rules() {
-    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.world.set_filter(|_, _, message| match message {
         Message::Results(ResultMessage::Read { read: Read::Rules | Read::RulePage(_), .. }) => Delivery::Drop,
@@ -166,7 +163,6 @@ fn calls_to_a_first_rule_are_bounded_if_the_gateway_starts_while_the_set_rule_wa
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_the_venues_gateway_has_not_heard_that_the_asset_lost_its_last_rule() {
-    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     give_rule(&mut scene);
     scene.world.run_for(ms(100));
