@@ -8,6 +8,7 @@
 //! Work is counted in units of a rule's cost. A dry run is cut short once it has taken both much processor time and much
 //! work. Time alone would blame it for a pause of the machine, so no clock has a say in its work.
 
+mod fair_queue;
 mod sideline;
 
 use std::{collections::BTreeMap, time::Duration};

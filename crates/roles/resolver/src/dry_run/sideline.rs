@@ -16,7 +16,7 @@ use keelhaul_clearing::{BrokerId, RuleId, View, answer};
 use keelhaul_rule_engine::{Runner, Timed};
 use keelhaul_rules::{Arguments, HostCall, Module, ModuleHash};
 
-use super::Ending;
+use super::{Ending, fair_queue::FairQueue};
 
 /// This is twelve times what the dearest honest call takes.
 const SLOW_CALL: Duration = Duration::from_millis(20);
@@ -24,6 +24,7 @@ const SLOW_CALL: Duration = Duration::from_millis(20);
 const SLOW_MEMORY: Duration = Duration::from_secs(60);
 
 /// Each of its two threads runs one call at a time. The second has those of the rules and readers that have proved slow.
+/// On each, the readers share the time equally, so quick calls pass those that wait.
 #[derive(smart_default::SmartDefault)]
 pub(crate) struct Sideline {
     first: OnceCell<Worker>,
@@ -110,8 +111,18 @@ fn start_first(slow_call: Duration) -> Worker {
 
 impl Worker {
     fn start(mut take: impl FnMut(Job, Arc<()>) + Send + 'static) -> Self {
-        let (queue, jobs) = channel();
-        let work = move || jobs.into_iter().for_each(|(job, ticket)| take(job, ticket));
+        let (queue, jobs) = channel::<(Job, Arc<()>)>();
+        let work = move || {
+            let mut waiting = FairQueue::default();
+            loop {
+                let awaited = waiting.is_empty().then(|| jobs.recv().ok()).flatten();
+                awaited.into_iter().chain(jobs.try_iter()).for_each(|it| waiting.push(it.0.reader, it));
+                let Some((job, ticket)) = waiting.pop() else { return };
+                let (reader, began) = (job.reader, Instant::now());
+                take(job, ticket);
+                waiting.charge(reader, began.elapsed());
+            }
+        };
         std::thread::Builder::new()
             .name("dry-runs".into())
             .spawn(work)
@@ -183,4 +194,28 @@ fn a_call_does_not_queue_behind_those_of_a_rule_that_has_proved_slow() {
     let quick =
         r#"(module (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (i64.const 0)))"#;
     assert!(ends(Module::new(wat::parse_str(quick).unwrap().into())));
+}
+
+#[test]
+fn a_reader_that_has_used_less_time_goes_first_among_the_slow_calls() {
+    use super::tests::{DEAR_ARGUMENTS, obstruct, venue};
+
+    let (serial, sideline) = (venue(), Sideline { slow_call: Duration::ZERO, ..Sideline::default() });
+    let (state, minute) = (serial.state(), Duration::from_secs(60));
+    let begin =
+        |reader, module: &Module| sideline.begin(BrokerId(reader), RuleId(1), module.clone(), DEAR_ARGUMENTS);
+    let slow = state.rule(RuleId(1)).unwrap();
+    assert!((0..2).all(|_| begin(1, slow).wait(state, minute).is_some()));
+    let obstacle = obstruct(&sideline, state);
+    let [mut earlier, mut later] = [1, 2].map(|reader| begin(reader, slow));
+    while !sideline.is_idle() {
+        std::thread::yield_now();
+    }
+    assert!([&mut earlier, &mut later].iter_mut().all(|queued| queued.wait(state, Duration::ZERO).is_none()));
+    drop(obstacle);
+    // Whichever is begun asks a question, which nobody answers.
+    while !earlier.has_news() && !later.has_news() {
+        std::thread::yield_now();
+    }
+    assert!(later.has_news());
 }

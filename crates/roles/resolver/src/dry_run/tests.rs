@@ -63,7 +63,7 @@ pub(crate) fn call(amount: u32) -> Transaction {
     parse(&format!(r#"{{"op":"transfer","from":1,"to":2,"asset":2,"amount":{amount}}}"#))
 }
 
-pub(super) const DEAR_ARGUMENTS: Arguments = Arguments {
+pub(crate) const DEAR_ARGUMENTS: Arguments = Arguments {
     op: 1,
     from: 1,
     to: 2,
