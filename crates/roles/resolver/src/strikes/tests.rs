@@ -9,7 +9,7 @@ use keelhaul_protocol::{
     keys::{KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, LogEntry, Reference, SequencerStatus, StreamId},
     results::{Disposition, Read, ReadResult, Standing},
-    speculation::{CallTime, ChunkHeader, Heartbeat, PackedTraces, SpeculationMessage, Traces},
+    speculation::{CallTime, ChunkHeader, Heartbeat, PackedTraces, SpeculationMessage, Trace, Traces},
 };
 
 use super::*;
@@ -448,4 +448,71 @@ fn a_slow_rule_is_suspended_though_its_calls_stand() {
         venue.seat_both();
     }
     assert_eq!((venue.proposed_strike(), venue.restraints()), (None, [true; 2]));
+}
+
+impl Venue {
+    /// The brokers take turns to send a request, one in each period, and an executor reports its calls. Gives those that are throttled.
+    fn throttled_for(brokers: &[u16], period_ms: u64, [us, diagnosing_us]: [u32; 2], cost: u64) -> Vec<u16> {
+        let mut venue = Self::new();
+        for (turn, &broker) in (0..60).zip(brokers.iter().cycle()) {
+            let (seq, by) = (Seq(venue.resolver.pipeline.sequenced().0 + 1), BrokerId(broker));
+            let Standing::Known { next, .. } = venue.resolver.pipeline.registry.stream(&stream(broker), None)
+            else {
+                panic!("no stream is forgotten")
+            };
+            let end = venue.outside.now() + Duration::from_millis(period_ms);
+            // This keeps the request waiting, as its chunk would.
+            venue.resolver.strikes.roster.promise = Some(Place::first_in(venue.resolver.received().next()));
+            let payment = PAYMENT.replace(r#""by":1"#, &format!(r#""by":{broker}"#));
+            venue.submit_from(broker, next, &[payment.as_str(); CALLS as usize]);
+            *venue.outside.now.get_mut() += Duration::from_millis(150);
+            let seqs = (seq.0..seq.0 + CALLS).map(Seq);
+            let times = Vec::from_iter(seqs.clone().map(|seq| CallTime { seq, by, us, diagnosing_us }));
+            let traces = PackedTraces::from_iter(seqs.map(|seq| trace(seq, cost))).with_times(&times);
+            let (last, count) = (Seq(seq.0 + CALLS - 1), CALLS as u32);
+            let header = ChunkHeader {
+                resolver: RESOLVER,
+                number: turn,
+                first: seq,
+                last,
+                count,
+                cost,
+                is_leading: true,
+            };
+            let traces = Traces { header, traces, busy_us: us * count, repeated: 0 };
+            venue.tell(NodeId { role: Role::Executor, index: 0 }, SpeculationMessage::Traces(traces));
+            venue.commit(Command::Ruling(Ruling::Stand(LogIndex(0))));
+            venue.outside.now.set(end.max(venue.outside.now()));
+        }
+        Vec::from_iter(venue.resolver.holdups.current(venue.outside.now()).iter().map(|it| it.broker.0))
+    }
+}
+
+/// How many calls each of those requests makes.
+const CALLS: u64 = 24;
+
+fn trace(seq: Seq, cost: u64) -> Trace {
+    Trace {
+        seq,
+        rule: RuleId(1),
+        module: keelhaul_rules::ModuleHash([0; 32]),
+        arguments: crate::dry_run::tests::DEAR_ARGUMENTS,
+        read_set: Default::default(),
+        verdict: keelhaul_rules::Verdict::Charge(0),
+        cost,
+    }
+}
+
+#[test]
+fn mildly_slow_calls_throttle_their_broker_unless_they_are_rare_or_their_cost_explains_them() {
+    let throttled = |period_ms, cost| Venue::throttled_for(&[1], period_ms, [12_000, 0], cost);
+    assert_eq!(throttled(600, 1_000_000), [1]);
+    assert_eq!(throttled(2_000, 1_000_000), [0; 0]);
+    assert_eq!(throttled(600, 10_000_000), [0; 0]);
+}
+
+#[test]
+fn brokers_are_throttled_whose_traps_hold_up_the_log_only_together() {
+    assert_eq!(Venue::throttled_for(&[1, 2, 3, 4], 600, [21_000, 20_000], 10_000_000), [1, 2, 3, 4]);
+    assert_eq!(Venue::throttled_for(&[1], 2_500, [21_000, 20_000], 10_000_000), [0; 0]);
 }
