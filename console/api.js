@@ -27,8 +27,8 @@ export async function call(path, body) {
   try {
     response = await fetch(path, {
       method: body ? "POST" : "GET",
-      // Whatever cannot be in a header cannot be in a key.
-      headers: { authorization: `Bearer ${encodeURI(session.key)}` },
+      // Whatever cannot be in a header cannot be in a key. The status is wanted in an outage too.
+      headers: { authorization: `Bearer ${encodeURI(session.key)}`, "keelhaul-allow-stale": path === "v1/status" },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(ANSWER_MS_MAX),
     });

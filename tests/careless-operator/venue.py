@@ -44,7 +44,8 @@ def wait_for(what, condition, seconds=90):
 def call(url, path, key=None, body=None, headers=None, method=None):
     """Returns the HTTP status and the body. The status is 0 if no answer came."""
     connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=12)
-    headers = {"Content-Type": "application/json", **(headers or {})}
+    # An operator wants the status in an outage too.
+    headers = {"Content-Type": "application/json", "Keelhaul-Allow-Stale": "true", **(headers or {})}
     if key:
         headers["Authorization"] = f"Bearer {key}"
     try:

@@ -92,7 +92,7 @@ class Deployment(Venue):
 
     def call(self, key, path, body=None):
         """The answer or the error of one HTTP call. `key` may be a broker's number."""
-        headers = {"Authorization": f"Bearer {self.cluster['keys'].get(str(key), key)}"}
+        headers = {"Authorization": f"Bearer {self.cluster['keys'].get(str(key), key)}", "Keelhaul-Allow-Stale": "true"}
         url, data = f"{self.cluster['gateways'][-1]}/v1/{path}", body and json.dumps(body).encode()
         request = urllib.request.Request(url, data, headers | {"Content-Type": "application/json"})
         try:

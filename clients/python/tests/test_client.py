@@ -62,6 +62,7 @@ class Calls(ClusterTest):
         self.assertEqual([entry.tx["op"] for entry in client.log(first)], ["transfer", "transfer", "atomic"])
         until(lambda: client.stage(first) == "final")
         self.assertIn("sequencer", {node.role for node in client.status().nodes})
+        self.assertIn("sequencer", {node.role for node in client.status(allow_stale=True).nodes})
 
     def test_the_log_ends_though_the_venue_goes_on(self) -> None:
         client, failing = self.client(), [tx.transfer(10, 11, asset=1, amount=100 * FUNDS)]

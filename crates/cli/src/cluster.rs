@@ -81,7 +81,8 @@ impl ClusterArgs {
     ) -> anyhow::Result<()> {
         let options = self.options()?;
         block_on(async {
-            let status = Client::new(Options { timeout: FIRST_TIMEOUT, ..options.clone() })?.status().await?;
+            let status =
+                Client::new(Options { timeout: FIRST_TIMEOUT, ..options.clone() })?.status_or_stale().await?;
             ensure!(
                 self.acting_as.is_none_or(|broker| status.broker == u32::from(broker)),
                 "the key is broker {}'s, and --as names another: give only one of --key and --as",

@@ -30,6 +30,7 @@ def call(url, path, key=None, body=None, method=None, timeout=8):
     """Returns the HTTP status, which is 0 if no answer came, and the body."""
     connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=timeout)
     headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {key}"} if key else {})}
+    headers["Keelhaul-Allow-Stale"] = "true"
     try:
         connection.request(method or ("POST" if body else "GET"), path, body and json.dumps(body), headers)
         answer = connection.getresponse()

@@ -73,6 +73,7 @@ def call(url, path, key=None, body=None):
     """The HTTP status and the body. The status is 0 if no answer came."""
     connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=10)
     headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {key}"} if key else {})}
+    headers["Keelhaul-Allow-Stale"] = "true"
     try:
         connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
         answer = connection.getresponse()

@@ -195,6 +195,7 @@ class Venue:
         """The HTTP status and the body. The status is 0 if no answer came."""
         line = connection or self.connect(url)
         headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {key}"} if key else {})}
+        headers["Keelhaul-Allow-Stale"] = "true"
         try:
             line.request(method or ("POST" if body else "GET"), path, body and json.dumps(body), headers)
             answer = line.getresponse()

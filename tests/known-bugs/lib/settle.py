@@ -37,6 +37,7 @@ def call(url, path, key=None, body=None, timeout=10):
     """The HTTP status and the body. The status is 0 if no answer came."""
     connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=timeout)
     headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {key}"} if key else {})}
+    headers["Keelhaul-Allow-Stale"] = "true"
     try:
         connection.request("POST" if body else "GET", path, body and json.dumps(body), headers)
         answer = connection.getresponse()

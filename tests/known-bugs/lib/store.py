@@ -72,6 +72,7 @@ def call(url, path, key=None, body=None, method=None):
     """The HTTP status and the body. The status is 0 if no answer came."""
     connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=12)
     headers = {"Content-Type": "application/json", **({"Authorization": f"Bearer {key}"} if key else {})}
+    headers["Keelhaul-Allow-Stale"] = "true"
     try:
         connection.request(method or ("POST" if body else "GET"), path, body and json.dumps(body), headers)
         answer = connection.getresponse()

@@ -165,6 +165,8 @@ class Status:
     """Its batch's body is on the base ledger, or else the mirrors' certificate for it."""
     checked: int | None = None
     """The referee has executed it again."""
+    is_stale: bool = False
+    """Whether more may have been acknowledged than this shows. Only `allow_stale` gives such a status."""
 
 
 def _optional(number: str | None) -> int | None:
@@ -251,4 +253,5 @@ def status(body: dict[str, Any]) -> Status:
     stages = ("anchored", "published", "certified", "final", "checked")
     settled: dict[str, Any] = {name: _optional(body.get(name)) for name in stages}
     settled |= {name: None if body.get("store_unknown") else int(body[name]) for name in ("backed_up", "stored")}
-    return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes)
+    is_stale = body.get("executed_at_least") is not None
+    return Status(**{name: int(body[name]) for name in names}, **settled, nodes=nodes, is_stale=is_stale)

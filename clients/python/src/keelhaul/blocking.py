@@ -224,9 +224,12 @@ class Client(BaseClient):
         """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""
         return _run(self._inner.stage(seq))
 
-    def status(self) -> Status:
-        """The last sequence number at each stage, and the nodes."""
-        return _run(self._inner.status())
+    def status(self, *, allow_stale: bool = False) -> Status:
+        """The last sequence number at each stage, and the nodes. It covers all that was acknowledged before.
+
+        With `allow_stale` it needs no majority, and `is_stale` says whether the gateway may be behind.
+        """
+        return _run(self._inner.status(allow_stale=allow_stale))
 
     def renew_key(self, generation: str) -> str:
         """The key that replaces this client's, once that gets `recovered` with this `generation`."""

@@ -229,9 +229,12 @@ class AsyncClient(BaseClient):
         """How far a transaction has come: `executed`, `anchored`, `published`, `certified` or `final`."""
         return str((await self._read(f"/v1/transactions/{seq:d}"))["stage"])
 
-    async def status(self) -> Status:
-        """The last sequence number at each stage, and the nodes."""
-        return answers.status(await self._read("/v1/status"))
+    async def status(self, *, allow_stale: bool = False) -> Status:
+        """The last sequence number at each stage, and the nodes. It covers all that was acknowledged before.
+
+        With `allow_stale` it needs no majority, and `is_stale` says whether the gateway may be behind.
+        """
+        return answers.status(await self._read("/v1/status", allow_stale=allow_stale))
 
     async def renew_key(self, generation: str) -> str:
         """The key that replaces this client's, once that gets `recovered` with this `generation`.
@@ -262,9 +265,12 @@ class AsyncClient(BaseClient):
                     return
                 first, generation = int(page["next"]), None
 
-    async def _read(self, path: str, body: dict[str, Any] | None = None, generation: str | None = None) -> Any:
+    async def _read(
+        self, path: str, body: dict[str, Any] | None = None, generation: str | None = None, allow_stale: bool = False
+    ) -> Any:
         encoded = None if body is None else encode(body).encode()
         request = Request(path, encoded, is_quick=path == "/v1/query", generation=generation or self.generation)
+        request.allows_stale = allow_stale
         try:
             return await self._gateways.call(request, time.monotonic() + self._gateways.timeout)
         except OutcomeUnknown as failure:

@@ -74,6 +74,8 @@ class Request:
     is_payment: bool = False
     # The generation in which its position in the sequence was learnt.
     generation: str | None = None
+    # Whether a gateway that may be behind is to answer all the same.
+    allows_stale: bool = False
 
     @classmethod
     def submission(cls, body: dict[str, Any], *, was_sent: bool) -> "Request":
@@ -378,12 +380,13 @@ class Gateways:
     async def _exchange(self, session: aiohttp.ClientSession, url: str, request: Request) -> tuple[Any, bool]:
         """Sends a request once. Returns the answer or the `Error`, and whether a proxy may have sent it more often."""
         method, is_proxied = "GET" if request.body is None else "POST", False
+        staleness = {"Keelhaul-Allow-Stale": "true"} if request.allows_stale else {}
         try:
             async with session.request(
                 method,
                 url + request.path,
                 data=request.body,
-                headers=_naming(request.generation) | self._dialed[url],
+                headers=_naming(request.generation) | self._dialed[url] | staleness,
                 timeout=COPY_TIMEOUT,
                 allow_redirects=False,
                 proxy=self._proxies[url],

@@ -45,7 +45,7 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
 async fn await_note(client: &Client, level: FeatureLevel) -> anyhow::Result<()> {
     let began = Instant::now();
     loop {
-        let mut sequencers = client.status().await?.nodes;
+        let mut sequencers = client.status_or_stale().await?.nodes;
         sequencers.retain(|it| it.up && it.role == Role::Sequencer.to_string());
         // A leader is known to be up before it has reported.
         let has_note =

@@ -147,7 +147,7 @@ async fn await_root(args: &Args) -> anyhow::Result<(Client, u64, Option<Batch>)>
     let options = Options::of(&Manifest::read(&args.ledger.cluster)?);
     let client = Client::new(Options { key: args.key.clone().unwrap_or(options.key), ..options })?;
     let deadline = Instant::now() + ROOT_TIMEOUT;
-    let mut status = client.status().await?;
+    let mut status = client.status_or_stale().await?;
     let executed = status.executed;
     if status.executed_at_least.is_some() {
         remark!("The gateway cannot tell where the log ends, so this may prove an earlier state.");
@@ -158,7 +158,7 @@ async fn await_root(args: &Args) -> anyhow::Result<(Client, u64, Option<Batch>)>
             break;
         }
         tokio::time::sleep(POLL_PERIOD).await;
-        status = client.status().await?;
+        status = client.status_or_stale().await?;
     }
     Ok((client, executed, status.batch))
 }
@@ -167,7 +167,7 @@ async fn newest_once_final(args: &Args) -> anyhow::Result<BatchNumber> {
     let (client, _, batch) = await_root(args).await?;
     let Batch { number, last, .. } = batch.context("the venue has no batch yet")?;
     remark!("Waiting for batch {number} to be final.");
-    while let status = client.status().await?
+    while let status = client.status_or_stale().await?
         && status.r#final() < last
     {
         ensure_not_halted(status.halted, number)?;

@@ -113,7 +113,7 @@ async fn over_http(caller: &Caller, template: &str, news: &News) -> Answer {
         "/v1/transactions" => {
             caller.http().post(&url).json(&json!({"dry_run": true, "txs": [transfer(ACCOUNT, 10, 1)]}))
         }
-        _ => caller.http().get(&url),
+        _ => caller.http().get(&url).header("Keelhaul-Allow-Stale", "true"),
     };
     let send = async || request().bearer_auth(&caller.key).send().await.unwrap();
     let mut response = until(async || Some(send().await).filter(|it| it.status() != 429)).await;
@@ -211,7 +211,10 @@ async fn on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has
         Answer::Shown(_) | Answer::Unsure => false,
     });
     assert_eq!(answers, BTreeMap::new());
-    let status = agent.get("/v1/status").await.unwrap();
+    assert_refused(agent.call_once(Method::GET, "/v1/status", String::new()).await, 503, "unavailable");
+    let own_view =
+        agent.http().get(format!("{}/v1/status", agent.url)).header("Keelhaul-Allow-Stale", "true");
+    let status: Value = own_view.bearer_auth(&agent.key).send().await.unwrap().json().await.unwrap();
     assert!(status["sequenced"].is_string() && status["executed"] == status["executed_at_least"]);
     assert!(status["executed_at_least"].is_string() && status["outage"].is_string());
     // Its issuer has been frozen on the other side.

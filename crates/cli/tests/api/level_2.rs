@@ -346,3 +346,17 @@ async fn each_operation_of_level_2_has_a_command_that_says_what_came_of_it() {
         assert!(Vec::from_iter(said.split_whitespace()).join(" ").contains(wanted), "{words}: {said}");
     }
 }
+
+#[tokio::test]
+async fn the_status_has_a_feature_level_as_soon_as_its_activation_is_acknowledged() {
+    let venue = Venue::funded().await;
+    let operator = venue.broker(0, 0);
+    // A connection that is open already leaves no time for a resolver's next report.
+    let status = operator.http().get(format!("{}/v1/status", operator.url)).bearer_auth(&operator.key);
+    let ask = async || status.try_clone().unwrap().send().await.unwrap().error_for_status().ok();
+    for level in [2, 3] {
+        until(ask).await.bytes().await.unwrap();
+        operator.settles(json!([{"op": "set_feature_level", "level": level}])).await;
+        assert_eq!(until(ask).await.json::<Value>().await.unwrap()["feature_level"], level);
+    }
+}

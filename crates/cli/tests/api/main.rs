@@ -116,6 +116,7 @@ impl Caller {
     fn grpc<Message>(&self, message: Message) -> tonic::Request<Message> {
         let mut request = tonic::Request::new(message);
         request.metadata_mut().insert("authorization", format!("Bearer {}", self.key).parse().unwrap());
+        request.metadata_mut().insert("keelhaul-allow-stale", "true".parse().unwrap());
         request
     }
 

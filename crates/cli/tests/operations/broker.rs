@@ -49,7 +49,7 @@ impl Connection {
     }
 
     pub fn status(&self) -> StatusReply {
-        self.threads.block_on(self.client.status()).unwrap()
+        self.threads.block_on(self.client.status_or_stale()).unwrap()
     }
 
     /// A metric, summed over the nodes whose names start so.

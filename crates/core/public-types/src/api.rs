@@ -18,6 +18,8 @@ pub const QUERY_BALANCES_MAX: usize = 1_000_000;
 pub const BROKER_QUERY_BALANCES_MAX: usize = 100_000;
 /// The header in which every answer names the venue's generation. In a request it names that of `from` or `min_seq`.
 pub const GENERATION_HEADER: &str = "keelhaul-generation";
+/// With `true` in this header, a gateway that cannot tell where the log ends gives its own view as the status.
+pub const ALLOW_STALE_HEADER: &str = "keelhaul-allow-stale";
 /// In this header a call may name the URL at which its client dialed the gateway.
 pub const URL_HEADER: &str = "keelhaul-url";
 /// The answer to such a call has this header if the call came through a proxy, which may have sent other copies.

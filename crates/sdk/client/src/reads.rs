@@ -15,7 +15,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_public_types::{
     BatchNumber,
-    api::{PROXIED_HEADER, URL_HEADER},
+    api::{ALLOW_STALE_HEADER, PROXIED_HEADER, URL_HEADER},
 };
 use tokio::time::timeout;
 use tonic::{ConnectError, Request, Response};
@@ -169,9 +169,18 @@ impl Client {
         Ok(LogPage { entries, next: Seq(reply.next) })
     }
 
-    /// The nodes, and the last sequence number at each stage.
+    /// The nodes, and the last sequence number at each stage. It covers all that was acknowledged before.
     pub async fn status(&self) -> Result<rpc::StatusReply, Failure> {
         call!(self, HEDGE_DELAY, get_status, rpc::StatusRequest {})
+    }
+
+    /// As [`Self::status`], but it needs no majority. A gateway that may be behind then sets `executed_at_least`.
+    pub async fn status_or_stale(&self) -> Result<rpc::StatusReply, Failure> {
+        let ask = |mut rpc: Rpc, mut request: Request<_>| async move {
+            request.metadata_mut().insert(ALLOW_STALE_HEADER, "true".parse().expect("it is ASCII"));
+            rpc.get_status(request).await
+        };
+        self.call(HEDGE_DELAY, rpc::StatusRequest {}, ask).await
     }
 
     /// One transaction, with its stage and batch.

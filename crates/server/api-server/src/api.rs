@@ -22,7 +22,7 @@ use keelhaul_gateway::Gateway;
 use keelhaul_http_server::{Connection, Owner, Routes, Stopping, Traffic, Unsent, lock};
 use keelhaul_protocol::{
     Fatal,
-    api::{Code, Failure, GENERATION_HEADER, PROXIED_HEADER},
+    api::{ALLOW_STALE_HEADER, Code, Failure, GENERATION_HEADER, PROXIED_HEADER},
     keys::{Access, KeyGrant, KeyProof},
     recoveries::Recoveries,
 };
@@ -185,6 +185,7 @@ impl Api {
             memory,
             generation,
             needs_lease: crate::vouching::needs_lease(path),
+            allows_stale: request.headers().get(ALLOW_STALE_HEADER).is_some_and(|it| it == "true"),
             item_count: 0.into(),
             arrived_at: deadline.arrived_at,
         })

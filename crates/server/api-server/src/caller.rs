@@ -64,6 +64,8 @@ pub struct Caller {
     pub generation: Option<String>,
     /// Whether its read is refused by a venue that a recovery may have replaced.
     pub needs_lease: bool,
+    /// Whether it takes a status that may not cover all that was acknowledged.
+    pub allows_stale: bool,
 }
 
 /// A call that has begun to answer, and since when its key has been no good.

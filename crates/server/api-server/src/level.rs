@@ -12,7 +12,7 @@ use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Seq, Status, Transact
 use keelhaul_protocol::{
     api::{Code, Failure},
     results::Read,
-    timing::{API_RESPONSE_TIMEOUT, FAILOVER_MAX},
+    timing::{API_RESPONSE_TIMEOUT, FAILOVER_MAX, READ_BARRIER_TIMEOUT},
 };
 use parking_lot::Mutex;
 
@@ -84,6 +84,22 @@ pub async fn lacking_through(
     }
     service.level().in_force.fetch_max(level.0, Relaxed);
     Ok(None)
+}
+
+/// The level in force after an executed transaction, or later.
+pub async fn in_force_after(service: &Service, seq: Seq) -> Result<FeatureLevel, Failure> {
+    let asking = async {
+        let mut level = service.overview().await?.progress.feature_level;
+        while level < FeatureLevel::SUPPORTED
+            && let next = FeatureLevel(level.0 + 1)
+            && lacking_through(service, next, Some(seq)).await?.is_none()
+        {
+            level = next;
+        }
+        Ok(level)
+    };
+    let answer = tokio::time::timeout(READ_BARRIER_TIMEOUT, asking).await;
+    answer.unwrap_or_else(|_| Err(Code::Unavailable.because("no resolver says which level is in force")))
 }
 
 /// Whether a level is in force. If a request that raises it is on its way, as at the head of a file, that is waited for.

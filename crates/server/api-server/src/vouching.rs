@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::{caller::Caller, grpc};
+use crate::{caller::Caller, grpc, handlers::status::silent_nodes};
 
 /// A gateway that reaches a resolver learns a change of keys well within this time of hearing that there is one.
 const KEYS_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -76,10 +76,7 @@ pub async fn ensure_current(caller: &Caller) -> Result<(), Failure> {
         sleep(LEASE_POLL_PERIOD).await;
     }
     if !caller.service.key_check().learns_what_it_heard_of(KEYS_WAIT_MAX).await {
-        // An operator gets no status either, and needs this much to end the outage.
-        let nodes = caller.service.overview().await?.nodes;
-        let silent = Vec::from_iter(nodes.iter().filter(|node| !node.is_up).map(|node| node.id.to_string()));
-        let silent = if silent.is_empty() { "none".into() } else { silent.join(", ") };
+        let silent = silent_nodes(&caller.service.overview().await?.nodes);
         return Err(Code::Unavailable.because(format_args!(
             "no resolver tells this gateway which keys are revoked. Nodes that it does not hear: {silent}"
         )));

@@ -42,7 +42,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn status(manifest: &Manifest) -> anyhow::Result<StatusReply> {
-    as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status().await?))
+    as_venue(manifest, STATUS_TIMEOUT, async |client| Ok(client.status_or_stale().await?))
 }
 
 /// Does untimed work as the venue, with a client that waits out refusals.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
 use keelhaul_gateway::NodeView;
 use keelhaul_protocol::{
     Metric,
@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 };
 use tokio::time::timeout;
 
-use crate::{broker_quota::Work, caller::Caller, service::Service};
+use crate::{broker_quota::Work, caller::Caller, level, service::Service};
 
 /// The status is most wanted when nodes are down, so it does not wait long for an archive.
 const HEADER_WAIT_MAX: Duration = Duration::from_millis(300);
@@ -41,9 +41,24 @@ pub async fn executed_with_doubt(service: &Service, wanted: Seq) -> Result<(Seq,
 
 pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::StatusReply, Failure> {
     let broker = caller.broker;
-    let reached = caller.service.latest().await.ok();
+    let latest = caller.service.latest().await;
     let service = &caller.with_permit(STATUS_WORK).await?;
-    let overview = service.overview().await?;
+    let current = async {
+        let seq = latest?;
+        Ok::<_, Failure>((seq, level::in_force_after(service, seq).await?))
+    };
+    let (current, overview) = (current.await, service.overview().await?);
+    let (reached, level) = match current {
+        // A resolver that reports a halt has reported the last transaction too.
+        Err(doubt) if !caller.allows_stale && overview.progress.halted.is_none() => {
+            return Err(Code::Unavailable.because(format_args!(
+                "{}. Nodes that this gateway does not hear: {}. For its own view, send `Keelhaul-Allow-Stale: true`",
+                overview.outage.as_deref().unwrap_or(&doubt.message),
+                silent_nodes(&overview.nodes),
+            )));
+        }
+        current => current.ok().unzip(),
+    };
     let (progress, settled) = (&overview.progress, overview.settled.as_ref());
     let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
     // The stages are heard of from different nodes. A later one proves all that come before it.
@@ -78,13 +93,19 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         broker: broker.0.into(),
         rewrites: settled.map_or(0, |it| it.rewrites),
         generation: Some(caller.service.generation().recoveries.generation().to_string()),
-        feature_level: progress.feature_level.0.into(),
+        feature_level: progress.feature_level.max(level.unwrap_or(FeatureLevel::FIRST)).0.into(),
         halted: progress.halted.map(|batch| batch.0),
         batch: header.flatten().map(|header| describe(&header, settled)),
         hottest: hottest
             .map(|&(account, share)| rpc::HotAccount { account: account.0, share_bps: share.into() })
             .collect(),
     })
+}
+
+/// What an operator who gets no status needs in order to end an outage.
+pub fn silent_nodes(nodes: &[NodeView]) -> String {
+    let silent = Vec::from_iter(nodes.iter().filter(|node| !node.is_up).map(|node| node.id.to_string()));
+    if silent.is_empty() { "none".into() } else { silent.join(", ") }
 }
 
 pub async fn batch(caller: &Caller, request: rpc::BatchRequest) -> Result<rpc::Batch, Failure> {

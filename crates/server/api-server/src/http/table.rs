@@ -222,6 +222,9 @@ table! {
     ) => open_items::orders(AccountItemsRequest { account, after, limit }) -> OrdersReply;
 
     /// The nodes, and the last sequence number at each stage.
+    ///
+    /// A gateway that cannot tell where the log ends says `unavailable`. With the header `Keelhaul-Allow-Stale: true`
+    /// it gives its own view, and sets `executed_at_least`.
     status: get "/v1/status" () () => status::status(StatusRequest {}) -> StatusReply;
 
     /// A batch's header and stage.
