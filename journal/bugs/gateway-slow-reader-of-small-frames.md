@@ -22,3 +22,6 @@ We rejected two other designs without building them. To read on into a buffer on
 **Cost.** A connection with a session that is held back can take 32 MiB more of its broker's 384 at the port. Every frame's head is looked at once more, which we did not measure.
 
 **Undone,** with both tests. In an independent test of the fix, by a model, 120 idle connections with no key kept 2,783 MiB, where the budget is 64. The likely cause is that the library's table of frames never shrinks, though a cancelled call drops its charge. The count also charged frames that other streams had read, and so closed an honest connection. With the old window each such connection keeps 1.8 MiB, which is a known issue, as is this bug again.
+
+**Second fix.** The port now [takes every frame out of the library](gateway-tiny-frames-pass-the-memory-budgets.md) as it comes, and opens the window only for what the call has read. So flow control stops a session of any frames, with the old windows. That deleted the mean size of frames, the refusal, and the pausing of a whole connection.
+The test above is back, in place of the one that allowed `overloaded`.

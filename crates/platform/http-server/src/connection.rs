@@ -63,7 +63,6 @@ pub(crate) struct Record {
     pub is_running: AtomicBool,
     pub request_count: AtomicU32,
     pub open_requests: AtomicUsize,
-    pauses: AtomicUsize,
     /// Whether it speaks HTTP/2.
     pub is_multiplexed: AtomicBool,
     /// Whether it speaks HTTP/1.1, and its present answer goes on until the client hangs up.
@@ -91,7 +90,6 @@ impl Connection {
             is_running: false.into(),
             request_count: 0.into(),
             open_requests: 0.into(),
-            pauses: 0.into(),
             is_multiplexed: false.into(),
             has_endless_answer: false.into(),
             is_dismissed: false.into(),
@@ -155,13 +153,6 @@ impl Connection {
         if !self.0.turns.ask(class, flow, cost, || Waiter::Task(task)) {
             _ = wait.await;
         }
-    }
-
-    /// Has nothing more read until the result is dropped. A call needs that while it leaves a stream unread, because the
-    /// library of HTTP/2 takes too many small unread frames for an attack, even within the window.
-    pub fn pause_reading(&self) -> impl Send + Sync + use<> {
-        self.0.pauses.fetch_add(1, Relaxed);
-        Pause(self.clone())
     }
 
     /// Closes it, whatever is still to be sent on it.
@@ -247,14 +238,16 @@ impl Connection {
         self.0.held_bytes.load(Relaxed) < 0
     }
 
-    pub(crate) fn is_paused(&self) -> bool {
-        self.0.pauses.load(Relaxed) > 0
-    }
-
     /// Whether it is to close once it has answered what it has taken. Only HTTP/2 can say so between two calls, without
     /// breaking one that is on its way.
     pub(crate) fn is_stopping(&self) -> bool {
         self.0.table.is_stopping() || self.is_dismissed() && self.0.is_multiplexed.load(Relaxed)
+    }
+
+    /// Whether it is stopping, and may be told so. HTTP/1.1 would be closed at once between two calls, though the next may
+    /// be waiting for its turn.
+    pub(crate) fn may_stop(&self) -> bool {
+        self.is_stopping() && (self.0.open_requests.load(Relaxed) > 0 || !self.0.has_unread.load(Relaxed))
     }
 
     pub(crate) fn is_dismissed(&self) -> bool {
@@ -275,14 +268,5 @@ impl Connection {
     pub(crate) fn idle_time(&self, now: Instant) -> Duration {
         let is_in_use = self.is_receiving() || self.0.open_requests.load(Relaxed) > 0;
         if is_in_use { Duration::ZERO } else { now.saturating_duration_since(self.last_arrival()) }
-    }
-}
-
-struct Pause(Connection);
-
-impl Drop for Pause {
-    fn drop(&mut self) {
-        self.0.0.pauses.fetch_sub(1, Relaxed);
-        self.0.wake();
     }
 }

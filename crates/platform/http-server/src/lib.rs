@@ -16,6 +16,8 @@ mod connection;
 mod connections;
 mod fair_queue;
 mod farewell;
+mod http2;
+mod incoming;
 mod listener;
 mod metered;
 mod pools;
@@ -28,7 +30,7 @@ use std::sync::{Mutex, MutexGuard};
 pub use coalesced::Coalesced;
 pub use connection::{Connection, Owner, Traffic};
 pub use connections::Budgets;
-pub use hyper::body::Incoming;
+pub use incoming::Incoming;
 pub use listener::{Routes, Unsent, serve};
 /// Once cancelled, it tells a listener and its routes to take nothing new.
 pub use tokio_util::sync::CancellationToken as Stopping;

@@ -17,14 +17,11 @@ use axum::{BoxError, Router, response::Response};
 use futures_util::FutureExt;
 use hyper::{
     Request, Version,
-    body::Incoming,
     header::{CONNECTION, CONTENT_TYPE, HeaderValue},
+    server::conn::http1,
     service::service_fn,
 };
-use hyper_util::{
-    rt::{TokioExecutor, TokioIo},
-    server::conn::auto::Builder,
-};
+use hyper_util::rt::TokioIo;
 use keelhaul_timing::log_limited;
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
@@ -37,22 +34,18 @@ use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 use crate::{
-    Budgets, Connection, Stopping, Traffic,
+    Budgets, Connection, Incoming, Stopping, Traffic,
     connections::Connections,
     farewell::turn_away,
+    http2,
     metered::{MeteredSocket, OpenRequest, Socket},
     socket::GatedReader,
     threads::start_thread,
     turns::Turns,
 };
 
-/// The longest wait in an overload is the open calls times their cost, and a client knows that what it queues beyond
-/// these was never sent. This many carry 25,000 calls a second that take 40 ms each.
-const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
 /// Bounds a request's headers, and so what a client without a key can make a node hold.
 pub(crate) const HTTP1_BUFFER_BYTES: usize = 64 << 10;
-/// The largest usual request crosses without waiting for the window to open.
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// What a socket may have queued beyond what is in flight.
 #[cfg(target_os = "linux")]
 const UNSENT_IN_KERNEL_BYTES_MAX: u32 = 128 << 10;
@@ -234,12 +227,12 @@ async fn serve_socket<R: Routes>(
 }
 
 async fn serve_requests(
-    socket: MeteredSocket<impl Socket>,
+    mut socket: MeteredSocket<impl Socket>,
     routes: Arc<impl Routes>,
 ) -> Result<(), BoxError> {
     // Each request counts a reference, which is cheap only if no other thread does.
     let (connection, routes) = (socket.connection.clone(), Arc::new(routes));
-    let service = service_fn(|request: Request<Incoming>| {
+    let answer = |request: Request<Incoming>| {
         connection.note_request();
         let (connection, routes) = (connection.clone(), routes.clone());
         async move {
@@ -247,6 +240,8 @@ async fn serve_requests(
                 return Err(io::Error::from(io::ErrorKind::ConnectionAborted));
             }
             let (is_multiplexed, traffic) = (request.version() == Version::HTTP_2, routes.traffic(&request));
+            // Its headers were queued as a frame.
+            connection.note_queued_frames(is_multiplexed.into());
             let open_request = OpenRequest::new(connection);
             let (mut response, unsent) = routes.answer(request, &open_request.connection).await;
             if !is_multiplexed && open_request.connection.is_dismissed() {
@@ -259,32 +254,27 @@ async fn serve_requests(
             }
             Ok(response.map(|body| open_request.answer(body, traffic, unsent)))
         }
+    };
+    let opening = poll_fn(|context| match socket.poll_opening(context) {
+        Poll::Pending if connection.may_stop() => Poll::Ready(Err(io::ErrorKind::Interrupted.into())),
+        opening => opening,
     });
-    let mut server = Builder::new(TokioExecutor::new());
-    server.http1().max_buf_size(HTTP1_BUFFER_BYTES).half_close(true);
-    server
-        .http2()
-        .max_concurrent_streams(STREAMS_PER_CONNECTION_MAX)
-        // A client that hedges its reads may cancel all of them while this node is stalled.
-        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION_MAX as usize)
-        .initial_stream_window_size(STREAM_WINDOW_BYTES)
-        .initial_connection_window_size(2 * STREAM_WINDOW_BYTES);
+    opening.await?;
+    if connection.0.is_multiplexed.load(Relaxed) {
+        return Box::pin(http2::serve(socket, &connection, answer)).await;
+    }
+    let service = service_fn(|request: Request<_>| answer(request.map(Incoming::of_http1)));
+    let mut server = http1::Builder::new();
+    server.max_buf_size(HTTP1_BUFFER_BYTES).half_close(true);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
     let mut is_stopping = false;
     let step = poll_fn(|context| {
         let mut ending = serving.as_mut().poll(context);
-        // HTTP/1.1 would be closed at once between two calls, though the next may be waiting for its turn.
-        let is_between_calls =
-            connection.0.open_requests.load(Relaxed) == 0 && connection.0.has_unread.load(Relaxed);
-        if ending.is_pending()
-            && connection.is_stopping()
-            && !is_between_calls
-            && !replace(&mut is_stopping, true)
-        {
+        if ending.is_pending() && connection.may_stop() && !replace(&mut is_stopping, true) {
             serving.as_mut().graceful_shutdown();
             ending = serving.as_mut().poll(context);
         }
         ending
     });
-    step.await
+    Ok(step.await?)
 }

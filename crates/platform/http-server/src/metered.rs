@@ -16,16 +16,19 @@ use http_body::{Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::{
-    Connection, Traffic, Unsent,
-    account::Throttle,
-    farewell::say_farewell,
-    listener::{HTTP1_BUFFER_BYTES, STREAM_WINDOW_BYTES},
+    Connection, Traffic, Unsent, account::Throttle, farewell::say_farewell, http2::STREAM_WINDOW_BYTES,
+    listener::HTTP1_BUFFER_BYTES,
 };
 
 /// About what a request's task and stream take, besides its headers and body.
 const REQUEST_BYTES: usize = 8 << 10;
 /// About what is left of that while its answer's headers, or one piece of its body, wait to be written.
 const FRAME_BYTES: usize = 2 << 10;
+/// A place in the table in which the library of HTTP/2 queues what it has received. That table grows by doubling.
+const QUEUED_FRAME_BYTES: usize = 512;
+/// The same in its tables of streams.
+const STREAM_BYTES: usize = 640;
+const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// What the libraries may hold for a connection.
 #[derive(Default)]
@@ -38,6 +41,12 @@ pub(crate) struct Meter {
     unflushed_bytes: AtomicUsize,
     /// Whether a request has been taken whose answer the socket has yet to get in full.
     owes_answer: AtomicBool,
+    /// How many frames the library of HTTP/2 has queued in its last step, and the most that it ever has.
+    queued_frames: AtomicUsize,
+    queued_frames_max: AtomicUsize,
+    unsent_pieces: AtomicUsize,
+    /// About the most streams that the library has kept at once.
+    streams_max: AtomicUsize,
 }
 
 impl Connection {
@@ -54,6 +63,23 @@ impl Connection {
         let input = (meter.received_bytes.fetch_add(bytes, Relaxed) + bytes).min(most);
         if let Some(more @ 1..) = input.checked_sub(meter.input_bytes.fetch_max(input, Relaxed)) {
             self.hold(more);
+        }
+    }
+
+    pub(crate) fn begin_queueing_frames(&self) {
+        self.0.meter.queued_frames.store(0, Relaxed);
+    }
+
+    pub(crate) fn note_queued_frames(&self, count: usize) {
+        let meter = &self.0.meter;
+        let queued = meter.queued_frames.fetch_add(count, Relaxed) + count;
+        self.hold_peak(&meter.queued_frames_max, queued, QUEUED_FRAME_BYTES);
+    }
+
+    /// The library's tables never shrink, so the most places that one has had are held for good.
+    fn hold_peak(&self, peak: &AtomicUsize, places: usize, place_bytes: usize) {
+        if let Some(more @ 1..) = places.checked_sub(peak.fetch_max(places, Relaxed)) {
+            self.hold(more * place_bytes);
         }
     }
 
@@ -100,7 +126,8 @@ pub(crate) struct OpenRequest {
 
 impl OpenRequest {
     pub fn new(connection: Connection) -> Self {
-        connection.0.open_requests.fetch_add(1, Relaxed);
+        let (earlier, meter) = (connection.0.open_requests.fetch_add(1, Relaxed), &connection.0.meter);
+        connection.hold_peak(&meter.streams_max, earlier + meter.unsent_pieces.load(Relaxed), STREAM_BYTES);
         connection.0.meter.owes_answer.store(true, Relaxed);
         connection.hold(REQUEST_BYTES);
         Self { connection }
@@ -147,6 +174,7 @@ impl HttpBody for MeteredAnswer {
                 Some(Ok(piece)) => {
                     let (connection, _unsent) = (self.request.connection.clone(), self.unsent.clone());
                     connection.hold(piece.len() + FRAME_BYTES);
+                    connection.0.meter.unsent_pieces.fetch_add(1, Relaxed);
                     let throttle = connection.pay_for(self.traffic, piece.len());
                     (Bytes::from_owner(UnsentPiece { piece, connection, _unsent }), throttle)
                 }
@@ -184,6 +212,7 @@ impl AsRef<[u8]> for UnsentPiece {
 impl Drop for UnsentPiece {
     fn drop(&mut self) {
         self.connection.release(self.piece.len() + FRAME_BYTES);
+        self.connection.0.meter.unsent_pieces.fetch_sub(1, Relaxed);
     }
 }
 
@@ -192,12 +221,28 @@ pub(crate) struct MeteredSocket<S: Socket> {
     socket: S,
     pub connection: Connection,
     farewell: &'static str,
-    has_begun: bool,
+    /// What was read to tell the protocol, and has yet to be passed on.
+    opening: Vec<u8>,
 }
 
 impl<S: Socket> MeteredSocket<S> {
     pub fn new(socket: S, connection: Connection, farewell: &'static str) -> Self {
-        Self { socket, connection, farewell, has_begun: false }
+        Self { socket, connection, farewell, opening: Vec::new() }
+    }
+
+    /// Reads until it has noted whether the connection speaks HTTP/2.
+    pub fn poll_opening(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while let Some(rest @ [_, ..]) = HTTP2_PREFACE.strip_prefix(&self.opening[..]) {
+            let mut bytes = [0; HTTP2_PREFACE.len()];
+            let mut buffer = ReadBuf::new(&mut bytes[..rest.len()]);
+            ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+            if buffer.filled().is_empty() {
+                break;
+            }
+            self.opening.extend(buffer.filled());
+        }
+        self.connection.0.is_multiplexed.store(self.opening == HTTP2_PREFACE, Relaxed);
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -219,11 +264,11 @@ impl<S: Socket> AsyncRead for MeteredSocket<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.connection.0.is_multiplexed.store(buffer.filled()[before..].starts_with(b"PRI"), Relaxed);
+        if self.opening.is_empty() {
+            return Pin::new(&mut self.socket).poll_read(context, buffer);
         }
+        let count = self.opening.len().min(buffer.remaining());
+        buffer.put_slice(self.opening.drain(..count).as_slice());
         Poll::Ready(Ok(()))
     }
 }

@@ -170,8 +170,6 @@ impl AsyncRead for GatedReader {
         let connection = &this.gate.connection;
         if connection.is_closed() {
             return Pin::new(&mut this.socket).poll_read(context, buffer);
-        } else if connection.is_paused() {
-            return Poll::Pending;
         } else if connection.0.has_endless_answer.load(Relaxed) {
             let bytes = ready!(this.socket.poll_peek(context, &mut ReadBuf::new(&mut [0])))?;
             return if bytes == 0 || this.is_abandoned() { Poll::Ready(Ok(())) } else { Poll::Pending };

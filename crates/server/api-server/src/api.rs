@@ -15,11 +15,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures_util::{FutureExt, future::BoxFuture};
-use hyper::body::Incoming;
 use keelhaul_api_types::status_of;
 use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Gateway;
-use keelhaul_http_server::{Connection, Owner, Routes, Stopping, Traffic, Unsent, lock};
+use keelhaul_http_server::{Connection, Incoming, Owner, Routes, Stopping, Traffic, Unsent, lock};
 use keelhaul_protocol::{
     Fatal,
     api::{ALLOW_STALE_HEADER, Code, Failure, GENERATION_HEADER, PROXIED_HEADER},

@@ -27,12 +27,11 @@ use futures_util::{
 };
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use hyper::body::Incoming;
 use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
-use keelhaul_http_server::Connection;
+use keelhaul_http_server::{Connection, Incoming};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    timing::{MovingAverage, REQUEST_DEADLINE},
+    timing::REQUEST_DEADLINE,
 };
 use prost::Message;
 use tokio::time::timeout;
@@ -63,10 +62,6 @@ const HEAD_BYTES: usize = 5;
 /// waits no longer than what is seen.
 const AHEAD_BYTES_MAX: usize = 2 << 20;
 pub const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
-/// The library of HTTP/2 closes a connection that has some thousands of frames unread which are smaller than this.
-const SMALL_FRAME_BYTES: f64 = 256.0;
-/// The weight of the newest frame in a stream's mean size.
-const FRAME_WEIGHT: f64 = 1.0 / 256.0;
 
 /// Runs the call `Submit`.
 pub async fn submit(caller: &Arc<Caller>, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
@@ -218,13 +213,12 @@ pub struct Messages {
     buffer: BytesMut,
     /// When each part of the buffer arrived, and how many of its bytes are left.
     arrivals: VecDeque<(Instant, usize)>,
-    frame_bytes: MovingAverage,
 }
 
 impl Messages {
     fn new(body: Incoming, connection: Connection) -> Self {
         let (buffer, arrivals) = Default::default();
-        Self { body: Some(body), connection, buffer, arrivals, frame_bytes: MovingAverage::new(FRAME_WEIGHT) }
+        Self { body: Some(body), connection, buffer, arrivals }
     }
 
     /// The next message and when its end arrived, or `None` after the last. The buffer does not shrink, so `memory`
@@ -259,26 +253,7 @@ impl Messages {
             Either::Left((outcome, _)) => return outcome,
             Either::Right((outcome, _)) => outcome?,
         }
-        let _pause = self.body.is_some().then(|| self.connection.pause_reading());
         work.await
-    }
-
-    /// Lets flow control stop the client until it has `caught_up` with its answers. The connection is still read, as it
-    /// brings the leave to send those. So a stream of small frames cannot be stopped, and is ended while that breaks no call.
-    pub async fn hold_back(
-        &mut self,
-        memory: &Reservation,
-        caught_up: impl Future + Unpin,
-    ) -> Result<(), Failure> {
-        let caught_up = match select(caught_up, pin!(self.read_beyond(0, memory))).await {
-            Either::Left(_) => return Ok(()),
-            Either::Right((outcome, caught_up)) => outcome.map(|()| caught_up)?,
-        };
-        if self.body.is_some() && self.frame_bytes.get() < Some(SMALL_FRAME_BYTES) {
-            return Err(Code::Overloaded.because("this session leaves too many answers unread"));
-        }
-        caught_up.await;
-        Ok(())
     }
 
     /// Reads away what the client sends until it has seen the last answer. Small frames that nobody reads would cost it
@@ -306,7 +281,6 @@ impl Messages {
         };
         memory.grow_to(self.buffer.len() + piece.len())?;
         self.buffer.extend_from_slice(&piece);
-        self.frame_bytes.add(piece.len() as f64);
         let now = self.connection.last_arrival();
         match self.arrivals.back_mut() {
             Some((time, bytes)) if now < *time + ARRIVAL_PRECISION => *bytes += piece.len(),

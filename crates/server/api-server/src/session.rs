@@ -191,7 +191,7 @@ impl Session {
         if quota.memory.is_nearly_spent() {
             let ((mark, is_reached), began_at) = (oneshot::channel(), Instant::now());
             self.ticket(0)?.finish(Ok(Outcome::Mark(mark)));
-            messages.hold_back(memory, is_reached).await?;
+            messages.read_during(memory, pin!(is_reached.map(|_| Ok(())))).await?;
             if began_at.elapsed() > ARRIVAL_PRECISION {
                 pace.resumed_at = Instant::now();
             }

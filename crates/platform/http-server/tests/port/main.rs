@@ -5,5 +5,6 @@ mod crowds;
 mod half_closed;
 mod pipelining;
 mod rig;
+mod small_frames;
 mod turns;
 mod unread_answers;

@@ -10,8 +10,8 @@ use std::{
 };
 
 use axum::{Extension, Router, body::Bytes, response::Response, routing::get};
-use hyper::{Request, body::Incoming};
-use keelhaul_http_server::{Budgets, Connection, Owner, Routes, Unsent, serve};
+use hyper::Request;
+use keelhaul_http_server::{Budgets, Connection, Incoming, Owner, Routes, Unsent, serve};
 use rustls::ServerConfig;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},

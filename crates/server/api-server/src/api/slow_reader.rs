@@ -76,11 +76,10 @@ async fn a_session_that_is_not_read_is_held_back_and_later_gets_every_answer() {
     assert_eq!(read_all(answers).await, (300_000, None));
 }
 
-/// It is ended if it sends more than is read ahead before the test begins to read.
 #[tokio::test]
-async fn a_session_of_small_frames_that_is_not_read_loses_no_answer_and_leaves_its_broker_room() {
+async fn a_session_of_small_frames_that_is_not_read_is_held_back_and_later_gets_every_answer() {
     let (rig, answers, taken) = send_unread(150_000, 1).await;
+    assert!(taken.load(Relaxed) < 100_000);
     assert_other_calls_are_served(&rig).await;
-    let (count, code) = read_all(answers).await;
-    assert_eq!((count + 1, code), (taken.load(Relaxed), (count < 150_000).then_some(Code::Overloaded)));
+    assert_eq!(read_all(answers).await, (150_000, None));
 }

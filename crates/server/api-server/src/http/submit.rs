@@ -7,8 +7,8 @@ use axum::{
     extract::Request,
     response::{IntoResponse, Response},
 };
-use hyper::body::Incoming;
 use keelhaul_api_types as rpc;
+use keelhaul_http_server::Incoming;
 use keelhaul_protocol::api::Failure;
 use serde::{
     Deserialize, Deserializer,
