@@ -51,11 +51,9 @@ pub(crate) struct Record {
     pub address: SocketAddr,
     pub turns: Arc<Turns>,
     table: Arc<Connections>,
-    owner: OnceLock<(Owner, Arc<Account>)>,
+    owner: Mutex<Option<(Owner, Arc<Account>)>>,
     /// Says whether the key that gave it priority still holds.
     priority: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
-    /// Whether a request has come since that key ceased to hold, and has not given it priority again.
-    has_called_without_priority: AtomicBool,
     pub last_arrival: Mutex<Instant>,
     /// Whether it waits to be read, or has yet to be looked at.
     pub has_unread: AtomicBool,
@@ -82,9 +80,8 @@ impl Connection {
             address,
             turns,
             table,
-            owner: OnceLock::new(),
+            owner: None.into(),
             priority: None.into(),
-            has_called_without_priority: false.into(),
             last_arrival: Instant::now().into(),
             has_unread: true.into(),
             is_running: false.into(),
@@ -112,19 +109,16 @@ impl Connection {
     }
 
     /// Gives one of the venue's its turns and bandwidth until the key that it has just shown no longer holds. That is asked
-    /// before each turn, and from then on it takes turns as a new connection, until this is called again.
+    /// before each turn, and from then on it takes turns as a new connection. Its next request finds it anonymous.
     pub fn give_priority_while(&self, key_holds: impl Fn() -> bool + Send + 'static) {
         *lock(&self.0.priority) = Some(Box::new(key_holds));
-        self.0.has_called_without_priority.store(false, Relaxed);
     }
 
     pub(crate) fn note_request(&self) {
         self.0.request_count.fetch_add(1, Relaxed);
-        self.0.has_called_without_priority.store(self.has_lost_priority(), Relaxed);
-    }
-
-    pub(crate) fn has_called_without_priority(&self) -> bool {
-        self.0.has_called_without_priority.load(Relaxed)
+        if self.has_lost_priority() && self.0.table.demote(self, Instant::now()) {
+            *lock(&self.0.priority) = None;
+        }
     }
 
     fn has_priority(&self) -> bool {
@@ -166,7 +160,7 @@ impl Connection {
             // Each is a flow of its own, so that a freeze does not wait behind the venue's other calls either.
             (Some(Owner::Venue), Traffic::Calls) => (Class::Venue, Flow::Connection(self.0.number)),
             // Its next call may show the venue's new key, and must not wait behind those that are known not to.
-            (None, Traffic::Calls) if self.has_lost_priority() && !self.has_called_without_priority() => {
+            (None, Traffic::Calls) if self.has_lost_priority() => {
                 (Class::Handshakes, Flow::Address(self.0.address.ip()))
             }
             (owner, _) => (Class::Brokers, Flow::Owner(owner, traffic)),
@@ -177,28 +171,30 @@ impl Connection {
         if bytes < BULK_BYTES {
             return Throttle::default();
         }
-        let account = match (self.payer(), traffic) {
-            (Some(Owner::Venue), Traffic::Calls) => return Throttle::default(),
-            (Some(_), _) => self.account(),
-            (None, _) => &self.0.table.anonymous,
+        let pay = |account: &Account| {
+            Throttle::pay(&mut lock(&account.buckets[traffic as usize]), bytes, &self.0.table.empty_buckets)
         };
-        Throttle::pay(&mut lock(&account.buckets[traffic as usize]), bytes, &self.0.table.empty_buckets)
+        match (self.payer(), traffic) {
+            (Some(Owner::Venue), Traffic::Calls) => Throttle::default(),
+            (Some(_), _) => self.with_account(pay),
+            (None, _) => pay(&self.0.table.anonymous),
+        }
     }
 
     pub(crate) fn owner(&self) -> Option<Owner> {
-        self.0.owner.get().map(|&(owner, _)| owner)
+        lock(&self.0.owner).as_ref().map(|&(owner, _)| owner)
     }
 
-    fn account(&self) -> &Account {
-        self.0.owner.get().map_or(&self.0.table.anonymous, |(_, account)| account)
+    fn with_account<T>(&self, work: impl FnOnce(&Account) -> T) -> T {
+        work(lock(&self.0.owner).as_ref().map_or(&self.0.table.anonymous, |(_, account)| account))
     }
 
-    /// Moves what it holds to an owner's account. It must be open, and the table locked.
-    pub(crate) fn set_owner(&self, owner: Owner, account: Arc<Account>) {
+    /// Moves what it holds to an owner's account, or the anonymous one. It must be open, and the table locked.
+    pub(crate) fn set_owner(&self, owner: Option<(Owner, Arc<Account>)>) {
         let bytes = self.0.held_bytes.load(Relaxed);
-        self.account().held_bytes.fetch_sub(bytes, Relaxed);
-        account.held_bytes.fetch_add(bytes, Relaxed);
-        assert!(self.0.owner.set((owner, account)).is_ok(), "a connection has one owner");
+        self.with_account(|account| account.held_bytes.fetch_sub(bytes, Relaxed));
+        *lock(&self.0.owner) = owner;
+        self.with_account(|account| account.held_bytes.fetch_add(bytes, Relaxed));
     }
 
     /// Counts memory that the client makes this node hold, until it is released.
@@ -215,7 +211,7 @@ impl Connection {
     /// Gives what its account then holds, or 0 if it is closed.
     fn count(&self, change: isize) -> isize {
         let is_open = self.0.held_bytes.fetch_add(change, Relaxed) >= 0;
-        if is_open { self.account().held_bytes.fetch_add(change, Relaxed) + change } else { 0 }
+        if is_open { self.with_account(|it| it.held_bytes.fetch_add(change, Relaxed)) + change } else { 0 }
     }
 
     pub(crate) fn held_bytes(&self) -> usize {
@@ -226,7 +222,7 @@ impl Connection {
     pub(crate) fn mark_closed(&self) {
         let bytes = self.0.held_bytes.swap(isize::MIN / 2, Relaxed);
         assert!(bytes >= 0, "only what was held is released, and a connection is closed once");
-        self.account().held_bytes.fetch_sub(bytes, Relaxed);
+        self.with_account(|account| account.held_bytes.fetch_sub(bytes, Relaxed));
         self.wake();
     }
 

@@ -157,7 +157,7 @@ impl Connections {
             connection.dismiss();
             return false;
         }
-        connection.set_owner(owner, open.accounts.entry(owner).or_default().clone());
+        connection.set_owner(Some((owner, open.accounts.entry(owner).or_default().clone())));
         open.anonymous.remove(connection);
         open.kept.insert(owner, connection.clone(), now);
         if let Some(revoked) = largest.and_then(|(_, largest)| open.find_revoked(largest)) {
@@ -169,6 +169,21 @@ impl Connections {
             open.dismiss(if is_own_turn { connection.clone() } else { other }, now);
         }
         true
+    }
+
+    /// Makes an owner's connection anonymous again, unless it is closed. It has had its time to send a request.
+    pub fn demote(&self, connection: &Connection, now: Instant) -> bool {
+        let mut open = self.lock();
+        let is_open = open.kept.remove(connection) || open.leaving.remove(connection);
+        if is_open {
+            connection.set_owner(None);
+            open.anonymous.insert(
+                connection.0.address.ip(),
+                connection.clone(),
+                now.checked_sub(GRACE).unwrap_or(now),
+            );
+        }
+        is_open
     }
 
     /// Forgets a connection that has ended.
@@ -247,12 +262,10 @@ impl Open {
         (now >= since + grace).then_some(connection)
     }
 
-    /// A connection that is in the venue's pool by a key that no longer holds, if this is that pool. One that has
-    /// not called since may yet show a good key, and goes last.
+    /// A connection that is in the venue's pool by a key that no longer holds, if this is that pool.
     fn find_revoked(&self, pool: Owner) -> Option<Connection> {
         let candidates = self.kept.of(pool).take(if pool == Owner::Venue { VENUE_CANDIDATES } else { 0 });
-        let revoked = candidates.map(|it| &it.connection).filter(|it| it.has_lost_priority());
-        revoked.min_by_key(|it| !it.has_called_without_priority()).cloned()
+        candidates.map(|it| &it.connection).find(|it| it.has_lost_priority()).cloned()
     }
 
     /// Whether one more connection may be dismissed. Half of that room is kept for the owners of small pools, and only

@@ -262,3 +262,21 @@ fn the_connections_of_a_revoked_key_give_up_their_places_and_memory_before_the_v
     own[0].hold(1_500);
     assert!(own.iter().all(is_kept));
 }
+
+#[test]
+fn a_connection_that_calls_after_its_key_was_revoked_leaves_the_venues_budgets() {
+    let port = Port::new();
+    let [stolen, renewed] = [(); 2].map(|()| {
+        let connection = port.connect(1, None);
+        assert!(connection.identify(Owner::Venue));
+        connection.give_priority_while(|| false);
+        connection.hold(100);
+        connection.note_request();
+        connection
+    });
+    assert!(renewed.identify(Owner::Venue));
+    renewed.give_priority_while(|| true);
+    assert_eq!(port.table.lock().accounts[&Owner::Venue].held_bytes.load(Relaxed), 100);
+    [&stolen, &renewed].into_iter().for_each(|connection| connection.hold(800));
+    assert!(stolen.is_closed() && is_kept(&renewed));
+}
