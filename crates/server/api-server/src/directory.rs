@@ -96,9 +96,10 @@ impl Directory {
         self.0.write().moves.extend(span, moves);
     }
 
-    /// Keeps the terms of these assets.
+    /// Keeps the terms of these assets. Those that are known stay, as entries that are at hand rely on them.
     pub fn add_terms(&self, terms: impl Iterator<Item = (AssetId, Option<Terms>)>) {
-        self.0.write().terms.extend(terms);
+        let known = &mut self.0.write().terms;
+        terms.for_each(|(asset, terms)| _ = known.entry(asset).or_insert(terms));
     }
 
     /// The assets that these entries moved, and whose terms are not known.

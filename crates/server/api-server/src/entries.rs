@@ -5,6 +5,7 @@
 
 mod excerpt;
 mod lazy;
+pub mod soundness;
 
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Detail, Operation, Seq, SettledLeg, Status, json};

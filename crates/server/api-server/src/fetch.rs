@@ -12,7 +12,7 @@ use tokio::task::yield_now;
 
 use crate::{
     directory::{Accounts, Carriers},
-    entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from},
+    entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from, soundness},
     level,
     service::Service,
 };
@@ -37,11 +37,16 @@ pub async fn bundles(
 /// Up to `count` entries from one that is executed, and at least that one.
 pub async fn stretch(service: &Service, from: Seq, count: u64) -> Result<Stretch, Failure> {
     let bundles = bundles(service, from, count, from).await?;
-    stretch_of(service, entries_from(&bundles, from).take(count as usize).collect(), from).await
+    let entries = Vec::from_iter(entries_from(&bundles, from).take(count as usize));
+    if entries.is_empty() {
+        return Err(soundness::unsound(from));
+    }
+    stretch_of(service, entries, from).await
 }
 
 /// Makes a stretch of entries that are at hand, from `first` on.
 pub async fn stretch_of(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Stretch, Failure> {
+    entries.iter().zip(first.0..).try_for_each(|(entry, due)| soundness::ensure_form(entry, Seq(due)))?;
     let carriers = fill_directory(service, &entries).await?;
     let (mut stretch, mut entries) = (Stretch::new(first, entries.len(), carriers), entries.into_iter());
     while stretch.add_some(&mut entries, &service.directory().known()) {
@@ -64,6 +69,10 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carr
         }
         let terms = found.map(|(asset, record, _)| (asset, record.listing.security.map(|it| it.terms())));
         directory.add_terms(terms);
+    }
+    {
+        let known = directory.known();
+        entries.iter().try_for_each(|entry| soundness::ensure_legs(entry, &known))?;
     }
     let (mut carriers, lacking) = directory.cached_carriers(entries, READ_ACCOUNTS_MAX as u32).await;
     directory.complete(&mut carriers, &lacking, &brokers(service, &lacking, last).await?).await;

@@ -80,9 +80,12 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
         if broker == BrokerId::VENUE && request.brief {
             // Nothing is hidden and no leg is shown, so there is nothing to sort out.
             let bundles = fetch::bundles(service, from, count, from).await?;
-            entries::entries_from(&bundles, from)
-                .take(count as usize)
-                .all(|entry| page.add(entries::brief(&entry, form)));
+            for entry in entries::entries_from(&bundles, from).take(count as usize) {
+                entries::soundness::ensure_form(&entry, Seq(page.reply.next))?;
+                if !page.add(entries::brief(&entry, form)) {
+                    break;
+                }
+            }
             continue;
         }
         let stretch = fetch::stretch(service, from, count).await?;
