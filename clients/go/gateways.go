@@ -4,12 +4,14 @@ package keelhaul
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"maps"
 	"math/rand/v2"
 	"net"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -173,7 +175,7 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	ctx, departures := countingDepartures(ctx)
 	var ends peer.Peer
 	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&ends))
-	isProxied := marksProxy(metadata.Join(header, trailer), ends.LocalAddr) || departures.Load() > 1
+	isProxied := marksProxy(metadata.Join(header, trailer), ends) || departures.Load() > 1
 	switch {
 	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
 		if failure := ensureUnderstood(c.request, header); failure != nil {
@@ -193,11 +195,20 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	}
 }
 
-// marksProxy reports whether the gateway saw a call come from elsewhere than this end of its connection.
-func marksProxy(answer metadata.MD, local net.Addr) bool {
+// marksProxy reports whether the gateway got a call over another connection than this one.
+func marksProxy(answer metadata.MD, ends peer.Peer) bool {
 	marks := answer.Get(proxiedHeader)
-	own, isTCP := local.(*net.TCPAddr)
-	return len(marks) > 0 && (!isTCP || marks[0] != strconv.Itoa(own.Port))
+	if len(marks) == 0 {
+		return false
+	}
+	var both []byte
+	for _, end := range []net.Addr{ends.LocalAddr, ends.Addr} {
+		if address, isTCP := end.(*net.TCPAddr); isTCP {
+			both = binary.BigEndian.AppendUint16(append(both, address.IP.To16()...), uint16(address.Port))
+		}
+	}
+	digest := sha256.Sum256(both)
+	return marks[0] != hex.EncodeToString(digest[:])
 }
 
 func (g *gateways) signed(ctx context.Context) context.Context {

@@ -21,7 +21,7 @@ from .answers import Result
 from .batches import Batcher, is_payment
 from .errors import LASTING, OVERLOAD, PASSING, Error, OutcomeUnknown, Refused
 from .inbox import Alarms, Inbox
-from .proxies import describe_answer, describe_error, proxy_for
+from .proxies import Response, describe_answer, describe_error, proxy_for
 from .values import encode
 
 # All times are in seconds. A request is late after twice the usual wait, but within these bounds.
@@ -145,17 +145,6 @@ def _naming(generation: str | None) -> dict[str, str]:
     return {GENERATION: generation} if generation else {}
 
 
-class _Response(aiohttp.ClientResponse):
-    """An answer that knows the port of this end of its connection, which a short body frees at once."""
-
-    own_port: str | None = None
-
-    async def start(self, connection: aiohttp.connector.Connection) -> aiohttp.ClientResponse:
-        if connection.transport and (address := connection.transport.get_extra_info("sockname")):
-            self.own_port = str(address[1])
-        return await super().start(connection)
-
-
 async def _answer(response: aiohttp.ClientResponse, url: str) -> Any:
     """The reply or the `Error`. A proxy's own answer proves nothing, as it may have passed the request on."""
     body = await response.read()
@@ -202,8 +191,8 @@ class Gateways:
         self._urls = [url.rstrip("/") for url in urls]
         self._proxies = {url: proxy_for(url) for url in self._urls}
         self._dialed = {url: {URL: quote(url, safe=":/[]")} for url in self._urls}
-        # The URLs at which a gateway has said that no proxy is in between.
-        self._direct: set[str] = set()
+        # The URLs at which a gateway has said that no proxy is in between, each with the address that it led to.
+        self._direct: set[tuple[str, bytes]] = set()
         self._headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
         self._tls = ssl.create_default_context(cadata=ca.lstrip("\ufeff")) if ca else None
         # Connections belong to one event loop, and a forked process has a loop of its own.
@@ -333,7 +322,7 @@ class Gateways:
         if loop not in self._connections:
             self._forget_ended_loops()
             connector = aiohttp.TCPConnector(ssl=self._tls or True, limit=0, limit_per_host=CONNECTIONS_MAX)
-            session = aiohttp.ClientSession(connector=connector, headers=self._headers, response_class=_Response)
+            session = aiohttp.ClientSession(connector=connector, headers=self._headers, response_class=Response)
             self._connections[loop] = Connections(session, len(self._urls))
         return self._connections[loop]
 
@@ -402,12 +391,13 @@ class Gateways:
 
     def _is_proxied(self, url: str, response: aiohttp.ClientResponse) -> bool:
         """A gateway that closes a connection without reading the call cannot tell, so its earlier answers decide."""
-        mark = response.headers.get(PROXIED)
-        if isinstance(response, _Response) and mark == response.own_port:
+        assert isinstance(response, Response)
+        mark, route = response.headers.get(PROXIED), (url, response.far_end)
+        if mark is not None and mark == response.connection_mark():
             mark = None
         if mark is None and GENERATION in response.headers:
-            self._direct.add(url)
-        return url not in self._direct if mark == "unknown" else mark is not None
+            self._direct.add(route)
+        return route not in self._direct if mark == "unknown" else mark is not None
 
     def _note_generation(self, response: aiohttp.ClientResponse) -> None:
         """Neither a refusal nor a renewal counts, as what the client has seen so far is not of that generation."""

@@ -1,5 +1,6 @@
 """What may stand between a client and a gateway."""
 
+import hashlib
 import ipaddress
 import re
 import urllib.request
@@ -48,3 +49,25 @@ def describe_error(cause: BaseException) -> str:
     if isinstance(cause, aiohttp.ClientConnectorSSLError):
         return f"the TLS handshake failed, as when the port expects http://: {cause.os_error}"
     return f"{type(cause).__name__}: {cause}".removesuffix(": ")
+
+
+def _packed(address: tuple[str, int] | None) -> bytes:
+    if not address:
+        return b""
+    host = ipaddress.IPv6Address(address[0] if ":" in address[0] else f"::ffff:{address[0]}")
+    return host.packed + address[1].to_bytes(2, "big")
+
+
+class Response(aiohttp.ClientResponse):
+    """An answer that knows the two ends of its connection, which a short body frees at once."""
+
+    own_end = far_end = b""
+
+    async def start(self, connection: aiohttp.connector.Connection) -> aiohttp.ClientResponse:
+        if transport := connection.transport:
+            self.own_end, self.far_end = (_packed(transport.get_extra_info(end)) for end in ("sockname", "peername"))
+        return await super().start(connection)
+
+    def connection_mark(self) -> str:
+        """What a gateway calls this connection, if it is the other end."""
+        return hashlib.sha256(self.own_end + self.far_end).hexdigest()

@@ -6,7 +6,7 @@ use axum::{Router, extract::Request};
 use futures_util::{StreamExt, future::join_all};
 use keelhaul_clearing::BrokerId;
 use keelhaul_client::{Client, Code, Failure, OnRefusal, Options};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 use crate::{
     driver::{Driver, Language},
@@ -168,6 +168,30 @@ async fn a_gateway_that_is_dialed_by_another_name_is_not_taken_for_a_proxy() {
         let answer = Driver::patient(language, &manifest).ask("submit - 1 2 1").await;
         assert_eq!(answer, "refused unauthenticated", "{language:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_proxy_that_has_the_clients_port_number_does_not_pass_for_a_direct_connection() {
+    let venue = Venue::start(1, false);
+    let (listener, mut manifest) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), venue.manifest.clone());
+    let gateway = manifest.gateways[0].trim_start_matches("http://").parse().unwrap();
+    manifest.gateways = vec![format!("http://{}", listener.local_addr().unwrap())];
+    manifest.keys.insert(1, format!("kh_{:040}", 0));
+    tokio::spawn(async move {
+        while let Ok((mut near, client)) = listener.accept().await {
+            let socket = TcpSocket::new_v4().unwrap();
+            // Should the port be taken, any other must give the same verdict.
+            _ = socket.bind(([127, 0, 0, 2], client.port()).into());
+            let mut far = socket.connect(gateway).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut near, &mut far).await });
+        }
+    });
+    let mut wrong = Vec::new();
+    for &language in Language::all().iter().filter(|it| **it != Language::Rust) {
+        let answer = Driver::patient(language, &manifest).ask("submit - 1 2 1").await;
+        wrong.extend((verdict(&answer) != Verdict::Unknown).then_some((language, answer)));
+    }
+    assert_eq!(wrong, []);
 }
 
 #[tokio::test(flavor = "multi_thread")]

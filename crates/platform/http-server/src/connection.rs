@@ -49,6 +49,7 @@ pub struct Connection(pub(crate) Arc<Record>);
 pub(crate) struct Record {
     pub number: u64,
     pub address: SocketAddr,
+    pub own_address: OnceLock<SocketAddr>,
     pub turns: Arc<Turns>,
     table: Arc<Connections>,
     owner: Mutex<Option<(Owner, Arc<Account>)>>,
@@ -78,6 +79,7 @@ impl Connection {
         Self(Arc::new(Record {
             number,
             address,
+            own_address: OnceLock::new(),
             turns,
             table,
             owner: None.into(),
@@ -96,9 +98,9 @@ impl Connection {
         }))
     }
 
-    /// The port at its other end.
-    pub fn peer_port(&self) -> u16 {
-        self.0.address.port()
+    /// The addresses of its other end and of this one.
+    pub fn ends(&self) -> Option<[SocketAddr; 2]> {
+        Some([self.0.address, *self.0.own_address.get()?])
     }
 
     /// Notes that a request has shown a valid key. The first owner counts, as a proxy may carry the requests of several.

@@ -171,7 +171,10 @@ async fn accept(
         let is_flooding = || connections.is_flooding(address.ip(), Instant::now());
         while !(is_paced && is_flooding()) {
             match connections.admit(address, turns, Instant::now()) {
-                Some(connection) => return (socket, connection),
+                Some(connection) => {
+                    _ = socket.local_addr().map(|own| connection.0.own_address.set(own));
+                    return (socket, connection);
+                }
                 None if is_flooding() => break,
                 None => sleep(PAUSE).await,
             }

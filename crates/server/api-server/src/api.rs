@@ -294,7 +294,7 @@ impl Routes for Api {
         let must_announce =
             request.version() == hyper::Version::HTTP_11 && request.uri().path().starts_with(grpc::PREFIX);
         let is_proxied = self.address.as_ref().is_some_and(|own| own.is_proxied(request.headers()));
-        let mark = is_proxied.then(|| proxied::mark(request.headers(), connection.peer_port()));
+        let mark = is_proxied.then(|| proxied::mark(request.headers(), connection.ends()));
         // This is large, and a submission is done with it in one step. So the next call finds that memory in the cache.
         let beginning = self.begin(request, connection).boxed();
         let answer = async {

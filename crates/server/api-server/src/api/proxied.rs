@@ -2,8 +2,11 @@
 //!
 //! A proxy may send a call twice, and pass on only the second answer. A refusal then says nothing of the first copy.
 
+use std::net::{IpAddr, SocketAddr};
+
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use keelhaul_protocol::api::URL_HEADER;
+use sha2::{Digest, Sha256};
 
 /// These give away a proxy that stands at the gateway's own address, as a service mesh's does.
 const PROXY_HEADERS: [&str; 4] = ["via", "forwarded", "x-forwarded-for", "x-forwarded-proto"];
@@ -25,10 +28,21 @@ impl OwnAddress {
     }
 }
 
-/// Unless a proxy has given itself away, it is the port that the call came from. A client that finds its own port there has
-/// a connection with the gateway itself, under another name.
-pub fn mark(headers: &HeaderMap, peer_port: u16) -> HeaderValue {
-    if names_a_proxy(headers) { HeaderValue::from_static("true") } else { peer_port.into() }
+/// Unless a proxy has given itself away, it is a digest of the connection's two ends, which no other connection shares. A
+/// client that finds its own connection there has one with the gateway itself, under another name.
+pub fn mark(headers: &HeaderMap, ends: Option<[SocketAddr; 2]>) -> HeaderValue {
+    let Some(ends) = ends.filter(|_| !names_a_proxy(headers)) else {
+        return HeaderValue::from_static("true");
+    };
+    let mut digest = Sha256::new();
+    for end in ends {
+        digest.update(match end.ip() {
+            IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
+            IpAddr::V6(address) => address.octets(),
+        });
+        digest.update(end.port().to_be_bytes());
+    }
+    hex::encode(digest.finalize()).try_into().expect("hex digits are ASCII")
 }
 
 fn names_a_proxy(headers: &HeaderMap) -> bool {

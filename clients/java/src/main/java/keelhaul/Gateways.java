@@ -14,7 +14,6 @@ import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -117,11 +116,9 @@ final class Gateways {
             private boolean isAnswered, isProxied;
             private String named;
 
-            /** Whether the gateway saw the call come from elsewhere than this end of its connection. */
+            /** Whether the gateway got the call over another connection than this one. */
             private boolean marksProxy(Metadata answer) {
-                return answer.containsKey(PROXIED)
-                        && !(call.getAttributes().get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR) instanceof InetSocketAddress own
-                                && String.valueOf(own.getPort()).equals(answer.get(PROXIED)));
+                return answer.containsKey(PROXIED) && !answer.get(PROXIED).equals(ConnectionMark.of(call.getAttributes()));
             }
 
             @Override
