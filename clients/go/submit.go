@@ -1,6 +1,7 @@
 package keelhaul
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -89,6 +90,7 @@ func (c *Client) submit(ctx context.Context, request Request, wasSent bool) (*pb
 		cancel()
 		if failure == nil {
 			all.Results, all.Replayed = append(all.Results, reply.Results...), all.Replayed && reply.Replayed
+			all.Warning = cmp.Or(all.Warning, reply.Warning)
 			for _, result := range reply.Results {
 				c.note(result.Seq)
 			}

@@ -80,6 +80,8 @@ class Relay(ThreadingHTTPServer):
         self.script: list[str] = []
         self.held: list[bytes] = []
         self.last_body = b""
+        # Those of the last submission's headers that a copy keeps.
+        self.passed: dict[str, str] = {}
         self.meeting = threading.Barrier(2, timeout=TIMEOUT_SECONDS)
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -87,7 +89,8 @@ class Relay(ThreadingHTTPServer):
         """Repeats a request for as long as the cluster is too busy for it."""
         while True:
             connection = HTTPConnection(urlsplit(self.gateway).netloc)
-            connection.request("GET" if body is None else "POST", path, body, {"Authorization": f"Bearer {self.key}"})
+            headers = {"Authorization": f"Bearer {self.key}", **self.passed}
+            connection.request("GET" if body is None else "POST", path, body, headers)
             response = connection.getresponse()
             answer = response.status, response.read()
             connection.close()
@@ -104,6 +107,7 @@ class RelayHandler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         body = self.server.last_body = self.rfile.read(int(self.headers["Content-Length"]))
+        self.server.passed = {name: value for name, value in self.headers.items() if name == "Keelhaul-Level"}
         fate = self.server.script.pop(0) if self.server.script else None
         if fate in ("meet", "meet_and_lag"):
             self.server.meeting.wait()

@@ -90,6 +90,34 @@ class Calls(ClusterTest):
             stream.submit([tx.transfer(10, 11, asset=1, amount=100 * FUNDS)])
         self.assertEqual(stream.next, 2)
 
+    def test_a_reopened_stream_goes_on_after_a_request_beyond_the_feature_level(self) -> None:
+        stream = self.client().stream("reopened", next=1)
+        self.assertRaisesRegex(Refused, "feature level 2", stream.submit, [tx.order(10, asset=1, units=7)])
+        stream.submit([tx.transfer(10, 11, asset=1, amount=100 * FUNDS)])
+        self.assertEqual(stream.next, 2)
+
+    def test_a_replay_is_a_refusal_only_if_the_call_surely_added_nothing(self) -> None:
+        txs = [tx.set_authority(account, broker=2, allowed=False) for account in (26, 27, 28)]
+        # With one gateway and no early timeout, there is no second copy to leave a doubt.
+        relay = self.relayed()[1]
+        with Client([relay.gateway], relay.key, timeout=TIMEOUT_SECONDS) as client:
+            first, second = client.stream("two-senders"), client.stream("two-senders")
+            first.submit(txs[:2])
+            for count, is_proxied, is_refused in (2, False, True), (2, True, False), (3, False, False):
+                with patch("keelhaul.gateways.Gateways._is_proxied", return_value=is_proxied):
+                    with self.assertRaises(Replayed) as caught:
+                        second.submit(txs[:count])
+                    self.assertEqual(isinstance(caught.exception, Refused), is_refused)
+
+    def test_a_stream_may_be_named_by_dots(self) -> None:
+        for name in ".", "..":
+            [result] = self.client().stream(name).submit([tx.set_authority(26, broker=2, allowed=False)])
+            self.assertEqual(self.client().stream_entry(name, 1).seq, result.seq)
+
+    def test_a_result_has_its_requests_warning(self) -> None:
+        [result] = self.client(0).submit([{"op": "set_rule", "asset": 999, "rule": 999}])
+        self.assertIn("charge_max", result.warning or "")
+
     def test_an_account_is_read_in_pages_or_for_some_assets(self) -> None:
         txs: list[tx.Transaction] = [{"op": "open_accounts", "first": 70, "count": 1, "broker": 1}]
         for asset in 73, 71, 72:

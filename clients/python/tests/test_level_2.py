@@ -3,8 +3,8 @@
 from datetime import date
 from decimal import Decimal
 
-from cluster import FUNDS, ClusterTest
-from keelhaul import Instruction, Order, Reservation, Side, tx
+from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay
+from keelhaul import Client, Instruction, Order, Refused, Reservation, Side, tx
 
 TODAY = date(2027, 1, 4)
 
@@ -56,3 +56,19 @@ class Level2(ClusterTest):
         held = client.query([10], latest=True)
         self.assertEqual((held.reserved, held.available(10, 1)), ({10: {1: 50, 2: 7}}, FUNDS - 500 + 50 - 30 + 20 - 50))
         self.assertEqual(client.account(12).account_class, 3)
+
+
+class Activation(ClusterTest):
+    def test_no_copy_of_a_request_that_a_stream_refused_for_its_level_lands_at_the_activation(self) -> None:
+        relay = Relay(self.manifest["gateways"][0], self.manifest["keys"]["1"])
+        self.addCleanup(relay.server_close)
+        self.addCleanup(relay.shutdown)
+        txs = [tx.order(10, asset=1, units=7)]
+        with Client([relay.url], relay.key, timeout=TIMEOUT_SECONDS) as client:
+            stream = client.stream("held")
+            self.assertRaisesRegex(Refused, "feature level 2", stream.submit, txs)
+            self.client(0).submit([{"op": "set_feature_level", "level": 2}])
+            self.assertEqual(relay.deliver(relay.last_body)[0], 400)
+            stream.submit([tx.transfer(10, 11, asset=1, amount=1)])
+            self.assertFalse(stream.submit(txs)[0].replayed)
+        self.assertTrue(self.client().stream("held", next=2).submit(txs)[0].replayed)

@@ -128,7 +128,7 @@ impl<'a> Output<'a> {
     pub fn replace(path: &'a Path) -> anyhow::Result<Self> {
         let old = path.metadata().ok();
         // A pipe or a terminal has no contents to lose, and must not be renamed over.
-        if old.as_ref().is_some_and(|old| !old.is_file()) || path.starts_with("/dev/stdout") {
+        if old.as_ref().is_some_and(|old| !old.is_file()) || standard_stream_at(path).is_some() {
             return Self::create(path);
         }
         let begin = || {

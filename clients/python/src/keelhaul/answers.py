@@ -22,6 +22,7 @@ class Result:
 
     `legs` is None for the result of a submission that did not ask for them. `replayed` says that an earlier copy of
     the request had been applied, and that this is its result. `reason` explains `rule_denied` and `rule_failed`.
+    `warning` is the venue's about the whole request, such as that it set a rule with no `charge_max`.
     """
 
     seq: int
@@ -30,6 +31,7 @@ class Result:
     legs: tuple[Leg, ...] | None = field(default=None, kw_only=True)
     reason: str | None = field(default=None, kw_only=True)
     replayed: bool = field(default=False, kw_only=True, compare=False)
+    warning: str | None = field(default=None, kw_only=True, compare=False, repr=False)
 
     @property
     def ok(self) -> bool:
@@ -188,17 +190,18 @@ def _legs(body: dict[str, Any]) -> tuple[Leg, ...] | None:
     return tuple(Leg(it["kind"], it.get("from"), it.get("to"), it["asset"], int(it["amount"])) for it in body["legs"])
 
 
-def result(body: dict[str, Any], replayed: bool = False) -> Result:
+def result(body: dict[str, Any], replayed: bool = False, warning: str | None = None) -> Result:
     # The constructor of a frozen class takes twice as long.
     made = object.__new__(Result)
     fields = made.__dict__
     fields["seq"], fields["status"], fields["amount"] = int(body.get("seq", 0)), body["status"], int(body["amount"])
     fields["legs"], fields["reason"], fields["replayed"] = _legs(body), body.get("reason"), replayed
+    fields["warning"] = warning
     return made
 
 
 def results(reply: dict[str, Any]) -> list[Result]:
-    return [result(body, reply.get("replayed", False)) for body in reply["results"]]
+    return [result(body, reply.get("replayed", False), reply.get("warning")) for body in reply["results"]]
 
 
 def entry(body: dict[str, Any]) -> Entry:

@@ -11,7 +11,7 @@ from uuid import UUID
 from . import answers, ids, moments, open_items
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .errors import OutcomeUnknown, Refused
-from .gateways import Gateways, Request
+from .gateways import Gateways, Request, segment
 from .open_items import Instruction, Order, Reservation
 from .options import BaseClient
 from .stream import AsyncStream
@@ -66,7 +66,7 @@ class AsyncClient(BaseClient):
         """
         if next is not None:
             return AsyncStream(self._gateways, name, next, may_repeat=True)
-        position = await self._read(f"/v1/streams/{quote(name, safe='')}")
+        position = await self._read(f"/v1/streams/{segment(name)}")
         return AsyncStream(self._gateways, name, int(position["next"]), may_repeat=False)
 
     async def query(
@@ -121,7 +121,7 @@ class AsyncClient(BaseClient):
 
     async def stream_entry(self, stream: str, number: int) -> Entry:
         """The entry with a number in one of this broker's streams, however old it is."""
-        return answers.entry(await self._read(f"/v1/streams/{quote(stream, safe='')}/{number:d}"))
+        return answers.entry(await self._read(f"/v1/streams/{segment(stream)}/{number:d}"))
 
     async def statement(
         self,

@@ -69,9 +69,14 @@ class Replayed(Error):
 
     The transactions that have `results` are applied once, and any after those were not sent. If that copy was a second
     sender's, they were taken for that sender's. If it was a proxy's repeat of this call, they are this caller's.
+    Where the call surely added nothing, the error is a `Refused` too.
     """
 
     results: list[Result]
+
+
+class RefusedReplay(Replayed, Refused):
+    """A second sender had applied all these transactions, and this call added none."""
 
 
 class AlreadyApplied(Error):
@@ -79,6 +84,11 @@ class AlreadyApplied(Error):
 
     If the venue cannot read its store, the message says that it could not compare them.
     """
+
+
+def level_asked_for(failure: Error) -> int | None:
+    """The feature level that is in force, and that a request must name in order to use it."""
+    return failure.next if failure.code == "malformed" else None
 
 
 def unknown(message: str) -> OutcomeUnknown:

@@ -15,6 +15,7 @@ from typing import Any
 from urllib.parse import quote
 
 import aiohttp
+import yarl
 
 from . import answers, errors
 from .answers import Result
@@ -42,6 +43,8 @@ BLAME_THE_CALL = ("malformed", "too_large", "not_found")
 GENERATION = "Keelhaul-Generation"
 # A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy.
 URL, PROXIED = "Keelhaul-Url", "Keelhaul-Proxied"
+# A submission may name the highest feature level that it may use. Its answer says if the call sequenced nothing.
+LEVEL, REPLAYED = "Keelhaul-Level", "Keelhaul-Replayed"
 
 CANNOT_CONNECT = "cannot connect to "
 NOT_SENT = (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError, aiohttp.ClientHttpProxyError)
@@ -69,7 +72,11 @@ class Request:
     unrefused: int = 0
     # How many copies got the results of an earlier one. On a stream it matters whether that one was ours.
     replays: int = 0
+    # How many of those surely added nothing, not even through a proxy's repeat.
+    idle_replays: int = 0
     is_on_stream: bool = False
+    # The highest feature level that it may use.
+    level: int | None = None
     # Whether it may share a call with others.
     is_payment: bool = False
     # The generation in which its position in the sequence was learnt.
@@ -143,6 +150,16 @@ class Backoff:
 
 def _naming(generation: str | None) -> dict[str, str]:
     return {GENERATION: generation} if generation else {}
+
+
+def segment(name: str) -> str:
+    """A name as one part of a path."""
+    return "%2E" * len(name) if name in (".", "..") else quote(name, safe="")
+
+
+def _target(url: str, path: str) -> str | yarl.URL:
+    # Escaped dots would be decoded, and then resolved as in a file's path.
+    return yarl.URL(str(yarl.URL(url)).rstrip("/") + path, encoded=True) if "/%2E" in path else url + path
 
 
 async def _answer(response: aiohttp.ClientResponse, url: str) -> Any:
@@ -360,8 +377,8 @@ class Gateways:
 
     def _deliver(self, place: int, request: Request, inbox: Inbox, answer: Any, is_proxied: bool) -> None:
         if isinstance(answer, Refused):
-            # A stream's doubt never expires. Its `malformed` means a feature level that no copy has found in force.
-            request.unrefused -= not is_proxied or (request.is_on_stream and answer.code == "malformed")
+            # A proxy's copies name the same level.
+            request.unrefused -= not is_proxied or errors.level_asked_for(answer) is not None
             if answer.code in OVERLOAD:
                 self._overloaded_until = time.monotonic() + answer.retry_after + LATE_MAX
         inbox.put(place, answer)
@@ -370,12 +387,13 @@ class Gateways:
         """Sends a request once. Returns the answer or the `Error`, and whether a proxy may have sent it more often."""
         method, is_proxied = "GET" if request.body is None else "POST", False
         staleness = {"Keelhaul-Allow-Stale": "true"} if request.allows_stale else {}
+        level = {LEVEL: str(request.level)} if request.level else {}
         try:
             async with session.request(
                 method,
-                url + request.path,
+                _target(url, request.path),
                 data=request.body,
-                headers=_naming(request.generation) | self._dialed[url] | staleness,
+                headers=_naming(request.generation) | self._dialed[url] | staleness | level,
                 timeout=COPY_TIMEOUT,
                 allow_redirects=False,
                 proxy=self._proxies[url],
@@ -383,6 +401,7 @@ class Gateways:
                 self._note_generation(response)
                 is_proxied = self._is_proxied(url, response)
                 answer = await _answer(response, url)
+                request.idle_replays += not is_proxied and response.headers.get(REPLAYED) == "all"
         except NOT_SENT as cause:
             answer = Refused("unavailable", f"{CANNOT_CONNECT}{url}: {describe_error(cause)}")
         except BROKEN as cause:

@@ -9,7 +9,7 @@ from typing import Any
 
 from . import errors
 from .answers import Result
-from .errors import AlreadyApplied, Error, Refused, Replayed
+from .errors import AlreadyApplied, Error, Refused, RefusedReplay, Replayed
 from .gateways import Gateways, Request
 from .tx import Transaction
 
@@ -47,6 +47,8 @@ class AsyncStream:
         # The submissions whose callers have no verdict yet, and the one of them that holds the next numbers.
         self._unsettled: list[Submission] = []
         self._open: Submission | None = None
+        # Each copy names a feature level that is known to be in force. So none that lacks its level can land later.
+        self._level = 1
         self._lock = asyncio.Lock()
         # Who submitted last, and whether there were ever two callers, or two calls at once.
         self._caller: object = None
@@ -122,6 +124,7 @@ class AsyncStream:
             except (TypeError, ValueError):
                 self._open = None
                 raise
+            request.level = self._level
             try:
                 results = await self._gateways.submit(request, time.monotonic() + self._gateways.timeout)
             except AlreadyApplied as failure:
@@ -132,6 +135,9 @@ class AsyncStream:
                 self.next, self._open = end, None
                 raise
             except Error as failure:
+                if (level := errors.level_asked_for(failure)) and level > self._level:
+                    self._level, was_sent = level, request.in_doubt
+                    continue
                 if failure.fits and failure.fits < len(piece):
                     # A copy of the whole may still land, so the pieces inherit any doubt.
                     submission.piece_size, was_sent = failure.fits, request.in_doubt
@@ -141,7 +147,8 @@ class AsyncStream:
                 self._open = None
                 raise
             if request.replays == request.unrefused and not self._may_repeat:
-                replayed = Replayed("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
+                kind = RefusedReplay if request.idle_replays == request.unrefused and not confirmed else Replayed
+                replayed = kind("stream_conflict", f"another sender used number {self.next} of {self.name!r} first")
                 replayed.results, self._open = submission.results + results, None
                 raise replayed
             # Numbers are used in order, so if these were new, no later one has been used.

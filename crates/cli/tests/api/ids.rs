@@ -313,3 +313,29 @@ async fn an_applied_id_with_no_transactions_is_a_conflict() {
     broker.submit_with_id(&id, json!([transfer(10, 11, 1)])).await.unwrap();
     assert_refused(broker.submit_with_id(&id, json!([])).await, 409, "id_conflict");
 }
+
+#[tokio::test]
+async fn the_id_of_a_request_beyond_the_feature_level_expires_and_no_activation_lets_it_in() {
+    let venue = Venue::funded().await;
+    let (broker, old) = (venue.broker(1, 0), id_at(-120));
+    let txs = json!([{"op": "order", "account": 10, "asset": 1, "units": 7}]);
+    assert_refused(broker.submit_with_id(&id_at(0), txs.clone()).await, 400, "malformed");
+    assert_refused(broker.submit_with_id(&old, txs.clone()).await, 410, "expired");
+    let activation = json!([{"op": "set_feature_level", "level": 2}]);
+    let answer = venue.broker(0, 0).submit_with_id(&id_at(0), activation).await.unwrap();
+    assert_eq!(answer["results"][0]["seq"], "5", "nothing was sequenced in its place");
+    assert_refused(broker.submit_with_id(&old, txs).await, 410, "expired");
+}
+
+#[tokio::test]
+async fn a_repeat_that_asks_for_more_legs_than_an_answer_holds_gets_its_results() {
+    let venue = Venue::funded().await;
+    let (caller, id) = (venue.broker(0, 0), id_at(0));
+    let open = json!([{"op": "open_accounts", "first": 5_000, "count": 1_000, "broker": 2}]);
+    caller.submit("accounts", 1, open).await.unwrap();
+    let issue = json!({"op": "issue", "asset": 1, "first": 5_000, "count": 1_000, "amount": 1});
+    let txs = Value::from(vec![issue; 1_200]);
+    let first = caller.submit_with_id(&id, txs.clone()).await.unwrap();
+    let repeat = caller.post("/v1/transactions", json!({"id": id, "txs": txs, "legs": true})).await.unwrap();
+    assert!(repeat["results"] == first["results"] && repeat["warning"].as_str().unwrap().contains("legs"));
+}

@@ -475,6 +475,18 @@ async fn results_and_summary_share_a_standard_output_that_is_a_file() {
 }
 
 #[tokio::test]
+async fn an_export_to_standard_output_under_any_name_keeps_what_the_file_had() {
+    let venue = Venue::funded().await;
+    for name in ["/dev/stdout", "/dev/fd/1"] {
+        venue.write("out", &["kept", ""]);
+        let out = fs::File::options().append(true).open(venue.dir.path().join("out")).unwrap();
+        let mut export = venue.command(&format!("export log {name} --cluster cluster.json"));
+        assert!(export.stdout(out).status().unwrap().success());
+        assert!(venue.read("out").starts_with(b"kept\n{"), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn each_line_of_a_named_pipe_gets_its_result_before_the_next_is_written() {
     let venue = Venue::funded().await;
     venue.write("told", &[]);

@@ -6,7 +6,7 @@
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
-    api::{Code, Failure, REQUEST_LEGS_MAX},
+    api::{Code, Failure},
     timing::GATEWAY_CALL_TIMEOUT,
 };
 use tokio::{
@@ -36,11 +36,9 @@ impl LegsWanted {
     pub fn new(
         service: &Service,
         broker: BrokerId,
-        legs_max: usize,
+        reserved: usize,
         memory: &Reservation,
     ) -> Result<Self, Failure> {
-        // One that could never find room is left for the gateway to refuse as too large.
-        let reserved = if legs_max > REQUEST_LEGS_MAX { 0 } else { legs_max };
         memory.add(reserved * ITEM_BYTES).map_err(|_| {
             Code::Overloaded.because(
                 "its legs find no room beside this broker's other answers: send it again, in a call of its own",

@@ -15,12 +15,14 @@ use keelhaul_clearing::{
 use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent};
 use keelhaul_protocol::{
     RequestId,
-    api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX, legs_max},
+    api::{
+        Code, Failure, LEVEL_HEADER, REQUEST_BYTES_MAX, REQUEST_LEGS_MAX, REQUEST_TRANSACTIONS_MAX, legs_max,
+    },
     log::{Reference, fingerprint},
     results::reasons_of,
 };
 
-use super::{dry_run::dry_run, legs::LegsWanted, log, reads::standing, status::executed};
+use super::{dry_run::dry_run, legs::LegsWanted, log, old_ids, reads::standing, status::executed};
 use crate::{
     broker_quota::Work,
     caller::{Caller, WriteAccess},
@@ -41,6 +43,10 @@ pub struct CheckedRequest {
     pub submission: Submission,
     /// The highest feature level that it would set.
     level: FeatureLevel,
+    /// The highest that its sender lets it use.
+    level_allowed: Option<FeatureLevel>,
+    /// Why it is refused, if the submission is only a stand-in by which the log closes its id.
+    refusal: Option<Box<Failure>>,
     demands: Demands,
     /// The most legs that its answer can have.
     legs: usize,
@@ -51,8 +57,18 @@ pub struct CheckedRequest {
 }
 
 impl CheckedRequest {
+    /// Holds it to the feature level that its header names, if any.
+    pub fn within_level(mut self, headers: &HeaderMap) -> Result<Self, Failure> {
+        if let Some(header) = headers.get(LEVEL_HEADER) {
+            let level = header.to_str().ok().and_then(|text| text.parse().ok());
+            let fault = || Code::Malformed.because("the header `Keelhaul-Level` must be a number");
+            self.level_allowed = Some(FeatureLevel(level.ok_or_else(fault)?));
+        }
+        Ok(self)
+    }
+
     /// Checks that every node is ready for it, and that its operations' feature level is in force.
-    pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
+    pub async fn ensure_ready(mut self, service: &Service) -> Result<Self, Failure> {
         let raises = self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run;
         let (rise, mut may_have_old_nodes) =
             (raises.then(|| service.level().while_a_rise_is_checked()), false);
@@ -62,10 +78,25 @@ impl CheckedRequest {
             may_have_old_nodes = overview.first_formats.is_old();
         }
         let needed = self.demands.level_needed(may_have_old_nodes);
+        let is_barred = self.level_allowed.is_some_and(|allowed| allowed < needed);
         if !service.level().has_reached(needed) {
             // It must not wait for itself.
             drop(rise);
-            Box::pin(self.ensure_in_force(service, needed)).await?;
+            if let Some(refusal) = Box::pin(self.refusal_for_level(service, needed)).await? {
+                if is_barred {
+                    return Err(refusal.for_good());
+                }
+                let Some(stand_in) = Box::pin(old_ids::stand_in(service, &self.submission)).await else {
+                    return Err(refusal);
+                };
+                (self.submission, self.refusal) = (stand_in, Some(Box::new(refusal)));
+                return Ok(self);
+            }
+        }
+        if is_barred {
+            let message =
+                format!("it needs feature level {needed}, which is in force: name that in `Keelhaul-Level`");
+            return Err(Code::Malformed.because(message).with_next(needed.0.into()));
         }
         if raises {
             service.level().expect_a_rise();
@@ -73,10 +104,14 @@ impl CheckedRequest {
         Ok(self)
     }
 
-    async fn ensure_in_force(&self, service: &Service, needed: FeatureLevel) -> Result<(), Failure> {
+    async fn refusal_for_level(
+        &self,
+        service: &Service,
+        needed: FeatureLevel,
+    ) -> Result<Option<Failure>, Failure> {
         let service = service.with_permit(self.submission.broker, Work::ReadingLatest(1)).await?;
         if level::is_heard_of(&service, needed).await? {
-            return Ok(());
+            return Ok(None);
         }
         // An earlier number of its stream may raise the level, through any gateway. So the stream is read before the level.
         let mut missing = None;
@@ -84,16 +119,16 @@ impl CheckedRequest {
             missing = Some(standing(&service, stream, None).await?.0).filter(|&next| next < first);
         }
         if level::is_in_force(&service, needed).await? {
-            return Ok(());
+            return Ok(None);
         } else if let Some(next) = missing {
             return Err(Code::OutOfOrder
                 .because(format_args!("the stream expects number {next}"))
                 .with_next(next));
         }
         let mut transactions = self.submission.transactions.iter().enumerate();
-        transactions.try_for_each(|(index, it)| {
-            it.check_level(FeatureLevel(needed.0 - 1)).map_err(|fault| malformed(index, &fault))
-        })
+        Ok(transactions.find_map(|(index, it)| {
+            Some(malformed(index, &it.check_level(FeatureLevel(needed.0 - 1)).err()?))
+        }))
     }
 
     /// Whether the gateway's reply is all that its answer needs.
@@ -101,7 +136,7 @@ impl CheckedRequest {
         let Submission { wants_legs, transactions, reference, .. } = &self.submission;
         let needs_lookup =
             transactions.is_empty() && matches!(reference, Some(Reference::Id(..) | Reference::Piece(..)));
-        !self.is_dry_run && !wants_legs && self.warning.is_none() && !needs_lookup
+        !self.is_dry_run && !wants_legs && self.warning.is_none() && self.refusal.is_none() && !needs_lookup
     }
 
     /// By when it must be answered.
@@ -234,7 +269,17 @@ fn check_and_pack(
         Submission { broker, key, reference, transactions, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
-    Ok(CheckedRequest { submission, level, demands, legs, warning, is_dry_run, packed })
+    Ok(CheckedRequest {
+        submission,
+        level,
+        level_allowed: None,
+        refusal: None,
+        demands,
+        legs,
+        warning,
+        is_dry_run,
+        packed,
+    })
 }
 
 pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
@@ -397,14 +442,25 @@ pub async fn submit(
     arrived_at: Instant,
 ) -> Result<Submitted, Failure> {
     request.reserve(memory)?;
-    let (is_plain, CheckedRequest { submission, legs, warning, is_dry_run, packed, .. }) =
+    let (is_plain, CheckedRequest { submission, legs, mut warning, is_dry_run, packed, refusal, .. }) =
         (request.is_plain(), request);
     let send =
         |submission| Submitted::Sent { call: service.send(Call::Submit(submission), arrived_at), packed };
     if is_plain {
         return Ok(send(submission));
     }
+    // The gateway refuses such a request, unless it is a repeat. That must get its results.
+    let has_room_for_legs = legs <= REQUEST_LEGS_MAX;
+    if !has_room_for_legs {
+        warning = Some(
+            "these results have no `legs`, which would not fit in one answer: read them in the log".into(),
+        );
+    }
     let with_more = async {
+        if let Some(refusal) = refusal {
+            let expiry = send(submission).answer().await.err().filter(|it| it.code == Code::Expired);
+            return Err(expiry.unwrap_or(*refusal));
+        }
         if is_dry_run {
             return Ok((dry_run(service, submission, memory).await?, None));
         }
@@ -413,8 +469,7 @@ pub async fn submit(
         {
             ensure_unused(service, broker, id).await?;
         }
-        let legs = submission
-            .wants_legs
+        let legs = (submission.wants_legs && has_room_for_legs)
             .then(|| LegsWanted::new(service, submission.broker, legs, memory))
             .transpose()?;
         match (send(submission).answer().await?, legs) {

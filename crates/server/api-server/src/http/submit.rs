@@ -9,7 +9,7 @@ use axum::{
 };
 use keelhaul_api_types as rpc;
 use keelhaul_http_server::Incoming;
-use keelhaul_protocol::api::Failure;
+use keelhaul_protocol::api::{Failure, REPLAYED_HEADER};
 use serde::{
     Deserialize, Deserializer,
     de::{IgnoredAny, SeqAccess, Visitor},
@@ -63,14 +63,16 @@ impl SubmitBody {
 pub async fn submit(caller: &Caller, mut request: Request<Incoming>) -> Result<Submitted, Failure> {
     let bytes = input::bytes_of(caller, &mut request).await?;
     let (headers, access) = (request.into_parts().0.headers, caller.write_access());
-    let check =
-        move |body: SubmitBody| SubmitBody { id: submit::id_of(body.id, &headers)?, ..body }.check(access?);
+    let check = move |body: SubmitBody| {
+        SubmitBody { id: submit::id_of(body.id, &headers)?, ..body }.check(access?)?.within_level(&headers)
+    };
     let checked = input::digest(caller, bytes, check).await?.ensure_ready(&caller.service).await?;
     submit::submit(&caller.service, &caller.memory, checked, caller.arrived_at).await
 }
 
 pub fn acknowledge((reply, timing): Acknowledgement) -> Response {
-    (timing.map(submit::timing_headers), Json(reply)).into_response()
+    let replayed = (reply.replayed && timing.is_none()).then_some([(REPLAYED_HEADER, "all")]);
+    (timing.map(submit::timing_headers), replayed, Json(reply)).into_response()
 }
 
 #[derive(Deserialize)]
