@@ -16,3 +16,5 @@
 
 **The second fix.** A pipe now records how far each request goes before it sends that, which costs a round trip for each. A file ends a stopped version whose last line it has just once, at or after the applied ones.
 The test is `a_run_that_stopped_near_its_end_is_finished_by_a_file_that_covers_all_that_it_sent`. A file whose last line was changed still needs `--abandon`. Its length could take the last line's place in the record, but the check between two keys needs that line.
+
+We weighed a second record for the length, and did not build it. It would halve the runs that the venue remembers. Nor would it help if the last line was removed, as the stopped request can then still land.

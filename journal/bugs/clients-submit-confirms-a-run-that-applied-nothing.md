@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **What failed, and what is left.** If a copy of its own went unanswered, a run cannot tell whose was applied, and still says "Confirmed".
+
+**The second fix.** It says "Confirmed" only if the venue took some request of its own for new. So a short file whose only answer was lost now gets the more careful words too.
+The test is `a_run_whose_own_copy_went_unanswered_does_not_call_anothers_work_confirmed`.

@@ -13,3 +13,6 @@
 **Cost.** A later rerun needs the name that its error offers. So does one whose first line the venue cannot look up.
 
 **What failed, and what is left.** The age is by the sender's clock. Within those 12 hours and one date, an equal file is still a rerun.
+
+We weighed asking for a name whenever the earlier run has finished, and did not build it. A command can be killed after it has recorded its end and before it exits. Its rerun must succeed, and brings the same bytes to the same venue as a second, equal file.
+The guide of 0.5.0 promises that rerun, and `a_file_is_applied_once_however_often_submit_is_killed_and_run_again` holds the command to it. The file's time of change cannot decide, since a rerun may come from a fresh copy or a pipe.

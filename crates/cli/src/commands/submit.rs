@@ -18,7 +18,6 @@ mod request_size;
 mod stopped_versions;
 
 use std::{
-    collections::VecDeque,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -37,8 +36,6 @@ use crate::{
     output::{Output, ensure_apart, progress_bar},
 };
 
-/// One is under way, and the next is ready.
-const REQUESTS_QUEUED: usize = 2;
 /// A request ends with the line that takes it past this.
 const REQUEST_BYTES_TARGET: usize = 256 << 10;
 
@@ -138,6 +135,8 @@ async fn apply(
         succeeded: 0,
         unreported: 0,
         added: 0,
+        has_surely_added: false,
+        shared_through: applied,
     };
     let sent = async {
         sender.compare(run, lines.by_ref().take(applied as usize)).await?;
@@ -170,17 +169,18 @@ async fn apply(
     })?;
     last.inspect(|(_, last)| run.ended_with(confirmed, last));
     let seconds = began.elapsed().as_secs_f64();
-    let Sender { succeeded, unreported, added, .. } = sender;
+    let Sender { succeeded, unreported, added, has_surely_added, shared_through, .. } = sender;
+    run.shared_through = shared_through;
     if confirmed == 0 {
         say!("Applied nothing, as the file has no transactions.");
     } else if applied == confirmed {
         say!(
             "Applied nothing now. All {applied} transactions had been applied before; {succeeded} were ok then."
         );
-    } else if added == 0 {
+    } else if !has_surely_added {
         say!(
-            "Another run sent this file at the same time, and this one may have applied nothing. All {confirmed} \
-             transactions are applied once; {succeeded} were ok."
+            "All {confirmed} transactions are applied once; {succeeded} were ok. Another run may have sent them first, \
+             and this one may have applied nothing."
         );
     } else {
         say!("Confirmed {confirmed} transactions in {seconds:.1} s; {succeeded} were ok.");
@@ -210,6 +210,10 @@ struct Sender<'a> {
     unreported: u64,
     /// How many transactions were in requests that nobody else had sent first.
     added: u64,
+    /// Whether the venue took any request for new. One whose answer was lost may have been another run's.
+    has_surely_added: bool,
+    /// The last number that another run may have applied.
+    shared_through: u64,
 }
 
 impl Sender<'_> {
@@ -251,24 +255,29 @@ impl Sender<'_> {
         mut lines: impl Iterator<Item = Line>,
         next_size: impl Fn(usize, usize, Duration) -> usize,
     ) -> anyhow::Result<()> {
-        let (mut in_flight, mut size) = (VecDeque::new(), request_size::FIRST);
-        let (pipe, mut reach) = (self.pipe, self.progress.position());
+        let (pipe, mut reach, mut size) = (self.pipe, self.progress.position(), request_size::FIRST);
         let stream = run.client.serial_stream(run.stream(), reach + 1);
-        let is_dry = || pipe.is_some_and(Pipe::is_dry);
+        let (is_dry, mut ready) = (|| pipe.is_some_and(Pipe::is_dry), None);
         loop {
-            // No result waits for a line that has yet to be written.
-            while (in_flight.is_empty() || in_flight.len() < REQUESTS_QUEUED && !is_dry())
-                && let Some((numbers, request)) = next_request(&mut lines, size, is_dry)?
-            {
-                reach += request.len() as u64;
-                if pipe.is_some() && reach > run.applied {
-                    run.record_reach(reach).await?;
-                }
-                in_flight.push_back((numbers, request.len() as u64, stream.submit(request)));
+            if ready.is_none() {
+                ready = next_request(&mut lines, size, is_dry)?;
             }
-            let Some((numbers, count, results)) = in_flight.pop_front() else { return Ok(()) };
-            // It could not leave until the one before it was answered.
-            let (sent_at, results) = (Instant::now(), results.await);
+            let Some((numbers, request)) = ready.take() else { return Ok(()) };
+            let (count, is_overtaken) =
+                (request.len() as u64, reach > run.applied && reach == self.shared_through);
+            reach += count;
+            if is_overtaken {
+                run.ensure_may_send(reach).await?;
+            }
+            if pipe.is_some() && reach > run.applied {
+                run.record_reach(reach).await?;
+            }
+            let (sent_at, results) = (Instant::now(), stream.submit(request));
+            // No result waits for a line that has yet to be written.
+            if !is_dry() {
+                ready = next_request(&mut lines, size, is_dry)?;
+            }
+            let results = results.await;
             if self.may_skip && results.as_ref().is_err_and(|failure| failure.code == Code::AlreadyApplied) {
                 self.unreported += count;
                 self.progress.inc(count);
@@ -287,6 +296,10 @@ impl Sender<'_> {
                 anyhow!(failure).context(format!("lines {first} to {last}"))
             })?;
             size = next_size(size, results.len(), sent_at.elapsed());
+            match results.replayed || results.maybe_replayed {
+                true => self.shared_through = self.shared_through.max(reach),
+                false => self.has_surely_added = true,
+            }
             self.added += if results.replayed { 0 } else { count };
             self.take_results(&results)?;
         }

@@ -122,3 +122,47 @@ async fn a_rerun_sends_few_of_the_applied_lines_again_and_still_finds_any_change
     lines[3_333] = line(301);
     assert!(!submit(&lines).await.0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_whose_own_copy_went_unanswered_does_not_call_anothers_work_confirmed() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let mut command = submit_through(&relay, &dir, &[line(1)]);
+    let overtake = async {
+        let lost = relay.next().await;
+        client.fresh_stream("day", 1).submit([line(1)].iter().collect()).await.unwrap();
+        lost.cut();
+        relay.pass_all().await
+    };
+    let output =
+        tokio::select! { output = command.output() => output.unwrap(), _ = overtake => unreachable!() };
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && !said.contains("Confirmed"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_was_held_up_does_not_go_on_once_its_file_has_been_sent_in_two_halves() {
+    let (venue, dirs) = (Venue::start(1, false), [(); 2].map(|()| TempDir::new().unwrap()));
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let lines = Vec::from_iter((1..=300).map(line));
+    let (mut slow, mut quick) =
+        (Relay::start(&venue.manifest, 1).await, Relay::start(&venue.manifest, 1).await);
+    let mut whole = submit_through(&slow, &dirs[0], &lines);
+    let split = async {
+        let held = slow.next().await;
+        for (half, flags) in [(&lines[..100], &["--stream", "day"][..]), (&lines[100..299], &[])] {
+            let mut command = submit_unnamed(&quick, &dirs[1], half);
+            let output = command.args(flags).output();
+            let output =
+                tokio::select! { it = output => it.unwrap(), _ = quick.pass_all() => unreachable!() };
+            assert!(output.status.success(), "{output:?}");
+        }
+        held.pass().await;
+        slow.pass_all().await
+    };
+    let output = tokio::select! { output = whole.output() => output.unwrap(), _ = split => unreachable!() };
+    assert_eq!((output.status.success(), client.stream_next("day").await), (false, Ok(101)), "{output:?}");
+}

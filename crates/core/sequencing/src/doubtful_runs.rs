@@ -6,7 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
+    clerical,
     file_runs::{Digest, EarlierRun, FileRun, digest_of_line, name_of_forgotten, parse_name},
+    history::moment::OPEN_DAY_STREAM,
     log::StreamId,
     results::Standing,
 };
@@ -23,7 +25,9 @@ impl Registry {
     pub fn doubtful_runs(&self, reader: BrokerId, by: BrokerId, line: Digest) -> Vec<(EarlierRun, u64)> {
         let is_venue = reader == BrokerId::VENUE;
         if line == digest_of_line(None) {
-            return self.streams_of(by, reader);
+            let mut streams = self.streams_of(by, reader);
+            streams.extend(self.bound_of_venues_files().filter(|_| by == BrokerId::VENUE && !is_venue));
+            return streams;
         }
         let by = if is_venue { by } else { reader };
         let owners = BTreeSet::from([by, BrokerId::VENUE]);
@@ -74,6 +78,20 @@ impl Registry {
             (EarlierRun { stream, is_same_file, is_finished: true }, kept.last_used.0)
         });
         listed.collect()
+    }
+
+    /// One entry for all the venue's files, any of which may have lines of any broker's. None has a transaction beyond this
+    /// number, which is rounded up so far that it says next to nothing of when the venue sent them.
+    fn bound_of_venues_files(&self) -> Option<(EarlierRun, u64)> {
+        let named = |name: &str| StreamId { broker: BrokerId::VENUE, name: name.to_owned() };
+        let routine = [clerical::stream(), named(OPEN_DAY_STREAM)].map(|it| StreamKey::of(&it));
+        let streams = self.streams.kept.range(StreamKey::all_of(BrokerId::VENUE));
+        let files = streams.filter(|(key, kept)| kept.is_in_history() && !routine.contains(key));
+        let last = files
+            .map(|(_, kept)| kept.last_used)
+            .fold(self.streams.forgotten_through(BrokerId::VENUE), Seq::max);
+        let all = EarlierRun { stream: named(""), is_same_file: false, is_finished: true };
+        (last > Seq(0)).then(|| (all, last.0.next_power_of_two()))
     }
 
     /// Whether a file that began with this line may have finished on a stream of `owner`'s, and be known no more.

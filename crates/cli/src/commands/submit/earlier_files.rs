@@ -61,8 +61,11 @@ impl EarlierFiles {
         mut visit: impl FnMut(&EarlierFile, u64, &Entry),
     ) -> anyhow::Result<Lengths> {
         let (client, mut lengths) = (run.client, Lengths::new());
-        let mut unlisted_through = if self.are_listed { 0 } else { client.query_at(&[], None).await?.seq };
         let mut streams = streams(run).await?;
+        // The log shows a broker no stream of the venue's.
+        let hidden = streams.extract_if(.., |it| it.broker == 0 && run.broker != BrokerId::VENUE);
+        let mut unlisted_through =
+            hidden.map(|it| it.last_seq).fold(if self.are_listed { 0 } else { u64::MAX }, u64::max);
         streams.retain(|it| self.are_listed && self.read.insert(it.last_seq));
         let ends = stream::iter(&streams).map(async |used| {
             let end = entry_at(client, used.last_seq).await?.and_then(|it| it.stream.zip(it.number));
@@ -72,7 +75,7 @@ impl EarlierFiles {
         let ends: Vec<_> = ends.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         for (used, end) in streams.into_iter().zip(ends) {
             match end {
-                // A broker sees no stream of the venue's, and a recovery may have lost which it was.
+                // A recovery may have lost which stream it was.
                 None => unlisted_through = unlisted_through.max(used.last_seq),
                 Some((is_file, stream, length)) => {
                     if is_file && run.must_differ_from(&stream) {
@@ -82,6 +85,9 @@ impl EarlierFiles {
                     }
                 }
             }
+        }
+        if unlisted_through > self.scanned_through {
+            unlisted_through = unlisted_through.min(client.query_at(&[], None).await?.seq);
         }
         let unlisted = self.scan(run, unlisted_through, &mut visit).await?;
         Ok(lengths.into_iter().chain(unlisted).collect())

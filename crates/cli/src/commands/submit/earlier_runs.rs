@@ -31,6 +31,8 @@ pub struct Run<'a> {
     pub broker: BrokerId,
     /// How many transactions its stream has applied.
     pub applied: u64,
+    /// How far other runs may have come, before this one or beside it.
+    pub shared_through: u64,
     /// How many lines it has, and the last of them.
     pub end: Option<(u64, Transaction)>,
     /// Whether its stream is named after these contents, and no other version of the file has used it.
@@ -114,6 +116,7 @@ impl<'a> Run<'a> {
             file,
             broker,
             applied,
+            shared_through: applied,
             end: survey.last.clone().map(|last| (survey.count, last)),
             is_only_version,
             has_begun: false,
@@ -149,6 +152,20 @@ impl<'a> Run<'a> {
     pub async fn record_reach(&self, number: u64) -> Result<(), Failure> {
         let last = stopped_versions::digest_of_reach(number).to_vec().into();
         self.client.record_run(Change::Begin(FileRun { last, ..self.file.clone() })).await
+    }
+
+    /// Another version may have ended this run while it stood still. Its remaining lines may then have gone in any file.
+    pub async fn ensure_may_send(&self, through: u64) -> anyhow::Result<()> {
+        let is_own = |it: &EarlierRun| {
+            it.same_file && it.stream == self.stream() && it.broker == self.whose(&it.stream)
+        };
+        let runs = self.client.earlier_runs(self.file.clone()).await?;
+        ensure!(
+            runs.iter().any(|it| is_own(it) && !it.finished)
+                || self.client.stream_next(self.stream()).await? > through,
+            "another run has ended this one meanwhile, and the rest of its lines may have been sent in another file"
+        );
+        Ok(())
     }
 
     /// Makes this version of an unfinished file known at once, which holds up nothing that the earlier one does not.

@@ -20,7 +20,7 @@ pub fn digest_of_reach(number: u64) -> Digest {
 /// within it or is a beginning of it.
 pub async fn are_replaced(run: &Run<'_>) -> anyhow::Result<bool> {
     let Run { client, survey, file, .. } = run;
-    if run.end.as_ref().is_some_and(|(count, _)| *count >= request_size::reach(run.applied)) {
+    if run.end.as_ref().is_some_and(|(count, _)| *count >= request_size::reach(run.shared_through)) {
         return Ok(true);
     }
     // Every answer lists the stream's unfinished versions in the same order.

@@ -452,3 +452,19 @@ async fn a_file_that_lost_its_turn_is_applied_when_it_is_run_again() {
     }
     assert_eq!(venue.paid().await, files.map(|it| 2 * it + 20).sum::<u64>());
 }
+
+#[tokio::test]
+async fn a_broker_does_not_pay_again_its_lines_of_the_venues_finished_file_whoever_had_its_first() {
+    let venue = Venue::funded().await;
+    for (amount, name) in [(1, ""), (10, " --stream secret-name")] {
+        let lines = Vec::from_iter((amount..amount + 3).map(|it| payment(1, it))).join("\n");
+        venue.write("file", &[&payment(2, 5_000 + amount), &lines, &payment(2, 6_000 + amount)]);
+        venue.run(&submit(&format!("file{name}")));
+        venue.write("own", &[&lines]);
+        let said = venue.refusal(&submit("own --as 1"));
+        assert!(said.contains("broker 0's key") && !said.contains("secret-name"), "{said}");
+    }
+    venue.write("own", &[&payment(1, 100), &payment(1, 200)]);
+    venue.run(&submit("own --as 1"));
+    assert_eq!(venue.paid().await, 339);
+}
