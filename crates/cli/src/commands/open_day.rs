@@ -39,9 +39,9 @@ pub struct Args {
     /// Record that these payments were made by hand, in full, and pay nothing more. A redemption still retires its bond
     #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',')]
     paid: Vec<Question>,
-    /// Declare these payments, though they are in doubt
-    #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',')]
-    unpaid: Vec<Question>,
+    /// Declare these payments, though they are in doubt. Add :DATE for each unpaid date, if the question's others are paid
+    #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',', value_parser = history::parse_unpaid)]
+    unpaid: Vec<(Question, Answer)>,
     /// Put this before the name of the stream that keeps two runs apart. Give it only if a recovery has closed that stream
     #[arg(long, value_name = "NAME")]
     stream: Option<String>,
@@ -51,11 +51,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut answers = Answers::new();
-    for (questions, answer) in [(&args.paid, Answer::Paid), (&args.unpaid, Answer::Unpaid)] {
-        for &question in questions {
-            let before = answers.insert(question.asset, (question, answer));
-            ensure!(before.is_none(), "asset {} has two answers: give one", question.asset);
-        }
+    for (question, answer) in args.paid.iter().map(|&it| (it, Answer::Paid)).chain(args.unpaid.clone()) {
+        let before = answers.insert(question.asset, (question, answer));
+        ensure!(before.is_none(), "asset {} has two answers: give one", question.asset);
     }
     let mut is_complete = true;
     args.cluster.run(async |client, status| {

@@ -666,3 +666,50 @@ async fn a_declare_that_may_be_late_for_one_coupon_or_early_for_the_next_leaves_
     }
     assert_eq!(venue.open_day("2028-02-16 --confirm"), (2, json!([[2, 2 * COUPON, "in_doubt"]]), json!([])));
 }
+
+#[tokio::test]
+async fn a_missed_payment_is_listed_however_many_declares_came_after_it() {
+    for stream in ["open-day", "hand"] {
+        let venue = Venue::on_a_friday().await;
+        venue.apply(&monthly_bond(2)).await;
+        venue.apply(&[json!({"op": "set_date", "date": "2028-01-15"})]).await;
+        for month in 1..=18 {
+            venue.open_by_hand(stream, &format!("{}-{:02}-15", 2028 + month / 12, 1 + month % 12)).await;
+        }
+        assert_eq!(venue.open_day("2029-07-16 --confirm"), (2, json!([[2, COUPON, "in_doubt"]]), json!([])));
+    }
+}
+
+impl Venue {
+    async fn open_by_hand(&self, stream: &str, date: &str) {
+        let opening = [json!({"op": "set_date", "date": date})].into_iter().chain(by_hand(2, date, None));
+        self.broker(0, 0).submit(stream, self.next_of(stream).await, opening.collect()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn the_former_streams_declares_put_no_later_coupon_in_doubt() {
+    let venue = Venue::on_a_friday().await;
+    let terms = json!({"coupon_bps": 2_475, "coupon_hundredths": 0, "frequency": 12});
+    venue.apply(&[&bond(2, 11, terms)[..], &[issue(1, 11, COUPON)]].concat()).await;
+    venue.open_by_hand("open-day", "2028-01-15").await;
+    assert_eq!(venue.open_day("2028-02-15 --confirm").1, json!([[2, COUPON, "insufficient_funds"]]));
+    venue.apply(&[issue(1, 11, COUPON)]).await;
+    assert_eq!(venue.open_day("2028-02-15 --confirm"), (0, json!([[2, COUPON, "declared"]]), json!([])));
+}
+
+#[tokio::test]
+async fn of_joined_coupons_one_that_a_declare_may_have_paid_is_answered_for_by_its_date() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&monthly_bond(2)).await;
+    let mut january = by_hand(2, "2028-01-15", None);
+    january[1]["rate"] = ((COUPON + 5) * 1_000_000).into();
+    venue.apply(&[&[json!({"op": "set_date", "date": "2028-01-15"})][..], &january].concat()).await;
+    let answer = format!("2028-02-15 --confirm --unpaid {}", venue.questions("2028-02-15")[0]);
+    assert_eq!(venue.open_day(&answer), (2, json!([[2, 2 * COUPON, "in_doubt"]]), json!([])));
+    assert_eq!(venue.open_day(&format!("{answer}:2028-02-16")).0, 2);
+    for due in [json!([[2, COUPON, "declared"]]), json!([])] {
+        assert_eq!(venue.open_day(&format!("{answer}:2028-02-15")), (0, due, json!([])));
+    }
+    assert_eq!(venue.pots(), [(2, vec![COUPON + 5, COUPON])].into());
+}

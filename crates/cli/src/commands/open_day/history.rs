@@ -2,12 +2,14 @@
 
 use std::{collections::HashMap, fmt, pin::pin, str::FromStr};
 
+use anyhow::Context;
 use futures_util::TryStreamExt;
-use keelhaul_clearing::{AssetId, FeatureLevel, Seq};
+use keelhaul_clearing::{AssetId, Date, FeatureLevel, Seq};
 use keelhaul_client::{
     Client,
     rpc::{CouponHistory, CouponsRequest, StatusReply},
 };
+use keelhaul_protocol::history::moment::OTHER_DECLARES_MAX;
 
 /// A node of 0.5.0 does not know the question, which would be put to it until the timeout.
 pub fn ensure_served(status: &StatusReply) -> anyhow::Result<()> {
@@ -29,6 +31,22 @@ pub async fn read(client: &Client, since: Seq, at: Seq) -> anyhow::Result<HashMa
         all.extend(page.assets.into_iter().map(|it| (AssetId(it.asset), it)));
     }
     Ok(all)
+}
+
+/// All the declares of a bond that this command has never dealt with. One answer has only the latest few.
+pub async fn all_declares(client: &Client, history: &CouponHistory) -> anyhow::Result<Vec<Seq>> {
+    let (mut all, mut latest) = (Vec::new(), history.other_declares.clone());
+    loop {
+        all.extend(latest.iter().rev().map(|it| Seq(it.seq)));
+        if latest.len() < OTHER_DECLARES_MAX {
+            all.reverse();
+            return Ok(all);
+        }
+        let before = CouponsRequest { from: history.asset, since: 0, at: Some(latest[0].seq - 1) };
+        let page = pin!(client.coupons(before)).try_next().await?.context("a list of coupons has no page")?;
+        latest =
+            page.assets.into_iter().find(|it| it.asset == history.asset).unwrap_or_default().other_declares;
+    }
 }
 
 /// Whether a bond's payment is paid. It names the last transaction that bears on that, and how many of the bond's dates
@@ -64,10 +82,20 @@ impl FromStr for Question {
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Answer {
     Paid,
-    Unpaid,
+    /// With any dates, only those are unpaid, and the question's others are paid.
+    Unpaid(Vec<Date>),
+}
+
+/// Reads a question, and any dates that follow it after colons.
+pub fn parse_unpaid(text: &str) -> Result<(Question, Answer), &'static str> {
+    let mut parts = text.split(':');
+    let question = parts.next().unwrap_or_default().parse()?;
+    let dates = parts
+        .map(|date| date.parse().or(Err("give each unpaid date after a colon, as in 7/1041/2:2027-07-15")));
+    Ok((question, Answer::Unpaid(dates.collect::<Result<_, _>>()?)))
 }
 
 pub type Answers = HashMap<AssetId, (Question, Answer)>;

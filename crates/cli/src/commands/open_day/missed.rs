@@ -17,11 +17,7 @@ use keelhaul_client::{
     Client,
     rpc::{CouponHistory, HoldersRequest, LogEntry, StatusReply},
 };
-use keelhaul_protocol::{
-    Formats,
-    api::REQUEST_TRANSACTIONS_MAX,
-    history::moment::{OPEN_DAY_STREAM, OTHER_DECLARES_MAX},
-};
+use keelhaul_protocol::{Formats, api::REQUEST_TRANSACTIONS_MAX, history::moment::OPEN_DAY_STREAM};
 
 use super::{
     history, holders,
@@ -44,16 +40,18 @@ pub async fn find(
         return Ok(());
     };
     let first_day: Date = opening_of(client, any, Date(1)).await?.date.parse().map_err(anyhow::Error::msg)?;
-    let declares = stream::iter(&bonds).map(|it| declares(client, histories.get(&it.asset)));
+    bonds.retain(|it| it.schedule.dates(first_day, today).next().is_some());
+    let declares = stream::iter(&bonds).map(async |bond| match histories.get(&bond.asset) {
+        Some(history) => declares(client, history::all_declares(client, history).await?).await,
+        None => Ok(Vec::new()),
+    });
     let declares: Vec<_> = declares.buffered(READS_AT_ONCE).try_collect().await?;
     let (mut dates, mut open) = (BTreeSet::new(), Vec::new());
     for (bond, declares) in bonds.iter_mut().zip(&declares) {
         let mut unpaid = Vec::from_iter(bond.schedule.dates(first_day, today));
-        for (place, declare) in declares.iter().filter(|it| it.is_former).enumerate() {
-            // If the list is full, the declares of the dates before it are not known.
-            let is_cut = place == 0 && declares.len() == OTHER_DECLARES_MAX;
+        for declare in declares.iter().filter(|it| it.is_former) {
             let all = 0..unpaid.partition_point(|&date| date <= declare.date);
-            let covered = declare.covers(bond.schedule, &unpaid).filter(|_| !is_cut).unwrap_or(all);
+            let covered = declare.covers(bond.schedule, &unpaid).unwrap_or(all);
             bond.paid.extend(unpaid.drain(covered));
         }
         dates.extend(&unpaid);
@@ -90,14 +88,20 @@ pub async fn find(
                     continue 'declares;
                 }
             }
-            // No agent may hide a debt by filling the list.
-            let is_cut = declare.by == BrokerId::VENUE
-                && declares.len() == OTHER_DECLARES_MAX
-                && declares[0].seq == declare.seq;
-            bond.paid.extend(unpaid.drain(if is_cut { 0..covered.end } else { covered }));
+            bond.counted.push((declare.seq, unpaid[covered.clone()].to_vec()));
+            bond.paid.extend(unpaid.drain(covered));
         }
+        let is_counted = |it: &Declare| it.is_former || bond.counted.iter().any(|(seq, _)| *seq == it.seq);
+        bond.may_be_partly_paid = declares.iter().any(|it| it.rate > Amount(0) && !is_counted(it));
         bond.missed = unpaid.first().copied();
     }
+    Ok(())
+}
+
+/// Takes the declares of this command's earlier builds out of a history, as they are nobody else's.
+pub async fn leave_out_former(client: &Client, history: &mut CouponHistory) -> anyhow::Result<()> {
+    let found = declares(client, history.other_declares.iter().map(|it| Seq(it.seq)).collect()).await?;
+    history.other_declares.retain(|other| !found.iter().any(|it| it.is_former && it.seq.0 == other.seq));
     Ok(())
 }
 
@@ -144,9 +148,9 @@ impl Declare {
     }
 }
 
-async fn declares(client: &Client, history: Option<&CouponHistory>) -> anyhow::Result<Vec<Declare>> {
+async fn declares(client: &Client, seqs: Vec<Seq>) -> anyhow::Result<Vec<Declare>> {
     let mut declares = Vec::new();
-    for seq in history.iter().flat_map(|it| &it.other_declares).map(|it| Seq(it.seq)) {
+    for seq in seqs {
         let entries = client.entries(seq, 1).await?.entries;
         let entry = entries.first().with_context(|| format!("the log does not show transaction {seq}"))?;
         let (date, transaction) =

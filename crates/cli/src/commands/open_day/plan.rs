@@ -1,6 +1,9 @@
 //! Which payments a new date makes due, and which of them their issuers can fund.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
+};
 
 use futures_util::{TryStreamExt, stream};
 use keelhaul_clearing::{
@@ -69,8 +72,11 @@ pub struct Due {
     #[serde(skip)]
     pub schedule: Schedule,
     /// The dates whose payments it joins.
-    #[serde(skip)]
+    #[serde(serialize_with = "as_texts")]
     pub dates: Vec<Date>,
+    /// The declares by hand that count as other dates' payments.
+    #[serde(skip_serializing_if = "Vec::is_empty", serialize_with = "as_counted")]
+    pub counted: Vec<(Seq, Vec<Date>)>,
     /// The record date of some other event, which has to make way.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub displaced: Option<String>,
@@ -127,6 +133,18 @@ pub fn as_text<S: Serializer>(value: &impl Display, out: S) -> Result<S::Ok, S::
     out.collect_str(value)
 }
 
+fn as_texts<S: Serializer>(dates: &[Date], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_seq(texts(dates))
+}
+
+fn as_counted<S: Serializer>(counted: &[(Seq, Vec<Date>)], out: S) -> Result<S::Ok, S::Error> {
+    out.collect_map(counted.iter().map(|(seq, dates)| (seq.to_string(), texts(dates))))
+}
+
+pub fn texts(dates: &[Date]) -> Vec<String> {
+    dates.iter().map(Date::to_string).collect()
+}
+
 fn as_fields<S: Serializer>(payment: &Payment, out: S) -> Result<S::Ok, S::Error> {
     let (due, rate) = (payment.due.to_string(), payment.rate().to_string());
     let fraction = format!("{}/{}", payment.cash, payment.units);
@@ -156,6 +174,12 @@ impl Plan {
             if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
         let is_new = |bond: &&mut Bond| histories.get(&bond.asset).is_none_or(|it| it.settled_by.is_none());
         missed::find(client, status, bonds.iter_mut().filter(is_new).collect(), &histories, today).await?;
+        bonds.retain(|it| !it.owed_dates(histories.get(&it.asset), after, date).is_empty());
+        let owing = BTreeSet::from_iter(bonds.iter().map(|it| it.asset));
+        histories.retain(|asset, _| owing.contains(asset));
+        stream::iter(histories.values_mut().map(Ok))
+            .try_for_each_concurrent(READS_AT_ONCE, |it| missed::leave_out_former(client, it))
+            .await?;
         let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
             let history = histories.remove(&bond.asset).unwrap_or_default();
             Due::of(bond, &history, after, date, answers)
@@ -301,6 +325,10 @@ pub struct Bond {
     pub missed: Option<Date>,
     /// The dates that declares paid before this command first dealt with it.
     pub paid: Vec<Date>,
+    /// Those of the declares that were made by hand, each with its dates.
+    pub counted: Vec<(Seq, Vec<Date>)>,
+    /// Whether another of that time paid cash, and fits no date.
+    pub may_be_partly_paid: bool,
     record_date: Option<Date>,
     is_paying: bool,
 }
@@ -310,6 +338,16 @@ fn date(text: &Option<String>) -> Option<Date> {
 }
 
 impl Bond {
+    fn owed_dates(&self, history: Option<&CouponHistory>, today: Date, through: Date) -> Vec<Date> {
+        // Of a bond that is new to this command, a record date that has come shows a missed payment too.
+        let missed = self.missed.into_iter().chain(self.record_date.filter(|&date| date <= today)).min();
+        let after = history.and_then(|it| date(&it.settled_through)).or(missed.map(holders::eve_of));
+        self.schedule
+            .dates(after.unwrap_or(today), through)
+            .filter(|date| !self.paid.contains(date))
+            .collect()
+    }
+
     /// It is `None` for any other asset, and before feature level 2.
     fn of(record: AssetRecord) -> Option<Self> {
         let coupon = Coupon {
@@ -332,6 +370,8 @@ impl Bond {
             schedule: Schedule(coupon, accrual),
             missed: None,
             paid: Vec::new(),
+            counted: Vec::new(),
+            may_be_partly_paid: false,
             record_date: date(&record.record_date),
             is_paying: record.paying() || record.cycle() == "struck",
             symbol: record.symbol,
@@ -347,15 +387,10 @@ impl Due {
         through: Date,
         answers: &mut Answers,
     ) -> Option<Self> {
-        let Bond { asset, symbol, issuer, cash, supply, schedule, missed, paid, record_date, is_paying } =
+        let mut dates = bond.owed_dates(Some(history), today, through);
+        let Bond { asset, symbol, issuer, cash, supply, schedule, counted, record_date, is_paying, .. } =
             bond;
         let (settled, reached) = (date(&history.settled_through), record_date.filter(|&date| date <= today));
-        // Of a bond that is new to this command, a record date that has come shows a missed payment too.
-        let after = settled.or(missed.into_iter().chain(reached).min().map(holders::eve_of)).unwrap_or(today);
-        let dates = Vec::from_iter(schedule.dates(after, through).filter(|date| !paid.contains(date)));
-        let mut payment = schedule.joined(&dates, through)?;
-        let is_overdue = payment.due <= today;
-
         let last_declare = history.other_declares.last().map(|it| it.seq);
         let question = Question {
             asset,
@@ -363,7 +398,17 @@ impl Due {
             dates: dates.len(),
         };
         let given = answers.remove(&asset);
-        let answer = given.filter(|&(asked, _)| asked == question).map(|(_, answer)| answer);
+        let mut answer = given.as_ref().filter(|(asked, _)| *asked == question).map(|(_, answer)| answer);
+        if let Some(Answer::Unpaid(unpaid)) = answer {
+            let is_too_broad = unpaid.is_empty() && dates.len() > 1 && bond.may_be_partly_paid;
+            if is_too_broad || unpaid.iter().any(|date| !dates.contains(date)) {
+                answer = None;
+            } else if !unpaid.is_empty() {
+                dates.retain(|date| unpaid.contains(date));
+            }
+        }
+        let mut payment = schedule.joined(&dates, through)?;
+        let is_overdue = payment.due <= today;
         let state = match answer {
             None if given.is_some() => State::InDoubt,
             Some(Answer::Paid) => State::Paid,
@@ -372,7 +417,7 @@ impl Due {
             _ if is_paying => State::Held(Status::StillPaying),
             _ => State::Ready,
         };
-        let is_to_be_declared = answer.is_some_and(|it| it == Answer::Unpaid || payment.next.is_none());
+        let is_to_be_declared = answer.is_some_and(|it| *it != Answer::Paid || payment.next.is_none());
         let to_announce = match is_overdue {
             true => (is_to_be_declared && reached.is_none()).then_some(today),
             // The first announcement shows in the history from when this command answers for the bond.
@@ -394,6 +439,7 @@ impl Due {
             owed: None,
             schedule,
             dates,
+            counted,
             displaced: other.map(|date| date.to_string()),
             record_date: to_announce,
             is_missed: is_overdue && settled.is_none(),

@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::Status;
 
-use super::plan::{Due, Plan, State, kind};
+use super::plan::{Due, Plan, State, kind, texts};
 
 const ROWS_MAX: usize = 25;
 const HOLDERS_CHANGED: &str =
@@ -95,6 +95,16 @@ fn print_payments(rows: &[&Due]) {
                 it.other_declares.join(", ")
             ),
         }),
+    );
+    let joined = Vec::from_iter(asked.iter().filter(|it| it.question.dates > 1));
+    print_table(
+        "These join several dates. Give --unpaid only the dates that are unpaid, and the others count as paid:",
+        joined.iter().map(|it| format!("{:>24}:{}", it.question.to_string(), texts(&it.dates).join(":"))),
+    );
+    let counted = Vec::from_iter(asked.iter().flat_map(|it| &it.counted));
+    print_table(
+        "These transactions are already counted for other dates, so they paid none of the above:",
+        counted.iter().map(|(seq, dates)| format!("{:>24}  {}", seq.0, texts(dates).join(", "))),
     );
 }
 
