@@ -24,10 +24,6 @@ pub const ALLOW_STALE_HEADER: &str = "keelhaul-allow-stale";
 pub const URL_HEADER: &str = "keelhaul-url";
 /// The answer to such a call has this header if the call came through a proxy, which may have sent other copies.
 pub const PROXIED_HEADER: &str = "keelhaul-proxied";
-/// In this header a submission may name the highest feature level that it may use. No activation lets such a copy in later.
-pub const LEVEL_HEADER: &str = "keelhaul-level";
-/// The answer to a submission has this header, with the value `all`, if the call sequenced none of its transactions.
-pub const REPLAYED_HEADER: &str = "keelhaul-replayed";
 /// An answer with so many legs takes three quarters of its broker's memory. Only an `issue` can bring a request near that.
 pub const REQUEST_LEGS_MAX: usize = 800_000;
 

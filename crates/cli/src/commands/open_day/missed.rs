@@ -108,7 +108,6 @@ pub async fn leave_out_former(client: &Client, history: &mut CouponHistory) -> a
 /// One from before this command first dealt with its bond.
 struct Declare {
     seq: Seq,
-    by: BrokerId,
     date: Date,
     /// For 1,000,000,000,000 units.
     rate: Amount,
@@ -163,7 +162,7 @@ async fn declares(client: &Client, seqs: Vec<Seq>) -> anyhow::Result<Vec<Declare
             _ => bail!("transaction {seq} is no declare"),
         };
         let is_former = entry.stream() == FORMER_STREAM && transaction.by == BrokerId::VENUE;
-        declares.push(Declare { seq, by: transaction.by, date, rate, retire_ppm, is_former });
+        declares.push(Declare { seq, date, rate, retire_ppm, is_former });
     }
     Ok(declares)
 }

@@ -16,7 +16,7 @@ use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent}
 use keelhaul_protocol::{
     RequestId,
     api::{
-        Code, Failure, LEVEL_HEADER, REQUEST_BYTES_MAX, REQUEST_LEGS_MAX, REQUEST_TRANSACTIONS_MAX, legs_max,
+        Code, Failure, REQUEST_BYTES_MAX, REQUEST_LEGS_MAX, REQUEST_TRANSACTIONS_MAX, legs_max,
     },
     log::{Reference, fingerprint},
     results::reasons_of,
@@ -32,6 +32,8 @@ use crate::{
     service::{SentCall, Service, stream_id},
 };
 
+/// In this header a submission may name the highest feature level that it may use. No activation lets such a copy in later.
+const LEVEL_HEADER: &str = "keelhaul-level";
 /// A gRPC request up to these sizes is checked in about a millisecond, and so on the spot.
 const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;

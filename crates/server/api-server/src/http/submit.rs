@@ -9,7 +9,7 @@ use axum::{
 };
 use keelhaul_api_types as rpc;
 use keelhaul_http_server::Incoming;
-use keelhaul_protocol::api::{Failure, REPLAYED_HEADER};
+use keelhaul_protocol::api::Failure;
 use serde::{
     Deserialize, Deserializer,
     de::{IgnoredAny, SeqAccess, Visitor},
@@ -25,6 +25,9 @@ use crate::{
         submit_each::{self, REQUESTS_MAX, answer_each},
     },
 };
+
+/// An answer has this header, with the value `all`, if its call sequenced none of the transactions.
+const REPLAYED_HEADER: &str = "keelhaul-replayed";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
