@@ -27,6 +27,12 @@ pub(super) struct Lessons {
     pub margins: Vec<(Cell, i128)>,
 }
 
+impl Lessons {
+    pub fn margin(&self, cell: Cell) -> i128 {
+        self.margins.iter().filter(|it| it.0 == cell).map(|it| it.1).sum()
+    }
+}
+
 struct Member<'a> {
     age: Age,
     parked: &'a Parked,
@@ -101,7 +107,7 @@ impl<'a> Search<'a> {
 
     fn position(&mut self, cell: Cell) -> &mut Position {
         self.positions.entry(cell).or_insert_with(|| {
-            let margin: i128 = self.lessons.margins.iter().filter(|it| it.0 == cell).map(|it| it.1).sum();
+            let margin = self.lessons.margin(cell);
             Position { slack: self.facts.available(cell) - margin, cursor: Age::MIN, debtors: Vec::new() }
         })
     }

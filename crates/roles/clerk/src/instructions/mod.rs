@@ -2,6 +2,7 @@
 
 mod gridlock;
 mod queue;
+mod rings;
 mod rule_shares;
 mod suspensions;
 #[cfg(test)]
@@ -382,10 +383,15 @@ impl Instructions {
     fn net(&mut self, seed: Age, steps_max: usize, draft: &mut Draft, facts: &mut Facts) {
         let mut lessons = Lessons::default();
         for _ in 0..SEARCHES_MAX {
-            let (chosen, steps) = Search::run(seed, steps_max, &self.queue, facts, &lessons);
+            let (mut chosen, mut steps) = Search::run(seed, steps_max, &self.queue, facts, &lessons);
             self.steps += steps;
             if steps >= steps_max && steps_max < FULL_SEARCH {
                 self.queue.doubtful.insert(seed);
+            }
+            // With one supplier at most, that search had no choice to get wrong.
+            if chosen.is_empty() && steps > 2 {
+                (chosen, steps) = rings::search(seed, steps_max, &self.queue, facts, &lessons);
+                self.steps += steps;
             }
             if chosen.is_empty() {
                 return;

@@ -224,6 +224,23 @@ fn chains_and_rings_settle_net_among_instructions_that_cannot() {
 }
 
 #[test]
+fn a_ring_settles_though_larger_instructions_between_its_accounts_cannot() {
+    for size in [2, 5, 100] {
+        let mut venue = Venue::new(0);
+        let pairs = (1..=size).flat_map(|seller| {
+            [100 + 200 * u64::from(seller), 100]
+                .map(|quantity| instruct(seller, seller % size + 1, quantity, 0, &format!("ref={quantity}")))
+        });
+        // So only the last one's search can find the ring.
+        let mut pairs = Vec::from_iter(pairs);
+        let last = pairs.pop();
+        assert_eq!([venue.holdings_after(pairs), venue.holdings_after(last)], [[0; 2]; 2]);
+        assert_eq!(venue.log().pop().unwrap().0.items().len(), size as usize);
+        venue.finish();
+    }
+}
+
+#[test]
 fn a_trickle_makes_few_transactions_and_a_large_part_still_settles_at_once() {
     let mut venue = Venue::new(0);
     venue.send([instruct(1, 2, 10_000, 0, "partial=true")]);
