@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use futures_util::future::join_all;
+use futures_util::{StreamExt, future::join_all};
 use keelhaul_clearing::{BrokerId, Operation, Transaction};
 use keelhaul_client::{Client, OnRefusal, Options};
 use keelhaul_manifest::Manifest;
@@ -256,4 +256,23 @@ async fn a_payment_for_which_no_handshake_is_ever_answered_is_refused_and_names_
         }
     }))
     .await;
+}
+
+/// Under TLS, nginx passes on the headers of a session's answer only with its first message.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rust_client_pings_a_session_before_its_answer_has_begun() {
+    let (heard, mut pieces) = tokio::sync::mpsc::unbounded_channel();
+    let silent = axum::Router::new().fallback(async move |request: axum::extract::Request| {
+        _ = heard.send(request.into_body().into_data_stream().next().await);
+        std::future::pending::<()>().await;
+    });
+    let (venue, listener) = (Venue::start(1, false), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let manifest = through(&venue, format!("http://{}", listener.local_addr().unwrap()), None);
+    tokio::spawn(axum::serve(listener, silent).into_future());
+    let client = Client::new(Options::of(&manifest)).unwrap();
+    let line = Transaction { by: BrokerId::VENUE, operation: Operation::SetDateLimit { days: 1 } };
+    let _unanswered = client.submit([line].iter().collect());
+    let first = pieces.recv().await.flatten().and_then(Result::ok).expect("the client only waited");
+    let message: keelhaul_client::rpc::Submissions = prost::Message::decode(&first[5..]).unwrap();
+    assert!(message.ping && message.submissions.is_empty());
 }

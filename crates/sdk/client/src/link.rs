@@ -29,6 +29,8 @@ const DISTANCES_KEPT: usize = 5;
 /// One that is twice as far as the nearest, and this much more, is not used.
 const DISTANCE_MARGIN: Duration = Duration::from_millis(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// The id of the ping that opens a session. All others have 0.
+const OPENING_PING: u64 = 1;
 const QUEUE_MESSAGES_MAX: usize = 64;
 /// A message is closed at this size.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -77,20 +79,24 @@ pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
 
 /// Keeps a session open to gateway number `link`, until the driver is gone.
 ///
-/// Nothing is sent until the gateway has begun its answer. No proxy can retry a call after that, so each copy is the client's.
+/// Only a ping goes before the gateway has begun its answer. No proxy can retry a call after that, so each copy is the client's.
 pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(usize, Event)>) {
     let (mut rpc, url) = (shared.gateways[link].clone(), &shared.options.gateways[link]);
     let tell = async |event| drop(events.send((link, event)).await);
     let sessions = async {
         loop {
             let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
+            // Under TLS, nginx holds back an answer's headers until it has a message to send with them.
+            _ = sender.try_send(Submissions { submissions: Vec::new(), ping: true, ping_id: OPENING_PING });
             let opening = rpc.session(with_key(ReceiverStream::new(queue), &shared.key()));
             match attempt(url, opening).await {
                 Ok(response) => {
                     let (header, mut messages, _) = response.into_parts();
                     shared.note_session(&header);
                     tell(Event::Opened(sender)).await;
-                    while let Ok(Some(answers)) = messages.message().await {
+                    while let Ok(Some(mut answers)) = messages.message().await {
+                        // The driver would take that ping's answer for that of its own.
+                        answers.connected.take_if(|_| answers.ping_id == OPENING_PING);
                         let event = decode(answers);
                         // A piece's results count even if the rest of its request fails.
                         if let Some(Seq(seq)) = event.last_confirmed() {
