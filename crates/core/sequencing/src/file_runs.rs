@@ -107,7 +107,7 @@ impl FileRuns {
             let is_same_last = is_own && file.last.is_some() && run.last == file.last;
             // A file that has finished under a name of the user's may be applied anew under any other.
             let is_alike = if *is_finished {
-                ((is_same_first || is_same_last) && is_same_name)
+                ((run.first_by == file.first_by || is_same_last) && is_same_name)
                     || (is_same_file && parse_name(&run.stream.name).is_some())
             } else {
                 is_same_file || is_same_first || is_same_name || is_same_last

@@ -25,6 +25,8 @@ pub struct EarlierFile {
     pub broker: u32,
     /// The lines whose stream the log does not show to this key count as one file, with an empty name.
     pub stream: String,
+    /// They count once more by the time at which they were sequenced, which keeps the files' requests apart.
+    pub request_at: Option<String>,
 }
 
 impl EarlierFile {
@@ -79,7 +81,7 @@ impl EarlierFiles {
                 None => unlisted_through = unlisted_through.max(used.last_seq),
                 Some((is_file, stream, length)) => {
                     if is_file && run.must_differ_from(&stream) {
-                        let file = EarlierFile { broker: used.broker, stream };
+                        let file = EarlierFile { broker: used.broker, stream, request_at: None };
                         read_backwards(run, &file, length, used.last_seq, &mut visit).await?;
                         lengths.insert(file, length);
                     }
@@ -114,10 +116,14 @@ impl EarlierFiles {
             for shown in page.entries.iter().filter(is_wanted) {
                 if shown.transaction.as_ref().is_some_and(|it| run.survey.brokers.contains(&it.by())) {
                     let broker = shown.stream.as_ref().map_or(BrokerId::VENUE.0.into(), |it| run.whose(it));
-                    let file = EarlierFile { broker, stream: shown.stream().to_owned() };
-                    let length = lengths.entry(file.clone()).or_default();
-                    *length += 1;
-                    visit(&file, *length, &decoded(shown)?);
+                    let (entry, request) =
+                        (decoded(shown)?, shown.stream.is_none().then(|| Some(shown.time.clone())));
+                    for request_at in [None].into_iter().chain(request) {
+                        let file = EarlierFile { broker, stream: shown.stream().to_owned(), request_at };
+                        let length = lengths.entry(file.clone()).or_default();
+                        *length += 1;
+                        visit(&file, *length, &entry);
+                    }
                 }
             }
         }

@@ -189,6 +189,15 @@ impl<'a> Run<'a> {
                 self.step_back().await;
                 return Err(refusal);
             }
+            // The marks of a file that has ever stepped back cannot show this, as it has left the same ones.
+            if let Some(like) = comparison.with_common_end {
+                self.withdraw().await;
+                bail!(
+                    "this file begins or ends like one that was applied as {like}. {}, such as {}",
+                    applied_files::NEW_NAME,
+                    self.stream()
+                );
+            }
         }
         if self.claims_name {
             let runs = earlier_runs(self.client, &self.file, self.survey).await.context(failure)?;

@@ -28,6 +28,8 @@ pub struct Comparison {
     earlier: EarlierFiles,
     /// Its payments that were each the whole of an earlier file.
     whole_files: HashSet<Digest>,
+    /// An applied file whose first or last line is this one's first or last.
+    pub with_common_end: Option<String>,
     pub timeout: Duration,
 }
 
@@ -47,6 +49,7 @@ impl Comparison {
             lines: lines.collect::<anyhow::Result<_>>()?,
             earlier,
             whole_files: HashSet::new(),
+            with_common_end: None,
             timeout,
         })
     }
@@ -69,6 +72,17 @@ impl Comparison {
                 anyhow!("cannot compare this file with the earlier ones ({cause:#}). {own_name}")
             })?;
 
+        // A large file's request may have only a few lines of this broker's, of which one is equal by chance.
+        shared.retain(|file, shared| file.request_at.is_none() || shared.len() > 1);
+        let ends = [self.lines.first(), self.lines.last()];
+        for (file, shared) in shared.iter().filter(|(file, _)| !file.stream.is_empty()) {
+            if shared
+                .iter()
+                .any(|(number, line, _)| [1, lengths[file]].contains(number) && ends.contains(&Some(line)))
+            {
+                self.with_common_end = Some(file.stream.clone());
+            }
+        }
         let single = shared.iter().filter(|(file, _)| lengths[file] == 1).flat_map(|(_, shared)| shared);
         self.whole_files.extend(single.filter(|it| it.2).map(|it| it.1));
         let repeated = shared.iter().filter(|(file, shared)| self.repeats(shared, lengths[file], &copies));
@@ -86,7 +100,7 @@ impl Comparison {
             );
             return Ok(());
         };
-        let (EarlierFile { broker, stream }, length) = (file, lengths[file]);
+        let (EarlierFile { broker, stream, .. }, length) = (file, lengths[file]);
         ensure!(*broker == run.whose(stream), other_key(*broker));
         ensure!(
             !stream.is_empty() && begins_with(file, shared),

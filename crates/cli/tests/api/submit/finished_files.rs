@@ -387,7 +387,13 @@ async fn another_keys_stream_of_the_same_name_hides_no_lines_of_a_file_that_has_
         venue.run(&submit(&format!("file --as {key} --stream {first}")));
         let others = Vec::from_iter(amounts[..10].iter().map(|it| payment(by, it + 500)));
         venue.write("other", &[&others.join("\n")]);
-        venue.run(&submit(&format!("other --as {other_key} --stream {first}")));
+        if by == 1 {
+            // The command would take this for a version of the same broker's file.
+            let txs = others.iter().map(|it| serde_json::from_str::<Value>(it).unwrap()).collect();
+            venue.broker(other_key, 0).submit(&first.to_string(), 1, txs).await.unwrap();
+        } else {
+            venue.run(&submit(&format!("other --as {other_key} --stream {first}")));
+        }
         venue.write_payments(&amounts);
         venue.run(&submit(&format!("file --as {key} --stream {first}")));
         venue.write_payments(&amounts[1..9]);
@@ -467,4 +473,51 @@ async fn a_broker_does_not_pay_again_its_lines_of_the_venues_finished_file_whoev
     venue.write("own", &[&payment(1, 100), &payment(1, 200)]);
     venue.run(&submit("own --as 1"));
     assert_eq!(venue.paid().await, 339);
+}
+
+#[tokio::test]
+async fn the_other_key_does_not_pay_a_named_file_again_though_both_its_ends_have_changed() {
+    let venue = Venue::funded().await;
+    for (key, first) in [(0, 10), (1, 20)] {
+        venue.write_payments(&[first + 1, first + 2]);
+        venue.run(&submit(&format!("file --as {key} --stream {first}")));
+        venue.write_payments(&[first, first + 1, first + 2, first + 3]);
+        let said = venue.refusal(&submit(&format!("file --as {} --stream {first}", 1 - key)));
+        assert!(said.contains(&format!("broker {key}'s key")), "{said}");
+    }
+    assert_eq!(venue.paid().await, 66);
+}
+
+#[tokio::test]
+async fn a_broker_does_not_pay_again_one_of_the_venues_several_files() {
+    let venue = Venue::funded().await;
+    for (name, amounts) in [("large", Vec::from_iter(5_000..5_100)), ("small", vec![3, 8, 13])] {
+        venue.write_payments(&amounts);
+        venue.run(&submit(&format!("file --stream {name}")));
+    }
+    venue.write_payments(&Vec::from_iter(1..30));
+    assert!(venue.refusal(&submit("file --as 1")).contains("broker 0's key"));
+}
+
+#[tokio::test]
+async fn a_file_that_lost_its_turn_needs_a_name_once_another_with_its_ends_is_applied() {
+    use rpc::file_run_change::Change;
+    let venue = Venue::funded().await;
+    let version = |middle| Vec::from_iter([1].into_iter().chain(middle..middle + 8).chain([2]));
+    venue.write_payments(&version(10));
+    // These are the records of a run that steps back.
+    let stream = venue.begin_only("file", 1).await;
+    let (_, contents) = keelhaul_protocol::file_runs::parse_name(&stream).unwrap();
+    let first = blake3::derive_key("keelhaul file that stepped back", &contents)[..16].to_vec().into();
+    let run =
+        rpc::FileRun { stream, contents: contents.to_vec().into(), first, first_by: 1, ..Default::default() };
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    for change in [Change::Finish, Change::Begin, Change::Finish] {
+        client.record_run(change(run.clone())).await.unwrap();
+    }
+    venue.write_payments(&version(20));
+    venue.run(&submit(&format!("file --stream {}", venue.begin_only("file", 1).await)));
+    venue.write_payments(&version(10));
+    assert!(venue.refusal(&submit("file")).contains("begins or ends like"));
 }

@@ -15,9 +15,7 @@ use keelhaul_clearing::{
 use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent};
 use keelhaul_protocol::{
     RequestId,
-    api::{
-        Code, Failure, REQUEST_BYTES_MAX, REQUEST_LEGS_MAX, REQUEST_TRANSACTIONS_MAX, legs_max,
-    },
+    api::{Code, Failure, REQUEST_BYTES_MAX, REQUEST_LEGS_MAX, REQUEST_TRANSACTIONS_MAX, legs_max},
     log::{Reference, fingerprint},
     results::reasons_of,
 };
