@@ -1,6 +1,6 @@
 """An unnamed file that has lone lines of an earlier one, under a third of either, pays them again (promise 38).
 
-A correct `submit` asks for a name, and still takes an unrelated file without one. With CONTROL=1 the lines are neighbours.
+A correct `submit` asks for a name, and still takes an unrelated file without one. CONTROL=1 makes them neighbours.
 """
 
 from clients_scenes import CONTROL
