@@ -39,12 +39,15 @@ function steps(reached, seq) {
   return html("ol", { class: "steps" }, ...names.map(step));
 }
 
-function field([name, value]) {
+function field([name, value], _, fields) {
   if (name === "by") return [name, Number(value) === 0 ? "the venue" : `broker ${value}`];
   if (ACCOUNT_FIELDS.includes(name)) return [name, link(`account ${value}`)];
   if (name === "asset" || name === "cash") return [name, assetLink(value)];
   if (AMOUNT_FIELDS.includes(name)) return [name, whole(value)];
-  if (name === "rate") return [name, `${whole(value)}, or ${Number(value) / 1e10} for each 100 units`];
+  if (name === "rate") {
+    const share = Number(value) / Number(new Map(fields).get("per") ?? 1e12);
+    return [name, `${whole(value)}, or ${Number((100 * share).toPrecision(12))} for each 100 units`];
+  }
   if (name === "items") {
     const item = (it) => html("div", {}, instructionLink(it), it.quantity === undefined ? "" : `, for ${whole(it.quantity)} units`);
     return [name, html("div", {}, ...value.map(item))];

@@ -33,7 +33,7 @@ fn an_instruction_names_whom_it_waits_for_and_missing_clerks_are_an_emergency() 
     desk.find("100/11/8");
     assert!(!desk.browser.see_text("#found", "the buyer's agreement").contains("stream"));
     desk.submit(instruct(1));
-    desk.browser.see_text("#found .amber", "no clerk is at work");
+    desk.browser.see_text("#found .amber", "no clerk is ready");
     desk.browser.see_text(".emergency #health", "No clerk is ready");
     desk.cluster.restart("clerk-0".parse().unwrap()).unwrap();
     desk.browser.see_text("#found", "Either it has settled, or it was cancelled");
@@ -77,6 +77,20 @@ fn a_brokers_coupon_shows_all_its_legs_and_nothing_withheld_and_a_matured_bond_t
     desk.browser.click("#found .pager a");
     desk.browser.see_text("#found table", "\t119\t");
     assert_eq!(desk.browser.complaints, Vec::<Value>::new());
+}
+
+#[test]
+fn a_coupons_rate_is_shown_by_its_own_denominator() {
+    let Some(mut desk) = desk_with_bond() else { return };
+    desk.submit(json!([{"op": "set_feature_level", "level": 3}]));
+    let declared = desk.submit(json!([
+        {"op": "announce", "asset": 1_002, "record_date": "2027-01-05"},
+        {"op": "set_date", "date": "2027-01-05"},
+        {"op": "declare", "asset": 1_002, "rate": 1, "per": 300},
+    ]));
+    desk.sign_in_as(2);
+    desk.find(&format!("tx {declared}"));
+    desk.browser.see_text("#found", "1, or 0.333333333333 for each 100 units");
 }
 
 #[test]

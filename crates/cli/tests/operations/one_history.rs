@@ -17,7 +17,7 @@ use tempfile::TempDir;
 
 use crate::{
     PROGRAM, SLOT_MS,
-    broker::Broker,
+    broker::{Broker, Connection},
     deployment::get,
     node,
     operator::Operator,
@@ -158,6 +158,37 @@ fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothi
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
     recover_and_trade(&dir, broker);
+}
+
+#[test]
+fn gateways_that_refused_an_old_copy_do_not_hold_it_against_the_true_disks() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options { slot_ms: Some(SLOT_MS), ..Options::default() });
+    let (manifest, mut nodes) = (cluster.manifest(), cluster.nodes());
+    nodes.retain(|id| ![Role::Gateway, Role::Ledger, Role::Referee].contains(&id.role));
+    let has_history = |id: &&NodeId| [Role::Sequencer, Role::Archive].contains(&id.role);
+    let folders = nodes.iter().filter(has_history).map(|&id| cluster.data_dir(id));
+    let folders = Vec::from_iter(folders.chain([dir.path().join("store")]));
+    let save = |name| folders.iter().for_each(|it| copy(it, &it.with_extension(name)));
+    let restore = |name| folders.iter().for_each(|it| copy(&it.with_extension(name), it));
+    let mut broker = Broker::new(&manifest);
+    for name in ["old", "true"] {
+        broker.trade_during(|_| {});
+        let connection = Connection::new(&manifest);
+        until("all is final", || connection.status().r#final() == connection.status().executed);
+        let go_back = |_: &_, _: &_| {
+            save(name);
+            restore("old");
+            Ok(())
+        };
+        cluster.stop_for(go_back).unwrap();
+    }
+    await_reason(&manifest, "gateway-0", "this venue lacks");
+    assert_serves_nothing(&manifest);
+    nodes.iter().for_each(|&id| cluster.kill(id).unwrap());
+    restore("true");
+    nodes.iter().for_each(|&id| cluster.restart(id).unwrap());
+    broker.trade_during(|_| {});
 }
 
 #[test]

@@ -91,7 +91,9 @@ impl ClusterView {
     }
 
     pub fn on_attestation(&mut self, attestation: Attestation, now: Time) {
-        self.sequencers.on_receipt(attestation.receipt);
+        if self.fork_guard.has_started() {
+            self.sequencers.on_receipt(attestation.receipt);
+        }
         if attestation.is_checked {
             self.fork_guard.on_vouched(now);
         }

@@ -134,6 +134,11 @@ impl ForkGuard {
         self.is_vouched_for || is_ledger_away && self.may_start_unchecked && self.check.is_none()
     }
 
+    /// Whether it has ever let the gateway serve.
+    pub fn has_started(&self) -> bool {
+        self.has_started
+    }
+
     /// Whether the history has passed the check or failed it, if either is known.
     pub fn verdict(&self) -> Option<bool> {
         if self.evidence().is_some() { Some(false) } else { self.objection.is_none().then_some(true) }

@@ -100,7 +100,7 @@ impl Sequencers {
                 let question = LeaseMessage::AskForRepeats(io.uptime().as_micros() as u64);
                 io.send_each(self.archives.iter().copied(), question);
             }
-            let testimony = self.receipt.map(|receipt| Testimony { receipt, seq, verdict });
+            let testimony = Some(Testimony { receipt: self.receipt, seq, verdict });
             for link in &mut self.links {
                 link.unanswered_since.get_or_insert(now);
                 io.send(link.sequencer, LogMessage::Ping(now, io.uptime(), testimony).into());

@@ -23,8 +23,9 @@ pub struct Attester {
     now: Time,
     /// The gateways whose receipts this log was found to hold. Looking only once keeps them from causing reads of old files.
     compared: BTreeSet<NodeId>,
-    /// The furthest receipt of each other gateway. It stands even if that gateway then stops.
-    unmatched: BTreeMap<NodeId, Position>,
+    /// The first and the furthest receipt of each other gateway. Only a match ends the first, so a proof outlasts the
+    /// gateway's restart.
+    unmatched: BTreeMap<NodeId, Vec<Position>>,
     /// How one of those contradicts this node's log as it leads, and since when.
     contradiction: Option<(OutageKind, Time)>,
     /// The log counts as checked until then. That lapses without a leader, as the others may meanwhile be put back.
@@ -62,14 +63,18 @@ impl Attester {
         let (last, committed, leads) =
             (replica.last(), replica.committed(), replica.leader() == Some(self.id));
         let mut found = None;
-        for (&gateway, &theirs) in self.unmatched.iter().filter(|(_, it)| leads || it.index <= committed) {
-            let contradiction = witnesses::compare(replica, last, Witness::Node(gateway), theirs)?;
-            if contradiction.is_none() && theirs.index <= committed {
-                self.compared.insert(gateway);
+        for (&gateway, shown) in &mut self.unmatched {
+            while let Some(&theirs) = shown.first().filter(|it| leads || it.index <= committed) {
+                let contradiction = witnesses::compare(replica, last, Witness::Node(gateway), theirs)?;
+                found = found.or(contradiction);
+                if contradiction.is_some() || theirs.index > committed {
+                    break;
+                }
+                shown.remove(0);
             }
-            found = found.or(contradiction);
         }
-        self.unmatched.retain(|gateway, _| !self.compared.contains(gateway));
+        self.compared
+            .extend(self.unmatched.extract_if(.., |_, shown| shown.is_empty()).map(|(gateway, _)| gateway));
         let since = self.contradiction.map_or(now, |(_, since)| since);
         (self.contradiction, self.now) = (found.filter(|_| leads).map(|kind| (kind, since)), now);
         Ok(())
@@ -87,22 +92,25 @@ impl Attester {
         if replica.outage().is_some() {
             return Ok(None);
         }
-        if let Some(testimony) = testimony {
+        let verdict = testimony.and_then(|it| it.verdict);
+        if let Some(position) = testimony.and_then(witnesses::position_of) {
             if !self.compared.contains(&gateway) {
-                let shown = witnesses::position_of(testimony);
-                let known = self.unmatched.entry(gateway).or_insert(shown);
-                // A gateway that has restarted may show one of the other history, which must not erase the proof.
-                if shown.index > known.index && self.contradiction.is_none() {
-                    *known = shown;
+                let shown = self.unmatched.entry(gateway).or_default();
+                if shown.last().is_none_or(|known| known.index < position.index) {
+                    shown.truncate(1);
+                    shown.push(position);
                 }
                 self.compare(replica, now)?;
             }
             if !self.compared.contains(&gateway) {
                 return Ok(None);
             }
-            if let Some(has_passed) = testimony.verdict {
-                self.checked_until = if has_passed { now + FAILOVER_MAX } else { Time::ZERO };
+            if verdict == Some(true) {
+                self.checked_until = now + FAILOVER_MAX;
             }
+        }
+        if verdict == Some(false) {
+            self.checked_until = Time::ZERO;
         }
         let (index, is_checked) = (replica.committed(), now < self.checked_until);
         let hash = payload::hash_through(replica, index)?;

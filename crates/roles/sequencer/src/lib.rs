@@ -159,7 +159,8 @@ impl Sequencer {
             LogMessage::Ping(sent, uptime, testimony) => {
                 self.clocks.tell(from, uptime, io);
                 let keys = &self.halt_keys;
-                let testimony = testimony.filter(|it| keys.has_signed_receipt(&it.receipt));
+                let testimony =
+                    testimony.filter(|it| it.receipt.is_none_or(|receipt| keys.has_signed_receipt(&receipt)));
                 self.witnesses.hear_gateway(from, testimony);
                 let attestation =
                     self.attester.answer(from, testimony, &mut self.replica, keys, io.uptime())?;

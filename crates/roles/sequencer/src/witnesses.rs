@@ -57,7 +57,7 @@ impl Witnesses {
 
     /// The signature of its receipt must have been verified.
     pub fn hear_gateway(&mut self, gateway: NodeId, testimony: Option<Testimony>) {
-        self.hear(gateway, testimony.map(position_of).unwrap_or_default(), None);
+        self.hear(gateway, testimony.and_then(position_of).unwrap_or_default(), None);
     }
 
     /// While the log has no leader, keeps asking, and tells the replica what speaks against a cold start from its log.
@@ -116,8 +116,8 @@ impl Witnesses {
     }
 }
 
-pub fn position_of(Testimony { receipt, seq, .. }: Testimony) -> Position {
-    Position { index: receipt.index, seq, hash: receipt.hash, ..Position::default() }
+pub fn position_of(Testimony { receipt, seq, .. }: Testimony) -> Option<Position> {
+    receipt.map(|receipt| Position { index: receipt.index, seq, hash: receipt.hash, ..Position::default() })
 }
 
 /// Says how a witness contradicts the log up to `last`, if it does. What is pruned or damaged cannot be compared here.

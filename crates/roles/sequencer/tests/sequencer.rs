@@ -246,7 +246,11 @@ fn a_cold_start_is_refused_by_any_witness_that_has_more_or_has_another_history()
 }
 
 fn ping(shown: Option<(LogReceipt, Option<bool>)>) -> LogMessage {
-    let testimony = shown.map(|(receipt, verdict)| Testimony { receipt, seq: Default::default(), verdict });
+    let testimony = shown.map(|(receipt, verdict)| Testimony {
+        receipt: Some(receipt),
+        seq: Default::default(),
+        verdict,
+    });
     LogMessage::Ping(Duration::ZERO, Duration::ZERO, testimony)
 }
 
@@ -302,6 +306,9 @@ fn a_receipt_that_comes_after_the_start_stops_a_log_that_was_put_back() {
         scene.wait_seconds(2);
         let reason = scene.world.report(leader).unwrap().not_ready.unwrap();
         assert!(reason.contains(words) && reason.contains("keelhaul recover"), "{reason}");
+        // The gateway restarts, and takes a receipt for the other history.
+        let other = scene.attestations(None)[0].receipt;
+        scene.attestations(Some((other, Some(true))));
         scene.world.kill(leader);
         scene.leader().unwrap();
         assert!(!scene.commit(bundles), "the next leader went on");

@@ -24,8 +24,8 @@ pub struct LogReceipt {
 /// What a gateway tells with each ping.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Testimony {
-    /// The furthest that it was given.
-    pub receipt: LogReceipt,
+    /// The furthest that it was given since it accepted the history. Until then it has acknowledged nothing.
+    pub receipt: Option<LogReceipt>,
     /// The last transaction that it knows of. It is only shown to operators.
     pub seq: Seq,
     /// Whether that history has passed the check against the base ledger or failed it, if the gateway knows.
