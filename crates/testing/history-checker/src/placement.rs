@@ -13,7 +13,6 @@ use keelhaul_clearing::{Outcome, Seq};
 use keelhaul_protocol::{
     Time,
     api::Code,
-    clerical,
     log::{Reference, StreamId},
 };
 
@@ -177,6 +176,7 @@ fn walk<'a>(
 ) -> Result<Streams<'a>, Violation> {
     let mut streams = Streams::default();
     let mut forks_passed = 0;
+    let mut sent_by_clerks = Vec::from_iter(&record.sent_by_clerks);
     for (place, seq) in (1..=log.len() as u64).map(Seq).enumerate() {
         if claims[place].is_none() {
             let fits = |attempt: &'a Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
@@ -189,8 +189,8 @@ fn walk<'a>(
             // is taken, the check of real time says what is wrong with it.
             fitting.sort_by_key(|&(index, _)| seq <= seen.before(doubts[index].sent));
             fitting.dedup_by_key(|&mut (index, applied)| size(doubts[index]) - applied);
-            let may_be_clerks = record.has_clerks && clerical::is_routine(&log[place].0);
-            let (count, mut taken) = (fitting.len() + usize::from(may_be_clerks), 0);
+            let clerks = sent_by_clerks.iter().position(|&sent| *sent == log[place].0);
+            let (count, mut taken) = (fitting.len() + usize::from(clerks.is_some()), 0);
             if count > 1 {
                 if forks_passed == forks.len() {
                     forks.push(Fork { count, taken: 0 });
@@ -198,7 +198,8 @@ fn walk<'a>(
                 taken = forks[forks_passed].taken;
                 forks_passed += 1;
             }
-            if may_be_clerks && taken == fitting.len() {
+            if let Some(clerks) = clerks.filter(|_| taken == fitting.len()) {
+                sent_by_clerks.remove(clerks);
                 continue;
             }
             let &(index, applied) =

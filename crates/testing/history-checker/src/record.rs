@@ -30,9 +30,9 @@ pub struct Record {
     pub forgeries: Vec<Vec<u8>>,
     /// When the venue had cause to be halted: from a wrong batch or verdict until its correction.
     pub halts: Vec<std::ops::Range<Time>>,
-    /// Whether clerks ran, whose transactions no client sent.
+    /// What clerks sent, without their repeats. Each explains at most one place in the log.
     #[serde(default)]
-    pub has_clerks: bool,
+    pub sent_by_clerks: Vec<Transaction>,
 }
 
 /// One request to one gateway, and what came of it.

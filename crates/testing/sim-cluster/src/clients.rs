@@ -148,6 +148,15 @@ impl Clients {
         self.send(request, cluster);
     }
 
+    /// The next transactions that could be struck, as they are not the venue's own operations.
+    pub fn brokers_transactions(&mut self, count: usize) -> Vec<keelhaul_clearing::Transaction> {
+        self.traffic.endless.by_ref().filter(|it| !it.operation.is_venue_only()).take(count).collect()
+    }
+
+    pub fn submit(&mut self, request: Submit, cluster: &mut Cluster) {
+        self.send(Request::Submit(request, None), cluster);
+    }
+
     pub fn flood(&mut self, cluster: &mut Cluster) {
         for _ in 0..FLOOD_REQUESTS {
             let transactions = self.traffic.endless.by_ref().take(REQUEST_TRANSACTIONS_MAX).collect();

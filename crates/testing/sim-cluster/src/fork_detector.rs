@@ -4,10 +4,12 @@
 
 use std::{cell::RefCell, collections::BTreeMap, fmt::Debug, rc::Rc};
 
+use keelhaul_clearing::Transaction;
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{
     Hash, Message, NodeId,
     archive::{ArchiveMessage, Block},
+    clerical::ClerkMessage,
     ledger::{Height, LedgerMessage},
     log::{LogEntry, LogIndex, LogMessage},
     results::{Disposition, ResultMessage},
@@ -25,6 +27,8 @@ pub(crate) struct ForkDetector {
     roots: BTreeMap<(BatchNumber, Option<u16>), (NodeId, Hash)>,
     final_entries: BTreeMap<Height, (NodeId, Hash)>,
     dispositions: BTreeMap<LogIndex, (NodeId, Vec<Disposition>)>,
+    /// What clerks have sent under each number of their stream.
+    clerical: BTreeMap<u64, Vec<Transaction>>,
     pub objection_count: u64,
     pub violation: Option<Violation>,
 }
@@ -49,6 +53,11 @@ impl ForkDetector {
             as u64
     }
 
+    /// What clerks have sent, without their repeats.
+    pub fn sent_by_clerks(&self) -> impl Iterator<Item = Transaction> {
+        self.clerical.values().flatten().cloned()
+    }
+
     fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
         match message {
             Message::Log(LogMessage::Entries { first, entries }) => {
@@ -69,6 +78,15 @@ impl ForkDetector {
                 confirmed.try_for_each(|((_, index), (_, entry))| {
                     agree(&mut self.entries, from, index, &entry, Check::Durable)
                 })
+            }
+            Message::Clerk(ClerkMessage::Submit { first, transactions, .. }) => {
+                for (number, transaction) in (*first..).zip(transactions.iter()) {
+                    let sent = self.clerical.entry(number).or_default();
+                    if !sent.contains(&transaction) {
+                        sent.push(transaction);
+                    }
+                }
+                Ok(())
             }
             Message::Log(LogMessage::Objection(_)) => {
                 self.objection_count += 1;

@@ -190,7 +190,7 @@ impl Nemesis {
             Action::EndTwin(id) => cluster.world.kill(twin_of(id)),
             Action::FlipBit(id) => flip_bit(id, &mut self.rng, cluster),
             Action::DamageEnd(id) => {
-                self.damaged_ends += u64::from(damage_end(id, &mut self.rng, cluster).is_some())
+                self.damaged_ends += u64::from(damage_end(id, 400, &mut self.rng, cluster).is_some())
             }
             Action::JumpClock(id, by) => cluster.world.jump_clock(id, by),
             Action::Rewrite(id, rewrite) => {
@@ -218,12 +218,17 @@ fn flip_bit(id: NodeId, rng: &mut SeededRng, cluster: &mut Cluster) {
 }
 
 /// Spoils, zeroes or cuts off the last bytes of a log, though they were synced.
-fn damage_end(id: NodeId, rng: &mut SeededRng, cluster: &mut Cluster) -> Option<()> {
+pub(crate) fn damage_end(
+    id: NodeId,
+    bytes_max: u64,
+    rng: &mut SeededRng,
+    cluster: &mut Cluster,
+) -> Option<()> {
     let disk = &mut cluster.drive(id).disk;
     let is_segment = |name: &String| name.starts_with("log-") && disk.filled_bytes(name) > 0;
     let name = disk.list().ok()?.into_iter().filter(is_segment).max()?;
     let end = disk.filled_bytes(&name);
-    let from = end - rng.random_range(1..=end.min(400));
+    let from = end - rng.random_range(1..=end.min(bytes_max));
     match rng.random_range(0..3) {
         0 => disk.flip_bit_in(&name, 8 * from),
         1 => disk.write(&name, from, &vec![0; (end - from) as usize]).ok()?,

@@ -82,6 +82,17 @@ fn a_resend_must_give_the_original_results() {
 }
 
 #[test]
+fn a_transaction_passes_for_a_clerks_only_as_often_as_clerks_sent_it() {
+    for (sent, verdict) in [(2, None), (1, Some(Check::ExactlyOnce))] {
+        let found = after(|story| {
+            (0..2).for_each(|_| _ = story.sequence(0..1));
+            story.record.sent_by_clerks = vec![story.log.last().unwrap().0.clone(); sent];
+        });
+        assert_eq!(found, verdict);
+    }
+}
+
+#[test]
 fn a_stream_has_no_gaps() {
     assert_eq!(after(|story| _ = story.submit(Some(2), 0..3)), Some(Check::StreamOrder));
 }

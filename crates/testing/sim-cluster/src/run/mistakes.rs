@@ -175,7 +175,7 @@ impl Run {
     }
 
     /// The largest minority of a role, and the rest.
-    fn split(&mut self, role: Role) -> (Vec<NodeId>, Vec<NodeId>) {
+    pub(super) fn split(&mut self, role: Role) -> (Vec<NodeId>, Vec<NodeId>) {
         let mut minority = self.cluster.of(role);
         minority.shuffle(&mut self.rng);
         let majority = minority.split_off(minority.len() / 2);

@@ -27,6 +27,7 @@ impl Scenario {
         }
         let rng = &mut SeededRng::seed_from_u64(!seed);
         (self.is_mixed, self.traffic, self.has_floods) = (true, "level-2", false);
+        self.resolver.cross_check = true;
         let mut publish = pick(rng, &[Publish::Overflow, Publish::Overflow, Publish::Never]);
         if rng.random_ratio(1, 3) {
             (self.topology.formats, publish) = (Formats::V0_4, Publish::Overflow);
@@ -127,7 +128,7 @@ impl Run {
         let leaders = Vec::from_iter(self.cluster.nodes().into_iter().filter(is_leader));
         let chain = keelhaul_audit::LedgerSource::standing(&mut self.cluster).map_err(|it| it.to_string())?;
         match self.cluster.unhealthy().first() {
-            Some(id) => Err(format!("{id} is not well")),
+            Some(&id) => Err(format!("{id} is not well: {:?}", self.cluster.report(id).not_ready)),
             None => Ok(format!("{leaders:?} lead at {end}, with {:?}", chain.tip.watermarks)),
         }
     }

@@ -5,6 +5,7 @@
 //! operator then makes one of the [`mistakes`]. One seed in five ends with a [`disaster`].
 
 mod clerks;
+mod coincidences;
 #[cfg(test)]
 mod corrections;
 mod disaster;
@@ -65,8 +66,10 @@ const STORM_GAPS: u64 = 6;
 const TIMES_PER_BYTE: [Duration; 3] = [Duration::ZERO, Duration::from_nanos(30), Duration::from_nanos(300)];
 /// How long the cluster may take for each part of its recovery.
 const RECOVERY_MAX: Duration = Duration::from_secs(60);
-/// With the default settings, a slow rule is suspended for ten minutes, and finality takes several slots of 12 s.
-const DEFAULTS_RECOVERY_MAX: Duration = Duration::from_secs(660);
+/// With the default settings, finality takes several slots of 12 s...
+const DEFAULTS_RECOVERY_MAX: Duration = Duration::from_secs(180);
+/// ...and a slow rule is suspended for this long, in which a clerk that needs it is not well.
+const DEFAULT_SUSPENSION: Duration = Duration::from_secs(600);
 /// An archive's check of the backup is slow on purpose. It takes up to this long for each small piece...
 const CHECK_TIME_PER_PIECE: Duration = Duration::from_micros(17_500);
 /// ...and rests this long before the next check.
@@ -156,6 +159,10 @@ impl Run {
             self.make_mistake(mistake)?;
             self.heal()?;
         }
+        if self.cluster.scenario.is_mixed && self.cluster.has_switched() {
+            self.raise_level_behind_a_strike()?;
+            self.resume_beside_a_damaged_end()?;
+        }
         if self.has_disaster {
             keelhaul_engine::simulate_slow_calls(self.cluster.scenario.has_strikes);
             self.suffer_disaster()?;
@@ -208,11 +215,19 @@ impl Run {
     }
 
     /// Lets time pass until `lacking` has nothing more to say.
-    fn wait(&mut self, lacking: impl FnMut(&mut Self) -> Option<String>) -> Result<(), Violation> {
-        self.wait_up_to(
-            if self.cluster.scenario.has_defaults { DEFAULTS_RECOVERY_MAX } else { RECOVERY_MAX },
-            lacking,
-        )
+    fn wait(&mut self, mut lacking: impl FnMut(&mut Self) -> Option<String>) -> Result<(), Violation> {
+        if !self.cluster.scenario.has_defaults {
+            return self.wait_up_to(RECOVERY_MAX, lacking);
+        }
+        let is_suspension = |lack: &String| lack.contains("is suspended");
+        match self.wait_up_to(DEFAULTS_RECOVERY_MAX, &mut lacking) {
+            Err(late) if is_suspension(&late.evidence) => {
+                let rest = DEFAULT_SUSPENSION + RECOVERY_MAX - DEFAULTS_RECOVERY_MAX;
+                self.wait_up_to(rest, |run| lacking(run).filter(is_suspension))?;
+                self.wait_up_to(DEFAULTS_RECOVERY_MAX, lacking)
+            }
+            waited => waited,
+        }
     }
 
     fn wait_up_to(
@@ -387,8 +402,8 @@ impl Run {
         record.epoch =
             Timestamp(self.cluster.world.wall_clock().0 - self.cluster.world.now().as_millis() as u64);
         let log = self.cluster.export(end)?;
-        record.has_clerks = self.cluster.scenario.has_clerks();
-        if record.has_clerks {
+        record.sent_by_clerks.extend(self.fork_detector.borrow().sent_by_clerks());
+        if self.cluster.scenario.has_clerks() {
             clerks::check_nothing_is_left(&log)?;
         }
         let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;

@@ -502,7 +502,15 @@ fn a_clerk_that_works_but_falls_behind_says_so_until_it_has_caught_up() {
         _ => Delivery::Pass,
     });
     venue.send([op("set_date", r#"date="2030-01-02""#)]);
-    venue.0.cluster.world.run_for(13 * SECOND);
+    // Only the clerk at work has a backlog. Its take-over is slow, as its first request is delayed too.
+    let began = venue.0.cluster.world.now();
+    while !venue.0.cluster.report(CLERKS[0]).leader {
+        assert!(venue.0.cluster.world.now() < began + 2 * SECOND, "it did not take over");
+        venue.0.cluster.world.run_for(SECOND / 100);
+    }
+    venue.0.cluster.world.run_for(9 * SECOND);
+    assert!(venue.0.cluster.report(CLERKS[0]).is_ready());
+    venue.0.cluster.world.run_for(2 * SECOND);
     let report = venue.0.cluster.report(CLERKS[0]);
     assert!(!report.is_ready() && format!("{report:?}").contains("is behind"), "{report:?}");
     venue.0.cluster.world.set_filter(|_, _, _| Delivery::Pass);
