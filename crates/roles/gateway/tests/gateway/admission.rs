@@ -77,6 +77,29 @@ fn a_call_that_would_run_out_of_time_in_a_slow_cluster_is_refused_and_leaves_no_
     assert_eq!(Vec::from_iter(codes), [(2, Some(keelhaul_protocol::api::Code::Overloaded)), (1, None)]);
 }
 
+/// Each look at the clock gives a later time. A gateway that mixed two of them in one round of admission panicked.
+#[test]
+fn calls_that_run_out_of_time_in_the_queue_are_refused_one_after_another() {
+    let mut scene = far_scene(20_000, 300);
+    scene.world.run_for(ms(5_000));
+    let (mut answered, mut refused_from_queue) = (0, 0);
+    for now_ms in 0..8_000 {
+        if now_ms < 3_000 {
+            scene.world.call(crate::gateway(0), |node: &mut keelhaul_gateway::Gateway, io| {
+                // Each broker has a small, late call behind a large one.
+                let call = submit(1 + now_ms as u16 / 2, transfers(CASH, 1, [200, 1][now_ms as usize % 2]));
+                node.call_late(now_ms, call, ms(2_900 * (now_ms % 2)), io)
+            });
+        }
+        for (ticket, reply) in scene.step() {
+            let ran_out = reply.is_err_and(|it| it.to_string().contains("waited too long"));
+            refused_from_queue += u32::from(ran_out && ticket + 1 < now_ms);
+            answered += 1;
+        }
+    }
+    assert!(answered == 3_000 && refused_from_queue > 0, "{answered}, {refused_from_queue}");
+}
+
 /// Nothing foretells the stall, so the late calls are sent. Others are before them, in their bundles and behind them.
 #[test]
 fn a_call_whose_time_ends_in_flight_leaves_no_other_in_doubt() {
