@@ -220,6 +220,7 @@ If you read only a few, read these, in this order:
 **Testing**
 
 - [Simulating the whole cluster](simulating-the-cluster.md)
+- [Seeds in which all mechanisms meet](seeds-where-all-mechanisms-meet.md)
 - [Faults on real processes](faults-on-real-processes.md)
 - [The independent check of version 0.3](an-honest-customer.md)
 - [The independent check of version 0.2](independent-check.md)
