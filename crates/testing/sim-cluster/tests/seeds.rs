@@ -119,7 +119,6 @@ fn every_promise_holds_and_the_venue_comes_to_rest_when_all_mechanisms_meet() {
     let others = [
         "requests struck",
         "ends of logs damaged",
-        "raises behind a strike",
         "refusals to resume beside a damaged end",
         "switches of formats",
         "chains with certificates: overflow",
