@@ -47,7 +47,7 @@ pub(crate) struct Timers {
     #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
     last_turn: Option<Time>,
-    listening_until: Time,
+    pub listening_until: Time,
 }
 
 impl Resolver {
@@ -63,6 +63,7 @@ impl Resolver {
         self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
         self.pipeline.take_in(&mut self.intake, &self.validator.engine);
         self.obey_rulings(io);
+        self.object_if_due(now, io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         let is_stuck = now >= self.timers.listening_until && self.dispatcher.is_stuck(now);
         self.block_fetcher.poll(&self.pipeline, is_stuck, io);

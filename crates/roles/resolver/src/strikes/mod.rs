@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{Movement, RuleId, View};
 use keelhaul_protocol::{
-    Io, NodeId, Report, Time,
+    Io, NodeId, Report, Role, Time,
     log::{
         LogIndex, LogMessage, Request,
         rulings::{Life, Objection, Place, Ruling, Suspect},
@@ -52,6 +52,10 @@ pub(crate) struct Strikes {
     /// Until when each other resolver counts as keeping up.
     present_until: BTreeMap<NodeId, Time>,
     suspected_at: Option<Time>,
+    /// Whether it has heard the other load its state, since it last had a seat itself. Neither then waits for the other.
+    is_peer_new: bool,
+    /// While it has no seat: the entry that is to be finished before it next asks for one, and since when it has waited for a ruling.
+    joining: Option<(Option<LogIndex>, Time)>,
     ruled_at: Time,
     /// When an objection or a proposal may next be sent.
     send_at: Time,
@@ -69,6 +73,8 @@ impl Strikes {
             answered: LogIndex(0),
             present_until: BTreeMap::new(),
             suspected_at: None,
+            is_peer_new: false,
+            joining: None,
             ruled_at: Time::ZERO,
             send_at: Time::ZERO,
             suspended_until: BTreeMap::new(),
@@ -86,6 +92,7 @@ impl Strikes {
 
     /// One that is loading or far behind could not object in time, and so is as good as silent.
     pub fn on_heartbeat(&mut self, from: NodeId, finished: LogIndex, now: Time) {
+        self.is_peer_new |= finished == LogIndex(0);
         if finished >= self.roster.stood {
             self.present_until.insert(from, now + SILENCE_MAX);
         }
@@ -195,7 +202,7 @@ impl Resolver {
                 log_limited!(info, index = index.0, ?lives, "the resolvers' roster has changed");
             }
             strikes.roster.obey(index, &ruling);
-            (strikes.ruled_at, strikes.send_at) = (now, now);
+            (strikes.ruled_at, strikes.send_at, strikes.joining) = (now, now, None);
             if let Ruling::Strike(places, suspects) = ruling {
                 self.strike(places.iter().copied());
                 self.strikes.debts.acquit();
@@ -285,14 +292,33 @@ impl Resolver {
         self.strikes.roster.first_open(self.pipeline.first_revocable(&self.validator.engine))
     }
 
-    /// Objects, and proposes a ruling, if either is due. Both are repeated until a ruling comes.
-    pub(crate) fn seek_ruling(&mut self, now: Time, io: &mut dyn Io) {
-        assert!(self.pipeline.rulings.is_empty(), "it has obeyed all that it says it has seen");
-        if self.pipeline.registry.formats().is_old() {
-            return;
+    /// To join lets all that waits stand. So another resolver that may be alone on the roster is given time to strike, or to
+    /// finish what is committed. A life that began at a checkpoint may not know the roster.
+    fn delays_joining(&mut self, now: Time, io: &dyn Io) -> bool {
+        self.strikes.is_peer_new &= !self.strikes.roster.is_seated();
+        if self.strikes.roster.has_own_resolver() || self.strikes.is_peer_new {
+            return false;
         }
-        if self.strikes.roster.own.nonce == UNNAMED {
-            self.strikes.roster.own.nonce = io.random().max(1);
+        let committed = self.subscription.committed(now).filter(|_| now >= self.timers.listening_until);
+        let committed = committed.map(|committed| committed.max(self.received()));
+        let Strikes { joining, present_until, send_at, .. } = &mut self.strikes;
+        let (end, since) = joining.get_or_insert((None, now));
+        *end = end.or(committed);
+        // A resolver says nothing during a slow step.
+        let may_strike = |peer| {
+            let until = present_until.get(&peer).copied().unwrap_or_default().max(*since + SILENCE_MAX);
+            peer != self.id && now + SILENCE_MAX / 2 < until && !io.has_stopped(peer)
+        };
+        end.take_if(|end| *end <= self.pipeline.finished() && now >= *send_at).is_none()
+            && now < *since + SILENCE_MAX
+            && self.topology.of(Role::Resolver).any(may_strike)
+    }
+
+    /// Makes its promise if it has reason to object, and says whether it has. Any ruling ends a promise, so this must also
+    /// come before the next step, which may be a very slow one.
+    pub(crate) fn object_if_due(&mut self, now: Time, io: &dyn Io) -> bool {
+        if self.pipeline.registry.formats().is_old() {
+            return false;
         }
         if !self.strikes.debts.suspects.is_empty() && self.offending_from(self.first_open()).next().is_none()
         {
@@ -304,6 +330,22 @@ impl Resolver {
             (self.strikes.roster.promise, self.strikes.send_at) = (Some(self.first_open()), now);
             self.strikes.objection_count += 1;
         }
+        objects
+    }
+
+    /// Objects, and proposes a ruling, if either is due. Both are repeated until a ruling comes.
+    pub(crate) fn seek_ruling(&mut self, now: Time, io: &mut dyn Io) {
+        assert!(self.pipeline.rulings.is_empty(), "it has obeyed all that it says it has seen");
+        if self.pipeline.registry.formats().is_old() {
+            return;
+        }
+        if self.strikes.roster.own.nonce == UNNAMED {
+            self.strikes.roster.own.nonce = io.random().max(1);
+        }
+        if self.delays_joining(now, io) {
+            return;
+        }
+        let objects = self.object_if_due(now, io);
         if now < self.strikes.send_at {
             return;
         }

@@ -41,6 +41,11 @@ impl Roster {
         self.lives.contains(&self.own)
     }
 
+    /// Whether this life has a seat, or an earlier one of its resolver still does.
+    pub fn has_own_resolver(&self) -> bool {
+        self.lives.iter().any(|life| life.resolver == self.own.resolver)
+    }
+
     /// The other resolvers' lives on the roster.
     pub fn others(&self) -> impl Iterator<Item = Life> {
         self.lives.iter().copied().filter(|life| life.resolver != self.own.resolver)

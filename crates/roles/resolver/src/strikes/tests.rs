@@ -125,17 +125,18 @@ impl Venue {
     }
 
     fn submit_from(&mut self, broker: u16, first: u64, lines: &[&str]) -> Place {
+        let bundle = self.bundle(broker, first, lines);
+        self.commit(bundle)
+    }
+
+    fn bundle(&mut self, broker: u16, first: u64, lines: &[&str]) -> Command {
         let parse = |line: &&str| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap();
         let reference = Some(Reference::Stream(stream(broker), first));
         let request =
             Request::Submit { reference, transactions: lines.iter().map(parse).collect(), recall: None };
         let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
         self.bundle_count += 1;
-        self.commit(Command::Bundle(Bundle::new(
-            channel,
-            self.bundle_count - 1,
-            [(request, KeyProof::of("venue"))],
-        )))
+        Command::Bundle(Bundle::new(channel, self.bundle_count - 1, [(request, KeyProof::of("venue"))]))
     }
 
     fn submit_slow(&mut self) -> Place {
@@ -245,6 +246,17 @@ fn a_resolver_that_has_withdrawn_objects_again_while_the_calls_stay_slow() {
 }
 
 #[test]
+fn a_ruling_that_crosses_an_objection_lets_no_more_slow_calls_run() {
+    let (mut venue, slow) = Venue::objecting();
+    let executed = venue.resolver.pipeline.executed();
+    venue.commit(Command::Ruling(Ruling::Stand(LogIndex(slow.index.0 - 1))));
+    assert_eq!(
+        (venue.resolver.pipeline.executed(), venue.resolver.strikes.roster.promise),
+        (executed, Some(slow))
+    );
+}
+
+#[test]
 fn a_resolver_seldom_stands_still_for_one_that_stays_silent_but_joins_it_at_once() {
     let (mut venue, from) = Venue::objecting();
     let (strikes, began) = (&mut venue.resolver.strikes, venue.outside.now());
@@ -278,6 +290,27 @@ fn a_new_life_answers_nothing_until_it_has_a_seat() {
     assert_eq!((venue.dispositions(), venue.cash()), (vec![], 100));
     venue.seat_both();
     assert_eq!((venue.dispositions().len(), venue.cash()), (1, 99));
+}
+
+#[test]
+fn a_resolver_rejoins_only_once_the_other_has_had_time_to_strike_what_waits() {
+    for is_earlier_life_seated in [false, true] {
+        let mut venue = Venue::new();
+        let earlier = Life { nonce: 99, resolver: RESOLVER };
+        let roster =
+            Ruling::Roster([PEER].into_iter().chain(is_earlier_life_seated.then_some(earlier)).collect());
+        let commands = [Command::Ruling(roster), venue.bundle(1, 1, &[SLOW_CALL; 5])];
+        let entries = commands.map(|command| LogEntry { link: None, command }).into();
+        venue.tell(SEQUENCER, LogMessage::Entries { first: venue.resolver.received().next(), entries });
+        let has_asked = |venue: &Venue| {
+            let mut sent = venue.outside.sent.iter();
+            sent.any(|it| matches!(it, Message::Log(LogMessage::ProposeRuling(_, Ruling::Roster(_)))))
+        };
+        assert_eq!(has_asked(&venue), is_earlier_life_seated, "it waits unless nothing can be struck");
+        *venue.outside.now.get_mut() += SILENCE_MAX;
+        venue.commit(Command::Seal);
+        assert!(has_asked(&venue));
+    }
 }
 
 #[test]
