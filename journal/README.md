@@ -77,6 +77,7 @@ If you read only a few, read these, in this order:
 - [Signing whole entries](signing-whole-entries.md)
 - [Sixty million ids](sixty-million-ids.md)
 - [Stalls that no strike ends](stalls-that-no-strike-ends.md)
+- [A budget of cost beyond what stands](a-budget-of-cost-beyond-what-stands.md)
 - [Stalls and overloads that remain](stalls-and-overloads-that-remain.md)
 - [Limits beside the promises](limits-beside-the-promises.md)
 - [Six things that a recovery's sources cannot show](what-no-source-can-show.md)

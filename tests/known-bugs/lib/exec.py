@@ -176,27 +176,12 @@ def set_sleeper(venue, turns):
     time.sleep(1)
 
 
-def turns_for(venue, seconds):
-    """How many turns make a slow call last about so long on this machine. Broker 2 tries it, at the other gateway."""
-    turns, calls, times = 1000, 20, []
-    set_sleeper(venue, turns)
-    for _ in range(8):
-        began = time.monotonic()
-        venue.must(2, [transfer(20, 21, FUND, SLOW)] * calls, gateway=1)
-        times.append((time.monotonic() - began) / calls)
-        time.sleep(0.2)
-    return min(TURNS_MAX, int(turns * seconds / min(times)))
-
-
-def set_up_sleeper(venue, seconds=None):
-    """A default venue whose fund has that rule, which broker 1 has so far called only quickly.
-
-    A slow call takes about `seconds`, or else as long as it can.
-    """
+def set_up_sleeper(venue):
+    """A default venue whose fund has that rule, which broker 1 has so far called only quickly."""
     venue.up()
     venue.open_market()
     venue.must(0, [venue.install(1, SLEEPER)])
-    set_sleeper(venue, turns_for(venue, seconds) if seconds else TURNS_MAX)
+    set_sleeper(venue, TURNS_MAX)
     for turn in range(40):
         venue.must(1, [transfer(10, 11, FUND, 1)] * 200, gateway=turn)
         time.sleep(0.02)
