@@ -6,13 +6,16 @@ import multiprocessing
 import signal
 import subprocess
 import sys
+from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from unittest.mock import patch
+from urllib.parse import parse_qs
 
 from aiohttp import ClientTimeout
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
-from keelhaul import AlreadyApplied, AsyncClient, Client, OutcomeUnknown, Refused, Replayed, Result, Stream, tx
+from keelhaul import AlreadyApplied, AsyncClient, Client, OutcomeUnknown, Refused, Replayed, Result, Stream, moments, tx
+from keelhaul.blocking import _next_of, _run
 
 # (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (loop (br_if 0 (i32.const 0))) (i64.const 0))
 LOOPING_RULE = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoNAQsAA0BBAA0AC0IACw=="
@@ -108,6 +111,33 @@ class Calls(ClusterTest):
                     with self.assertRaises(Replayed) as caught:
                         second.submit(txs[:count])
                     self.assertEqual(isinstance(caught.exception, Refused), is_refused)
+
+    def test_resend_gives_the_results_of_a_submit_that_was_interrupted_just_as_it_ended(self) -> None:
+        stream, txs = self.client().stream("interrupted"), [tx.set_authority(26, broker=2, allowed=False)]
+
+        def interrupted(call: Coroutine[None, None, object]) -> None:
+            _run(call)
+            raise KeyboardInterrupt
+
+        with patch("keelhaul.blocking._run", interrupted):
+            self.assertRaises(KeyboardInterrupt, stream.submit, txs)
+        self.assertRaises(ValueError, stream.resend, txs * 2)
+        self.assertEqual(stream.resend(txs)[0].seq, self.client().stream_entry("interrupted", 1).seq)
+        self.assertRaises(ValueError, stream.resend)
+        self.assertEqual(stream.next, 2)
+
+    def test_pages_grow_only_as_far_as_the_line_bears(self) -> None:
+        now = 0.0
+
+        async def read(path: str) -> dict[str, int]:
+            nonlocal now
+            limit = int(parse_qs(path.partition("?")[2])["limit"][0])
+            now += limit / 4_000
+            return {"limit": limit, "next": 1}
+
+        with patch("keelhaul.moments.monotonic", lambda: now, create=True):
+            sizes = moments.pages(read, "/", lambda page: page["limit"])
+            self.assertEqual([_run(_next_of(sizes)) for _ in range(3)], [2_000, 4_000, 4_000])
 
     def test_a_stream_may_be_named_by_dots(self) -> None:
         for name in ".", "..":

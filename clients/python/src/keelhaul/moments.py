@@ -2,12 +2,14 @@
 
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from dataclasses import dataclass
+from time import monotonic
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 Page = TypeVar("Page")
 
-PAGE_ITEMS = 50_000
+# Between these sizes, a page is to take about a second, so that it crosses even a slow line in time.
+PAGE_ITEMS_MIN, PAGE_ITEMS = 2_000, 50_000
 
 
 class Position(NamedTuple):
@@ -53,9 +55,12 @@ def accounts(page: Any) -> Accounts:
 async def pages(
     read: Callable[[str], Awaitable[Any]], path: str, parse: Callable[[Any], Page], **parameters: object
 ) -> AsyncGenerator[Page, None]:
-    given = {name: value for name, value in parameters.items() if value is not None} | {"limit": PAGE_ITEMS}
+    given = {name: value for name, value in parameters.items() if value is not None}
+    limit = PAGE_ITEMS_MIN
     while True:
-        page = await read(f"{path}?{urlencode(given)}")
+        began = monotonic()
+        page = await read(f"{path}?{urlencode(given | {'limit': limit})}")
+        limit = min(max(int(limit / max(monotonic() - began, 0.25)), PAGE_ITEMS_MIN), PAGE_ITEMS)
         yield parse(page)
         if "next" not in page:
             return

@@ -713,3 +713,25 @@ async fn of_joined_coupons_one_that_a_declare_may_have_paid_is_answered_for_by_i
     }
     assert_eq!(venue.pots(), [(2, vec![COUPON + 5, COUPON])].into());
 }
+
+#[tokio::test]
+async fn an_answer_for_one_coupon_does_not_forget_the_early_declare_of_the_next() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&monthly_bond(2)).await;
+    venue.apply(&by_hand(2, "2028-01-14", None)).await;
+    venue.open_by_hand("hand", "2028-02-14").await;
+    let january = format!("--confirm --paid {}", venue.questions("2028-02-14")[0]);
+    assert_eq!(venue.open_day(&format!("2028-02-14 {january}")).0, 0);
+    for flags in ["--confirm", &january] {
+        assert_eq!(
+            venue.open_day(&format!("2028-02-15 {flags}")),
+            (2, json!([[2, COUPON, "in_doubt"]]), json!([]))
+        );
+    }
+    assert_eq!(
+        venue.open_day(&format!("2028-02-15 --confirm --paid {}", venue.questions("2028-02-15")[0])).0,
+        0
+    );
+    assert_eq!(venue.open_day("2028-03-15 --confirm").0, 0);
+    assert_eq!(venue.pots(), [(2, vec![COUPON; 3])].into());
+}

@@ -7,7 +7,7 @@ use futures_util::TryStreamExt;
 use keelhaul_clearing::{AssetId, Date, FeatureLevel, Seq};
 use keelhaul_client::{
     Client,
-    rpc::{CouponHistory, CouponsRequest, StatusReply},
+    rpc::{CouponHistory, CouponsRequest, OtherDeclare, StatusReply},
 };
 use keelhaul_protocol::history::moment::OTHER_DECLARES_MAX;
 
@@ -42,11 +42,15 @@ pub async fn all_declares(client: &Client, history: &CouponHistory) -> anyhow::R
             all.reverse();
             return Ok(all);
         }
-        let before = CouponsRequest { from: history.asset, since: 0, at: Some(latest[0].seq - 1) };
-        let page = pin!(client.coupons(before)).try_next().await?.context("a list of coupons has no page")?;
-        latest =
-            page.assets.into_iter().find(|it| it.asset == history.asset).unwrap_or_default().other_declares;
+        latest = declares_before(client, history.asset, latest[0].seq).await?;
     }
+}
+
+/// The declares that a bond's history listed just before a transaction.
+pub async fn declares_before(client: &Client, asset: u32, seq: u64) -> anyhow::Result<Vec<OtherDeclare>> {
+    let before = CouponsRequest { from: asset, since: 0, at: Some(seq - 1) };
+    let page = pin!(client.coupons(before)).try_next().await?.context("a list of coupons has no page")?;
+    Ok(page.assets.into_iter().find(|it| it.asset == asset).unwrap_or_default().other_declares)
 }
 
 /// Whether a bond's payment is paid. It names the last transaction that bears on that, and how many of the bond's dates

@@ -105,6 +105,26 @@ pub async fn leave_out_former(client: &Client, history: &mut CouponHistory) -> a
     Ok(())
 }
 
+/// The declares that the history forgot as the bond was last settled, though they may have been early for the payment `due`.
+pub async fn early_declares(
+    client: &Client,
+    history: &CouponHistory,
+    schedule: Schedule,
+    due: Date,
+) -> anyhow::Result<Vec<Seq>> {
+    let last = schedule.dates(Date(due.0.saturating_sub(367)), holders::eve_of(due)).last();
+    let is_nearer = |day: Date| last.is_none_or(|last| 2 * day.0 > last.0 + due.0);
+    let settled_on = history.settled_through.as_ref().and_then(|it| it.parse().ok());
+    let Some(settlement) = history.settled_by.filter(|_| settled_on.is_some_and(is_nearer)) else {
+        return Ok(Vec::new());
+    };
+    let mut forgotten = history::declares_before(client, history.asset, settlement).await?;
+    forgotten.retain(|it| !history.other_declares.contains(it));
+    let mut found = declares(client, forgotten.iter().map(|it| Seq(it.seq)).collect()).await?;
+    found.retain(|it| !it.is_former && is_nearer(it.date) && it.fits(schedule, &[due]));
+    Ok(found.iter().map(|it| it.seq).collect())
+}
+
 /// One from before this command first dealt with its bond.
 struct Declare {
     seq: Seq,

@@ -180,6 +180,14 @@ impl Plan {
         stream::iter(histories.values_mut().map(Ok))
             .try_for_each_concurrent(READS_AT_ONCE, |it| missed::leave_out_former(client, it))
             .await?;
+        let recall = async |bond: &mut Bond| {
+            if let Some(history) = histories.get(&bond.asset) {
+                let due = bond.owed_dates(Some(history), after, date)[0];
+                bond.early = missed::early_declares(client, history, bond.schedule, due).await?;
+            }
+            anyhow::Ok(())
+        };
+        stream::iter(bonds.iter_mut().map(Ok)).try_for_each_concurrent(READS_AT_ONCE, &recall).await?;
         let mut payments = Vec::from_iter(bonds.into_iter().filter_map(|bond| {
             let history = histories.remove(&bond.asset).unwrap_or_default();
             Due::of(bond, &history, after, date, answers)
@@ -329,6 +337,8 @@ pub struct Bond {
     pub counted: Vec<(Seq, Vec<Date>)>,
     /// Whether another of that time paid cash, and fits no date.
     pub may_be_partly_paid: bool,
+    /// The declares from before it was last settled that may have paid its next date.
+    early: Vec<Seq>,
     record_date: Option<Date>,
     is_paying: bool,
 }
@@ -372,6 +382,7 @@ impl Bond {
             paid: Vec::new(),
             counted: Vec::new(),
             may_be_partly_paid: false,
+            early: Vec::new(),
             record_date: date(&record.record_date),
             is_paying: record.paying() || record.cycle() == "struck",
             symbol: record.symbol,
@@ -412,7 +423,9 @@ impl Due {
         let state = match answer {
             None if given.is_some() => State::InDoubt,
             Some(Answer::Paid) => State::Paid,
-            None if last_declare.is_some() || (is_overdue && settled.is_none()) => State::InDoubt,
+            None if last_declare.is_some() || !bond.early.is_empty() || (is_overdue && settled.is_none()) => {
+                State::InDoubt
+            }
             None if is_overdue && reached.is_none() => State::Held(Status::NotDue),
             _ if is_paying => State::Held(Status::StillPaying),
             _ => State::Ready,
@@ -434,7 +447,12 @@ impl Due {
             amount: Amount(0),
             state,
             question,
-            other_declares: history.other_declares.iter().map(|it| it.seq.to_string()).collect(),
+            other_declares: bond
+                .early
+                .iter()
+                .map(Seq::to_string)
+                .chain(history.other_declares.iter().map(|it| it.seq.to_string()))
+                .collect(),
             holders_changed: false,
             owed: None,
             schedule,

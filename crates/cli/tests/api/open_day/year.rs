@@ -87,7 +87,10 @@ impl Bond {
     /// Does what the guide says about a payment in doubt, and gives the answer.
     async fn answer(&self, venue: &Venue, payment: &Value) -> String {
         let question = payment["question"].as_str().unwrap();
-        let Some(owed) = payment["owed"].as_array() else { return format!(" --unpaid {question}") };
+        let Some(owed) = payment["owed"].as_array() else {
+            let dates = payment["dates"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+            return format!(" --unpaid {question}:{}", Vec::from_iter(dates).join(":"));
+        };
         let (from, cash) = (self.issuer, self.cash);
         let pay = |it: &Value| json!({"op": "transfer", "from": from, "to": it["account"], "asset": cash, "amount": it["amount"]});
         venue
