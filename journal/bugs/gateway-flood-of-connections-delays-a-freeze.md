@@ -21,3 +21,9 @@ For the same reason a crowd still pushes out a silent new connection from its ow
 **Test.** `a_new_connection_does_not_wait_behind_a_flood_from_addresses_that_show_no_key`, in [crowds.rs](../../crates/platform/http-server/tests/port/crowds.rs).
 
 **Cost.** A client whose address floods, and has never shown a key, may have to connect several times. The port remembers up to 65,536 addresses.
+
+**Second fix.** Once 1,536 anonymous connections have been pushed out with no gap of 30 s, a silent one gets 250 ms in a full port, and not 2 s. The port can then take 49,000 a second, whatever their addresses. An honest burst sends its calls and is not pushed out, so it keeps its 2 s.
+With 10,000 silent connections a second from 400 addresses, the slowest of about 60 freezes took 457 ms before, and 9 ms after. These are single runs, from the flood's fifth second on.
+The test is `a_lasting_flood_from_addresses_that_have_shown_a_key_does_not_stop_the_accepting`. It costs a client that is slow to send its first call in a flood a second connection.
+
+Until the first of a flood have let their 2 s pass, nothing tells it from an honest burst, and a freeze still waited 1.4 s. Connections that keep the port reading, as handshakes do, also keep their 2 s. We found no way to spare a silent connection in a crowd from its own address, since the two look the same, and built none.

@@ -29,6 +29,8 @@ use crate::{
 
 /// A client that is overloaded itself may take this long from connecting to sending its request.
 const GRACE: Duration = Duration::from_secs(2);
+/// A flood is taken to have ended once no anonymous connection has been pushed out for this long.
+const FLOOD_GAP: Duration = Duration::from_secs(30);
 /// A dismissed connection has this long to make a call and get its answer.
 const LEAVING_TIME: Duration = REQUEST_DEADLINE.saturating_mul(2);
 /// The connection that must go is the idlest of so many of the oldest.
@@ -103,6 +105,8 @@ struct Open {
     next_number: u64,
     anonymous: Pools<IpAddr>,
     keyed_addresses: FxHashSet<IpAddr>,
+    /// How many anonymous connections have been pushed out without a gap, and when the last was.
+    pushed_out: Option<(usize, Instant)>,
     kept: Pools<Owner>,
     leaving: Pools<Owner>,
     accounts: FxHashMap<Owner, Arc<Account>>,
@@ -127,6 +131,7 @@ impl Connections {
                 .anonymous_victim(self.budgets.anonymous_connections, now)
                 .or_else(|| open.flood_victim(address.ip(), now))?;
             open.evict(&victim, "too many connections have shown no key");
+            open.pushed_out = Some((open.lately_pushed_out(now) + 1, now));
         }
         open.next_number += 1;
         let connection = Connection::new(open.next_number, address, turns.clone(), self.clone());
@@ -234,6 +239,10 @@ impl Connections {
 }
 
 impl Open {
+    fn lately_pushed_out(&self, now: Instant) -> usize {
+        self.pushed_out.filter(|&(_, last)| now < last + FLOOD_GAP).map_or(0, |(count, _)| count)
+    }
+
     fn is_flooding(&self, address: IpAddr, now: Instant) -> bool {
         !self.keyed_addresses.contains(&address)
             && self.anonymous.size_of(address) > self.anonymous.len().div_ceil(FLOOD_PART)
@@ -258,7 +267,15 @@ impl Open {
             // However few files are left for them, as many are taken in each second.
             _ => (idlest(self.anonymous.all(), now)?, GRACE * count as u32 / usual_room as u32),
         };
-        let grace = if connection.is_receiving() { GRACE } else { grace };
+        // That so many have let their time pass shows a flood, which must not be left to fill the kernel's queue.
+        let is_flood = self.lately_pushed_out(now) > usual_room / 8;
+        let grace = if connection.is_receiving() {
+            GRACE
+        } else if is_flood {
+            grace / 8
+        } else {
+            grace
+        };
         (now >= since + grace).then_some(connection)
     }
 

@@ -280,3 +280,15 @@ fn a_connection_that_calls_after_its_key_was_revoked_leaves_the_venues_budgets()
     [&stolen, &renewed].into_iter().for_each(|connection| connection.hold(800));
     assert!(stolen.is_closed() && is_kept(&renewed));
 }
+
+#[test]
+fn a_lasting_flood_from_addresses_that_have_shown_a_key_does_not_stop_the_accepting() {
+    let mut port = Port::new();
+    (0..48).for_each(|host| port.table.remove(&port.connect(host, Some(1))));
+    let mut taken_after = |pause| {
+        port.now += pause;
+        (0..96).filter(|place| port.try_connect(place % 48).is_some()).count()
+    };
+    let pauses = [GRACE, GRACE / 4, GRACE, GRACE / 4, GRACE / 4];
+    assert_eq!(pauses.map(&mut taken_after), [96, 0, 96, 96, 96]);
+}
