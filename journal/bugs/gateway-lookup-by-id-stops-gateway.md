@@ -18,3 +18,5 @@ The lookups are now answered whole, the gateway stays at 99 MiB, and the broker 
 **Test.** `a_request_with_millions_of_legs_is_looked_up_whole_without_being_held_whole`. No test in the repository times the other brokers' waits.
 
 **Cost.** A long answer in JSON has no `Content-Length`. Over gRPC each entry is shown twice. A request whose compact entries pass 192 MiB gets `too_large`, with its place in the log; no test reaches that.
+
+**That refusal is deleted,** since no request reaches it. We had reckoned with millions of recorded legs, but a request has at most 32,000 steps, and so 128,000 of those. The largest is 8,000 `issue`s to 8,000,000 accounts of alternating brokers, which `the_largest_request_fits_in_three_quarters_of_a_brokers_memory` builds. We did not time its lookup on real processes.

@@ -219,7 +219,7 @@ pub fn for_each_range(entry: &Entry, known: &Known, mut visit: impl FnMut(Accoun
 }
 
 #[cfg(test)]
-fn issue(first: u32, count: u32) -> Entry<'static> {
+pub fn issue(first: u32, count: u32) -> Entry<'static> {
     use keelhaul_clearing::{Amount, Outcome, Transaction};
     Entry {
         seq: Seq(1),

@@ -8,16 +8,10 @@ use futures_util::{Stream, stream};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{GROUP_MOVEMENTS_MAX, Movement, Seq};
 use keelhaul_http_server::Traffic;
-use keelhaul_protocol::{
-    api::{Code, Failure},
-    history::Entry,
-};
+use keelhaul_protocol::{api::Failure, history::Entry};
 
 use super::{Stretch, size_bytes};
-use crate::{
-    caller::Caller,
-    memory::{BUDGET_BYTES, Reservation},
-};
+use crate::{caller::Caller, memory::Reservation};
 
 /// A batch is closed at this size, and takes under a millisecond.
 const BATCH_BYTES: usize = 256 << 10;
@@ -26,7 +20,6 @@ const BATCH_BYTES: usize = 256 << 10;
 #[derive(Default)]
 pub struct LazyEntries {
     stretches: Vec<Arc<Stretch>>,
-    held_bytes: usize,
 }
 
 impl LazyEntries {
@@ -39,13 +32,6 @@ impl LazyEntries {
         let member_bytes = stretch.entries.len() * GROUP_MOVEMENTS_MAX * size_of::<Movement>();
         let bytes = stretch.weight() as usize * size_of::<Entry>() + member_bytes + BATCH_BYTES;
         self.stretches.push(Arc::new(stretch));
-        self.held_bytes += bytes;
-        if self.held_bytes > BUDGET_BYTES * 3 / 4 {
-            let first = self.stretches[0].first;
-            return Err(Code::TooLarge.because(format_args!(
-                "it was applied, but has too many legs for one answer: read the log from {first} on"
-            )));
-        }
         memory.add(bytes)
     }
 
@@ -74,10 +60,11 @@ impl LazyEntries {
 #[tokio::test]
 async fn an_unread_lookup_is_charged_for_the_brokers_of_its_accounts() {
     use keelhaul_clearing::{AccountId, BrokerId};
+    use keelhaul_protocol::api::Code;
 
     use crate::{
         directory::{Carriers, Directory},
-        memory::{Memory, Pool},
+        memory::{BUDGET_BYTES, Memory, Pool},
     };
 
     let push_into_one_mib = async |broker_count: u32| {
@@ -88,4 +75,27 @@ async fn an_unread_lookup_is_charged_for_the_brokers_of_its_accounts() {
         LazyEntries::default().push(Stretch::new(Seq(1), 0, carriers), &memory).map_err(|it| it.code)
     };
     assert_eq!([push_into_one_mib(1).await, push_into_one_mib(2).await], [Ok(()), Err(Code::Overloaded)]);
+}
+
+/// No two neighbouring accounts have one broker, and each broker's list of entries has just doubled its room.
+#[tokio::test]
+async fn the_largest_request_fits_in_three_quarters_of_a_brokers_memory() {
+    use keelhaul_clearing::{AccountId, BrokerId};
+    use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
+
+    use crate::{
+        directory::{Carriers, Directory, issue},
+        memory::{BUDGET_BYTES, Memory, Pool},
+    };
+
+    let count = REQUEST_TRANSACTIONS_MAX as u32;
+    assert!(issue(0, 1_001).transaction.check().is_err());
+    let brokers = Vec::from_iter((0..count * 1_000).map(|it| Some(BrokerId((1 + it % 1_950) as _))));
+    let (directory, mut carriers) = (Directory::default(), Carriers::default());
+    directory.complete(&mut carriers, &[(AccountId(0), count * 1_000)], &brokers).await;
+    let mut stretch = Stretch::new(Seq(0), count as usize, carriers);
+    let mut entries = (0..count).map(|it| Entry { seq: Seq(it.into()), ..issue(it * 1_000, 1_000) });
+    while stretch.add_some(&mut entries, &directory.known()) {}
+    let memory = Memory::new(Pool::default()).reserve(BUDGET_BYTES / 4).unwrap();
+    LazyEntries::default().push(stretch, &memory).unwrap();
 }
