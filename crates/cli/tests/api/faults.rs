@@ -252,3 +252,25 @@ async fn a_read_that_no_node_can_serve_is_refused_with_time_to_spare() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_feed_is_not_caught_up_while_the_archives_lack_an_acknowledged_payment() {
+    let mut venue = Venue::funded().await;
+    let (broker, nodes) = (venue.broker(1, 0), venue.cluster.nodes());
+    let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let request = || broker.grpc(keelhaul_client::rpc::FeedRequest::default());
+    let mut feed = until(async || client.feed(request()).await.ok()).await.into_inner();
+    until(async || feed.message().await.unwrap().filter(|batch| batch.caught_up())).await;
+    let of = |role| nodes.iter().copied().filter(move |node| node.role == role);
+    let cuts =
+        of(Role::Resolver).flat_map(|from| of(Role::Archive).map(move |to| Cut { from, to })).collect();
+    venue.cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
+    // The cut takes a moment, so the first payments may still arrive.
+    until(async || {
+        broker.post("/v1/transactions", json!({"txs": [transfer(10, 11, 1)]})).await.unwrap();
+        feed.message().await.unwrap().filter(|batch| batch.entries.is_empty() && !batch.caught_up())
+    })
+    .await;
+    venue.cluster.set_faults(Faults::default()).unwrap();
+    until(async || feed.message().await.unwrap().filter(|batch| batch.caught_up())).await;
+}

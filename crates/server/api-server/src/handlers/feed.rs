@@ -65,7 +65,7 @@ pub async fn open(
         let batch = loop {
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
-                let caught_up = feed.caller.service.live_log().ends_before(feed.next).then_some(true);
+                let caught_up = feed.caller.service.live_log().is_caught_up(feed.next).then_some(true);
                 break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0, caught_up });
             };
             let batch = stretch.map(|stretch| feed.take_batch(stretch));
