@@ -17,3 +17,5 @@ The 18 connections now take 4 MiB. With 200 strangers the gateway grows by 61 Mi
 **Test.** [small_frames.rs](../../crates/platform/http-server/tests/port/small_frames.rs).
 
 **Cost.** Each body is copied once more, which we did not measure. About 100 lines do what hyper did. A connection that has had 1,024 calls open counts as 1 MiB until it closes.
+
+**What remains.** While we attacked the fix, 166 idle connections with no key held 129 MiB. Each had indexed 100 paths between large frames. Such a path seems to keep its read buffer from within `h2`'s table of headers, which the port cannot see. A smaller table binds only a client that acknowledges it. To charge every connection for the worst case would close honest pools. The fix belongs in that library.

@@ -239,17 +239,17 @@ def pin(pid, cores):
 
 @contextlib.contextmanager
 def small_venue():
-    """One gateway on a core of its own, all other nodes on two more, and two cores kept for the load.
+    """One gateway on a core of its own, all other nodes on another, and the rest kept for the load.
 
     200 brokers have funded accounts. A transfer of COSTLY calls a rule, which limits the venue to one or two
     thousand a second.
     """
     cores = sorted(os.sched_getaffinity(0))
-    if len(cores) < 5 or not shutil.which("go") or resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 20_000:
-        raise SetupFailed("this needs five cores, Go, and a hard limit of 20,000 open files")
-    with cluster("--executors", 1, "--gateways", 1, preexec=lambda: os.sched_setaffinity(0, cores[:2])) as venue:
-        pin(venue.nodes["gateway-0"]["pid"], cores[2:3])
-        venue.load_cores, venue.load_program = cores[3:5], venue.dir.parent / "load"
+    if len(cores) < 3 or not shutil.which("go") or resource.getrlimit(resource.RLIMIT_NOFILE)[1] < 20_000:
+        raise SetupFailed("this needs three cores, Go, and a hard limit of 20,000 open files")
+    with cluster("--executors", 1, "--gateways", 1, preexec=lambda: os.sched_setaffinity(0, cores[:1])) as venue:
+        pin(venue.nodes["gateway-0"]["pid"], cores[1:2])
+        venue.load_cores, venue.load_program = cores[2:], venue.dir.parent / "load"
         if subprocess.run(
             ["go", "build", "-o", venue.load_program, Path(__file__).with_name("gateway-load.go")]
         ).returncode:
@@ -278,6 +278,39 @@ def small_venue():
         )
         time.sleep(1)
         yield venue
+
+
+@contextlib.contextmanager
+def busy(cores, count):
+    """So many other processes compete for these cores."""
+    command = ["sh", "-c", "read line; while :; do :; done"]
+    spinners = [subprocess.Popen(command, stdin=subprocess.PIPE) for _ in range(count)]
+    try:
+        for spinner in spinners:
+            pin(spinner.pid, cores)
+        for spinner in spinners:
+            spinner.stdin.close()
+        yield
+    finally:
+        for spinner in spinners:
+            spinner.kill()
+        for spinner in spinners:
+            spinner.wait()
+
+
+def silent_crowd(url, sources, count):
+    """Opens so many connections from these addresses of loopback, and sends nothing on them."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most < count + 100:
+        raise SetupFailed(f"this needs {count + 100} open files")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    crowd, bind_address_no_port = [socket.socket() for _ in range(count)], 24
+    for place, member in enumerate(crowd):
+        member.setsockopt(socket.IPPROTO_IP, bind_address_no_port, 1)
+        member.bind((sources[place % len(sources)], 0))
+    for member in crowd:
+        member.connect(("127.0.0.1", int(url.rpartition(":")[2])))
+    return crowd
 
 
 def offer(venue, title, protocol, brokers, asset, rates, meanwhile=lambda: None):

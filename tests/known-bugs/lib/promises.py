@@ -77,7 +77,7 @@ class Venue:
             self.children.append(subprocess.Popen([str(word) for word in command], stdout=output, stderr=output))
         return self.children[-1].pid
 
-    def begin(self, *arguments, slot_ms=1000):
+    def begin(self, *arguments, slot_ms=1000, funded=True):
         """Starts a venue in which broker 1 has the accounts 1 and 2, with cash."""
         self.spawn([self.program, "up", "--dir", self.dir, "--slot-ms", slot_ms, *arguments])
         wait_for("up", (self.dir / "cluster.json").exists)
@@ -91,7 +91,8 @@ class Venue:
             {"op": "issue", "asset": 1, "first": 1, "count": 2, "amount": 10**15},
         ]
         body = {"id": new_id(), "txs": txs}
-        wait_for("the set-up", lambda: self.call("/v1/transactions", body, broker=0)[0] == 200)
+        if funded:
+            wait_for("the set-up", lambda: self.call("/v1/transactions", body, broker=0)[0] == 200)
         self.wait_healthy()
 
     def named(self, role):
