@@ -13,3 +13,6 @@ We did not close such connections, because the venue's own client goes on over t
 **Test.** `a_connection_that_calls_after_its_key_was_revoked_leaves_the_venues_budgets`.
 
 **Cost.** A connection's owner is behind a lock, which we did not measure.
+
+**A regression.** We went by the connection's last key, and had dismissed the case of two. An independent test of the fix, by a model, made one late call with the old key beside a session with the good one. That session was then cut at the anonymous 64 MiB.
+A connection now stays the venue's while any of its last eight keys holds. The test is `a_connection_stays_the_venues_while_any_key_that_it_has_shown_holds`.

@@ -1,6 +1,7 @@
 //! One client's connection, as routes and the rest of the port know it.
 
 use std::{
+    hash::BuildHasher,
     net::SocketAddr,
     sync::{
         Arc, Mutex, OnceLock,
@@ -13,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rustc_hash::FxBuildHasher;
 use tokio::sync::oneshot;
 
 use crate::{
@@ -45,6 +47,10 @@ pub enum Traffic {
 #[derive(Clone)]
 pub struct Connection(pub(crate) Arc<Record>);
 
+/// A key's hash, and what says whether the key still holds.
+type ShownKey = (u64, Box<dyn Fn() -> bool + Send>);
+const SHOWN_KEYS_MAX: usize = 8;
+
 /// Other threads than its own only look at it, dismiss it or close it.
 pub(crate) struct Record {
     pub number: u64,
@@ -53,8 +59,8 @@ pub(crate) struct Record {
     pub turns: Arc<Turns>,
     table: Arc<Connections>,
     owner: Mutex<Option<(Owner, Arc<Account>)>>,
-    /// Says whether the key that gave it priority still holds.
-    priority: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
+    /// The last few keys that gave it priority. Its open calls may have any of them.
+    priority: Mutex<Vec<ShownKey>>,
     pub last_arrival: Mutex<Instant>,
     /// Whether it waits to be read, or has yet to be looked at.
     pub has_unread: AtomicBool,
@@ -83,7 +89,7 @@ impl Connection {
             turns,
             table,
             owner: None.into(),
-            priority: None.into(),
+            priority: Vec::new().into(),
             last_arrival: Instant::now().into(),
             has_unread: true.into(),
             is_running: false.into(),
@@ -110,27 +116,29 @@ impl Connection {
         self.owner().is_some() || self.0.table.promote(self, owner, Instant::now())
     }
 
-    /// Gives one of the venue's its turns and bandwidth until the key that it has just shown no longer holds. That is asked
+    /// Gives one of the venue's its turns and bandwidth until no key that it has shown holds. That is asked
     /// before each turn, and from then on it takes turns as a new connection. Its next request finds it anonymous.
-    pub fn give_priority_while(&self, key_holds: impl Fn() -> bool + Send + 'static) {
-        *lock(&self.0.priority) = Some(Box::new(key_holds));
+    pub fn give_priority_while(&self, key: &str, key_holds: impl Fn() -> bool + Send + 'static) {
+        let (hash, mut shown) = (FxBuildHasher.hash_one(key), lock(&self.0.priority));
+        shown.retain(|(other, _)| *other != hash);
+        shown.insert(0, (hash, Box::new(key_holds)));
+        shown.truncate(SHOWN_KEYS_MAX);
     }
 
     pub(crate) fn note_request(&self) {
         self.0.request_count.fetch_add(1, Relaxed);
         if self.has_lost_priority() && self.0.table.demote(self, Instant::now()) {
-            *lock(&self.0.priority) = None;
+            lock(&self.0.priority).clear();
         }
     }
 
     fn has_priority(&self) -> bool {
-        lock(&self.0.priority).as_ref().is_some_and(|key_holds| key_holds())
+        lock(&self.0.priority).iter().any(|(_, key_holds)| key_holds())
     }
 
     /// Whether the key that gave it priority no longer holds. It is then the first of the venue's to give up its room.
     pub(crate) fn has_lost_priority(&self) -> bool {
-        self.owner() == Some(Owner::Venue)
-            && lock(&self.0.priority).as_ref().is_some_and(|key_holds| !key_holds())
+        self.owner() == Some(Owner::Venue) && !self.has_priority() && !lock(&self.0.priority).is_empty()
     }
 
     /// Whose turns and bandwidth it takes now.

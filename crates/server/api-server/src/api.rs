@@ -162,7 +162,7 @@ impl Api {
         }
         if owner == Owner::Venue {
             let service = self.service.clone();
-            connection.give_priority_while(move || service.authenticate(&key).is_ok());
+            connection.give_priority_while(text, move || service.authenticate(&key).is_ok());
         }
         deadline.ensure_time()?;
         let quota = self.service.quota_of_key(grant);

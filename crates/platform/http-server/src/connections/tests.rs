@@ -245,7 +245,7 @@ fn the_connections_of_a_revoked_key_give_up_their_places_and_memory_before_the_v
     let connect = |port: &Port, key_holds| {
         let connection = port.connect(1, None);
         assert!(port.table.promote(&connection, Owner::Venue, port.now));
-        connection.give_priority_while(move || key_holds);
+        connection.give_priority_while("key", move || key_holds);
         connection
     };
     let mut own = vec![connect(&port, true)];
@@ -269,13 +269,13 @@ fn a_connection_that_calls_after_its_key_was_revoked_leaves_the_venues_budgets()
     let [stolen, renewed] = [(); 2].map(|()| {
         let connection = port.connect(1, None);
         assert!(connection.identify(Owner::Venue));
-        connection.give_priority_while(|| false);
+        connection.give_priority_while("key", || false);
         connection.hold(100);
         connection.note_request();
         connection
     });
     assert!(renewed.identify(Owner::Venue));
-    renewed.give_priority_while(|| true);
+    renewed.give_priority_while("key", || true);
     assert_eq!(port.table.lock().accounts[&Owner::Venue].held_bytes.load(Relaxed), 100);
     [&stolen, &renewed].into_iter().for_each(|connection| connection.hold(800));
     assert!(stolen.is_closed() && is_kept(&renewed));
@@ -291,4 +291,15 @@ fn a_lasting_flood_from_addresses_that_have_shown_a_key_does_not_stop_the_accept
     };
     let pauses = [GRACE, GRACE / 4, GRACE, GRACE / 4, GRACE / 4];
     assert_eq!(pauses.map(&mut taken_after), [96, 0, 96, 96, 96]);
+}
+
+#[test]
+fn a_connection_stays_the_venues_while_any_key_that_it_has_shown_holds() {
+    let connection = Port::new().connect(1, None);
+    assert!(connection.identify(Owner::Venue));
+    for key in ["revoked", "good", "revoked"] {
+        connection.give_priority_while(key, move || key == "good");
+    }
+    connection.note_request();
+    assert_eq!(connection.owner(), Some(Owner::Venue));
 }

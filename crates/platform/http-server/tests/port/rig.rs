@@ -80,7 +80,7 @@ impl Recorder {
             let key = uri.path().strip_prefix("/key/").map(|broker| broker.parse().unwrap());
             if let Some(broker) = key.or((uri.path() == "/").then_some(7)) {
                 assert!(connection.identify(if broker == 0 { Owner::Venue } else { Owner::Broker(broker) }));
-                connection.give_priority_while(move || broker == 0);
+                connection.give_priority_while("key", move || broker == 0);
             }
             record.lock().unwrap().push(uri.path().to_owned());
         };
