@@ -1,6 +1,6 @@
 """A new connection is closed if a crowd comes from its address before it has sent anything.
 
-In a correct system no stranger gets an honest broker refused (promise 52). With CONTROL=1 the crowd has another address.
+No stranger may get an honest broker refused (promise 52). With CONTROL=1 the crowd has another address.
 """
 
 import os

@@ -1,6 +1,6 @@
-"""In a venue from 0.4, a failed transaction of the venue's from before `activate 2` is hidden from its account's broker.
+"""In a venue from 0.4, a failed transaction of the venue's from before `activate 2` is hidden from a broker.
 
-In a correct system that broker's log and feed have it (promise 44). With CONTROL=1 it comes after the activation.
+In a correct system its account's broker is shown it (promise 44). With CONTROL=1 it comes after the activation.
 """
 
 import os
