@@ -15,5 +15,16 @@ We also judged who was present by the latest answers, but joined by an earlier c
 
 **Cost.** A true torn write in such a folder, together with a lost machine, can need `recover` where `resume` used to do.
 
-**What remains.** An end that was zeroed, cut at an entry's edge or deleted has the same bytes as a log that was never longer. The older release saved nothing else that could tell them apart, and to refuse every such folder would bring back no entry.
-The three tests `an_older_releases_log_whose_end_was_…` show it, and are expected to fail.
+## An end that is lost with no sign
+
+An end that was zeroed, cut at an entry's edge or deleted has the same bytes as a log that was never longer. We first left that open, since to refuse such folders brings back no entry. But `resume` then gave acknowledged numbers to other payments, where `recover` would have told the brokers.
+
+**Fix.** Any one log without a mark is assumed to have lost its end. The others must make a majority without it, or every awaited disk must be there. Replicas, `resume` and `recover` all go by that, and `resume` does so for nodes that still run the older release too.
+Rolling upgrades, and cold ones with every disk, ask nothing. Otherwise `resume` needs `--trust-old-folders`, and `recover` says that later transactions may have been acknowledged.
+
+We thought of trusting two logs that end at the same entry. But in the tests' scene they do: the damage takes just what the lagging one missed.
+
+**Tests.** The three `an_older_releases_log_whose_end_was_…`, which failed before, and the last three in `lost_ends.rs`. On real processes, folders of 0.4 and of 0.5.0 went through rolling and cold upgrades, and through a lost and an emptied third.
+
+**Cost.** If a disk is lost in the very stop in which a venue of three is upgraded, it needs the operator's word, where an empty third used to do. A recovery from two such folders of three voids the keys.
+Two logs that have both lost their ends with no sign still pass, as two old disks would.

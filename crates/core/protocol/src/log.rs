@@ -390,7 +390,7 @@ impl fmt::Display for Outage {
             OutageKind::EmptyDisks => {
                 write!(
                     formatter,
-                    ": if the venue is new, run `keelhaul bootstrap`; if not, {}",
+                    ": if the venue is new, run `keelhaul bootstrap`; if it was just upgraded, see what `keelhaul resume` says; if not, {}",
                     self.remedy()
                 )
             }

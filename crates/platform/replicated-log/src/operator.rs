@@ -24,6 +24,8 @@ use crate::{
 pub struct Survey {
     pub(crate) incarnation: Incarnation,
     pub(crate) stage: Stage,
+    /// Whether an older release wrote its log last. A replica of such a release does not say.
+    pub(crate) is_unmarked: Option<bool>,
     /// The term and the index of its last entry.
     pub last: (u64, LogIndex),
     /// Why it cannot help to commit, if it cannot.
@@ -45,6 +47,11 @@ impl Survey {
     /// Whether its disk is one that has taken part in the log.
     pub fn is_whole(&self) -> bool {
         self.stage >= Stage::Whole
+    }
+
+    /// Whether its log may have lost its end with no sign, as older releases kept no record of that.
+    pub fn may_hide_a_lost_end(&self) -> bool {
+        self.stage == Stage::Whole && self.is_unmarked != Some(false)
     }
 
     fn order(&self, decision: Decision) -> Order {
@@ -79,6 +86,8 @@ pub(crate) enum Decision {
     GoOnWithout(Vec<NodeId>),
     /// Most clocks are right. This is for the replica's owner.
     ConfirmClocks,
+    /// A log that an older release wrote last has not lost its end.
+    TrustEnd,
 }
 
 /// Every replica of one log, with its survey if it answered.
@@ -111,6 +120,11 @@ pub fn bootstrap(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
 
 /// The orders that let the replicas which answer go on without the others. There are none if the log is at work.
 pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
+    resume_trusting(surveys, false)
+}
+
+/// The same, but if it `trusts_old_folders`, a log that an older release wrote last is taken to have its end.
+pub fn resume_trusting(surveys: &Surveys, trusts_old_folders: bool) -> Result<Vec<(NodeId, Order)>, Refusal> {
     if has_started(surveys).is_ok() {
         return Ok(Vec::new());
     }
@@ -131,9 +145,23 @@ pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
         )));
     };
     objection(id, best, surveys).map_or(Ok(()), Err)?;
+    let unmarked = those(surveys, Survey::may_hide_a_lost_end);
+    let is_proven = is_covered(best, surveys)
+        || roster_of(best, &voters).can_spare_one_of(unmarked, those(surveys, Survey::is_whole));
+    if let Some((id, _)) = answers(surveys).find(|(_, it)| it.may_hide_a_lost_end())
+        && !(is_proven || trusts_old_folders)
+    {
+        return Err(Refusal::NotYet(format!(
+            "an older release wrote the log of {id} last, so nothing would show if it had lost acknowledged entries at \
+             its end. Bring a missing disk back. If you cannot, and none of these had a file damaged, cut short or \
+             deleted, add --trust-old-folders. Otherwise stop the venue, and run `keelhaul recover`"
+        )));
+    }
+    let trusted = answers(surveys).filter(|(_, it)| trusts_old_folders && it.is_unmarked == Some(true));
+    let trusted = trusted.map(|(id, survey)| (id, survey.order(Decision::TrustEnd)));
     let unlisted = best.awaited.as_ref().unwrap_or(&voters).iter().filter(|id| !surveys.contains_key(id));
     let decision = Decision::GoOnWithout(silent(surveys).into_iter().chain(unlisted.copied()).collect());
-    Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
+    Ok(trusted.chain(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone())))).collect())
 }
 
 /// Whether the replicas that answer could all restart without the others. It holds too if they keep no roster, and so never will.
@@ -175,12 +203,18 @@ pub fn has_started(surveys: &Surveys) -> Result<(), Refusal> {
 
 /// Whether every quorum of a log has a replica that has run on, and all that it awaits answer.
 fn is_covered(log: &Survey, surveys: &Surveys) -> bool {
-    let at_least =
-        |stage| answers(surveys).filter(|(_, it)| it.stage >= stage).map(|(id, _)| peer_of(id)).collect();
+    let roster = roster_of(log, &log.voters);
+    roster.is_covered_by(those(surveys, |it| it.stage == Stage::Joined))
+        && (roster.awaited - those(surveys, |_| true)).is_empty()
+}
+
+fn roster_of(log: &Survey, voters: &[NodeId]) -> Roster {
     let peers = |nodes: &[NodeId]| nodes.iter().copied().map(peer_of).collect();
-    let awaited: Peers = peers(log.awaited.as_ref().unwrap_or(&log.voters));
-    let roster = Roster { awaited, ..Roster::of_founders(peers(&log.voters)) };
-    roster.is_covered_by(at_least(Stage::Joined)) && (awaited - at_least(Stage::Empty)).is_empty()
+    Roster { awaited: peers(log.awaited.as_deref().unwrap_or(voters)), ..Roster::of_founders(peers(voters)) }
+}
+
+fn those(surveys: &Surveys, is_meant: fn(&Survey) -> bool) -> Peers {
+    answers(surveys).filter(|(_, survey)| is_meant(survey)).map(|(id, _)| peer_of(id)).collect()
 }
 
 fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {

@@ -129,6 +129,12 @@ impl Roster {
         2 * (self.awaited - peers).len() < self.voters.len()
     }
 
+    /// Whether a majority of disks holds every committed entry even if one of the `unmarked` has lost its end.
+    pub fn can_spare_one_of(self, unmarked: Peers, disks: Peers) -> bool {
+        (self.awaited - disks).is_empty()
+            || unmarked.iter().all(|peer| (disks - Peers::only(peer)).are_most_of(self.voters))
+    }
+
     pub fn standing(self, peer: Peer) -> Standing {
         match [self.voters, self.counted, self.awaited].map(|set| set.contains(peer)) {
             [_, true, _] => Standing::Counted,

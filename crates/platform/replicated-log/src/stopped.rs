@@ -123,6 +123,19 @@ impl StoppedLog {
         replicas.into_iter().map(peer_of).collect::<Peers>().are_most_of(voters)
     }
 
+    /// Whether a majority of logs would do even if one that an older release wrote last had lost its end with no sign.
+    pub fn is_proven_by<'a>(
+        &self,
+        logs: impl Iterator<Item = (NodeId, &'a Self)>,
+        founders: &[NodeId],
+    ) -> bool {
+        let logs = Vec::from_iter(logs.map(|(id, it)| (peer_of(id), it.log.is_unmarked())));
+        let all: Peers = logs.iter().map(|&(peer, _)| peer).collect();
+        let marked = logs.iter().filter(|(_, is_unmarked)| !is_unmarked).map(|&(peer, _)| peer).collect();
+        let founders = Roster::of_founders(founders.iter().copied().map(peer_of).collect());
+        self.log.roster_at(u64::MAX).unwrap_or(founders).can_spare_one_of(all - marked, all)
+    }
+
     /// Whether a log that was [made anew](Self::create) has seen no election since.
     pub fn is_as_created(&self) -> bool {
         self.term() <= FIRST_TERM

@@ -49,7 +49,7 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
 /// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
 /// or else by the time that most sequencers' clocks show. It never does both, as whoever has come to resume a log may not
 /// know that the clocks have jumped.
-pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
+pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyhow::Result<String> {
     let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
     let mut doubt = None;
@@ -57,7 +57,7 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
         let mut surveys = Surveys::new();
         let decision = decide(SURVEY_TIMEOUT, || {
             surveys = survey(&plan, role);
-            operator::resume(&surveys)
+            operator::resume_trusting(&surveys, trusts_old_folders)
         });
         describe(&surveys, &mut report)?;
         doubt = doubt.or(clock_doubts(&surveys).find(|(_, doubt)| *doubt != ClockDoubt::Unheard));
@@ -223,6 +223,14 @@ fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
                 "{id:<13}has a damaged or partly filled disk, whose log ends at entry {last}"
             ),
         },
+        Some(survey) if survey.may_hide_a_lost_end() => {
+            let (term, index) = survey.last;
+            writeln!(
+                report,
+                "{id:<13}has an older release's disk, whose log ends at entry {}, in term {term}",
+                index.0
+            )
+        }
         Some(Survey { last: (term, index), .. }) => {
             writeln!(report, "{id:<13}has a whole disk, whose log ends at entry {}, in term {term}", index.0)
         }

@@ -213,10 +213,14 @@ impl Logs {
     }
 
     /// Whether they make a majority only with a log that lacks committed entries. Nothing tells that from an old copy.
+    /// Nor does anything tell an older release's log from one that has lost its end.
     pub fn may_be_old(&self) -> bool {
         self.elected().is_some_and(|best| {
             let current = self.witnesses().filter(|log| log.stopped.last().1 >= best.stopped.committed());
             !best.stopped.is_majority(current.map(|log| log.node), &self.founders)
+                || !best
+                    .stopped
+                    .is_proven_by(self.witnesses().map(|log| (log.node, &log.stopped)), &self.founders)
         })
     }
 

@@ -295,7 +295,7 @@ impl fmt::Display for Kept {
         } else if self.has_old_witness {
             writeln!(
                 formatter,
-                "Too few sequencers' logs are up to date. If the others are old copies, later transactions may have been acknowledged."
+                "Too few sequencers' logs are up to date. If the others are old copies, or an older release's that have lost their ends, later transactions may have been acknowledged."
             )?;
         } else if !self.is_end_known {
             writeln!(

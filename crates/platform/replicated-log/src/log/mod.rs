@@ -89,7 +89,7 @@ pub struct Log {
 impl Log {
     pub fn open(disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
         let mut log = Self::list(disk, settings)?;
-        if log.metadata.is_whole && !log.metadata.has_mark {
+        if log.is_unmarked() {
             let last_file = log.segment_of(u64::MAX);
             log.doubted_end = doubted_end::find(&mut log.disk, last_file)?;
         }
@@ -221,6 +221,11 @@ impl Log {
     /// Whether it lacks entries that an older release may or may not have synced.
     pub fn is_in_doubt(&self) -> bool {
         self.sound_end() < self.doubted_end
+    }
+
+    /// Whether an older release wrote it last. It then has no high-water mark, and may have lost its end with no sign.
+    pub fn is_unmarked(&self) -> bool {
+        self.metadata.is_whole && !self.metadata.has_mark
     }
 
     /// Where the log would end without the holes that may have to be dropped, and all after them.

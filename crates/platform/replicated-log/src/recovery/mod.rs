@@ -40,6 +40,8 @@ pub struct Recovery {
     outvoted: Outvoted,
     /// Whether an operator has told it to go on.
     pub is_admitted: bool,
+    /// Whether an operator has said that an older release's log has its end.
+    pub is_end_trusted: bool,
     /// Our log is known to match the source's up to this index.
     copied: u64,
     /// The peer whose log is being copied.
@@ -76,13 +78,14 @@ impl Recovery {
             && !self.is_in_doubt(member)
             && self.target.warm().is_none()
             && self.foreign_at().is_none()
+            && !self.is_unproven(member)
             && holds(member, self.target.cold)
     }
 
     /// Whether so many disks are known to be empty that there can be no majority.
     pub fn lacks_whole_disks(&self, member: &Member) -> bool {
         let empty = self.peers.iter().filter(|(_, state)| state.stage == Stage::Empty).map(|(&peer, _)| peer);
-        let is_empty = !member.log().is_whole() || self.is_in_doubt(member);
+        let is_empty = !member.log().is_whole() || self.is_in_doubt(member) || self.is_unproven(member);
         let empty: Peers = empty.chain(is_empty.then_some(member.raft.id)).collect();
         let voters = self.roster(member).voters;
         !(voters - empty).are_most_of(voters) && !self.target.is_covered
@@ -100,6 +103,13 @@ impl Recovery {
     /// Whether the damaged end of an older release's log may have held the only copy in reach of an acknowledged entry.
     pub fn is_in_doubt(&self, member: &Member) -> bool {
         member.log().is_in_doubt() && !self.target.settles_doubt && self.target.warm().is_none()
+    }
+
+    /// Whether a census has a majority only if this log has its end, though an older release left nothing to show that.
+    fn is_unproven(&self, member: &Member) -> bool {
+        member.log().is_unmarked()
+            && self.target.cold.is_some()
+            && !(self.target.settles_doubt || self.target.warm().is_some() || self.is_end_trusted)
     }
 
     /// A stranger that is still awaited, and the index at which its log differs.

@@ -64,6 +64,7 @@ impl Replica {
                         None => self.give_up_the_absent(),
                     }
                 }
+                Decision::TrustEnd => self.recovery.iter_mut().for_each(|it| it.is_end_trusted = true),
                 Decision::ConfirmClocks => {}
             }
         }
@@ -71,6 +72,7 @@ impl Replica {
         Ok(Survey {
             incarnation,
             stage: if self.is_in_doubt() { Stage::Empty } else { self.stage() },
+            is_unmarked: Some(self.member.log().is_unmarked()),
             last,
             outage: self
                 .outage()

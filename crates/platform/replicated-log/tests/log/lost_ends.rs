@@ -209,26 +209,30 @@ fn an_older_releases_log_with_a_damaged_end_makes_no_majority_with_one_that_lagg
     }
 }
 
-/// It fails, as docs/known-issues.md says under "Folders of older releases hide some faults".
 fn assert_an_older_release_does_not_resume(damage: Damage) {
-    let (mut cluster, _) = without_the_leader_after(damage, as_of_an_older_release);
+    let (mut cluster, leader) = without_the_leader_after(damage, as_of_an_older_release);
     assert!(operator::resume(&cluster.survey()).is_err(), "resume would drop committed entries");
+    let true_disk = cluster.disks[leader].snapshot();
+    cluster.restart_empty(leader);
+    cluster.assert_stands_still();
+    assert!(operator::resume(&cluster.survey()).is_err(), "resume would drop committed entries");
+
+    cluster.disks[leader].restore(&true_disk);
+    cluster.start(leader);
+    cluster.settle();
 }
 
 #[test]
-#[should_panic(expected = "resume would drop committed entries")]
 fn an_older_releases_log_whose_end_was_zeroed_makes_no_majority_with_one_that_lagged() {
     assert_an_older_release_does_not_resume(Damage::Zeroed);
 }
 
 #[test]
-#[should_panic(expected = "resume would drop committed entries")]
 fn an_older_releases_log_whose_end_was_cut_makes_no_majority_with_one_that_lagged() {
     assert_an_older_release_does_not_resume(Damage::CutShort);
 }
 
 #[test]
-#[should_panic(expected = "resume would drop committed entries")]
 fn an_older_releases_log_whose_end_was_deleted_makes_no_majority_with_one_that_lagged() {
     assert_an_older_release_does_not_resume(Damage::Gone);
 }
@@ -246,4 +250,44 @@ fn an_older_releases_logs_start_by_themselves_though_a_power_cut_has_torn_them_a
         cluster.all().for_each(|index| cluster.start(index));
         cluster.settle();
     }
+}
+
+#[test]
+fn an_older_releases_logs_go_on_without_a_lost_disk_once_an_operator_trusts_them() {
+    for is_replaced in [false, true] {
+        let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+        cluster.all().for_each(|index| cluster.world.kill(node(index)));
+        cluster.disks.iter_mut().for_each(as_of_an_older_release);
+        cluster.disks[2].wipe();
+        (0..2 + usize::from(is_replaced)).for_each(|index| cluster.start(index));
+        cluster.assert_stands_still();
+        let orders = operator::resume_trusting(&cluster.survey(), true).unwrap();
+        cluster.give(orders);
+        cluster.settle();
+    }
+}
+
+#[test]
+fn an_older_releases_logs_need_no_trust_if_a_majority_is_left_without_any_one() {
+    let mut cluster = Cluster::with_settings(5, 0, Settings::default());
+    cluster.all().for_each(|index| cluster.world.kill(node(index)));
+    cluster.disks.iter_mut().for_each(as_of_an_older_release);
+    (0..4).for_each(|index| cluster.start(index));
+    cluster.assert_stands_still();
+    let orders = operator::resume(&cluster.survey()).unwrap();
+    cluster.give(orders);
+    cluster.settle();
+}
+
+#[test]
+fn a_bare_majority_of_stopped_logs_proves_the_end_only_if_no_older_release_wrote_them() {
+    let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+    cluster.all().for_each(|index| cluster.world.kill(node(index)));
+    let is_proven = |cluster: &Cluster, count| {
+        let logs = Vec::from_iter(cluster.disks.iter().map(|disk| StoppedLog::open(disk.share()).unwrap()));
+        logs[0].is_proven_by((0..count).map(node).zip(&logs), &[0, 1, 2].map(node))
+    };
+    assert!(is_proven(&cluster, 2));
+    as_of_an_older_release(&mut cluster.disks[1]);
+    assert!(!is_proven(&cluster, 2) && is_proven(&cluster, 3));
 }
