@@ -5,16 +5,15 @@
 
 use std::io;
 
-use keelhaul_disk::{Disk, or_missing};
+use keelhaul_disk::Disk;
 
-use super::{Name, Position, Segment, mirrored};
+use super::{Name, Position, Segment, position_file};
 
 pub const FILE: &str = "doubted-end";
 
 /// The last entry that the last file may have held, as seen now or at an earlier start, unless that file was sound.
 pub fn find(disk: &mut dyn Disk, last_file: Option<Name>) -> io::Result<Position> {
-    let saved = mirrored::parse(&or_missing(disk.read(FILE, 0, usize::MAX))?);
-    let saved = saved.map(|([term, index], _)| Position { term, index }).unwrap_or_default();
+    let saved = position_file::load(disk, FILE)?.unwrap_or_default();
     let Some(name) = last_file else { return Ok(saved) };
     let file = Segment::read(disk, name)?;
     let end = file.end_index_max();
@@ -24,10 +23,7 @@ pub fn find(disk: &mut dyn Disk, last_file: Option<Name>) -> io::Result<Position
     if shown <= saved || file.is_sound_before(index + 1) {
         return Ok(saved);
     }
-    let mut bytes = Vec::new();
-    mirrored::append(&mut bytes, &[shown.term, shown.index]);
-    disk.write(FILE, 0, &bytes)?;
-    disk.sync(FILE).map(|()| shown)
+    position_file::save(disk, FILE, shown).map(|()| shown)
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod doubted_end;
 mod high_water;
 mod metadata;
 mod mirrored;
+mod position_file;
 mod scrub;
 mod segment;
 mod tail_cache;
@@ -44,6 +45,8 @@ const LOADED_SEGMENTS_MAX: usize = 4;
 const ZEROS_BYTES: u64 = 256 << 10;
 /// Writes as large as this would use the zeros up too soon to be worth writing everything twice.
 const LARGE_WRITE_BYTES: usize = 32 << 10;
+/// Where the log ended when it [was filled](Log::mark_filled).
+const FILLED_FILE: &str = "filled";
 
 /// Names an entry: two with the same position are equal, and so is all before them. Of two logs, the
 /// one whose last position is greater is the more up to date.
@@ -70,6 +73,7 @@ pub struct Log {
     metadata: Metadata,
     high_water: HighWater,
     doubted_end: Position,
+    filled: Option<Position>,
     /// The files, by their first indexes.
     segments: BTreeMap<u64, Name>,
     last_index: u64,
@@ -127,6 +131,7 @@ impl Log {
             scrubber: Scrubber::new(&*disk, segments.keys().next_back().copied()),
             high_water,
             doubted_end: Position::default(),
+            filled: position_file::load(&mut *disk, FILLED_FILE)?,
             disk: WriteBehind::new(disk),
             handed_over: None,
             segment_bytes: settings.segment_bytes,
@@ -254,6 +259,18 @@ impl Log {
         self.position(index).is_some_and(|position| position <= self.high_water())
     }
 
+    /// Notes that a disk which began empty has copied all that its replica ever acknowledged, though it may not take part yet.
+    pub fn mark_filled(&mut self) -> io::Result<()> {
+        let last = self.last();
+        self.filled = Some(last);
+        position_file::save(&mut self.disk, FILLED_FILE, last)
+    }
+
+    /// Whether it has done so, and lost none of that since.
+    pub fn is_filled(&self) -> bool {
+        !self.was_whole() && self.filled.is_some_and(|end| self.sound_end() >= end)
+    }
+
     /// Notes that this disk lacks nothing, and so may be a witness after a restart.
     pub fn mark_whole(&mut self) -> io::Result<()> {
         let last = self.last();
@@ -264,6 +281,9 @@ impl Log {
         }
         if std::mem::take(&mut self.doubted_end) != Position::default() {
             self.disk.remove(doubted_end::FILE)?;
+        }
+        if self.filled.take().is_some() {
+            self.disk.remove(FILLED_FILE)?;
         }
         self.high_water.create(&mut self.disk)?;
         (self.metadata.is_whole, self.metadata.has_mark) = (true, true);

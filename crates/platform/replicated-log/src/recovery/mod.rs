@@ -82,6 +82,14 @@ impl Recovery {
             && holds(member, self.target.cold)
     }
 
+    /// Whether its disk began empty, and has now copied all from replicas that have run on and cover every quorum.
+    pub fn has_just_filled(&self, _: &Durable, member: &Member) -> bool {
+        !(member.log().was_whole() || member.log().is_filled())
+            && self.target.is_covered
+            && self.foreign_at().is_none()
+            && holds(member, self.target.cold)
+    }
+
     /// Whether so many disks are known to be empty that there can be no majority.
     pub fn lacks_whole_disks(&self, member: &Member) -> bool {
         let empty = self.peers.iter().filter(|(_, state)| state.stage == Stage::Empty).map(|(&peer, _)| peer);

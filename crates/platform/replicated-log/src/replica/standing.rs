@@ -59,6 +59,9 @@ impl Replica {
                 Decision::Begin => self.member.log_mut().mark_whole()?,
                 Decision::GoOnWithout(absent) => {
                     self.member.absent = absent.into_iter().map(peer_of).collect();
+                    if self.member.log().is_filled() {
+                        self.member.log_mut().mark_whole()?;
+                    }
                     match &mut self.recovery {
                         Some(recovery) => recovery.is_admitted = true,
                         None => self.give_up_the_absent(),
@@ -71,7 +74,12 @@ impl Replica {
         let last = (self.member.log().last().term, self.last());
         Ok(Survey {
             incarnation,
-            stage: if self.is_in_doubt() { Stage::Empty } else { self.stage() },
+            stage: match self.stage() {
+                _ if self.is_in_doubt() => Stage::Empty,
+                // The order to go on makes it so.
+                Stage::Empty if self.member.log().is_filled() => Stage::Whole,
+                stage => stage,
+            },
             is_unmarked: Some(self.member.log().is_unmarked()),
             last,
             outage: self

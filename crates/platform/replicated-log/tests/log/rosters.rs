@@ -98,18 +98,45 @@ fn after_a_loss_either_of_the_others_restarts_with_a_sound_an_old_or_an_empty_di
 }
 
 #[test]
-#[should_panic(expected = "which is no majority")]
 fn after_a_loss_an_empty_disk_can_be_admitted_though_the_only_whole_one_has_restarted() {
-    for wait_ms in [0, 2_000] {
+    for restarted in 1..=2 {
         let (mut cluster, [whole, emptied, _]) = Cluster::after_a_loss(0);
         cluster.restart_empty(emptied);
-        cluster.load_for(wait_ms);
-        cluster.start(whole);
+        cluster.load_for(2_000);
+        cluster.black_out(&[whole, emptied][..restarted]);
         cluster.admit();
     }
 }
 
-/// It fails, as docs/known-issues.md says under "A log waits though a majority is up".
+/// By its own roster, every quorum has the one that was left out.
+#[test]
+fn a_disk_that_an_earlier_resume_left_out_admits_no_empty_one() {
+    let (mut cluster, [emptied, left_out, excused]) = Cluster::after_a_loss(0);
+    cluster.world.kill(node(left_out));
+    cluster.start(excused);
+    cluster.admit();
+    cluster.world.kill(node(excused));
+    cluster.restart_empty(emptied);
+    cluster.start(left_out);
+    cluster.load_for(2_000);
+    assert!(operator::resume(&cluster.survey()).is_err());
+    cluster.start(excused);
+    cluster.settle();
+}
+
+#[test]
+fn a_filled_disk_that_loses_its_end_before_it_is_admitted_is_empty_again() {
+    let (mut cluster, [lost, emptied, excused]) = Cluster::after_a_loss(0);
+    cluster.restart_empty(emptied);
+    cluster.load_for(2_000);
+    cluster.world.kill(node(lost));
+    let last_file = cluster.disks[emptied].list().unwrap().into_iter().rfind(|it| it.starts_with("log-"));
+    cluster.disks[emptied].remove(&last_file.unwrap()).unwrap();
+    [emptied, excused].into_iter().for_each(|index| cluster.start(index));
+    cluster.assert_stands_still();
+    assert!(operator::resume(&cluster.survey()).is_err());
+}
+
 fn assert_the_majority_commits(cluster: &mut Cluster) {
     cluster.world.run_for(std::time::Duration::from_millis(2 * EXCUSE_MS));
     let before = cluster.committed();
