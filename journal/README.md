@@ -90,6 +90,7 @@ If you read only a few, read these, in this order:
 - [The release loses power](the-release-loses-power.md)
 - [The resolver's thread on a real book](the-resolvers-thread-on-a-real-book.md)
 - [The roster in the log](the-roster-in-the-log.md)
+- [A note in the machine's memory](a-note-in-the-machines-memory.md)
 - [Telling a stop from a jump by the store's clock](the-stores-clock.md)
 - [Thousands of rules, and an executor's cores](thousands-of-rules.md)
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)

@@ -24,7 +24,7 @@ Rolling upgrades, and cold ones with every disk, ask nothing. Otherwise `resume`
 
 We thought of trusting two logs that end at the same entry. But in the tests' scene they do: the damage takes just what the lagging one missed.
 
-**Tests.** The three `an_older_releases_log_whose_end_was_…`, which failed before, and the last three in `lost_ends.rs`. On real processes, folders of 0.4 and of 0.5.0 went through rolling and cold upgrades, and through a lost and an emptied third.
+**Tests.** The three `an_older_releases_log_whose_end_was_…`, which failed before, and three more in `lost_ends.rs` for what must still go on and for `recover`. On real processes, folders of 0.4 and of 0.5.0 went through rolling and cold upgrades, and through a lost and an emptied third.
 
 **Cost.** If a disk is lost in the very stop in which a venue of three is upgraded, it needs the operator's word, where an empty third used to do. A recovery from two such folders of three voids the keys.
 Two logs that have both lost their ends with no sign still pass, as two old disks would.

@@ -77,6 +77,7 @@ pub struct DiskImage(BTreeMap<String, File>);
 #[derive(Debug, Default)]
 struct Device {
     files: BTreeMap<String, File>,
+    volatile_note: Option<Vec<u8>>,
     failing_syncs: bool,
     reads_before_failure: Option<u64>,
     full: bool,
@@ -118,6 +119,7 @@ impl SimulatedDisk {
     /// Drops, tears or keeps each unsynced write, as the seed decides.
     pub fn lose_power(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        self.0.lock().volatile_note = None;
         let files = &mut self.0.lock().files;
         *files = std::mem::take(files)
             .into_iter()
@@ -269,6 +271,15 @@ impl Disk for SimulatedDisk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.0.lock().files.remove(name);
+        Ok(())
+    }
+
+    fn volatile_note(&self) -> Option<Vec<u8>> {
+        self.0.lock().volatile_note.clone()
+    }
+
+    fn set_volatile_note(&mut self, note: &[u8]) -> io::Result<()> {
+        self.0.lock().volatile_note = Some(note.to_vec());
         Ok(())
     }
 
