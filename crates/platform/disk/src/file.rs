@@ -17,6 +17,8 @@ use crate::{Disk, Space, volatile::VolatileNote};
 
 /// Far below the usual limit of 1,024 descriptors, which sockets share.
 const OPEN_FILES_MAX: usize = 64;
+/// The least room that a free inode stands for. So the reserve of a large disk is also 256 files.
+const FILE_BYTES: u64 = 4 << 20;
 /// How often a write that found no room is tried again.
 const ROOM_POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -69,6 +71,16 @@ impl Folder {
         }
         Ok(())
     }
+}
+
+/// A disk with few inodes left has only as much room as that many files would take.
+fn space_of(disk: &rustix::fs::StatVfs) -> Space {
+    let [total_bytes, free_bytes] =
+        [disk.f_blocks, disk.f_bavail].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+    // Some file systems count no inodes, and so report none in all.
+    let file_bytes = total_bytes.checked_div(disk.f_files).map(|share| share.max(FILE_BYTES));
+    let by_inodes = file_bytes.map_or(u64::MAX, |bytes| bytes.saturating_mul(disk.f_favail));
+    Space { total_bytes, free_bytes: free_bytes.min(by_inodes) }
 }
 
 fn is_at(file: &File, path: &Path) -> io::Result<bool> {
@@ -224,10 +236,7 @@ impl Disk for FileDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        let found = rustix::fs::fstatvfs(&self.folder.file)?;
-        let [total_bytes, free_bytes] =
-            [found.f_blocks, found.f_bavail].map(|blocks| blocks.saturating_mul(found.f_frsize));
-        Ok(Space { total_bytes, free_bytes })
+        Ok(space_of(&rustix::fs::fstatvfs(&self.folder.file)?))
     }
 
     fn share(&self) -> Box<dyn Disk> {
@@ -242,4 +251,22 @@ impl Disk for FileDisk {
     fn is_simulated(&self) -> bool {
         false
     }
+}
+
+#[test]
+fn a_disk_that_is_out_of_inodes_has_no_room() {
+    let free_bytes = |f_files, f_favail| {
+        let disk = rustix::fs::statvfs(".").unwrap();
+        space_of(&rustix::fs::StatVfs {
+            f_frsize: 4096,
+            f_blocks: 1 << 21,
+            f_bavail: 1 << 20,
+            f_files,
+            f_favail,
+            ..disk
+        })
+        .free_bytes
+    };
+    assert_eq!([free_bytes(9_000, 3), free_bytes(9_000, 0)], [12 << 20, 0]);
+    assert_eq!([free_bytes(9_000, 8_000), free_bytes(0, 0)], [4 << 30; 2]);
 }

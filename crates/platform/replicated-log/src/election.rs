@@ -200,7 +200,7 @@ impl Election {
     }
 
     /// Campaigns, resigns or sends heartbeats, as is due. Returns the waking time at which to be called again.
-    pub fn advance(&mut self, member: &mut Member, io: &mut dyn Io) -> Duration {
+    pub fn advance(&mut self, member: &mut Member, is_disk_hung: bool, io: &mut dyn Io) -> Duration {
         let now = member.now();
         // Without a quorum, haste would only flood the network.
         self.awaited_since.take_if(|since| member.is_leader() || now > *since + member.timers.timeout());
@@ -217,7 +217,7 @@ impl Election {
             }
         }
         if member.is_leader()
-            && let Some(cause) = self.cause_to_resign(member)
+            && let Some(cause) = self.cause_to_resign(member, is_disk_hung)
         {
             self.resign(member, cause, io);
         }
@@ -367,7 +367,7 @@ impl Election {
         }
     }
 
-    fn cause_to_resign(&mut self, member: &Member) -> Option<Resignation> {
+    fn cause_to_resign(&mut self, member: &Member, is_disk_hung: bool) -> Option<Resignation> {
         let now = member.now();
         let heir = (member.peers() & member.counted()).iter().min_by_key(|&peer| self.turn(member, peer));
         let is_outranked = heir.is_some_and(|heir| self.ranking.is_outranked(member, heir));
@@ -386,7 +386,10 @@ impl Election {
                     .get(peer)
                     .is_some_and(|sent| sent.matched >= member.raft.raft_log.committed)
         };
-        if !member.is_quorum(heard.clone().map(|(&peer, _)| peer).chain([member.raft.id]).collect()) {
+        let working =
+            self.followers.iter().filter(|(_, it)| now < it.heard_at + member.timers.quorum_timeout());
+        let own_copy = (!is_disk_hung).then_some(member.raft.id);
+        if !member.is_quorum(working.map(|(&peer, _)| peer).chain(own_copy).collect()) {
             Some(Resignation::QuorumIsSilent)
         } else if is_outranked {
             Some(Resignation::HeirIsQuicker)

@@ -6,9 +6,12 @@
 //! counts towards a quorum only once it is synced, like any follower's. So a leader's disk can stall without delaying
 //! a commit or a heartbeat, and is no reason for an election. It does make the leader unhealthy, as a copy is missing.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{Fatal, Histogram, Io, timing::CatchUp};
+use keelhaul_protocol::{
+    Fatal, Histogram, Io, Time,
+    timing::{CatchUp, HEALTHY_LAG_MAX},
+};
 use raft::eraftpb::{Message, MessageType};
 
 use crate::{
@@ -36,6 +39,8 @@ pub struct Persistence {
     held: Vec<Message>,
     /// How well the disk follows the entries that are written behind.
     disk: CatchUp<u64>,
+    /// When the last of those that have begun were handed to the disk, by the clock and in waking time.
+    handed_over_at: (Time, Duration),
     pub sync_times: Histogram,
 }
 
@@ -45,6 +50,7 @@ impl Persistence {
             write_behind_bytes_max: settings.write_behind_bytes_max,
             held: Vec::new(),
             disk: CatchUp::default(),
+            handed_over_at: Default::default(),
             sync_times: Histogram::default(),
         }
     }
@@ -55,12 +61,18 @@ impl Persistence {
         if self.may_write_behind(member) {
             member.log_mut().write_behind();
             save(member)?;
+            let now = io.now();
             let durable = member.log_mut().advance_writes()?;
-            durable
-                .into_iter()
-                .for_each(|durable| member.raft.on_persist_entries(durable.index, durable.term));
+            if let Some(durable) = durable {
+                let (began, _) = std::mem::replace(&mut self.handed_over_at, (now, member.now()));
+                if durable.index > member.raft.raft_log.persisted {
+                    member.timers.sync_time = io.now().saturating_sub(began);
+                }
+                member.raft.on_persist_entries(durable.index, durable.term);
+            }
         } else {
             self.write_through(member, io)?;
+            self.handed_over_at = (io.now(), member.now());
         }
         assert!(!has_unsaved_state(member), "nothing is promised before it is saved");
         let saved = member.log().roster_at(u64::MAX).unwrap_or(member.founders);
@@ -77,6 +89,11 @@ impl Persistence {
     /// Whether entries have waited for the disk so long that this copy cannot be counted on.
     pub fn is_lagging(&self) -> bool {
         self.disk.is_behind() && !self.disk.is_current()
+    }
+
+    /// Whether one write has taken that long. It goes by the waking time, so that no pause is blamed on the disk.
+    pub fn is_hung(&self, member: &Member) -> bool {
+        member.now() >= self.handed_over_at.1 + HEALTHY_LAG_MAX
     }
 
     /// Whether entries may be written on another thread. A leader that is a quorum gains nothing by that. One whose
@@ -99,7 +116,8 @@ impl Persistence {
             save(member)?;
             let last = member.log().last();
             member.raft.on_persist_entries(last.index, last.term);
-            self.sync_times.observe(1, io.now().saturating_sub(began));
+            member.timers.sync_time = io.now().saturating_sub(began);
+            self.sync_times.observe(1, member.timers.sync_time);
         }
         Ok(())
     }

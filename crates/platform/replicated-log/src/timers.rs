@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use keelhaul_protocol::Time;
+use keelhaul_protocol::{Time, timing::FAILOVER_MAX};
 
 use crate::settings::Settings;
 
@@ -19,6 +19,8 @@ const STABLE_TIMEOUTS: u32 = 2;
 const FAILOVER_ROUND_TRIPS: u32 = 4;
 /// A candidate needs one to hear its votes. More would only put off the start of the election.
 const TIMEOUT_ROUND_TRIPS: u32 = 2;
+/// A follower's turn may sync its metadata, its entries and their file's name.
+const SYNCS_IN_A_TURN: u32 = 3;
 /// A leader that replicates more than this is slow from its load. Its heir would be too, and would first be sent all that
 /// is in flight again. The close is about 7 MB.
 const BUSY_BYTES_PER_SECOND: f64 = 10e6;
@@ -34,6 +36,8 @@ pub struct Timers {
     pub round_trip: Duration,
     /// The same for the furthest replica. The near ones may be lost with the leader, and an election then needs that one.
     pub longest_round_trip: Duration,
+    /// What the last write to this replica's disk took.
+    pub sync_time: Duration,
     /// What the log has grown by in this period, and in the last.
     pub saved_bytes: usize,
     saved_before: usize,
@@ -94,9 +98,19 @@ impl Timers {
         self.clock + due.saturating_sub(self.now).min(self.heartbeat)
     }
 
-    /// The silence after which a leader, or a leader's majority, is given up. A round of votes must fit into it.
+    /// The silence after which a leader is given up. A round of votes must fit into it.
     pub fn timeout(&self) -> Duration {
         self.election.max(TIMEOUT_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections)
+    }
+
+    /// The same for a leader's majority.
+    pub fn quorum_timeout(&self) -> Duration {
+        self.timeout().max(self.syncing_silence())
+    }
+
+    /// A replica says nothing while it syncs, and its disk may be as slow as this one.
+    fn syncing_silence(&self) -> Duration {
+        SYNCS_IN_A_TURN * self.sync_time.min(FAILOVER_MAX / 2)
     }
 
     /// How soon pre-votes are asked for again. Those that are on their way still count, so distance does not bear on it.
@@ -106,7 +120,8 @@ impl Timers {
 
     /// How long a round of votes is left alone, whatever waits. Another would only make its answers void.
     pub fn voting_time(&self) -> Duration {
-        TIMEOUT_ROUND_TRIPS * self.longest_round_trip
+        (TIMEOUT_ROUND_TRIPS * self.longest_round_trip)
+            .max(self.syncing_silence().saturating_sub(self.election))
     }
 
     /// Whether a waking time is within the last few pings.

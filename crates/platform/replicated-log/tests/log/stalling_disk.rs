@@ -14,7 +14,10 @@ use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_protocol::timing::HEALTHY_LAG_MAX;
 use keelhaul_replicated_log::Settings;
 
-use crate::cluster::{Cluster, node};
+use crate::{
+    cluster::{Cluster, node},
+    host::Host,
+};
 
 #[derive(Clone)]
 struct StallingDisk {
@@ -161,4 +164,46 @@ fn the_search_for_damage_does_not_read_on_the_replicas_thread() {
         cluster.world.run_for(Duration::from_millis(50));
         assert_eq!(own.load(Relaxed), before);
     }
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way_if_it_reaches_only_one_of_its_followers() {
+    let (mut cluster, [leader, follower], gate) = led_from_a_stalling_disk();
+    let stall = gate.write().unwrap();
+    cluster.load_for(100);
+    cluster.world.run_for(HEALTHY_LAG_MAX);
+    cluster.world.cut(node(leader), node(follower));
+    cluster.world.cut(node(follower), node(leader));
+    // In its next turn it would wait for its disk, and with it the test's thread.
+    let has_resigned = (0..100_000).any(|_| {
+        cluster.world.run_for(Duration::from_micros(5));
+        cluster.host(leader).unwrap().replica.leading().is_none()
+    });
+    assert!(has_resigned, "it leads on, and can commit nothing");
+    cluster.world.set_paused(node(leader), true);
+    assert!(cluster.load_for(1_000) < 500);
+    drop(stall);
+}
+
+/// A follower says nothing during a sync, while its leader writes on another thread and stays awake.
+#[test]
+fn a_leader_waits_for_followers_whose_disks_are_as_slow_as_its_own() {
+    const SYNC_MS: u64 = 400;
+    let mut cluster = Cluster::with_settings(3, 0, Settings { scrub_ms: 3_600_000, ..Settings::default() });
+    let [old, leader, follower] = cluster.ranks();
+    cluster.world.call(node(leader), |host: &mut Host, _| host.sync_time = Duration::from_millis(SYNC_MS));
+    cluster.world.kill(node(old));
+    cluster.settle();
+    assert_eq!(cluster.ranks(), [leader]);
+    cluster.load_for(1_000);
+    let elections = cluster.elections();
+    for _ in 0..20 {
+        cluster.world.set_paused(node(follower), true);
+        cluster.propose();
+        cluster.world.run_for(Duration::from_millis(SYNC_MS));
+        cluster.world.set_paused(node(follower), false);
+        cluster.world.run_for(Duration::from_millis(10));
+    }
+    cluster.settle();
+    assert_eq!(cluster.elections(), elections);
 }
