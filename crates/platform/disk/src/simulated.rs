@@ -1,6 +1,6 @@
 //! A [`Disk`] in memory that fails in the ways real ones do.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -55,6 +55,8 @@ struct File {
     /// What was last synced, if the file ever was.
     durable: Option<Vec<u8>>,
     unsynced: Vec<Change>,
+    /// The bytes that cannot be read.
+    unreadable: Range<u64>,
 }
 
 impl File {
@@ -66,7 +68,12 @@ impl File {
     fn after_power_loss(self, rng: &mut ChaCha8Rng) -> Option<Self> {
         let mut contents = self.durable.or_else(|| rng.random::<bool>().then(Vec::new))?;
         self.unsynced.iter().for_each(|change| change.tear(&mut contents, rng));
-        Some(Self { durable: Some(contents.clone()), contents, unsynced: Vec::new() })
+        Some(Self {
+            durable: Some(contents.clone()),
+            contents,
+            unsynced: Vec::new(),
+            unreadable: self.unreadable,
+        })
     }
 }
 
@@ -169,6 +176,13 @@ impl SimulatedDisk {
         }
     }
 
+    /// Makes every read of these bytes of a file fail, as bad sectors do.
+    pub fn make_unreadable(&self, name: &str, bytes: Range<u64>) {
+        if let Ok(file) = self.0.lock().file(name) {
+            file.unreadable = bytes;
+        }
+    }
+
     /// Makes every sync fail, or work again.
     pub fn fail_syncs(&self, failing: bool) {
         self.0.lock().failing_syncs = failing;
@@ -228,6 +242,10 @@ impl Disk for SimulatedDisk {
         device.count_read()?;
         let rest = device.file(name)?.contents.get(offset as usize..).unwrap_or_default();
         let bytes = rest[..length.min(rest.len())].to_vec();
+        let unreadable = &device.file(name)?.unreadable;
+        if unreadable.start.max(offset) < unreadable.end.min(offset + bytes.len() as u64) {
+            return Err(io::Error::other("a simulated bad sector"));
+        }
         device.bytes_read += bytes.len() as u64;
         Ok(bytes)
     }
