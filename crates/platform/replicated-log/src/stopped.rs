@@ -106,9 +106,9 @@ impl StoppedLog {
         self.log.was_whole()
     }
 
-    /// Whether a replica that started on this disk would count towards a cold start.
+    /// Whether a replica that started on this disk would count towards a cold start, whatever disks its peers have.
     pub fn is_whole(&self) -> bool {
-        self.log.is_whole()
+        self.log.is_whole() && !self.log.is_unmarked()
     }
 
     /// Whether its replica acknowledged nothing beyond its last entry. Damage before that casts no doubt on it.

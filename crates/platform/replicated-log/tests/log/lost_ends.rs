@@ -291,3 +291,22 @@ fn a_bare_majority_of_stopped_logs_proves_the_end_only_if_no_older_release_wrote
     as_of_an_older_release(&mut cluster.disks[1]);
     assert!(!is_proven(&cluster, 2) && is_proven(&cluster, 3));
 }
+
+/// A recovery starts the ledger's replicas by this rule.
+#[test]
+fn an_older_releases_logs_start_beside_an_empty_one_if_they_are_bootstrapped_unless_most_are_whole() {
+    for torn_bytes in [0, 100] {
+        let mut cluster = Cluster::with_settings(3, 0, Settings::default());
+        cluster.all().for_each(|index| cluster.world.kill(node(index)));
+        let (disk, name) = (&mut cluster.disks[1].clone(), last_file(&cluster.disks[1]));
+        disk.write(&name, disk.filled_bytes(&name) + 512, &vec![7; torn_bytes]).unwrap();
+        cluster.disks.iter_mut().for_each(as_of_an_older_release);
+        cluster.disks[0].wipe();
+        if cluster.disks.iter().filter(|disk| StoppedLog::open(disk.share()).unwrap().is_whole()).count() < 2
+        {
+            cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(disk.share()).unwrap());
+        }
+        cluster.all().for_each(|index| cluster.start(index));
+        cluster.settle();
+    }
+}
