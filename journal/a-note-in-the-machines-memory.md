@@ -27,7 +27,7 @@ A replaced machine whose process is started again without a reboot now counts as
 
 ## Checks
 
-[The model](../tests/log-model/src/recovery.rs) lets a continued life join at any moment, and forks in 16 steps if an old disk may do so (`ContinuesOnAnOldDisk`). Every check with a fixed roster holds, also with twins, and so do those after a suspension (31 million states) and an excuse (57 million). The later checks of the roster were not run to their end.
+[The model](../tests/log-model/src/recovery.rs) lets a continued life join at any moment, and forks in 16 steps if an old disk may do so (`ContinuesOnAnOldDisk`). Every check with a fixed roster holds, also with twins, and so do those after a suspension (31 million states), an excuse (57 million) and the first step back (108 million). The later checks of the roster were not run to their end.
 The simulated disk keeps the note through a restart or a restore, and loses it with its power, so the storms and the simulation use it.
 
 On real processes, with one sequencer and one ledger stopped by a signal, the others were restarted ten times under load, by SIGKILL and SIGTERM in turn. Payments went on 0.3 to 0.6 s after each. A copy of the folder from the same life waited for the third.

@@ -18,7 +18,7 @@ The same happens if C is excused, B dies and C returns, although A never stopped
 
 **Fix.** A process that was stopped or killed shows by [a note in the machine's memory](../a-note-in-the-machines-memory.md) that its disk has forgotten nothing, and goes on beside the peer that ran on.
 
-**Tests.** `a_follower_restarts_beside_its_leader_before_the_third_is_excused`, which failed before, and the three after it. `a_log_that_has_not_switched_its_formats_excuses_nobody` now cuts the power, since a plain restart no longer waits.
+**Tests.** `a_follower_restarts_beside_its_leader_before_the_third_is_excused`, which failed before, and the three after it. `a_log_that_has_not_switched_its_formats_excuses_nobody` now cuts the power, and `a_majority_of_whole_disks_resumes_over_tls_and_only_when_told_to` stops all three, since a plain restart no longer waits.
 
 **What stays open.** A reboot, or a new container, loses the note. And the second case is untouched: A and C must not go on while B and an old disk of A's could, and only the store could tell those two of it. Every cold start of the ledgers would then need the venue's store.
 `a_followers_machine_reboots_beside_its_leader_before_the_third_is_excused` and `an_excused_replica_returns_to_its_leader_after_the_third_is_lost` are expected to fail.
