@@ -28,4 +28,6 @@ Our first version hid `halted` after a forged batch, since the gateway then send
 
 The same test now wants 503 for the plain call. Its walk of every read sends the header, as do the operator's scripts.
 
-**Its cost.** In an outage, a program that does not send the header gets an error where it got an old status. So do the commands of 0.5.0 at a newer gateway.
+**Its cost.** In an outage, a program that does not send the header gets an error where it got an old status.
+
+**A regression.** An independent test of the fix, by a model, found that `balance --min-seq` of 0.4 then failed without a majority, since every command begins with the status. A call from `tonic` with neither that header nor `Keelhaul-Url` now gets the marked view. So the bug stays for older Rust clients that ignore the mark.
