@@ -25,6 +25,9 @@ import (
 // lossMax is the longest time before a disaster whose acknowledgements docs/operators/recovery.md allows to be lost.
 const lossMax = 4 * time.Second
 
+// uncertaintyMax is the same for what is kept but called uncertain. docs/limits.md says "250 ms or so".
+const uncertaintyMax = time.Second
+
 func disasters() (bool, error) {
 	o, err := newOperator(firstMachines, func(*process) {})
 	if err != nil {
@@ -301,6 +304,7 @@ func (o *operator) renewKeys(kept uint64, struck time.Duration, how interruption
 		Generation  string
 		Kept        uint64 `json:"kept_through"`
 		Certain     uint64 `json:"certain_through"`
+		MayBeStruck bool   `json:"may_keep_struck"`
 		Lost        string `json:"may_have_lost"`
 		HeldEarlier bool   `json:"awaits_earlier_approval"` // by a run that was interrupted
 	}
@@ -308,8 +312,9 @@ func (o *operator) renewKeys(kept uint64, struck time.Duration, how interruption
 	found := slices.ContainsFunc(paths, func(path string) bool {
 		return json.Unmarshal([]byte(readFile(path)), &report) == nil && report.Generation == status.Generation
 	})
-	doubtsTooMuch := slices.ContainsFunc(o.record.Attempts, func(a Attempt) bool { return a.lastSeq() > report.Certain && struck-a.End > lossMax })
+	doubtsTooMuch := slices.ContainsFunc(o.record.Attempts, func(a Attempt) bool { return a.lastSeq() > report.Certain && struck-a.End > uncertaintyMax })
 	o.observe("recovery: only the last moments are uncertain", found && report.Kept == kept && report.Certain <= kept && !doubtsTooMuch, "%+v", report)
+	o.observe("recovery: all that is kept is certain, unless a strike may be lost", report.Certain == kept || report.MayBeStruck, "%+v", report)
 	if report.Lost == "revocations" || report.HeldEarlier {
 		const held = "recovery: keys await approval only if the disaster left a revocation in doubt, and none is renewed before it"
 		o.say("the keys await approval")

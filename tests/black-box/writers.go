@@ -153,12 +153,14 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool)
 	if send(); rand.IntN(25) == 0 {
 		send() // a race through two gateways
 	}
+	codes := map[string]int{}
 	for deadline := r.now() + recoveryLimit; r.now() < deadline; {
 		if r.abandoned.Load() {
 			return Attempt{}, false
 		}
 		select {
 		case answer := <-answers:
+			codes[answer.Code]++
 			if open--; answer.Code == "ok" {
 				return answer, true
 			}
@@ -176,7 +178,7 @@ func (r *run) settle(calls *sync.WaitGroup, parts ...submission) (Attempt, bool)
 			send()
 		}
 	}
-	r.fail("chunk %d had no outcome after %v", parts[0].id, recoveryLimit)
+	r.fail("chunk %d had no outcome after %v, and these answers: %v", parts[0].id, recoveryLimit, codes)
 	return Attempt{}, false
 }
 
