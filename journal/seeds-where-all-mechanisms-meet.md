@@ -22,9 +22,9 @@ We took three fixes out again, as [planted bugs](../tests/planted-bugs/README.md
 |---|---|---|---|
 | `take-a-leaver-back` | [the endless rejoining](bugs/log-leaver-rejoins-for-ever-and-fills-disks.md) | 4,000,000,005 | "there is no rest": the log had 10,430 entries for 1,741 transactions |
 | `trust-a-damaged-end` | [the damaged end](bugs/log-resume-calls-a-damaged-disk-whole.md) | 4,000,000,001 | after `resume`, two ledgers have different histories |
-| `keep-the-level-through-a-strike` | [the fork after a strike](bugs/exec-restart-after-a-strike-forks-the-resolvers.md) | 4,000,000,003 | a valid request is called `unauthenticated` |
+| `keep-the-level-through-a-strike` | [the fork after a strike](bugs/exec-restart-after-a-strike-forks-the-resolvers.md) | none that lasts, so `a_raise_of_the_level_behind_a_strike_holds` | "resolver-0 contradicts resolver-1" |
 
-The last shows as [that bug's first symptom](bugs/exec-strike-loses-the-feature-level.md). We saw no seed in which the resolvers then contradicted each other. Only two of the 24 seeds get their raise behind a strike, so a change that shifts their timing can lose it. The resolver's own test does not depend on that.
+Seed 4,000,000,003 caught the last at first, and no longer did once other fixes had shifted its timing. Only two of the 24 seeds get their raise behind a strike. So that test plays the same coincidence on fresh simulated venues, until four have met it. That took five.
 
 The storms alone find only the first. By reading, they cannot reach the other two: the level is raised among the venue's own operations, which are never struck, and one damaged end is no worse than one old disk, which the log already distrusts.
 So each mixed seed now also plays [two coincidences](../crates/testing/sim-cluster/src/run/coincidences.rs), whose details it draws. We wrote them knowing the bugs. They guard the fixes, and do not show that the seeds would have found them unaided.

@@ -77,3 +77,28 @@ impl Run {
         self.heal()
     }
 }
+
+/// Few mixed seeds get their raise behind a strike, and which they are shifts with every change of timing.
+#[test]
+fn a_raise_of_the_level_behind_a_strike_holds() -> Result<(), Violation> {
+    use rand::SeedableRng;
+    let mut hits = 0;
+    for seed in 0..60 {
+        let mut run = Run::forgetful_but(|scenario| {
+            (scenario.traffic, scenario.has_strikes) = ("level-2", true);
+            (scenario.resolver.strike_after_us, scenario.resolver.speculation_cost_min) = (60, u64::MAX);
+        })?;
+        run.rng = crate::SeededRng::seed_from_u64(seed);
+        run.pass_some(100..1_000)?;
+        run.await_service()?;
+        run.raise_level_behind_a_strike()?;
+        if run.coverage.get("raises behind a strike") > Some(&0) {
+            run.check()?;
+            hits += 1;
+        }
+        if hits == 4 {
+            return Ok(());
+        }
+    }
+    panic!("only {hits} raises came behind a strike");
+}
