@@ -288,7 +288,11 @@ fn a_gateways_receipt_stops_a_log_that_was_put_back_but_a_forged_one_stops_nothi
 
 #[test]
 fn a_receipt_that_comes_after_the_start_stops_a_log_that_was_put_back() {
-    for (bundles, words) in [(0, "but gateway-0 holds entry"), (20, "another history than gateway-0")] {
+    // Somewhere in between, the two logs are equally long.
+    let between = (1..20).map(|bundles| (bundles, "gateway-0"));
+    for (bundles, words) in
+        between.chain([(0, "but gateway-0 holds entry"), (20, "another history than gateway-0")])
+    {
         let mut scene = Scene::new();
         scene.leader().unwrap();
         let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
