@@ -39,17 +39,25 @@ fn a_node_that_a_second_up_adds_gets_the_next_ports_and_moves_no_other() {
 
 #[test]
 fn a_new_executor_takes_over_from_one_that_is_removed() {
-    let dir = TempDir::new().unwrap();
+    replace_an_executor(2, Vec::new());
+}
+
+#[test]
+fn a_new_executor_takes_over_from_a_lone_one_without_the_cross_check() {
     // By default a lone executor is given no work.
-    let settings = vec!["resolver.cross_check=false".into()];
+    replace_an_executor(1, vec!["resolver.cross_check=false".into()]);
+}
+
+fn replace_an_executor(count: u16, settings: Vec<String>) {
+    let dir = TempDir::new().unwrap();
     let mut cluster =
-        start(&dir, Options { counts: [(Role::Executor, 1)].into(), settings, ..Options::default() });
+        start(&dir, Options { counts: [(Role::Executor, count)].into(), settings, ..Options::default() });
     let watcher = Connection::new(&cluster.manifest());
     Broker::new(&cluster.manifest()).trade_during(|_| {
         let newcomer = cluster.add(Role::Executor).unwrap();
         cluster.wait_until_ready(&[newcomer]).unwrap();
         cluster.remove(node("executor-0")).unwrap();
-        until("the newcomer does the work", || watcher.metric("executor-1", "speculated_total") > 0);
+        until("the newcomer does the work", || watcher.metric(&newcomer.to_string(), "speculated_total") > 0);
         until("the old one is forgotten", || {
             watcher.status().nodes.iter().all(|node| node.name != "executor-0")
         });
