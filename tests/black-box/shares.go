@@ -142,7 +142,8 @@ func (r *run) costlyRequests() {
 func (r *run) holdCalls(claim string, broker uint32, count, bodyBytes int) int64 {
 	var refused atomic.Int64
 	var calls sync.WaitGroup
-	held, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	// A call whose body does not come is refused only after 2 s.
+	held, cancel := context.WithTimeout(context.Background(), (2+3)*time.Second)
 	defer cancel()
 	for i := range count {
 		calls.Go(func() {
