@@ -79,10 +79,34 @@ impl ClusterArgs {
         &self,
         work: impl AsyncFnOnce(Client, StatusReply) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let options = self.options()?;
+        self.run_within(FIRST_TIMEOUT, work)
+    }
+
+    /// As [`Self::run`], for a job that often runs unattended. It rides out a fault in which it begins, like any later one.
+    pub fn run_patiently(
+        &self,
+        work: impl AsyncFnOnce(Client, StatusReply) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.run_within(self.timeout(), work)
+    }
+
+    fn run_within(
+        &self,
+        first_timeout: Duration,
+        work: impl AsyncFnOnce(Client, StatusReply) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (options, rest) = (self.options()?, first_timeout.saturating_sub(FIRST_TIMEOUT));
         block_on(async {
-            let status =
-                Client::new(Options { timeout: FIRST_TIMEOUT, ..options.clone() })?.status_or_stale().await?;
+            let client = |timeout| Client::new(Options { timeout, ..options.clone() });
+            let status = match client(FIRST_TIMEOUT)?.status_or_stale().await {
+                Err(failure)
+                    if !rest.is_zero() && matches!(failure.code, Code::Unavailable | Code::Overloaded) =>
+                {
+                    remark!("keelhaul: trying again for {} s, after {failure}", rest.as_secs());
+                    client(rest)?.status_or_stale().await?
+                }
+                status => status?,
+            };
             ensure!(
                 self.acting_as.is_none_or(|broker| status.broker == u32::from(broker)),
                 "the key is broker {}'s, and --as names another: give only one of --key and --as",

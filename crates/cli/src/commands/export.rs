@@ -47,7 +47,7 @@ enum What {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([args.cluster.path()], [&*args.out])?;
-    args.cluster.run(async |client, status| {
+    args.cluster.run_patiently(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(args.freshness.query(&client, &[]).await?.seq);
         let mut output = Output::replace(&args.out)?;

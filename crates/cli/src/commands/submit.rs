@@ -64,7 +64,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure_apart([&*args.file, args.cluster.path()], args.results.as_deref())?;
     if args.stream.as_ref().is_some_and(|name| !args.file.is_file() && parse_name(name).is_none()) {
         // A pipe that has a name of the user's is sent as it comes. A mended file must be known by all its contents.
-        return args.cluster.run(async |client, status| {
+        return args.cluster.run_patiently(async |client, status| {
             let broker = BrokerId(status.broker.try_into()?);
             let pipe = Pipe::open(&args.file, broker)?;
             let mut lines = pipe.lines();
@@ -77,7 +77,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         });
     }
     let snapshot = Snapshot::take(&args.file)?;
-    args.cluster.run(async |client, status| {
+    args.cluster.run_patiently(async |client, status| {
         let broker = BrokerId(status.broker.try_into()?);
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;

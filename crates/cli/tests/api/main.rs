@@ -17,6 +17,7 @@ mod level_2;
 mod memory;
 mod moments;
 mod open_day;
+mod outages;
 mod privacy;
 #[path = "../common/programs.rs"]
 mod programs;
