@@ -228,6 +228,7 @@ If you read only a few, read these, in this order:
 - [The independent check of version 0.2](independent-check.md)
 - [Bugs that the tests found](bugs-found.md)
 - [Tests that fail rarely](tests-that-fail-rarely.md)
+- [Making the tests strict again](making-the-tests-strict-again.md)
 
 **The records of version 0.1**
 
