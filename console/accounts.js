@@ -13,10 +13,10 @@ const VERDICT_MS = 15_000;
 const verdicts = new Map();
 setInterval(() => verdicts.clear(), VERDICT_MS);
 
-export async function isOwn(account) {
+export async function isOwn(account, { afresh = false } = {}) {
   const unlessForeign = (error) => (["forbidden", "not_found", "malformed"].includes(error.code) ? false : Promise.reject(error));
   const ask = () => call("v1/query", { accounts: [account], limit: 1 }).then(() => true, unlessForeign);
-  if (!verdicts.has(account)) verdicts.set(account, await ask());
+  if (afresh || !verdicts.has(account)) verdicts.set(account, await ask());
   return verdicts.get(account);
 }
 

@@ -63,7 +63,15 @@ async function activeAccounts() {
     active.add(account);
   }
   const shown = [...active].slice(-ROWS).sort((left, right) => left - right);
-  return [shown.length ? await accountsGrid(shown) : note("None is in the transactions shown.")];
+  try {
+    return [shown.length ? await accountsGrid(shown) : note("None is in the transactions shown.")];
+  } catch (error) {
+    if (error.code !== "forbidden") throw error;
+    // One account that has moved to another broker makes the whole query forbidden.
+    for (const account of shown) if (!(await isOwn(account, { afresh: true }))) active.delete(account);
+    if (shown.every((account) => active.has(account))) throw error;
+    return activeAccounts();
+  }
 }
 
 // A header never changes, so each is fetched once. Its stage follows from the status.

@@ -104,3 +104,17 @@ fn a_broker_sees_what_is_reserved_and_what_each_instruction_waits_for() {
     }
     assert_eq!(desk.browser.complaints, Vec::<Value>::new());
 }
+
+#[test]
+fn a_brokers_panel_drops_an_account_that_moves_away_and_follows_the_others() {
+    let Some(mut desk) = Desk::open() else { return };
+    desk.submit(json!([{"op": "set_feature_level", "level": 2}]));
+    desk.submit(payments(10, 1));
+    desk.sign_in_as(1);
+    desk.browser.see_text("#accounts", "1,000,000,001");
+    desk.submit(json!([
+        {"op": "set_account", "account": 19, "broker": 2},
+        {"op": "issue", "asset": 1, "first": 10, "amount": 778},
+    ]));
+    assert!(!desk.browser.see_text("#accounts", "1,000,000,777").contains("1,000,000,001"));
+}
