@@ -51,6 +51,38 @@ impl Member<'_> {
     }
 }
 
+/// Drops the members that `seed` can do without, and all if it was cut itself. They would settle ahead of their turn.
+pub(super) fn keep_needed(
+    chosen: &mut Vec<(Age, u64)>,
+    seed: Age,
+    queue: &Queue,
+    facts: &Facts,
+    lessons: &Lessons,
+) {
+    let mut suppliers = HashMap::<Cell, Vec<(Age, u64)>>::default();
+    for &member in &*chosen {
+        let supplied = queue.parked[&member.0].nets.iter().filter(|it| it.1 > 0);
+        supplied.for_each(|&(cell, _)| suppliers.entry(cell).or_default().push(member));
+    }
+    let (mut needed, mut nets, mut drawn) =
+        (HashSet::default(), HashMap::<Cell, i128>::default(), Vec::new());
+    let mut next = chosen.iter().copied().find(|it| it.0 == seed);
+    loop {
+        if let Some((age, quantity)) = next.filter(|it| needed.insert(it.0)) {
+            let member = Member { age, parked: &queue.parked[&age], quantity, cuts: 0 };
+            for &(cell, net) in &member.parked.nets {
+                *nets.entry(cell).or_default() += member.share(net);
+                drawn.extend((net < 0).then_some(cell));
+            }
+        }
+        let Some(&cell) = drawn.last() else { break };
+        let is_overdrawn = facts.available(cell) - lessons.margin(cell) + nets[&cell] < 0;
+        next = suppliers.get_mut(&cell).filter(|_| is_overdrawn).and_then(Vec::pop);
+        drawn.pop_if(|_| next.is_none());
+    }
+    chosen.retain(|it| needed.contains(&it.0));
+}
+
 struct Position {
     slack: i128,
     /// Its suppliers up to this one have been looked at.

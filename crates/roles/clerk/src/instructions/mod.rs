@@ -1,7 +1,11 @@
 //! Choosing which instructions to settle: the oldest first, alone if it can, and otherwise net with others or in part.
 
 mod gridlock;
+mod parts;
+mod precedence;
 mod queue;
+#[cfg(test)]
+mod random_books;
 mod rings;
 mod rule_shares;
 mod suspensions;
@@ -72,8 +76,8 @@ pub(crate) struct Instructions {
     foresight_at: Time,
     /// The ready ones up to this one have been shown to searches.
     foreseen: Age,
-    /// The doubtful ones take turns in a circle.
-    next_doubtful: Age,
+    /// Whether the one that is being tried must wait, for facts or for an older one.
+    is_set_aside: bool,
     /// The last in the line of those to be tried, and when it was that.
     watched: Option<(Time, Age)>,
     shares: RuleShares,
@@ -123,6 +127,7 @@ impl Instructions {
             || !self.crowded.is_empty()
             || !self.queue.unread_gains.is_empty()
             || !self.queue.deferred.is_empty()
+            || !self.queue.behind_crowds.is_empty()
             || self.queue.has_unread(facts.date)
     }
 
@@ -154,14 +159,12 @@ impl Instructions {
             self.claims.entry(account).and_modify(|oldest| *oldest = age.min(*oldest)).or_insert(age);
         }
         self.reading.push(age);
+        self.is_set_aside = true;
     }
 
     /// Whether an older instruction, whose facts are being read, may want what this one would take.
-    fn would_overtake(&self, age: Age) -> bool {
-        let id = self.queue.entries[&age].id;
-        [id.seller, id.buyer]
-            .iter()
-            .any(|account| self.claims.get(account).is_some_and(|&oldest| oldest < age))
+    fn would_overtake(&self, age: Age, account: AccountId) -> bool {
+        self.claims.get(&account).is_some_and(|&oldest| oldest < age)
     }
 
     /// The facts to read next. The instructions that need none become ready.
@@ -206,16 +209,17 @@ impl Instructions {
                 std::mem::take(&mut self.stirred).into_iter().flat_map(|cell| self.queue.debtors_of(cell));
             (self.queue.doubtful, self.stir_at) = (debtors.collect(), now + STIR_PERIOD);
         }
-        while self.steps < TURN_STEPS && self.wake_watchers(facts) {}
-        if now >= self.doubt_at {
-            while self.steps < TURN_STEPS
-                && draft.has_room(allowance)
-                && let Some(age) = self.pop_doubtful(facts)
-            {
-                self.attempt_in_share(age, FULL_SEARCH, draft, facts, io);
+        let is_awaited = !self.queue.behind_crowds.is_empty() && self.queue.ready.is_empty();
+        if now >= self.doubt_at || is_awaited {
+            while self.steps < TURN_STEPS && draft.has_room(allowance) {
+                if !self.wake_watchers(facts) {
+                    let Some(age) = self.pop_doubtful(facts) else { break };
+                    self.attempt_in_share(age, FULL_SEARCH, draft, facts, io);
+                }
             }
             self.doubt_at = now + spare_time_for(std::mem::take(&mut self.steps), io.now() - now);
         }
+        self.queue.end_waits_for_crowds();
         while draft.has_room(allowance) && self.reading.len() < 4 * READ_TOGETHER {
             self.offer_gains(facts);
             if self.steps >= TURN_STEPS {
@@ -236,7 +240,7 @@ impl Instructions {
         let Some(fact) = self.queue.changes.pop_first() else { return false };
         // The patient ones may be in another asset, whose rule reads this one.
         let only_patient = self.is_still_suspended(fact, facts);
-        self.steps += self.queue.wake_watchers(fact, only_patient);
+        self.steps += self.queue.wake_watchers(fact, only_patient, facts);
         true
     }
 
@@ -251,39 +255,41 @@ impl Instructions {
     /// The next doubtful one, unless an older instruction may have a claim on what it would take.
     fn pop_doubtful(&mut self, facts: &Facts) -> Option<Age> {
         self.offer_gains(facts);
-        let age = *self.queue.doubtful.range(self.next_doubtful..).next().or(self.queue.doubtful.first())?;
+        let (lap, next) = self.queue.turn;
+        let age = *self.queue.doubtful.range(next..).next().or(self.queue.doubtful.first())?;
         self.queue.wake_unread_before(age);
         let Queue { doubtful, ready, .. } = &mut self.queue;
         if ready.first().is_some_and(|&first| first < age) {
             return None;
         }
         doubtful.remove(&age);
-        self.next_doubtful = if doubtful.is_empty() { Age::MIN } else { Age(age.0 + 1) };
+        self.queue.turn = (lap + u64::from(age < next), Age(age.0 + 1));
         Some(age)
     }
 
     /// The oldest that is ready. But those whose asset is in debt wait until no other is.
     fn pop_ready(&mut self, facts: &Facts, now: Time) -> Option<Age> {
-        if let Some(&first) = self.queue.ready.first() {
-            self.queue.wake_unread_before(first);
-        }
-        if let Some(&first) = self.queue.ready.first() {
-            self.queue.wake_denied_before(first, QUICK_SEARCH);
-        }
-        let is_reading = !self.reading.is_empty() || self.queue.has_unread(facts.date);
-        let Queue { ready, deferred, entries, .. } = &mut self.queue;
-        let is_in_debt = |age: &Age| self.shares.is_in_debt(entries[age].instruction().deal.asset, now);
-        if deferred.first().is_some_and(|age| !is_in_debt(age)) {
-            return deferred.pop_first();
-        }
-        while let Some(age) = ready.pop_first() {
-            if !is_in_debt(&age) {
+        loop {
+            let Queue { ready, deferred, .. } = &self.queue;
+            if let Some(&first) = ready.first().or(deferred.first()) {
+                self.queue.wake_unread_before(first);
+            }
+            let Queue { ready, deferred, entries, .. } = &mut self.queue;
+            let is_in_debt = |age: &Age| self.shares.is_in_debt(entries[age].instruction().deal.asset, now);
+            if deferred.first().is_some_and(|age| !is_in_debt(age) && ready.first().is_none_or(|it| age < it))
+            {
+                return deferred.pop_first();
+            }
+            let Some(age) = ready.pop_first() else { break };
+            if entries[&age].stage != Stage::Open || !is_in_debt(&age) {
                 return Some(age);
             }
             deferred.insert(age);
+            self.queue.postpone(age, facts);
         }
         self.foreseen = Age::MIN;
-        if is_reading && self.steps > 0 { None } else { deferred.pop_first() }
+        let is_reading = !self.reading.is_empty() || self.queue.has_unread(facts.date);
+        if is_reading && self.steps > 0 { None } else { self.queue.deferred.pop_first() }
     }
 
     fn attempt_in_share(
@@ -298,8 +304,10 @@ impl Instructions {
         if self.queue.entries[&age].stage != Stage::Open {
             return;
         } else if self.park_if_suspended(age, facts) {
+            self.queue.conclude(age);
             return self.pass_on_gains(age, facts);
         }
+        self.is_set_aside = false;
         if self.attempt(age, search_steps == QUICK_SEARCH, draft, facts) {
             let (owed, before, searched_from) =
                 (self.foresight_at.saturating_sub(began), self.steps, io.now());
@@ -315,6 +323,13 @@ impl Instructions {
                 self.foresight_at =
                     began + owed + spare_time_for(self.steps - before, io.now() - searched_from);
             }
+        }
+        let may_be_split = |it: &Parked| it.is_patient || !it.nets.is_empty();
+        if !self.is_set_aside && self.queue.parked.get(&age).is_some_and(may_be_split) {
+            self.settle_part(age, draft, facts);
+        }
+        if !self.is_set_aside && self.queue.parked.contains_key(&age) {
+            self.queue.conclude(age);
         }
         if !self.calls.is_empty() {
             self.shares.charge(&std::mem::take(&mut self.calls), io.now() - began, began);
@@ -356,17 +371,20 @@ impl Instructions {
         }
 
         let Trial { result, read: mut causes, calls, .. } = trial;
-        // Without a rule, only a balance can make a covered instruction of an uncovered one.
+        // Without a rule, only a balance can cover an uncovered one, or the charge of a new rule if the buyer gets that.
+        let awaits_charge = result.is_ok() && self.queue.entries[&age].pays_its_buyer(facts);
         if matches!(result, Ok(_) | Err((Status::Matured | Status::OnHold, _))) && calls.is_empty() {
-            causes = Vec::new();
+            causes.retain(|fact| awaits_charge && matches!(fact, Fact::Asset(_)));
+            causes.shrink_to_fit();
         }
+        let is_patient = awaits_charge || !calls.is_empty();
         causes.sort_unstable();
         causes.dedup();
         let (is_uncovered, nets) = (result.is_ok(), result.unwrap_or_default());
         if was_woken {
             self.pass_on_gains(age, facts);
         }
-        self.queue.park(age, Parked { nets, causes, is_patient: !calls.is_empty(), quantity, least }, facts);
+        self.queue.park(age, Parked { nets, causes, is_patient, quantity, least }, facts);
         is_uncovered
     }
 
@@ -388,6 +406,7 @@ impl Instructions {
             if steps >= steps_max && steps_max < FULL_SEARCH {
                 self.queue.doubtful.insert(seed);
             }
+            gridlock::keep_needed(&mut chosen, seed, &self.queue, facts, &lessons);
             // With one supplier at most, that search had no choice to get wrong.
             if chosen.is_empty() && steps > 2 {
                 (chosen, steps) = rings::search(seed, steps_max, &self.queue, facts, &lessons);
@@ -434,15 +453,19 @@ impl Instructions {
         let needed = trial.read.iter().copied().chain(debits.map(|&(cell, _)| Fact::Balance(cell.0, cell.1)));
         let before = self.wanted.len();
         self.wanted.extend(needed.filter(|&fact| !facts.knows(fact)));
-        let can_settle = || trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none());
+        let covered = trial.result.as_ref().ok().filter(|nets| shortfalls(nets, facts).next().is_none());
         let is_contested = |&(cell, net): &(Cell, i64)| {
-            net < 0 && self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts, &self.claims)
+            net < 0
+                && (self.would_overtake(seed, cell.0)
+                    || self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts, &self.claims))
         };
-        let has_rival = || self.would_overtake(seed) || trial.result.iter().flatten().any(is_contested);
-        if self.wanted.len() > before || (can_settle() && has_rival()) {
+        if self.wanted.len() > before || covered.is_some_and(|nets| nets.iter().any(is_contested)) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));
             self.wanted.extend(basic.filter(|&fact| !facts.knows(fact)));
             self.await_facts(seed);
+            return None;
+        } else if covered.is_some_and(|nets| self.queue.gives_way(seed, nets, facts)) {
+            self.is_set_aside = true;
             return None;
         }
         Some((items, trial))
@@ -457,7 +480,12 @@ impl Instructions {
         facts: &mut Facts,
     ) {
         let may_share = chosen.iter().all(|(age, _)| self.queue.entries[age].failures == 0);
-        chosen.iter().for_each(|&(age, _)| self.queue.set_stage(age, Stage::Sent, None));
+        for (&(age, _), item) in chosen.iter().zip(&items) {
+            self.queue.set_stage(age, Stage::Sent, None);
+            if item.quantity.is_some() {
+                self.queue.sent_in_part.insert(age, &self.queue.entries[&age], facts);
+            }
+        }
         let mut nets = trial.result.expect("it is covered");
         facts.promise(&mut nets, |change| self.queue.note(change));
         let items = chosen.iter().map(|&(age, _)| age).zip(items).collect();

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use keelhaul_clearing::{AccountId, Date, Instruction, InstructionId, Record, Ref, Row, RowValue, Sides};
 use keelhaul_protocol::{Time, clerical::Fact};
 
+use super::precedence::{Demands, Turn, Yields};
 use crate::facts::{Cell, Change, Facts, Nets};
 
 /// After a part has settled, an instruction *rests* for this long. A little liquidity that goes round a ring would otherwise make
@@ -52,8 +53,7 @@ pub(super) struct Entry {
     pub stage: Stage,
     /// How many of its `settle`s in a row have failed.
     pub failures: u8,
-    /// Whether older ones have been woken ahead of it since it was last parked.
-    has_yielded: bool,
+    pub yields: Yields,
     is_resting: bool,
     small_parts: u8,
 }
@@ -118,6 +118,8 @@ pub(super) struct Queue {
     debtors: BTreeMap<(Cell, Age), Need>,
     pub suppliers: BTreeSet<(Cell, Age)>,
     watchers: BTreeSet<(Fact, bool, Age)>,
+    /// The debtors that lack a balance, by how much of it they wait for.
+    thresholds: BTreeSet<(Cell, u64, Age)>,
     /// The balances with debtors that have grown, and the facts with watchers that have changed.
     pub gains: BTreeSet<Cell>,
     pub changes: BTreeSet<Fact>,
@@ -125,8 +127,16 @@ pub(super) struct Queue {
     pub unread_gains: BTreeSet<Cell>,
     /// Parked ones that are worth another try when there is time.
     pub doubtful: BTreeSet<Age>,
-    /// Those of them that a rule had denied, by each of their accounts.
-    denied: BTreeSet<(AccountId, Age)>,
+    /// They take turns in a circle.
+    pub turn: Turn,
+    /// Those of them that only their rule may have stopped, by its denial or its charge.
+    pub denied: Demands,
+    /// Those that were deferred or gave way, and have not been tried to the end since.
+    pub postponed: Demands,
+    pub sent_in_part: Demands,
+    /// What each waits for that gave way: one of those, or a turn of the doubtful.
+    pub behind: BTreeSet<(Age, Age)>,
+    pub behind_crowds: BTreeSet<(Turn, Age)>,
     timers: BTreeSet<(Time, Age)>,
 }
 
@@ -144,6 +154,7 @@ impl Queue {
                 self.unread.insert(age);
                 return;
             }
+            self.conclude(age);
             self.ages.remove(&id);
             self.entries.remove(&age);
             self.unread.remove(&age);
@@ -164,7 +175,7 @@ impl Queue {
                 row: value.clone(),
                 stage: Stage::Open,
                 failures: 0,
-                has_yielded: false,
+                yields: Yields::default(),
                 is_resting: false,
                 small_parts: 0,
             },
@@ -179,11 +190,15 @@ impl Queue {
     /// The youngest that is due and has yet to be tried.
     pub fn last_waiting(&self, date: Date) -> Option<Age> {
         let due = self.unread.range(..Age(u64::from(date.0 + 1) << Age::NUMBER_BITS)).next_back();
-        due.max(self.ready.last()).max(self.deferred.last()).copied()
+        due.max(self.ready.last())
+            .max(self.deferred.last())
+            .max(self.behind_crowds.last().map(|it| &it.1))
+            .copied()
     }
 
     pub fn is_waiting(&self, age: Age) -> bool {
         [&self.unread, &self.ready, &self.deferred].iter().any(|it| it.contains(&age))
+            || self.postponed.contains(age)
     }
 
     /// Makes the oldest unread one ready, if it is older than this one, which is due.
@@ -207,6 +222,7 @@ impl Queue {
     pub fn set_stage(&mut self, age: Age, stage: Stage, until: Option<Time>) {
         let Some(entry) = self.entries.get_mut(&age) else { return };
         entry.stage = stage;
+        self.conclude(age);
         self.unpark(age);
         self.timers.extend(until.map(|until| (until, age)));
         self.ready.extend((stage == Stage::Open).then_some(age));
@@ -233,6 +249,7 @@ impl Queue {
             let for_least =
                 (u128::from(whole) * u128::from(parked.least)).div_ceil(parked.quantity.into()) as u64;
             let least = [for_least, whole].into_iter().find(|&it| i128::from(it) > facts.available(cell));
+            self.thresholds.extend(least.map(|least| (cell, least, age)));
             self.debtors.insert((cell, age), Need { whole, least: least.unwrap_or(u64::MAX) });
         }
         self.watchers.extend(parked.causes.iter().map(|&fact| (fact, parked.is_patient, age)));
@@ -245,17 +262,34 @@ impl Queue {
             let was_there = if net > 0 {
                 self.suppliers.remove(&(cell, age))
             } else {
-                self.debtors.remove(&(cell, age)).is_some()
+                let need = self.debtors.remove(&(cell, age));
+                need.inspect(|need| _ = self.thresholds.remove(&(cell, need.least, age))).is_some()
             };
             assert!(was_there, "a parked instruction is listed by each of its balances");
         }
         causes.into_iter().for_each(|fact| _ = self.watchers.remove(&(fact, is_patient, age)));
         self.doubtful.remove(&age);
-        let entry = self.entries.get_mut(&age).expect("it was parked");
-        entry.has_yielded = false;
-        for account in [entry.id.seller, entry.id.buyer] {
-            self.denied.remove(&(account, age));
-        }
+        self.denied.remove(age);
+    }
+
+    /// Adds to a parked one's causes.
+    pub fn watch(&mut self, age: Age, causes: Vec<Fact>) {
+        let parked = self.parked.get_mut(&age).expect("it is parked");
+        let is_patient = parked.is_patient;
+        parked
+            .causes
+            .extend(causes.into_iter().filter(|&fact| self.watchers.insert((fact, is_patient, age))));
+    }
+
+    /// The older debtors that a balance has become enough for. Either index has them all, so the shorter ends the search.
+    pub fn funded_debtors_before(&self, cell: Cell, age: Age, facts: &Facts) -> impl Iterator<Item = Age> {
+        let available = u64::try_from(facts.available(cell)).unwrap_or(u64::MAX - 1);
+        let older = self.debtors.range((cell, Age::MIN)..(cell, age));
+        let funded = self.thresholds.range((cell, 0, Age::MIN)..=(cell, available, Age::MAX));
+        let both = older.zip(funded).flat_map(move |((&(_, older), need), &(.., funded))| {
+            [(need.least <= available).then_some(older), (funded < age).then_some(funded)]
+        });
+        both.flatten()
     }
 
     pub fn debtors_of(&self, cell: Cell) -> impl DoubleEndedIterator<Item = Age> {
@@ -292,20 +326,6 @@ impl Queue {
         false
     }
 
-    /// Wakes a few older ones of this one's accounts that their rule may have come to allow. Each gives way only once, and
-    /// those that it wakes not at all, so no rule that reads a busy balance can keep it waiting.
-    pub fn wake_denied_before(&mut self, age: Age, few: usize) {
-        let entry = self.entries.get_mut(&age).expect("it is ready");
-        if self.denied.is_empty() || std::mem::replace(&mut entry.has_yielded, true) {
-            return;
-        }
-        let older = |account| self.denied.range((account, Age::MIN)..(account, age)).take(few).map(|it| it.1);
-        for older in Vec::from_iter([entry.id.seller, entry.id.buyer].into_iter().flat_map(older)) {
-            self.wake(older);
-            self.entries.get_mut(&older).expect("it was parked").has_yielded = true;
-        }
-    }
-
     fn watchers_of(&self, fact: Fact, only_patient: bool) -> impl Iterator<Item = Age> {
         self.watchers.range((fact, only_patient, Age::MIN)..=(fact, true, Age::MAX)).map(|&(.., age)| age)
     }
@@ -333,15 +353,15 @@ impl Queue {
     }
 
     /// Has those tried again that watch a fact, and says how many they are.
-    pub fn wake_watchers(&mut self, fact: Fact, only_patient: bool) -> usize {
+    pub fn wake_watchers(&mut self, fact: Fact, only_patient: bool, facts: &Facts) -> usize {
         let watchers = Vec::from_iter(self.watchers_of(fact, only_patient));
         for &age in &watchers {
             if self.parked[&age].is_patient {
                 self.watchers.remove(&(fact, true, age));
                 self.doubtful.insert(age);
-                if self.parked[&age].nets.is_empty() {
-                    let id = self.entries[&age].id;
-                    self.denied.extend([(id.seller, age), (id.buyer, age)]);
+                let (parked, entry) = (&self.parked[&age], &self.entries[&age]);
+                if parked.nets.is_empty() || !facts.knows(fact) || entry.ceiling(facts) >= parked.least {
+                    self.denied.insert(age, entry, facts);
                 }
             } else {
                 self.unpark(age);
@@ -388,9 +408,14 @@ impl Queue {
                 .iter()
                 .map(|it| &it.2)
                 .chain(&self.doubtful)
-                .chain(self.denied.iter().map(|it| &it.1))
+                .chain(self.denied.ages())
                 .all(|age| self.parked.contains_key(age))
         );
+        assert!(self.denied.ages().all(|age| self.doubtful.contains(age)));
+        assert!(self.postponed.ages().all(|age| self.entries.contains_key(age)));
+        assert!(self.sent_in_part.ages().all(|age| self.entries[age].stage == Stage::Sent));
+        let is_untried = |age| self.postponed.contains(age) || self.sent_in_part.contains(age);
+        assert!(self.behind.iter().all(|&(older, younger)| older < younger && is_untried(older)));
         let nets: usize = self.parked.values().map(|parked| parked.nets.len()).sum();
         assert_eq!(nets, self.debtors.len() + self.suppliers.len());
     }

@@ -1,0 +1,318 @@
+//! Random small books, judged by executing every possible `settle` of one item on the true state.
+
+use std::cell::Cell as Shared;
+
+use keelhaul_clearing::{
+    BrokerId, InstructionId, Operation, Ref, Reserved, Shard, Table, Transaction, View, Write, execute, json,
+};
+use keelhaul_protocol::{Message, NodeId};
+use keelhaul_state::{Recording, State};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const CASH: AssetId = AssetId(1);
+/// Each is the body of `check`, whose arguments are: op, from, to, asset, quantity, price, param.
+const RULES: [&str; 7] = [
+    "(i64.const 0)",
+    // A flat charge, and one for each unit.
+    "(local.get 6)",
+    "(local.get 4)",
+    // The buyer must have so much cash, and so must account 4.
+    "(call $need (i64.ge_s (call $balance (local.get 2) (i64.const 1)) (local.get 6)))",
+    "(call $need (i64.ge_s (call $balance (i64.const 4) (i64.const 1)) (local.get 6)))",
+    // A cap on holdings, and a smallest lot.
+    "(call $need (i64.le_s (i64.add (call $balance (local.get 2) (local.get 3)) (local.get 4)) (local.get 6)))",
+    "(call $need (i64.ge_s (local.get 4) (local.get 6)))",
+];
+
+/// Each look at it takes `step`, so a long one makes every rule slow.
+#[derive(Default)]
+struct Clock {
+    now: Shared<Time>,
+    step: Duration,
+}
+
+impl Io for Clock {
+    fn now(&self) -> Time {
+        self.now.replace(self.now.get() + self.step)
+    }
+
+    fn send(&mut self, _: NodeId, _: Message) {
+        unreachable!("planning sends nothing")
+    }
+
+    fn random(&mut self) -> u64 {
+        unreachable!("planning draws nothing")
+    }
+}
+
+struct Book {
+    state: State,
+    /// The same, for trials.
+    copy: State,
+    runner: Runner,
+    clerk: Instructions,
+    facts: Facts,
+    clock: Clock,
+    /// The oldest first, each with whether a part of it has settled.
+    matched: Vec<(InstructionId, bool)>,
+    story: String,
+}
+
+fn settle(items: Vec<Item>) -> Transaction {
+    Transaction { by: BrokerId::VENUE, operation: Operation::Settle { items } }
+}
+
+impl Book {
+    fn new(step: Duration) -> Self {
+        let (runner, clerk, facts, matched, story) = Default::default();
+        let (state, clock) = (State::genesis(Shard::WHOLE), Clock { step, ..Clock::default() });
+        let mut book = Self { copy: state.clone(), state, runner, clerk, facts, clock, matched, story };
+        book.send("set_feature_level level=2");
+        book.send(r#"set_date date="2030-01-01""#);
+        book.send("open_accounts first=1 count=5 broker=1");
+        book.send(r#"list_asset asset=1 symbol="USD" kind="cash""#);
+        for (asset, fee) in [(2, 0), (3, 1_000)] {
+            let terms = format!("cash=1 issuer={asset} price=1000000 fee_bps={fee}");
+            book.send(&format!(r#"list_asset asset={asset} symbol="F{asset}" kind="fund" {terms}"#));
+        }
+        (1..=3).for_each(|asset| book.send(&format!("issue asset={asset} first=5 amount=100000")));
+        for (rule, body) in (1..).map(RuleId).zip(RULES) {
+            let text = format!(
+                r#"(module (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
+                (func $need (param i32) (result i64) (i64.sub (i64.extend_i32_u (local.get 0)) (i64.const 1)))
+                (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) {body}))"#
+            );
+            let module = Box::new(keelhaul_rules::Module::new(wat::parse_str(text).unwrap().into()));
+            let operation = Operation::InstallRule { rule, module };
+            assert_eq!(book.execute(&Transaction { by: BrokerId::VENUE, operation }), Status::Ok);
+        }
+        assert!(book.story.lines().all(|line| line.ends_with("Ok")), "{}", book.story);
+        book.story.clear();
+        book
+    }
+
+    fn execute(&mut self, transaction: &Transaction) -> Status {
+        let follow = |write: &Write| {
+            self.copy.apply(write);
+            self.facts.apply(write, |change| self.clerk.note(change));
+            if let Write::Row(row) = write
+                && row.key.table == Table::Instruction
+            {
+                self.clerk.set(row, self.clock.now.get());
+            }
+        };
+        execute(transaction, &mut Recording::new(&mut self.state, follow), &mut self.runner).status
+    }
+
+    /// Executes a line such as `issue asset=1 first=2 amount=3`.
+    fn send(&mut self, line: &str) {
+        let (name, fields) = line.split_once(' ').unwrap();
+        let text = format!(r#"{{"op":"{name}","{}}}"#, fields.replace('=', "\":").replace(' ', ",\""));
+        let status = self.execute(&json::parse(text.as_bytes(), Some(BrokerId::VENUE)).expect(&text));
+        self.story.extend([format!("{line}: {status:?}\n")]);
+    }
+
+    fn instruct(&mut self, seller: u32, buyer: u32, terms: &str) {
+        let reference = self.matched.len() as u64 + 1;
+        self.send(&format!(
+            r#"instruct seller={seller} buyer={buyer} ref={reference} {terms} settle_date="2030-01-01""#
+        ));
+        let id =
+            InstructionId { seller: AccountId(seller), buyer: AccountId(buyer), reference: Ref(reference) };
+        self.matched.push((id, false));
+    }
+
+    fn available(&self, account: AccountId, asset: AssetId) -> u64 {
+        self.state.balance(account, asset).0 - Reserved::of(&self.state, account, asset).0
+    }
+
+    /// The most of it that could settle alone. Clerks owe no small second part, and none that only rounding pays for.
+    fn most(&mut self, (id, has_part): (InstructionId, bool)) -> Option<u64> {
+        let deal = Instruction::read(&self.state, id)?.deal;
+        let (all, cash) = (deal.quantity.0, self.available(id.buyer, CASH));
+        let least = if !deal.partial {
+            all
+        } else if has_part {
+            all.div_ceil(8)
+        } else {
+            1
+        };
+        let before = self.state.balance(id.buyer, CASH).0;
+        (least..=all).rev().find(|&quantity| {
+            let part = settle(vec![Item { id, quantity: Some(Amount(quantity)) }]);
+            if execute(&part, &mut Recording::new(&mut self.copy, |_| {}), &mut self.runner).status
+                != Status::Ok
+            {
+                return false;
+            }
+            let after = std::mem::replace(&mut self.copy, self.state.clone()).balance(id.buyer, CASH).0;
+            cash + after > before || (deal.cash_amount.0 * quantity).is_multiple_of(all)
+        })
+    }
+
+    /// Executes what the clerk chose, which must take nothing that an older instruction could have used.
+    fn judge(&mut self, transaction: &Transaction) {
+        let items = transaction.items();
+        let is_item = |id| items.iter().any(|item| item.id == id);
+        let older = Vec::from_iter(self.matched.iter().copied().take_while(|it| !is_item(it.0)));
+        let able = Vec::from_iter(older.into_iter().filter_map(|it| Some((it, self.most(it)?))));
+        let shown = Vec::from_iter(items.iter().map(|it| (it.id.reference.0, it.quantity.map(|it| it.0))));
+        self.story.extend([format!("settle {shown:?}\n")]);
+        assert_eq!(self.execute(transaction), Status::Ok, "{}", self.story);
+        for ((id, _), most) in able {
+            let (part, copy) =
+                (settle(vec![Item { id, quantity: Some(Amount(most)) }]), &mut self.state.clone());
+            let status = execute(&part, &mut Recording::new(copy, |_| {}), &mut self.runner).status;
+            let is_short = matches!(status, Status::InsufficientFunds | Status::ShortOfSecurities);
+            assert!(!is_short, "{most} of {:?} were overtaken:\n{}", id.reference, self.story);
+        }
+        self.matched.iter_mut().for_each(|(id, has_part)| *has_part |= is_item(*id));
+    }
+
+    /// One request's worth. Each choice has its own draft, so that none shares a `settle`.
+    fn turn(&mut self) -> bool {
+        let has_work = self.clerk.has_work(&self.facts, self.clock.now.get());
+        let wanted = Vec::from_iter(self.clerk.wanted_facts(&self.facts));
+        if !wanted.is_empty() {
+            self.facts.learn(&wanted, self.state.writes());
+            self.clerk.on_read(&wanted);
+        }
+        let drafts = [(); 4].map(|()| {
+            let mut draft = Draft::default();
+            self.clerk.fill(&mut draft, Duration::from_nanos(1), &mut self.facts, &self.clock);
+            self.clerk.check_invariants();
+            draft
+        });
+        drafts.iter().for_each(|draft| draft.transactions().iter().for_each(|it| self.judge(&it)));
+        for task in drafts.into_iter().flat_map(|draft| draft.tasks) {
+            let crate::draft::Task::Settle(settlement) = task else { unreachable!("there are no events") };
+            self.clerk.finish(&settlement, Some(Status::Ok), &mut self.facts, self.clock.now.get());
+        }
+        self.clock.now.update(|now| now + Duration::from_millis(20));
+        has_work
+    }
+
+    fn rest(&mut self) {
+        assert!((0..2_000).any(|_| !self.turn()), "the clerk never rests:\n{}", self.story);
+        for it in self.matched.clone() {
+            assert_eq!(self.most(it), None, "of {:?} is left undone:\n{}", it.0.reference, self.story);
+        }
+        self.story += "rest\n";
+    }
+
+    fn act(&mut self, random: &mut ChaCha8Rng) {
+        let mut draw = |low: u32, high: u32| random.random_range(low..=high);
+        let (one, asset, any, amount) = (draw(1, 4), draw(2, 3), draw(0, 3).max(1), draw(1, 16));
+        let other = (one + draw(0, 2)) % 4 + 1;
+        let line = match draw(0, 13) {
+            0..=4 => {
+                let terms = format!("cash_amount={} partial={}", draw(0, 30), draw(0, 1) == 1);
+                return self.instruct(one, other, &format!("asset={asset} quantity={amount} {terms}"));
+            }
+            5 | 6 => format!("issue asset={any} first={one} amount={amount}"),
+            7 | 8 => format!("transfer from=5 to={one} asset={any} amount={amount}"),
+            9 => format!("transfer from={other} to={one} asset={any} amount={amount}"),
+            10 => format!("reserve account={one} ref=1 to=5 asset={any} amount={}", amount.div_ceil(2)),
+            11 => format!("release account={one} ref=1"),
+            12 => format!("set_frozen account={one} frozen={}", draw(0, 3) == 0),
+            _ => format!("set_rule asset={asset} rule={} param={amount} charge_max=99", draw(0, 7)),
+        };
+        self.send(&line);
+    }
+}
+
+const SLOW: Duration = Duration::from_millis(80);
+
+#[test]
+fn in_random_books_nothing_that_could_settle_alone_is_left_or_overtaken() {
+    let count = std::env::var("KEELHAUL_BOOKS").map_or(1_000, |count| count.parse().unwrap());
+    for seed in 0..count {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut book = Book::new(if seed % 3 == 0 { SLOW } else { Duration::ZERO });
+        book.story = format!("seed {seed}\n");
+        for _ in 0..12 {
+            (0..random.random_range(1..8)).for_each(|_| book.act(random));
+            if seed % 2 == 0 {
+                book.clerk.shares.charge(&[AssetId(2)], 4 * SLOW, book.clock.now.get());
+            }
+            if random.random() {
+                book.rest();
+            } else {
+                book.turn();
+                book.story += "turn\n";
+            }
+        }
+        book.rest();
+    }
+}
+
+#[test]
+fn a_sale_back_does_not_keep_a_funded_part_from_settling() {
+    let mut book = Book::new(Duration::ZERO);
+    book.send("issue asset=2 first=1 amount=6500");
+    book.instruct(1, 4, "asset=2 quantity=4000 cash_amount=16000 partial=true");
+    book.instruct(4, 1, "asset=2 quantity=7000 cash_amount=12000 partial=true");
+    book.rest();
+    book.send("issue asset=1 first=4 amount=7000");
+    book.rest();
+    assert!(book.matched[0].1);
+}
+
+#[test]
+fn a_new_rules_charge_funds_the_issuers_purchase() {
+    let mut book = Book::new(Duration::ZERO);
+    book.send("issue asset=1 first=2 amount=990");
+    book.instruct(5, 2, "asset=2 quantity=1000 cash_amount=1000");
+    book.rest();
+    book.send("set_rule asset=2 rule=2 param=15 charge_max=15");
+    book.rest();
+    assert!(book.matched[0].1);
+}
+
+#[test]
+fn an_instruction_whose_rule_has_had_its_share_of_time_keeps_the_cash_that_it_needs_and_no_more() {
+    for (cash, order) in [(100, [1].as_slice()), (200, &[2, 1])] {
+        let mut book = Book::new(Duration::ZERO);
+        book.send(&format!("issue asset=1 first=1 amount={cash}"));
+        book.send("set_rule asset=2 rule=1 charge_max=0");
+        book.clerk.shares.charge(&[AssetId(2)], 100 * SLOW, Time::ZERO);
+        (2..=3).for_each(|asset| book.instruct(5, 1, &format!("asset={asset} quantity=1 cash_amount=100")));
+        book.rest();
+        let settles = String::from_iter(order.iter().map(|it| format!("settle [({it}, None)]\n")));
+        assert!(book.story.ends_with(&format!("Ok\n{settles}rest\n")), "{}", book.story);
+    }
+}
+
+/// So many that the rule denies, for want of account 4's cash, and all but the last for want of the buyer's too.
+fn crowd_of_denied(count: usize) -> Book {
+    let mut book = Book::new(Duration::ZERO);
+    book.send("set_rule asset=2 rule=5 param=1000 charge_max=0");
+    (1..count).for_each(|_| book.instruct(5, 1, "asset=2 quantity=1 cash_amount=101"));
+    (2..=3).for_each(|asset| book.instruct(5, 1, &format!("asset={asset} quantity=1 cash_amount=100")));
+    book.rest();
+    book.send("transfer from=5 to=1 asset=1 amount=100");
+    book
+}
+
+#[test]
+fn the_last_of_a_crowd_that_a_rule_had_denied_is_not_overtaken() {
+    let mut book = crowd_of_denied(3_000);
+    book.send("transfer from=5 to=4 asset=1 amount=1000");
+    book.rest();
+    assert_eq!(book.available(AccountId(1), AssetId(2)), 1);
+}
+
+#[test]
+fn a_denied_crowd_whose_rule_reads_a_busy_balance_does_not_starve_a_younger_instruction() {
+    for count in [5, 20_000] {
+        let mut book = crowd_of_denied(count);
+        for _ in 0..40 {
+            book.send("transfer from=5 to=4 asset=1 amount=1");
+            book.turn();
+        }
+        assert_eq!(book.available(AccountId(1), AssetId(3)), 1);
+    }
+}
