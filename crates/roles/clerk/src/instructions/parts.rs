@@ -11,13 +11,13 @@ use super::{
 use crate::{draft::Draft, facts::Facts};
 
 impl Entry {
-    /// The most of it that the seller can deliver, and the buyer pay for if the whole costs it so much.
-    pub fn most_funded(&self, cost: u64, facts: &Facts) -> u64 {
+    /// The most of it that the seller can deliver, and the buyer pay for if the whole has this `cost`, and any part this `refund`.
+    pub fn most_funded(&self, cost: u64, refund: u64, facts: &Facts) -> u64 {
         let deal = self.instruction().deal;
         let Some(terms) = facts.asset(deal.asset).and_then(|it| it.listing.security.as_ref()) else {
             return 0;
         };
-        let cash = facts.available((self.id.buyer, terms.cash));
+        let cash = facts.available((self.id.buyer, terms.cash)) + i128::from(refund);
         let paid = (cash * i128::from(deal.quantity.0)).checked_div(cost.into()).unwrap_or(i128::MAX);
         paid.min(facts.available((self.id.seller, deal.asset))).min(deal.quantity.0.into()) as u64
     }
@@ -31,7 +31,7 @@ impl Entry {
     /// No more of it is funded, whatever its rule says.
     pub fn ceiling(&self, facts: &Facts) -> u64 {
         let cost = if self.pays_its_buyer(facts) { 0 } else { self.instruction().deal.cash_amount.0 };
-        self.most_funded(cost, facts)
+        self.most_funded(cost, 0, facts)
     }
 }
 
@@ -42,14 +42,16 @@ impl Instructions {
         let (id, deal, least) = (entry.id, entry.instruction().deal, entry.least());
         let Some(record) = facts.asset(deal.asset).filter(|_| least < deal.quantity.0) else { return };
         let Some(cash) = record.listing.security.as_ref().map(|it| it.cash) else { return };
-        let (ceiling, priced) = (entry.ceiling(facts), entry.most_funded(deal.cash_amount.0, facts));
+        let (ceiling, priced) = (entry.ceiling(facts), entry.most_funded(deal.cash_amount.0, 0, facts));
         let [ceiling, priced] = [ceiling, priced].map(|it| it.min(deal.quantity.0 - 1));
 
         let nets = &self.queue.parked[&age].nets;
         let net_cost =
             nets.iter().find(|it| it.0 == (id.buyer, cash)).map_or(0, |it| it.1.min(0).unsigned_abs());
         let round_lots = (1..=priced.max(1).ilog10()).map(|power| priced - priced % 10_u64.pow(power));
-        let mut guesses = vec![ceiling, entry.most_funded(net_cost, facts), priced, least];
+        // What a buyer gets back of the whole may be in proportion, or flat.
+        let flat = entry.most_funded(deal.cash_amount.0, deal.cash_amount.0.saturating_sub(net_cost), facts);
+        let mut guesses = vec![ceiling, flat, entry.most_funded(net_cost, 0, facts), priced, least];
         guesses.extend(round_lots.filter(|_| record.rule != RuleId::NONE));
         guesses.retain(|it| (least..=ceiling).contains(it));
         guesses.sort_unstable();
