@@ -82,7 +82,7 @@ impl Queue {
     /// Says whether `seed` must let older ones be tried before these nets settle. If so, it becomes ready when they have been.
     pub fn gives_way(&mut self, seed: Age, nets: &[(Cell, i64)], facts: &Facts) -> bool {
         let debits = || nets.iter().filter(|&&(_, net)| net < 0);
-        let funded = debits().flat_map(|&(cell, _)| self.funded_debtors_before(cell, seed, facts));
+        let funded = debits().flat_map(|&(cell, _)| self.funded_debtors_before(cell, seed, WOKEN_MAX, facts));
         let funded = Vec::from_iter(funded.take(WOKEN_MAX));
         let is_scarce = |&&(cell, net): &&(Cell, i64)| {
             let demands =

@@ -9,7 +9,9 @@ use std::{
 };
 
 use foldhash::HashMap;
-use keelhaul_clearing::{AccountId, Date, Instruction, InstructionId, Record, Ref, Row, RowValue, Sides};
+use keelhaul_clearing::{
+    AccountId, AssetId, Date, Instruction, InstructionId, Record, Ref, Row, RowValue, RuleId, Sides,
+};
 use keelhaul_protocol::{Time, clerical::Fact};
 
 use super::precedence::{Demands, Turn, Yields};
@@ -282,14 +284,27 @@ impl Queue {
     }
 
     /// The older debtors that a balance has become enough for. Either index has them all, so the shorter ends the search.
-    pub fn funded_debtors_before(&self, cell: Cell, age: Age, facts: &Facts) -> impl Iterator<Item = Age> {
+    pub fn funded_debtors_before(
+        &self,
+        cell: Cell,
+        age: Age,
+        few: usize,
+        facts: &Facts,
+    ) -> impl Iterator<Item = Age> {
         let available = u64::try_from(facts.available(cell)).unwrap_or(u64::MAX - 1);
         let older = self.debtors.range((cell, Age::MIN)..(cell, age));
         let funded = self.thresholds.range((cell, 0, Age::MIN)..=(cell, available, Age::MAX));
         let both = older.zip(funded).flat_map(move |((&(_, older), need), &(.., funded))| {
             [(need.least <= available).then_some(older), (funded < age).then_some(funded)]
         });
-        both.flatten()
+        // Another of their balances may have been offered to a still older one, which has yet to pass it on.
+        let is_funded_elsewhere = move |&older: &Age| {
+            self.parked[&older].nets.iter().any(|&(cell, net)| {
+                net < 0 && i128::from(self.debtors[&(cell, older)].least) <= facts.available(cell)
+            })
+        };
+        let oldest = self.debtors_of(cell).take(few).take_while(move |&it| it < age);
+        both.flatten().chain(oldest.filter(is_funded_elsewhere))
     }
 
     pub fn debtors_of(&self, cell: Cell) -> impl DoubleEndedIterator<Item = Age> {
@@ -310,6 +325,14 @@ impl Queue {
             return false;
         }
         let mut found = Vec::from_iter(self.debtors_of(cell).take(few).take_while(|&it| it < age));
+        // A rule that came after one was parked may charge its seller more than the price.
+        let has_rule = |age: &Age| {
+            facts.asset(self.entries[age].instruction().deal.asset).is_some_and(|it| it.rule != RuleId::NONE)
+        };
+        let unread = self.unread_gains.range((cell.0, AssetId(0))..=(cell.0, AssetId(u32::MAX)));
+        let sales = unread.flat_map(|&cell| self.debtors_of(cell).take_while(|&it| it < age));
+        let sales = sales.chain(self.suppliers.range((cell, Age::MIN)..(cell, age)).map(|it| it.1));
+        found.extend(sales.take(few - found.len()).filter(has_rule));
         let (mut followed, mut place) = (BTreeSet::new(), 0);
         while let Some(rival) = found.get(place) {
             for &(cell, net) in self.parked[rival].nets.iter().filter(|it| it.1 < 0) {

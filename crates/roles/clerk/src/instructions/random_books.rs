@@ -79,19 +79,21 @@ impl Book {
             book.send(&format!(r#"list_asset asset={asset} symbol="F{asset}" kind="fund" {terms}"#));
         }
         (1..=3).for_each(|asset| book.send(&format!("issue asset={asset} first=5 amount=100000")));
-        for (rule, body) in (1..).map(RuleId).zip(RULES) {
-            let text = format!(
-                r#"(module (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
-                (func $need (param i32) (result i64) (i64.sub (i64.extend_i32_u (local.get 0)) (i64.const 1)))
-                (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) {body}))"#
-            );
-            let module = Box::new(keelhaul_rules::Module::new(wat::parse_str(text).unwrap().into()));
-            let operation = Operation::InstallRule { rule, module };
-            assert_eq!(book.execute(&Transaction { by: BrokerId::VENUE, operation }), Status::Ok);
-        }
+        (1..).zip(RULES).for_each(|(rule, body)| book.install(RuleId(rule), body));
         assert!(book.story.lines().all(|line| line.ends_with("Ok")), "{}", book.story);
         book.story.clear();
         book
+    }
+
+    fn install(&mut self, rule: RuleId, body: &str) {
+        let text = format!(
+            r#"(module (import "keelhaul" "balance" (func $balance (param i64 i64) (result i64)))
+                (func $need (param i32) (result i64) (i64.sub (i64.extend_i32_u (local.get 0)) (i64.const 1)))
+                (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) {body}))"#
+        );
+        let module = Box::new(keelhaul_rules::Module::new(wat::parse_str(text).unwrap().into()));
+        let operation = Operation::InstallRule { rule, module };
+        assert_eq!(self.execute(&Transaction { by: BrokerId::VENUE, operation }), Status::Ok);
     }
 
     fn execute(&mut self, transaction: &Transaction) -> Status {
@@ -315,4 +317,25 @@ fn a_denied_crowd_whose_rule_reads_a_busy_balance_does_not_starve_a_younger_inst
         }
         assert_eq!(book.available(AccountId(1), AssetId(3)), 1);
     }
+}
+
+fn settles_in_lots_of(lot: u64) -> bool {
+    let mut book = Book::new(Duration::ZERO);
+    book.install(RuleId(99), "(call $need (i64.eqz (i64.rem_u (local.get 4) (local.get 6))))");
+    book.send(&format!("issue asset=2 first=1 amount={}", 3 * lot + 17));
+    book.send(&format!("set_rule asset=2 rule=99 param={lot} charge_max=0"));
+    book.instruct(1, 4, &format!("asset=2 quantity={} partial=true", 5 * lot));
+    (0..100).for_each(|_| _ = book.turn());
+    book.available(AccountId(4), AssetId(2)) == 3 * lot
+}
+
+#[test]
+fn a_part_settles_in_round_lots_if_its_rule_allows_no_others() {
+    assert!([100, 1_000, 100_000].into_iter().all(settles_in_lots_of));
+}
+
+#[test]
+#[should_panic(expected = "no part was found")]
+fn known_issue_a_part_settles_in_any_lots_that_its_rule_allows() {
+    assert!(settles_in_lots_of(37), "no part was found");
 }

@@ -517,3 +517,31 @@ fn a_clerk_that_works_but_falls_behind_says_so_until_it_has_caught_up() {
     venue.0.cluster.world.run_for(20 * SECOND);
     assert!(venue.0.cluster.report(CLERKS[0]).is_ready());
 }
+
+#[test]
+#[should_panic(expected = "the younger one went first")]
+fn known_issue_restarted_clerks_know_which_instruction_was_matched_first() {
+    let mut venue = Venue::new(0);
+    assert_eq!(venue.holdings_after([instruct(1, 3, 100, 0, ""), instruct(1, 2, 100, 0, "")]), [0; 3]);
+    for clerk in CLERKS {
+        venue.0.cluster.kill(clerk);
+        venue.0.cluster.start(clerk);
+        venue.0.pass(3 * SECOND).unwrap();
+    }
+    let holdings = venue.holdings_after([issue(FUND, 1, 100)]);
+    assert_ne!(holdings, [0, 100, 0], "the younger one went first");
+    assert_eq!(holdings, [0, 0, 100]);
+}
+
+#[test]
+#[should_panic(expected = "the clerks fell behind")]
+fn known_issue_clerks_keep_up_with_a_venue_that_answers_slowly() {
+    let mut venue = Venue::new(0);
+    assert_eq!(venue.holdings_after([issue(FUND, 1, 4_001), instruct(1, 2, 1, 0, "")]), [4_000]);
+    venue.0.cluster.world.set_filter(|_, _, message| match message {
+        Message::Clerk(ClerkMessage::Submit { .. }) => Delivery::Delay(SECOND / 6),
+        _ => Delivery::Pass,
+    });
+    let due = (1..=4_000).map(|number| instruct(1, 2, 1, 0, &format!("ref={number}")));
+    assert_eq!(venue.holdings_after(due), [0], "the clerks fell behind");
+}
