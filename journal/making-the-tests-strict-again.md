@@ -10,13 +10,22 @@ All 124 ran. 113 kept every promise, one showed its known bug, and ten failed. N
 
 | failed | how |
 |---|---|
-| `ids`, `corrected_under_load`, `clocks_jump_amid_restarts`, `on_time_at_true_slots`, `storm_with_pruning`, `recovered_from_any_losses`, `mirrors_through_faults` | Only by answers that took over 5 s. Those that we read were pages of 20,000 entries, in up to 11.5 s, which is a known issue. |
+| `ids`, `corrected_under_load`, `clocks_jump_amid_restarts`, `on_time_at_true_slots`, `storm_with_pruning`, `recovered_from_any_losses`, `mirrors_through_faults` | Only by answers that took over 5 s. Those that we read were pages of 20,000 entries, in up to 11.5 s, which is a known issue. We ran `ids` and `on_time_at_true_slots` again on quieter cores, and they passed. |
 | `national_loses_power`, `depository_loses_power` | With 64 executors, they overran a wait of 90 s, and reached no verdict. |
-| `slow_rule_beside_honest_brokers` | An honest payment got `unavailable`, in four runs of four, and on `2b2a973a` too. Each resolver objected only after a turn so long that it was no longer current. This is the known issue of late strikes on busy cores. |
+| `slow_rule_beside_honest_brokers` | An honest payment got `unavailable`, in four runs of four, and on `2b2a973a` too. Each resolver objected only after a turn so long that it was no longer current. This is the known issue of late strikes on busy cores. On quieter ones it passed. |
 
 ## The black box
 
-`surface` and `halt` passed. `usual`, `crosscheck`, `recoveries`, `folders` and `limits` broke only claims that depend on time. The others reached no verdict, or were not run.
+Eleven of its 33 scenarios reached a verdict, not counting the long ones. The other 22 were not run. No claim on results, durability or views broke, but only `surface` and `halt` passed. The other nine need a run on idle cores.
+
+| failed | how |
+|---|---|
+| `chaos` with seed 310, `recoveries` twice, `folders` | only by answers that took over 5 s |
+| `usual`, `crosscheck` | also by late feeds, or by requests that stayed in doubt for two minutes |
+| `endurance`, `upgrade` from 0.4, `disasters` | Also by late settlement. In the first two, publishing stood still for over five minutes, and then went on. That fits restarted archives which encode their segment again, but we did not show it. |
+| `limits` | The largest requests and queries ran out of time. One trial was outdated: a call whose body does not come is now refused after 2 s, so it waits that much longer. It then held. |
+
+`upgrade` did not fail on the moment of the switch. In `endurance` 410 submissions ended with a closed connection. We did not tell those that a fault explains from any others.
 
 ## Failures that nobody had explained
 
@@ -32,7 +41,7 @@ All 124 ran. 113 kept every promise, one showed its known bug, and ten failed. N
 | change | now |
 |---|---|
 | `09c2fe07`: any routine transaction passed for a clerk's | It does so only as often as clerks were heard to send it. |
-| `9c326bd4`: the last 4 s may be uncertain | The last second, and only if the report says that a strike may be lost. |
+| `9c326bd4`: the last 4 s may be uncertain | The last second, and only if the report says that a strike may be lost. Both held in the four recoveries of `disasters`. |
 | `fded9bf7`: `cross_check` off | It is on in every mixed seed, and an executor is also replaced with it on. The older families still have it in one seed of four, and the API's fixtures have one executor. |
 | the default seeds' wait of 660 s | [180 s, but for a suspended rule](seeds-where-all-mechanisms-meet.md#wrong-turns) |
 | `c33fce47`: a clerk is behind after 13 s, not 11 | The reason was sound, as its take-over takes 1.49 s there. The test now bounds that by 2 s, and demands health 9 s later and the alarm after 11. |
