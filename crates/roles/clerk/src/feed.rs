@@ -90,7 +90,10 @@ impl Feed {
     pub fn take(&mut self, through: LogIndex) -> Option<Packed<Write>> {
         let delta = self.waiting.pop_front_if(|delta| delta.end.index <= through)?;
         self.waiting_bytes -= delta.writes.bytes().len();
-        self.applied = self.applied.max(delta.end.seq);
+        // One entry's deltas all end at its last transaction.
+        if self.waiting.front().is_none_or(|next| next.end.index != delta.end.index) {
+            self.applied = self.applied.max(delta.end.seq);
+        }
         self.review();
         Some(delta.writes)
     }

@@ -254,7 +254,7 @@ impl VersionedShard {
         if !delta.to_fold.is_empty() {
             return;
         }
-        self.folded = delta.end.seq;
+        let end = delta.end;
         self.versions.forget_through(delta.end.seq);
         if delta.end.batch > self.seal.batch {
             self.seal = delta.end;
@@ -263,6 +263,10 @@ impl VersionedShard {
             }
         }
         self.noted.pop_front();
+        // An entry within which batches end comes as several deltas, and each has the entry's last transaction as its end.
+        if self.noted.front().or(self.unnoted.front()).is_none_or(|next| next.end.index != end.index) {
+            self.folded = end.seq;
+        }
     }
 
     /// A balance's path as of the last seal, while the base still stands there.
@@ -325,6 +329,16 @@ mod tests {
         let versions = shard_after(&[delta(10, 0, 100), delta(20, 0, 200)]);
         let seen = [10, 11, 20, 21].map(|before| versions.read(KEY, Seq(before)).unwrap().1.0);
         assert_eq!(seen, [0, 100, 100, 200]);
+    }
+
+    #[test]
+    fn the_base_includes_an_entry_only_once_all_its_deltas_are_folded() {
+        let (mut versions, mut now) = (shard_after(&[delta(10, 1, 100), delta(10, 1, 200)]), Time::ZERO);
+        while versions.base_after(Seq(10)).is_none() {
+            now = now.max(versions.next_work().unwrap());
+            versions.work(now);
+        }
+        assert_eq!(Vec::from_iter(versions.base.balances()), [(KEY.0, KEY.1, Amount(200))]);
     }
 
     /// A simulated hash takes seven polls on average, so at the usual period these would take over 7 s.
