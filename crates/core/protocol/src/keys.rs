@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::keyring::Keyring;
 use crate::{
-    Hash, Timestamp,
+    Hash, NodeId, Timestamp,
     chain::ChainHash,
     log::{LogIndex, receipts::LogReceipt},
     settlement::{BatchNumber, GenerationName},
@@ -229,9 +229,11 @@ impl HaltKey {
         blake3::keyed_hash(&self.0, &batch.0.to_le_bytes())
     }
 
-    fn receipt_signature(&self, index: LogIndex, hash: ChainHash) -> blake3::Hash {
+    fn receipt_signature(&self, receipt: &LogReceipt) -> blake3::Hash {
         let key = blake3::derive_key("keelhaul log receipt key", &self.0);
-        blake3::Hasher::new_keyed(&key).update(&index.0.to_le_bytes()).update(&hash.0).finalize()
+        let &LogReceipt { index, hash, signer, incarnation, signature: _ } = receipt;
+        let numbers = [index.0, signer.index.into(), incarnation].map(u64::to_le_bytes);
+        blake3::Hasher::new_keyed(&key).update(numbers.as_flattened()).update(&hash.0).finalize()
     }
 }
 
@@ -258,14 +260,21 @@ impl HaltKeys {
     }
 
     /// Makes the receipt for a log that is committed up to this entry.
-    pub fn sign_receipt(&self, index: LogIndex, hash: ChainHash) -> LogReceipt {
-        LogReceipt { index, hash, signature: self.0.lock().0.receipt_signature(index, hash).into() }
+    pub fn sign_receipt(
+        &self,
+        index: LogIndex,
+        hash: ChainHash,
+        signer: NodeId,
+        incarnation: u64,
+    ) -> LogReceipt {
+        let unsigned = LogReceipt { index, hash, signer, incarnation, signature: Hash::default() };
+        LogReceipt { signature: self.0.lock().0.receipt_signature(&unsigned).into(), ..unsigned }
     }
 
     /// Whether the receipt was made with either key.
-    pub fn has_signed_receipt(&self, &LogReceipt { index, hash, signature }: &LogReceipt) -> bool {
+    pub fn has_signed_receipt(&self, receipt: &LogReceipt) -> bool {
         let (key, other) = *self.0.lock();
-        other.into_iter().chain([key]).any(|key| key.receipt_signature(index, hash) == signature)
+        other.into_iter().chain([key]).any(|key| key.receipt_signature(receipt) == receipt.signature)
     }
 
     /// Puts [`KeyProof::CLERK`] in place of each proof that is the clerks' under either key.

@@ -115,7 +115,7 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
         LogMessage::Ping(..) => link.is(&[Gateway], &[Sequencer]),
         LogMessage::Pong(..) => link.is(&[Sequencer], &[Gateway]),
-        LogMessage::Status(_) => link.is(&[Sequencer], &[Gateway, Resolver, Archive]),
+        LogMessage::Status(_) => link.is(&[Sequencer], &[Gateway, Sequencer, Resolver, Archive]),
         LogMessage::Subscribe { .. } => link.is(&[Resolver], &[Sequencer]),
         LogMessage::Entries { .. }
         | LogMessage::Tentative { .. }

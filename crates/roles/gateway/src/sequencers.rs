@@ -39,6 +39,8 @@ struct Link {
     unanswered_since: Option<Time>,
     /// Newest first.
     round_trips: [Duration; ROUND_TRIP_SAMPLES],
+    /// The last that it gave.
+    receipt: Option<LogReceipt>,
 }
 
 impl Link {
@@ -85,7 +87,13 @@ impl Sequencers {
         let (mut known, round_trips) = (std::mem::take(&mut self.links), [Duration::MAX; ROUND_TRIP_SAMPLES]);
         let link = |sequencer| {
             let known = known.extract_if(.., |link| link.sequencer == sequencer).next();
-            known.unwrap_or(Link { sequencer, status: None, unanswered_since: None, round_trips })
+            known.unwrap_or(Link {
+                sequencer,
+                status: None,
+                unanswered_since: None,
+                round_trips,
+                receipt: None,
+            })
         };
         self.links = topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect();
         self.archives = topology.of(Role::Archive).collect();
@@ -100,8 +108,9 @@ impl Sequencers {
                 let question = LeaseMessage::AskForRepeats(io.uptime().as_micros() as u64);
                 io.send_each(self.archives.iter().copied(), question);
             }
-            let testimony = Some(Testimony { receipt: self.receipt, seq, verdict });
             for link in &mut self.links {
+                let testimony =
+                    Some(Testimony { receipt: self.receipt, own_receipt: link.receipt, seq, verdict });
                 link.unanswered_since.get_or_insert(now);
                 io.send(link.sequencer, LogMessage::Ping(now, io.uptime(), testimony).into());
             }
@@ -123,6 +132,9 @@ impl Sequencers {
 
     /// One for the same entry replaces the last too, as it may be signed with a newer key.
     pub fn on_receipt(&mut self, receipt: LogReceipt) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.sequencer == receipt.signer) {
+            link.receipt = Some(receipt);
+        }
         if self.receipt.is_none_or(|known| known.index <= receipt.index) {
             self.receipt = Some(receipt);
         }

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     archive::Position,
     keys::HaltKeys,
     log::{
-        OutageKind, Witness,
+        LogIndex, OutageKind, SequencerStatus, Witness,
         receipts::{Attestation, Testimony},
     },
     timing::FAILOVER_MAX,
@@ -15,6 +15,15 @@ use keelhaul_protocol::{
 use keelhaul_replicated_log::Replica;
 
 use crate::{payload, witnesses};
+
+/// A receipt that the log has yet to be found to hold.
+struct Claim {
+    witness: Witness,
+    theirs: Position,
+    heard_at: Time,
+    /// How it is known to be of another history. That stands once the entry is pruned.
+    proof: Option<OutageKind>,
+}
 
 /// Each `Time` here is an uptime.
 pub struct Attester {
@@ -24,8 +33,10 @@ pub struct Attester {
     /// The gateways whose receipts this log was found to hold. Looking only once keeps them from causing reads of old files.
     compared: BTreeSet<NodeId>,
     /// The first and the furthest receipt of each other gateway. Only a match ends the first, so a proof outlasts the
-    /// gateway's restart.
-    unmatched: BTreeMap<NodeId, Vec<Position>>,
+    /// gateway's restart. One that a follower has reported is under that follower's name.
+    unmatched: BTreeMap<NodeId, Vec<Claim>>,
+    /// This incarnation, and where its log ended as it joined. That covers all that an earlier one knew to be committed.
+    joined: Option<(u64, LogIndex)>,
     /// How one of those contradicts this node's log as it leads, and since when.
     contradiction: Option<(OutageKind, Time)>,
     /// The log counts as checked until then. That lapses without a leader, as the others may meanwhile be put back.
@@ -34,12 +45,16 @@ pub struct Attester {
 
 impl Attester {
     pub fn new(id: NodeId) -> Self {
-        let (now, compared, unmatched, contradiction, checked_until) = Default::default();
-        Self { id, now, compared, unmatched, contradiction, checked_until }
+        let (now, compared, unmatched, joined, contradiction, checked_until) = Default::default();
+        Self { id, now, compared, unmatched, joined, contradiction, checked_until }
     }
 
     /// Call it in every turn, before anything is appended.
     pub fn advance(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
+        let (_, incarnation) = replica.life();
+        if replica.is_ready() && self.joined.is_none_or(|(known, _)| known != incarnation) {
+            self.joined = Some((incarnation, replica.last()));
+        }
         if replica.outage().is_some() {
             self.compared.clear();
         } else if now < self.checked_until {
@@ -59,13 +74,38 @@ impl Attester {
         self.contradiction.filter(|&(_, since)| self.now >= since + FAILOVER_MAX).map(|(kind, _)| kind)
     }
 
+    /// What a follower must report to its leader, which the gateway may not reach: a receipt that contradicts what is
+    /// committed, or one that the leader should have reached by now.
+    pub fn doubt(&self, replica: &Replica) -> Option<OutageKind> {
+        let last = replica.head()?;
+        self.unmatched.values().flatten().find_map(|&Claim { witness, theirs, heard_at, proof }| {
+            let is_overdue = theirs.index > last && self.now >= heard_at + FAILOVER_MAX;
+            proof.or(is_overdue.then_some(OutageKind::Shorter { witness, theirs, last }))
+        })
+    }
+
+    /// Takes such a report. It proves nothing by itself unless the follower has committed that far.
+    pub fn hear_doubt(&mut self, follower: NodeId, status: SequencerStatus) {
+        use OutageKind::{Forked, Shorter};
+        let kind = status.outage.map(|outage| outage.kind);
+        if let Some(Shorter { witness, theirs, .. } | Forked { witness, theirs, .. }) = kind {
+            let proof = kind.filter(|_| theirs.index <= status.committed);
+            let claim = Claim { witness, theirs, heard_at: self.now, proof };
+            self.unmatched.entry(follower).or_insert_with(|| vec![claim]);
+        }
+    }
+
     fn compare(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
         let (last, committed, leads) =
             (replica.last(), replica.committed(), replica.leader() == Some(self.id));
         let mut found = None;
-        for (&gateway, shown) in &mut self.unmatched {
-            while let Some(&theirs) = shown.first().filter(|it| leads || it.index <= committed) {
-                let contradiction = witnesses::compare(replica, last, Witness::Node(gateway), theirs)?;
+        for shown in self.unmatched.values_mut() {
+            while let Some(claim) = shown.first_mut().filter(|it| leads || it.theirs.index <= committed) {
+                let theirs = claim.theirs;
+                let contradiction = witnesses::compare(replica, last, claim.witness, theirs, claim.proof)?;
+                if theirs.index <= committed {
+                    claim.proof = contradiction;
+                }
                 found = found.or(contradiction);
                 if contradiction.is_some() || theirs.index > committed {
                     break;
@@ -89,16 +129,30 @@ impl Attester {
         keys: &HaltKeys,
         now: Time,
     ) -> Result<Option<Attestation>, Fatal> {
-        if replica.outage().is_some() {
-            return Ok(None);
+        let joined = self.joined.filter(|&(it, _)| it == replica.life().1 && replica.outage().is_none());
+        let Some((incarnation, last)) = joined else { return Ok(None) };
+        let witness = Witness::Node(gateway);
+        let claim = |theirs, proof| Claim { witness, theirs, heard_at: now, proof };
+        if let Some(Testimony { own_receipt: Some(own), seq, .. }) = testimony
+            && own.signer == self.id
+            && own.incarnation != incarnation
+            && own.index > last
+        {
+            let theirs = Position { index: own.index, seq, hash: own.hash, ..Position::default() };
+            let shown = self.unmatched.entry(gateway).or_default();
+            if shown.iter().all(|known| known.proof.is_none()) {
+                shown.insert(0, claim(theirs, Some(OutageKind::Shorter { witness, theirs, last })));
+            }
+            self.compared.remove(&gateway);
+            self.compare(replica, now)?;
         }
         let verdict = testimony.and_then(|it| it.verdict);
         if let Some(position) = testimony.and_then(witnesses::position_of) {
             if !self.compared.contains(&gateway) {
                 let shown = self.unmatched.entry(gateway).or_default();
-                if shown.last().is_none_or(|known| known.index < position.index) {
+                if shown.last().is_none_or(|known| known.theirs.index < position.index) {
                     shown.truncate(1);
-                    shown.push(position);
+                    shown.push(claim(position, None));
                 }
                 self.compare(replica, now)?;
             }
@@ -114,6 +168,9 @@ impl Attester {
         }
         let (index, is_checked) = (replica.committed(), now < self.checked_until);
         let hash = payload::hash_through(replica, index)?;
-        Ok(hash.map(|hash| Attestation { receipt: keys.sign_receipt(index, hash), is_checked }))
+        Ok(hash.map(|hash| Attestation {
+            receipt: keys.sign_receipt(index, hash, self.id, incarnation),
+            is_checked,
+        }))
     }
 }

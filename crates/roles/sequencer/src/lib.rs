@@ -159,8 +159,11 @@ impl Sequencer {
             LogMessage::Ping(sent, uptime, testimony) => {
                 self.clocks.tell(from, uptime, io);
                 let keys = &self.halt_keys;
-                let testimony =
+                let mut testimony =
                     testimony.filter(|it| it.receipt.is_none_or(|receipt| keys.has_signed_receipt(&receipt)));
+                if let Some(testimony) = &mut testimony {
+                    testimony.own_receipt.take_if(|receipt| !keys.has_signed_receipt(receipt));
+                }
                 self.witnesses.hear_gateway(from, testimony);
                 let attestation =
                     self.attester.answer(from, testimony, &mut self.replica, keys, io.uptime())?;
@@ -176,6 +179,7 @@ impl Sequencer {
                 self.replica.switch_formats()?;
                 io.send_each(self.topology.of(Role::Ledger), message);
             }
+            LogMessage::Status(status) => self.attester.hear_doubt(from, status),
             LogMessage::AskTime(asked_at) => self.clocks.tell(from, asked_at, io),
             LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
             LogMessage::Clock(asked_at, reading) => self.clocks.hear(from, asked_at, reading, io),
@@ -262,6 +266,12 @@ impl Sequencer {
             (false, false) => return,
         };
         let status = self.status();
+        if let Some((_, leader)) = leader.filter(|&(_, leader)| leader != self.id)
+            && let Some(doubt) = self.attester.doubt(&self.replica)
+        {
+            let report = SequencerStatus { outage: Some(doubt.into()), ..status.clone() };
+            io.send(leader, LogMessage::Status(report).into());
+        }
         io.send_each(listeners.iter().flat_map(|&role| self.topology.of(role)), LogMessage::Status(status));
     }
 

@@ -108,7 +108,7 @@ impl Witnesses {
     fn contradiction(&self, replica: &mut Replica) -> Result<Option<OutageKind>, Fatal> {
         let last = replica.last();
         for (&witness, &theirs) in &self.shown {
-            if let Some(kind) = compare(replica, last, witness, theirs)? {
+            if let Some(kind) = compare(replica, last, witness, theirs, None)? {
                 return Ok(Some(kind));
             }
         }
@@ -120,17 +120,18 @@ pub fn position_of(Testimony { receipt, seq, .. }: Testimony) -> Option<Position
     receipt.map(|receipt| Position { index: receipt.index, seq, hash: receipt.hash, ..Position::default() })
 }
 
-/// Says how a witness contradicts the log up to `last`, if it does. What is pruned or damaged cannot be compared here.
-/// A witness that differs there stops at the next link.
+/// Says how a witness contradicts the log up to `last`, if it does. What is pruned or damaged cannot be compared here,
+/// so that gives what is `known` otherwise. A witness that differs there stops at the next link.
 pub fn compare(
     replica: &mut Replica,
     last: LogIndex,
     witness: Witness,
     theirs: Position,
+    known: Option<OutageKind>,
 ) -> Result<Option<OutageKind>, Fatal> {
     if theirs.index > last {
         return Ok(Some(OutageKind::Shorter { witness, theirs, last }));
     }
-    let ours = payload::hash_through(replica, theirs.index)?.filter(|&ours| ours != theirs.hash);
-    Ok(ours.map(|ours| OutageKind::Forked { witness, theirs, ours }))
+    let Some(ours) = payload::hash_through(replica, theirs.index)? else { return Ok(known) };
+    Ok((ours != theirs.hash).then_some(OutageKind::Forked { witness, theirs, ours }))
 }

@@ -248,6 +248,7 @@ fn a_cold_start_is_refused_by_any_witness_that_has_more_or_has_another_history()
 fn ping(shown: Option<(LogReceipt, Option<bool>)>) -> LogMessage {
     let testimony = shown.map(|(receipt, verdict)| Testimony {
         receipt: Some(receipt),
+        own_receipt: Some(receipt),
         seq: Default::default(),
         verdict,
     });
@@ -317,6 +318,98 @@ fn a_receipt_that_comes_after_the_start_stops_a_log_that_was_put_back() {
         scene.leader().unwrap();
         assert!(!scene.commit(bundles), "the next leader went on");
     }
+}
+
+impl Scene {
+    /// Commits ten bundles and starts cold, on copies from before them if `is_put_back`. Then it commits so many more.
+    /// It gives each sequencer's receipt from before that start.
+    fn with_late_receipts(is_put_back: bool, bundles: u64) -> (Self, Vec<LogReceipt>) {
+        let mut scene = Self::new();
+        scene.leader().unwrap();
+        let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
+        assert!((0..10).all(|number| scene.commit(number)));
+        let receipts = scene.attestations(None).iter().map(|it| it.receipt).collect();
+        scene.kill_sequencers();
+        scene.disks.iter().zip(&copies).filter(|_| is_put_back).for_each(|(disk, copy)| disk.restore(copy));
+        scene.start_cold(Position::default());
+        scene.leader().unwrap();
+        assert!((0..bundles).all(|number| scene.commit(number)));
+        (scene, receipts)
+    }
+
+    fn show_to_signers(&mut self, receipts: &[LogReceipt]) {
+        for &receipt in receipts {
+            self.world.send(GATEWAY, receipt.signer, ping(Some((receipt, Some(true)))).into());
+        }
+        self.wait_seconds(4);
+    }
+
+    fn prune_past(&mut self, receipts: &[LogReceipt]) {
+        for index in 0..3 {
+            self.tell(NodeId { role: Role::Archive, index }, &LogMessage::Release(LogIndex(999)));
+        }
+        for receipt in receipts {
+            assert!(self.world.report(receipt.signer).unwrap().metric("log_pruned_index") > receipt.index.0);
+        }
+    }
+}
+
+#[test]
+fn a_late_receipt_that_reaches_only_followers_stops_the_log_if_that_was_put_back() {
+    for (is_put_back, bundles) in [(false, 0), (false, 20), (true, 0), (true, 20)] {
+        let (mut scene, receipts) = Scene::with_late_receipts(is_put_back, bundles);
+        let leader = scene.leader().unwrap();
+        let receipt = *receipts.iter().find(|it| it.signer == leader).unwrap();
+        for follower in scene.sequencers().into_iter().filter(|&id| id != leader) {
+            scene.world.send(GATEWAY, follower, ping(Some((receipt, Some(true)))).into());
+        }
+        scene.wait_seconds(4);
+        assert_eq!(scene.commit(bundles), !is_put_back);
+        let reason = scene.world.report(leader).unwrap().not_ready.unwrap_or_default();
+        assert_eq!(reason.contains("gateway-0"), is_put_back, "{reason}");
+    }
+}
+
+#[test]
+fn a_late_receipt_for_a_pruned_entry_stops_the_log_if_that_was_put_back() {
+    for (is_put_back, signer) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let (mut scene, receipts) = Scene::with_late_receipts(is_put_back, 20);
+        scene.prune_past(&receipts);
+        scene.show_to_signers(&receipts[signer..=signer]);
+        assert_eq!(scene.commit(20), !is_put_back);
+    }
+}
+
+#[test]
+fn a_receipt_for_a_pruned_entry_stops_nothing_if_it_is_of_this_incarnation_or_forged() {
+    let (mut scene, _) = Scene::with_late_receipts(false, 5);
+    let receipts = Vec::from_iter(scene.attestations(None).iter().map(|it| it.receipt));
+    assert!((5..10).all(|number| scene.commit(number)));
+    scene.prune_past(&receipts);
+    let true_one = receipts[0];
+    let forged =
+        [LogReceipt { incarnation: 1, ..true_one }, LogReceipt { signer: receipts[1].signer, ..true_one }];
+    for own in forged.into_iter().chain([true_one]) {
+        let testimony = Testimony {
+            receipt: Some(true_one),
+            own_receipt: Some(own),
+            seq: Default::default(),
+            verdict: None,
+        };
+        scene.tell(GATEWAY, &LogMessage::Ping(Duration::ZERO, Duration::ZERO, Some(testimony)));
+    }
+    assert!(scene.commit(10));
+}
+
+#[test]
+#[should_panic(expected = "the fork went on")]
+fn known_issue_a_late_receipt_for_a_pruned_entry_stops_a_fork_whose_sequencers_all_restarted_again() {
+    let (mut scene, receipts) = Scene::with_late_receipts(true, 20);
+    scene.start_cold(Position::default());
+    scene.leader().unwrap();
+    scene.prune_past(&receipts);
+    scene.show_to_signers(&receipts);
+    assert!(!scene.commit(20), "the fork went on");
 }
 
 #[test]

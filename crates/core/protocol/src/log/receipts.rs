@@ -8,7 +8,7 @@ use keelhaul_clearing::Seq;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::LogIndex;
-use crate::{Hash, chain::ChainHash};
+use crate::{Hash, NodeId, chain::ChainHash};
 
 /// A sequencer's word that the log was committed up to a point. It is signed, or a stolen gateway could stop a cold start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,11 @@ pub struct LogReceipt {
     pub index: LogIndex,
     /// The hash of the log up to there.
     pub hash: ChainHash,
-    /// A hash of both, keyed by the [`HaltKey`](crate::keys::HaltKey).
+    /// The sequencer that gave it.
+    pub signer: NodeId,
+    /// That sequencer's incarnation, which is new each time that it joins the log.
+    pub incarnation: u64,
+    /// A hash of all that, keyed by the [`HaltKey`](crate::keys::HaltKey).
     pub signature: Hash,
 }
 
@@ -26,6 +30,8 @@ pub struct LogReceipt {
 pub struct Testimony {
     /// The furthest that it was given since it accepted the history. Until then it has acknowledged nothing.
     pub receipt: Option<LogReceipt>,
+    /// The last that this very sequencer gave it. Only that one can judge it once the log is pruned.
+    pub own_receipt: Option<LogReceipt>,
     /// The last transaction that it knows of. It is only shown to operators.
     pub seq: Seq,
     /// Whether that history has passed the check against the base ledger or failed it, if the gateway knows.
