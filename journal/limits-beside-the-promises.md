@@ -28,3 +28,15 @@ A model read some documented limits against [the promises](../tests/black-box/pr
 - **A restarted referee is late.** It must execute the chain again from its checkpoint. Saving the codec's model would shorten that, and a second referee hides it.
 - **`rotate` keeps the store's key,** and a 0.4 venue's signing key until its first recovery. Stored objects would need a ring of keys, which is a new format.
 - **Some failed venue transactions from before `activate 2` are hidden.** Their entries do not say which accounts were open, and to show them all would leak (45). An index of when each account was opened would settle it. They have no legs.
+
+## A second reading
+
+An independent review by a model disputed two rows, and another model then went through the tables.
+
+| row | verdict |
+|---|---|
+| `ca` on other loopback addresses | **Wrong.** No promise needs `ca` to vouch for a gateway's neighbours. It is [fixed](bugs/ops-any-certificate-poses-as-gateway.md). |
+| A lone executor's hashes | **Wrong.** `RootVotes::decide` takes one vote after 2 s, so a false root is posted, against 7. It is now a known issue. Always to wait for a second vote would break 14, since a shard has two copies by default. Both hold only if another executor takes the shard up, which nothing does yet. |
+| A restarted referee, and the keys that `rotate` keeps | They break 87 and 69, and can be fixed, so they are now known issues with tests. Neither fix was tried. |
+| Clocks, `plan.json`, hints at balances, an unknown codec, the number of mirrors, the time before `activate 2`, keys with an expiry, a full queue | The arguments follow from the promises that they name. They were read against those, and not against the code. |
+| A dead generation's entry, a stolen node that crashes its peers, hidden failed transactions | Not examined. |

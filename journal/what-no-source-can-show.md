@@ -17,3 +17,16 @@ The tests are `claims::copies_of_one_moment_do_not_pass_for_the_present_though_n
 The fourth default is not the safest possible. To hold the keys unless the store is proven current would hold them in every disaster, since nothing proves that. It stays, because a revocation is confirmed on the store's word, and the loss needs a store that has dropped what it confirmed.
 
 Not examined again: a named file that is sent under the other key after a gap in 0.4's batches, and the streams that such a gap closes.
+
+## A second reading
+
+Another model held each row to the code. Nothing was run for it.
+
+| case | verdict |
+|---|---|
+| Old copies | It holds. In `replay.rs`, both ways to `is_end_known` need `--folders current`, and `OldKeys::judge` keeps the keys only with that. A false word cannot be told from a true one. |
+| An overruled end | It holds. Without a known end, `OldKeys::succeed` gives brokers `certain_through` as what was kept. |
+| A lost strike | It holds, by the same lines. `may_keep_struck` also passes to a later recovery. |
+| A lost revocation | The two pasts are alike, but **the default is a choice, and a safer one is possible.** `judge` asks for approval after a gap, a damaged backup, or a revocation that only the ledger has. What is left takes every disk lost, a store that drops confirmed objects without a trace, and a ledger that lacks the note. Neither 82 nor 98 covers that. We left the default, as the other would make every broker wait for approval after every disaster. |
+| `--ids-made-by` | It holds. `Gaps::finish` refuses a time that the history refutes, and takes none unasked. |
+| An id of a gap | It holds for the chains that exist. A later format could publish ids, at the cost of the ledger's room, so this is a limit of the design. |

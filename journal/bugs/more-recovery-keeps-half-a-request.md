@@ -16,3 +16,6 @@ A recovery's backup joins the parts of a request with an id again, into the kind
 
 **Left open.** An entry holds 1,024 headers. If that many batches in a row end within entries of the log, they are anchored all the same, since settlement would otherwise stop for good (`a_request_with_more_batches_than_fit_in_an_entry_is_still_settled`).
 What an earlier release has cut stays cut. A request without an id is still two records after a recovery, as nothing in the tables says where it ends, so a backlog from before that recovery can be anchored up to its first half.
+
+A later look, by reasoning, found no small fix. One request can make more batches than an entry holds, so no way of anchoring keeps it whole. Refusing it as `too_large` only has the clients split it, and many small requests between two seals cut one as well.
+What would serve new chains is a mark in the annex that a batch ends within a request, by which `recover` could at least say so. The other cases lack the data.

@@ -12,8 +12,8 @@ what passed at the executor's URL passed at the gateway's. We had written that n
 the gateways are now `localhost`, and the other nodes `127.0.0.1`. A gateway's certificate names both, so a URL that a broker has kept still works. A plan from 0.4 keeps its URLs until its certificates are made anew, which `up`, `init` and `rotate` do.
 An operator's own certificate is chosen by the name that the client asks for, and may well be for `localhost`, so with one the names change places.
 
-**What remains.** A list that puts a gateway and another node on some other loopback address, such as `127.0.0.2`, has no second name. There `ca` either vouches for both or cannot reach one, and it vouches for both.
-The four clients and the commands use `gateway_ca`.
+**On other loopback addresses.** One such as `127.0.0.2` has no second name, so `ca` either vouches for a gateway's neighbours or cannot reach them. We first chose to vouch, and called that a limit.
+An independent review by a model saw that no promise needs it. `ca` now leaves them out, and their `/health` takes `monitoring_ca`. The test is `on_a_loopback_address_with_one_name_ca_takes_only_a_gateway_for_a_gateway`.
 
 **Test.** `brokers_trust_only_gateways_and_auditors_only_ledgers_and_nobody_a_node_that_has_left` and `on_loopback_ca_reaches_every_node_and_takes_only_a_gateway_for_a_gateway` in [the plan's tests](../../crates/server/node/src/plan/tests.rs).
 

@@ -13,3 +13,6 @@
 **Left open.** If that run's manifest in the index is lost too, it still refuses, since the new archives could store nothing. That is [the hole at which a running venue waits](store-live-hole-stops-storing.md).
 
 An independent test of this fix, by a model, saw `pruned` say that the base ledger has the lost entries. The message no longer claims that. Its `next` is still where the archives' own files begin, and can pass over entries that can be read.
+
+**Why no mirror refills.** A mirror's signature says that it has this body and all before it, and the given-up bodies exist nowhere. So no true certificate of today's form can be made again, and a mirror that skipped them would sign a falsehood.
+It would take a certificate that names its first batch, which every auditor must learn to read. `known_issue_mirrors_certify_again_after_a_file_was_given_up` shows the stop.

@@ -40,21 +40,41 @@ pub struct Args {
     /// Where it keeps that certificate's key
     #[arg(long, value_name = "FILE", requires = "public_certificate")]
     public_key: Option<PathBuf>,
+    #[command(flatten)]
+    store: StoreArgs,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// Why `--store` is not the plan's.
+#[derive(clap::Args)]
+pub struct StoreArgs {
     /// Move the venue to --store, and shut its nodes out of the old one. Stop the archives first
     #[arg(long, requires = "store")]
     move_store: bool,
     /// For a drill: this plan and --store are copies, so leave the venue's own store alone
     #[arg(long, requires = "store", conflicts_with = "move_store")]
     store_is_copy: bool,
-    #[command(flatten)]
-    options: Options,
+}
+
+impl StoreArgs {
+    pub fn change(&self) -> Option<StoreChange> {
+        self.move_store.then_some(StoreChange::Move).or(self.store_is_copy.then_some(StoreChange::Copy))
+    }
+}
+
+pub fn warn_of_unmarked(stores: &[String]) {
+    for store in stores {
+        remark!(
+            "keelhaul: warning: cannot mark {store} as left, so an archive with its old file would still back up there. Make it writable and run this again, or take it away"
+        );
+    }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let files = args.public_certificate.zip(args.public_key);
     let public_certificate = files.map(|(chain_file, key_file)| PublicCertificate { chain_file, key_file });
-    let store_change =
-        args.move_store.then_some(StoreChange::Move).or(args.store_is_copy.then_some(StoreChange::Copy));
+    let store_change = args.store.change();
     let has_chosen_shards = args.options.shards.is_some();
     let plan = keelhaul_node::init(
         &args.machines,
@@ -83,11 +103,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "Each shard has four copies or more. With `--shards {shards}`, which takes a stop of all nodes, each executor holds and hashes less."
         );
     }
-    for store in plan.unmarked_stores() {
-        remark!(
-            "keelhaul: warning: cannot mark {store} as left, so an archive with its old file would still back up there. Make it writable and run this again, or take it away"
-        );
-    }
+    warn_of_unmarked(plan.unmarked_stores());
     if let Err(weakness) = plan.check_sites() {
         remark!("keelhaul: warning: {weakness:#}");
     }

@@ -13,6 +13,8 @@ use std::{
 use keelhaul_node::{LocalCluster, Options, interrupt_flag};
 use keelhaul_protocol::Role;
 
+use super::init::{StoreArgs, warn_of_unmarked};
+
 /// How soon a signal, or a node's end, is noticed.
 const WATCH_PERIOD: Duration = Duration::from_millis(25);
 
@@ -49,6 +51,8 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     referees: Option<u16>,
     #[command(flatten)]
+    store: StoreArgs,
+    #[command(flatten)]
     pub options: Options,
 }
 
@@ -66,8 +70,9 @@ impl Args {
             (Role::Referee, self.referees),
         ];
         let counts = counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect();
-        let options = Options { counts, interrupted, ..self.options };
+        let options = Options { counts, interrupted, store_change: self.store.change(), ..self.options };
         LocalCluster::start(&std::env::current_exe()?, &self.dir, options)
+            .inspect(|cluster| warn_of_unmarked(cluster.unmarked_stores()))
     }
 }
 

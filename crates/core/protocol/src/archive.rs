@@ -222,6 +222,9 @@ pub struct ArchiveStatus {
     pub snapshot: Position,
     /// What the gateways hold the venue to.
     pub limits: Option<Limits>,
+    /// The backlog by what it last knew to be published, which it gives even while it cannot tell the true one.
+    #[serde(deserialize_with = "crate::log::receipts::or_end")]
+    pub backlog_bytes_max: Option<u64>,
 }
 
 impl ArchiveStatus {

@@ -324,8 +324,8 @@ fn a_request_with_more_batches_than_fit_in_an_entry_is_still_settled() {
     assert_eq!(desk.settle(&answer), 1_104);
 }
 
-#[test]
-fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
+/// A venue that publishes nothing, recovered without its mirrors and an old file, and its last transaction.
+fn with_a_file_given_up() -> (Venue, u64) {
     let venue = Venue::new();
     let (mirrors, publish) = (Some(2), Some(keelhaul_protocol::mirror::Publish::Never));
     drop(start(&venue.dir, Options { mirrors, publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
@@ -341,6 +341,22 @@ fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
 
     let report = recover(&venue.dir, " --accept-lost-tables --confirm --take-over");
     assert_eq!((kept(&report), condition(&report, "tables")), (last, "damaged"));
+    (venue, last)
+}
+
+#[test]
+#[should_panic(expected = "nothing more becomes final")]
+fn known_issue_mirrors_certify_again_after_a_file_was_given_up() {
+    let (venue, last) = with_a_file_given_up();
+    let desk = Desk::resume(&venue);
+    desk.pay(1, on("desk", 4), &[5]);
+    thread::sleep(Duration::from_millis(50 * SLOT_MS));
+    assert!(desk.connection.status().r#final() > last, "nothing more becomes final");
+}
+
+#[test]
+fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
+    let (venue, last) = with_a_file_given_up();
     // A mirror signs only for a whole history.
     let publish = Some(keelhaul_protocol::mirror::Publish::Always);
     drop(start(&venue.dir, Options { publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
@@ -362,4 +378,31 @@ fn known_issue_a_request_with_more_batches_than_fit_in_an_entry_is_anchored_whol
         let anchored = ledger.watermarks_at(keelhaul_protocol::ledger::Height(height)).unwrap().anchored.seq;
         assert!(!(5..last).contains(&anchored.0), "an entry ends within the request");
     }
+}
+
+#[test]
+fn up_moves_a_store_only_if_asked_and_then_no_old_plan_recovers_from_the_stale_one() {
+    let venue = Venue::new();
+    drop(Desk::open(&venue));
+    let old_plan = fs::read(venue.path("plan.json")).unwrap();
+    assert!(
+        Command::new("cp").args(["-a", "store", "copy"]).current_dir(&venue.dir).status().unwrap().success()
+    );
+    let up = |name, store_change| {
+        let store = Some(format!("file://{}", venue.path(name).display()).parse().unwrap());
+        LocalCluster::start(
+            Path::new(PROGRAM),
+            venue.dir.path(),
+            Options { store, store_change, ..Options::default() },
+        )
+        .map(drop)
+    };
+    assert!(up("copy", None).is_err_and(|it| it.to_string().contains("--move-store")));
+    up("copy", Some(keelhaul_node::StoreChange::Move)).unwrap();
+    assert!(up("store", None).is_err());
+    fs::rename(venue.path("copy"), venue.path("renamed")).unwrap();
+    up("renamed", None).unwrap();
+    fs::write(venue.path("plan.json"), old_plan).unwrap();
+    let reason = venue.recovery_fails();
+    assert!(reason.contains("moved to another store"), "{reason}");
 }

@@ -103,3 +103,18 @@ fn a_challenge_that_must_wait_holds_up_no_other_and_nor_does_a_full_disk() {
     assert_eq!([3, 29, 12].map(|batch| challenge(&mut stage, batch).wrong), [None; 3]);
     assert_eq!(stage.chain().verdict(BatchNumber(1000)).unwrap(), None);
 }
+
+#[test]
+#[should_panic(expected = "it executed the chain again")]
+fn known_issue_a_referee_that_restarts_between_checkpoints_keeps_what_it_had_verified() {
+    let disk = SimulatedDisk::new();
+    let transactions = [traffic(13, 5000), vec![traffic(1, 1).remove(0); 60_000]].concat();
+    let mut history = History::new(transactions.clone(), [transactions.len() - 60_000, 60_000]);
+    history.headers.last_mut().unwrap().root[0] ^= 1;
+    let wrong = history.headers.len() as u64;
+    let mut stage = settle(history, 9000);
+    start_referee(&mut stage, &disk);
+    stage.run_for(SLOT * 40);
+    start_referee(&mut stage, &disk);
+    assert!(time_to_uphold(&mut stage, wrong) < SLOT * 5, "it executed the chain again");
+}

@@ -152,6 +152,7 @@ impl Archive {
             store_end: self.backup.uploader.store_end(),
             snapshot: self.backup.snapshot,
             limits: Some(self.limits()),
+            backlog_bytes_max: Some(self.storage.batches.backlog_bytes()),
         }
     }
 

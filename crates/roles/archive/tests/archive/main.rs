@@ -256,3 +256,15 @@ fn an_exact_lookup_gives_the_entries_that_were_asked_for_and_none_of_their_bundl
     }
     assert!(cut_count > 10);
 }
+
+#[test]
+fn archives_that_all_restart_give_the_saved_backlog_as_a_bound_at_once() {
+    let mut rig = Rig::new(7, 600, Settings::small());
+    rig.play_out();
+    rig.post(&SettlementProgress { certified: rig.script.headers[30].last, ..Default::default() });
+    let backlog = rig.metric(0, "backlog_bytes");
+    (0..3).for_each(|index| rig.start(archive(index)));
+    rig.world.run_for(Duration::from_millis(200));
+    let status = rig.world.call(archive(0), |it: &mut keelhaul_archive::Archive, _| it.status()).unwrap();
+    assert_eq!(status.backlog_bytes_max, Some(backlog));
+}

@@ -164,3 +164,14 @@ fn a_false_root_is_not_adopted_from_an_archive_that_never_heard_of_the_tie() {
         [true, false, false]
     );
 }
+
+#[test]
+#[should_panic(expected = "one false vote finished the batch")]
+fn known_issue_a_false_root_does_not_count_while_the_other_copy_is_down() {
+    let (mut rig, next) = half_played();
+    rig.world.kill(node(Role::Executor, 7 % SHARDS));
+    rig.play(100);
+    vote(&mut rig, LIAR, &forged(next.clone()));
+    rig.world.run_for(Duration::from_secs(10));
+    assert!(rig.metric(0, "rooted_batch") < next.batch.0, "one false vote finished the batch");
+}

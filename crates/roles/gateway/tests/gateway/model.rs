@@ -44,6 +44,8 @@ pub struct Model {
     /// What the leader stamps on a bundle.
     pub time: Timestamp,
     pub backlog_bytes: u64,
+    /// Whether the archives give that only as a bound.
+    pub is_backlog_unknown: bool,
     pub is_store_away: bool,
     /// Whether each bundle's first request is struck.
     pub strikes: bool,
@@ -340,7 +342,12 @@ impl Node for Part {
             Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 25),
             Role::Archive => {
                 let status = ArchiveStatus {
-                    backlog_bytes: model.backlog_bytes,
+                    backlog_bytes: if model.is_backlog_unknown {
+                        ArchiveStatus::BACKLOG_UNKNOWN
+                    } else {
+                        model.backlog_bytes
+                    },
+                    backlog_bytes_max: Some(model.backlog_bytes),
                     limits: model.limits,
                     backup: (!model.is_store_away).then(|| keelhaul_protocol::archive::BackupEnd {
                         position: model.registry.position(),

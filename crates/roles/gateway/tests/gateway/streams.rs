@@ -253,3 +253,27 @@ fn a_different_transaction_under_a_pruned_number_is_a_conflict_and_not_already_a
     }
     assert_eq!(submit(scene, 0, 3, &[12, 13]), Ok(vec![4, 5]));
 }
+
+#[test]
+fn while_no_archive_can_tell_the_backlog_its_bound_is_held_to_the_budget() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().is_backlog_unknown = true;
+    scene.world.run_for(ms(200));
+    submit(scene, 0, 1, &[10]).unwrap();
+    for (bound, expected) in [(1_001, Err((Code::Unavailable, None))), (950, Ok(vec![2]))] {
+        scene.model.borrow_mut().backlog_bytes = bound;
+        scene.world.run_for(ms(200));
+        assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
+        assert_eq!(submit(scene, 0, 2, &[11]), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the budget lapsed")]
+fn known_issue_the_backlogs_budget_holds_while_no_archive_is_up() {
+    let scene = &mut scene();
+    (0..3).for_each(|index| scene.world.kill(NodeId { role: Role::Archive, index }));
+    scene.model.borrow_mut().backlog_bytes = 1_001;
+    scene.world.run_for(ms(200));
+    assert!(submit(scene, 0, 1, &[10]).is_err(), "the budget lapsed");
+}

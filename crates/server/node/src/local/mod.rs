@@ -63,6 +63,7 @@ impl LocalCluster {
     pub fn start(program: &Path, dir: &Path, options: Options) -> anyhow::Result<Self> {
         let folder_lock = lock_folder(dir)?;
         let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
+        let plan_lock = Plan::lock(&dir)?;
         let mut plan = Plan::open(&dir)?;
         let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
@@ -71,13 +72,18 @@ impl LocalCluster {
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
         let has_note = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
         let has_switched = plan.endpoints().into_keys().any(has_note);
-        let novelties = plan.novelties();
+        let (novelties, store_before) = (plan.novelties(), plan.store());
         options.apply(&mut plan, &mut ports, has_switched)?;
         plan.ensure_no_early_novelty(novelties, || has_switched)?;
         if plan.is_new() {
             plan.found_store()?;
+        } else if store_before != plan.store()
+            && (options.store_change.is_some() || plan.still_owns(&store_before))
+        {
+            plan.change_store(store_before, options.store_change)?;
         }
         crate::recovery::ensure_store_is_ours(&plan)?;
+        plan.leave_stores()?;
         plan.write()?;
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;
@@ -90,6 +96,7 @@ impl LocalCluster {
         }
         cluster.start_logs()?;
         cluster.dismiss_leavers()?;
+        drop(plan_lock);
         let (gateways, others): (Vec<_>, _) =
             cluster.nodes().into_iter().partition(|id| id.role == Role::Gateway);
         cluster.wait_until_ready(&gateways)?;
@@ -122,6 +129,11 @@ impl LocalCluster {
     /// What the venue shows to the base ledger's HTTP port.
     pub fn ledger_token(&self) -> &str {
         self.plan.ledger_token()
+    }
+
+    /// The stores that the venue has moved from, and that have refused their marks.
+    pub fn unmarked_stores(&self) -> &[String] {
+        self.plan.unmarked_stores()
     }
 
     /// Where `cluster.json` is.

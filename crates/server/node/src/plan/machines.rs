@@ -66,6 +66,7 @@ impl MachineList {
 pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Plan> {
     let text = keelhaul_environment::read_text(machines)
         .with_context(|| format!("cannot read {}", machines.display()))?;
+    let _lock = Plan::lock(dir)?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
     let hosts = plan.endpoints().into_values().map(|place| place.host).collect();
     let mut list = parse(&text, hosts).with_context(|| format!("{} is wrong", machines.display()))?;

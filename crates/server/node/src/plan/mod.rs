@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Config,
     config::{Certificates, End, PublicCertificate, SiteMembers, is_loopback, recoveries_hash, venue_name},
-    files::write_private,
+    files::{lock_folder, write_private},
 };
 use authority::{Credential, authority_of, tls_host};
 pub(crate) use authority::{DAY, RENEWAL_PERIOD};
@@ -170,6 +170,14 @@ impl Plan {
             dir.display()
         );
         Self::open(&fs::canonicalize(dir)?)
+    }
+
+    /// Keeps other commands from changing the plan in `dir` while the result is open. Take it before reading the plan, or
+    /// writing that would undo their work. The folder's own lock will not do, as `up` holds that while it runs.
+    pub(crate) fn lock(dir: &Path) -> anyhow::Result<Option<fs::File>> {
+        let lock = dir.join("plan.json").exists().then(|| lock_folder(&dir.join("config")));
+        lock.transpose()
+            .context("cannot lock the plan: let any `init`, `rotate`, `recover` or start of `up` finish")
     }
 
     fn parse(text: &[u8]) -> anyhow::Result<Self> {
@@ -489,6 +497,10 @@ impl Plan {
         let nodes: Vec<NodeEntry> = staying.map(|(&id, member)| self.entry(id, member)).collect();
         let urls =
             |role| nodes.iter().filter(|node| node.role == role).map(|node| node.url.clone()).collect();
+        let host =
+            |id: NodeId| tls_host(id, &self.members[&id].place.host, self.public_certificate.is_some());
+        // A certificate names no port, so on a gateway's host it would pass for the gateway's.
+        let is_apart = |id| is_loopback(host(id)) && self.nodes(Role::Gateway).all(|it| host(it) != host(id));
         Manifest {
             gateways: urls(Role::Gateway),
             ledgers: urls(Role::Ledger),
@@ -498,8 +510,8 @@ impl Plan {
             mirror_ca: self.mirror_authorities(),
             monitoring_ca: self.authorities(|_| true),
             ca: self.authorities(|name| {
-                let mut signed = self.members.iter().filter(|&(&id, _)| authority_of(id) == name);
-                signed.all(|(id, member)| id.role == Role::Gateway || is_loopback(&member.place.host))
+                let mut signed = self.members.keys().filter(|&&id| authority_of(id) == name);
+                signed.all(|&id| id.role == Role::Gateway || is_apart(id))
             }),
             nodes,
         }

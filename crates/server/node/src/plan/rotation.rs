@@ -48,6 +48,7 @@ pub fn rotate(
     days: Option<u32>,
     announce: impl FnOnce(RotationStep),
 ) -> anyhow::Result<()> {
+    let _lock = Plan::lock(dir)?;
     let mut plan = Plan::open_existing(dir)?;
     let step = match plan.unfinished_step {
         _ if certificates_only => RotationStep::Renewed,

@@ -13,7 +13,7 @@ use keelhaul_store::{Location, Standing, VenueStore};
 use super::{DRAFT, Plan};
 use crate::Config;
 
-/// Why `init` is given another store than the plan's.
+/// Why `init` or `up` is given another store than the plan's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StoreChange {
     /// The venue moves there, and its nodes are shut out of the old one.
@@ -24,7 +24,7 @@ pub enum StoreChange {
 
 impl Plan {
     /// Takes up the store that the plan now names, in the place of the one `before`.
-    pub(super) fn change_store(&mut self, before: String, change: Option<StoreChange>) -> anyhow::Result<()> {
+    pub(crate) fn change_store(&mut self, before: String, change: Option<StoreChange>) -> anyhow::Result<()> {
         let config = self.store_config()?;
         if change == Some(StoreChange::Move) {
             ensure_no_archive_uses(&Config { store: before.clone(), ..config })?;
@@ -53,6 +53,16 @@ impl Plan {
         self.found_store()
     }
 
+    /// Whether a store is in reach and this venue's, so that a recovery could take it for the live one.
+    pub(crate) fn still_owns(&self, store: &str) -> bool {
+        let read = || {
+            anyhow::Ok(
+                Config { store: store.into(), ..self.store_config()? }.open_store()?.patient().standing()?,
+            )
+        };
+        read().is_ok_and(|standing| standing == Standing::Ours)
+    }
+
     /// Makes the venue's store, unless the plan is wrong or the store holds something else.
     pub(crate) fn found_store(&self) -> anyhow::Result<()> {
         let config = self.store_config()?;
@@ -74,7 +84,7 @@ impl Plan {
 
     /// Marks the stores that the venue has moved from, once the plan on disk no longer names them. Such a store may be
     /// lost, and so the reason for the move.
-    pub(super) fn leave_stores(&mut self) -> anyhow::Result<()> {
+    pub(crate) fn leave_stores(&mut self) -> anyhow::Result<()> {
         if self.stores_to_leave.is_empty() {
             return Ok(());
         }

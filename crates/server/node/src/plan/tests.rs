@@ -877,3 +877,52 @@ fn a_recovered_venue_moves_its_store_and_moves_back() {
         config.open_store().unwrap().backup().put("piece", "".into()).unwrap();
     }
 }
+
+#[test]
+fn neither_init_nor_rotate_nor_recover_changes_a_plan_that_another_command_has_read() {
+    let dir = TempDir::new().unwrap();
+    let list = format!("127.0.0.1 {ONE_OF_EACH}");
+    try_init(&dir, &list, &[]).unwrap();
+    let recover = || crate::recovery::recover(dir.path(), true, false, Default::default(), |_| {});
+    rotate(dir.path(), false, None, |_| {
+        std::thread::scope(|scope| {
+            let others = [
+                scope.spawn(|| try_init(&dir, &list, &[]).err()),
+                scope.spawn(|| try_rotate(&dir, false).err().map(|it| it.to_string())),
+                scope.spawn(|| recover().err().map(|it| it.to_string())),
+            ];
+            for refusal in others.map(|other| other.join().unwrap()) {
+                assert!(
+                    refusal.as_ref().is_some_and(|it| it.contains("cannot lock the plan")),
+                    "{refusal:?}"
+                );
+            }
+        });
+    })
+    .unwrap();
+    assert!(try_rotate(&dir, false).unwrap() == RotationStep::UseNew);
+}
+
+#[test]
+fn on_a_loopback_address_with_one_name_ca_takes_only_a_gateway_for_a_gateway() {
+    let (dir, list) = (TempDir::new().unwrap(), format!("127.0.0.2 {ONE_OF_EACH}\n127.0.0.3 executor"));
+    let plan = init_with(&dir, &list, Options { tls: true, ..Options::default() });
+    let Manifest { ca, monitoring_ca, nodes, .. } = plan.manifest();
+    for (node, member) in nodes.iter().zip(plan.members.values()) {
+        let (certificate, host) = (&member.credential.certificate, host_of(&node.url));
+        let passes_at = |host| is_trusted(ca.as_ref().unwrap(), certificate, host);
+        assert_eq!(passes_at("127.0.0.2"), node.role == Role::Gateway, "{}", node.name);
+        assert_eq!(passes_at("127.0.0.3"), host == "127.0.0.3");
+        assert!(is_trusted(monitoring_ca.as_ref().unwrap(), certificate, host));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the store's key stays")]
+fn known_issue_a_rotation_replaces_the_stores_key() {
+    let dir = TempDir::new().unwrap();
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    let before = read(&plan, "archive-0").store_key;
+    (0..3).for_each(|_| _ = try_rotate(&dir, false).unwrap());
+    assert!(read(&plan, "archive-0").store_key != before, "the store's key stays");
+}

@@ -68,7 +68,7 @@ pub fn recover(
 ) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
     let dir = Plan::open_existing(dir)?.dir;
-    let _lock = lock_folder(&dir).context("stop the venue first")?;
+    let _locks = (lock_folder(&dir).context("stop the venue first")?, Plan::lock(&dir)?);
     let mut plan = Plan::open(&dir)?;
     let mut survivors = Survivors::find(&plan)?;
     if let Some(id) = survivors.running.iter().find(|id| id.role != Role::Ledger) {
