@@ -735,3 +735,65 @@ async fn an_answer_for_one_coupon_does_not_forget_the_early_declare_of_the_next(
     assert_eq!(venue.open_day("2028-03-15 --confirm").0, 0);
     assert_eq!(venue.pots(), [(2, vec![COUPON; 3])].into());
 }
+
+#[tokio::test]
+async fn a_coupon_that_the_former_stream_paid_after_the_first_run_is_asked_about() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&monthly_bond(2)).await;
+    assert_eq!(venue.open_day("2028-01-15 --confirm").0, 0);
+    venue.pay(2).await;
+    venue.open_by_hand("open-day", "2028-02-15").await;
+    venue.apply(&[announce(2, "2028-03-15")]).await;
+    for words in ["2028-03-15 --confirm", "2028-03-16 --confirm"] {
+        assert_eq!(venue.open_day(words).1, json!([[2, 2 * COUPON, "in_doubt"]]));
+    }
+    let answer = format!("2028-03-16 --confirm --unpaid {}:2028-03-15", venue.questions("2028-03-16")[0]);
+    assert_eq!(venue.open_day(&answer).0, 0);
+    assert_eq!(venue.pots(), [(2, vec![COUPON; 3])].into());
+}
+
+#[tokio::test]
+async fn an_answer_for_some_dates_that_meets_a_short_issuer_is_asked_for_again() {
+    for unpaid in ["2028-02-15", "2028-03-15"] {
+        let venue = Venue::on_a_friday().await;
+        let terms = json!({"coupon_bps": 2_475, "coupon_hundredths": 0, "frequency": 12});
+        venue.apply(&[&bond(2, 11, terms)[..], &[issue(1, 11, COUPON)]].concat()).await;
+        assert_eq!(venue.open_day("2028-01-15 --confirm").0, 0);
+        venue.pay(2).await;
+        venue
+            .apply(&[json!({"op": "announce", "asset": 2}), json!({"op": "set_date", "date": "2028-02-15"})])
+            .await;
+        let answer = format!("2028-03-15 --confirm --unpaid {}:{unpaid}", venue.questions("2028-03-15")[0]);
+        assert_eq!(venue.open_day(&answer).1, json!([[2, COUPON, "insufficient_funds"]]));
+        venue.apply(&[issue(1, 11, 9 * COUPON)]).await;
+        assert_eq!(venue.open_day("2028-03-15 --confirm").1, json!([[2, 2 * COUPON, "in_doubt"]]));
+        assert_eq!(venue.open_day(&answer).0, 0);
+        assert_eq!(venue.pots(), [(2, vec![COUPON; 2])].into());
+    }
+}
+
+#[tokio::test]
+async fn an_answer_for_one_coupon_does_not_forget_a_declare_that_joined_it_with_the_next() {
+    let venue = Venue::on_a_friday().await;
+    let mut both = by_hand(2, "2028-02-14", None);
+    both[1]["rate"] = (2 * COUPON * 1_000_000).into();
+    venue
+        .apply(&[&monthly_bond(2)[..], &[json!({"op": "set_date", "date": "2028-02-14"})], &both].concat())
+        .await;
+    let answer = format!("2028-02-14 --confirm --paid {}", venue.questions("2028-02-14")[0]);
+    assert_eq!(venue.open_day(&answer).0, 0);
+    assert_eq!(venue.open_day("2028-02-15 --confirm").1, json!([[2, COUPON, "in_doubt"]]));
+}
+
+#[tokio::test]
+async fn every_run_that_asks_about_a_declare_shows_which_date_it_was_counted_for() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&monthly_bond(2)).await;
+    venue.open_by_hand("hand", "2028-01-25").await;
+    assert_eq!(venue.open_day("2028-02-15 --confirm").1, json!([[2, COUPON, "in_doubt"]]));
+    let plan: Value =
+        serde_json::from_slice(&venue.run("open-day 2028-02-16 --json --cluster cluster.json")).unwrap();
+    let asked = &plan["payments"][0];
+    assert_eq!(asked["dates"], json!(["2028-02-15"]));
+    assert_eq!(asked["counted"][asked["other_declares"][0].as_str().unwrap()], json!(["2028-01-15"]));
+}

@@ -28,6 +28,11 @@ use crate::commands::export::page_size::PageSize;
 /// The stream on which earlier builds opened days.
 const FORMER_STREAM: &str = "open-day";
 
+/// Whether a bond is new to this command, or its history still lists declares of the time when it was.
+pub fn applies_to(history: &CouponHistory) -> bool {
+    history.settled_by.is_none_or(|first| history.other_declares.iter().any(|it| it.seq < first))
+}
+
 /// Gives each of these bonds the date of its first payment that was missed, and those that declares have paid.
 pub async fn find(
     client: &Client,
@@ -42,13 +47,18 @@ pub async fn find(
     let first_day: Date = opening_of(client, any, Date(1)).await?.date.parse().map_err(anyhow::Error::msg)?;
     bonds.retain(|it| it.schedule.dates(first_day, today).next().is_some());
     let declares = stream::iter(&bonds).map(async |bond| match histories.get(&bond.asset) {
-        Some(history) => declares(client, history::all_declares(client, history).await?).await,
+        Some(history) => {
+            let mut all = history::all_declares(client, history).await?;
+            all.retain(|seq| history.settled_by.is_none_or(|first| seq.0 < first));
+            declares(client, all).await
+        }
         None => Ok(Vec::new()),
     });
     let declares: Vec<_> = declares.buffered(READS_AT_ONCE).try_collect().await?;
     let (mut dates, mut open) = (BTreeSet::new(), Vec::new());
     for (bond, declares) in bonds.iter_mut().zip(&declares) {
-        let mut unpaid = Vec::from_iter(bond.schedule.dates(first_day, today));
+        let known_since = histories.get(&bond.asset).and_then(|it| it.settled_through.as_ref()?.parse().ok());
+        let mut unpaid = Vec::from_iter(bond.schedule.dates(first_day, known_since.unwrap_or(today)));
         for declare in declares.iter().filter(|it| it.is_former) {
             let all = 0..unpaid.partition_point(|&date| date <= declare.date);
             let covered = declare.covers(bond.schedule, &unpaid).unwrap_or(all);
@@ -98,9 +108,12 @@ pub async fn find(
     Ok(())
 }
 
-/// Takes the declares of this command's earlier builds out of a history, as they are nobody else's.
+/// Takes the declares of this command's earlier builds out of a history, if [`find`] has counted them. Any that came after
+/// this build had dealt with the bond stays, and raises a question.
 pub async fn leave_out_former(client: &Client, history: &mut CouponHistory) -> anyhow::Result<()> {
-    let found = declares(client, history.other_declares.iter().map(|it| Seq(it.seq)).collect()).await?;
+    let counted =
+        history.other_declares.iter().filter(|it| history.settled_by.is_none_or(|seq| it.seq < seq));
+    let found = declares(client, counted.map(|it| Seq(it.seq)).collect()).await?;
     history.other_declares.retain(|other| !found.iter().any(|it| it.is_former && it.seq.0 == other.seq));
     Ok(())
 }
@@ -121,7 +134,9 @@ pub async fn early_declares(
     let mut forgotten = history::declares_before(client, history.asset, settlement).await?;
     forgotten.retain(|it| !history.other_declares.contains(it));
     let mut found = declares(client, forgotten.iter().map(|it| Seq(it.seq)).collect()).await?;
-    found.retain(|it| !it.is_former && is_nearer(it.date) && it.fits(schedule, &[due]));
+    // One that paid more may have joined it with others.
+    let rate = schedule.joined(&[due], due).map_or(0, |it| it.rate().0.saturating_sub(1));
+    found.retain(|it| !it.is_former && is_nearer(it.date) && it.rate.0 >= rate);
     Ok(found.iter().map(|it| it.seq).collect())
 }
 

@@ -172,7 +172,7 @@ impl Plan {
         let (mut bonds, at) = read_bonds(client).await?;
         let mut histories =
             if bonds.is_empty() { Default::default() } else { history::read(client, Seq(0), at).await? };
-        let is_new = |bond: &&mut Bond| histories.get(&bond.asset).is_none_or(|it| it.settled_by.is_none());
+        let is_new = |bond: &&mut Bond| histories.get(&bond.asset).is_none_or(missed::applies_to);
         missed::find(client, status, bonds.iter_mut().filter(is_new).collect(), &histories, today).await?;
         bonds.retain(|it| !it.owed_dates(histories.get(&it.asset), after, date).is_empty());
         let owing = BTreeSet::from_iter(bonds.iter().map(|it| it.asset));
@@ -408,6 +408,10 @@ impl Due {
             seq: Seq(last_declare.or(history.settled_by).unwrap_or(0)),
             dates: dates.len(),
         };
+        // A record date from before the second date shows that the bond has been suspended since the first. A later one
+        // says nothing of the earlier dates.
+        let second = dates.get(1).copied();
+        let may_be_partly_paid = second.is_some_and(|second| reached >= Some(second));
         let given = answers.remove(&asset);
         let mut answer = given.as_ref().filter(|(asked, _)| *asked == question).map(|(_, answer)| answer);
         if let Some(Answer::Unpaid(unpaid)) = answer {
@@ -420,18 +424,19 @@ impl Due {
         }
         let mut payment = schedule.joined(&dates, through)?;
         let is_overdue = payment.due <= today;
+        let is_missed = is_overdue && settled.is_none();
         let state = match answer {
-            None if given.is_some() => State::InDoubt,
+            None if given.is_some() || may_be_partly_paid => State::InDoubt,
             Some(Answer::Paid) => State::Paid,
-            None if last_declare.is_some() || !bond.early.is_empty() || (is_overdue && settled.is_none()) => {
-                State::InDoubt
-            }
+            None if last_declare.is_some() || !bond.early.is_empty() || is_missed => State::InDoubt,
             None if is_overdue && reached.is_none() => State::Held(Status::NotDue),
             _ if is_paying => State::Held(Status::StillPaying),
             _ => State::Ready,
         };
         let is_to_be_declared = answer.is_some_and(|it| *it != Answer::Paid || payment.next.is_none());
         let to_announce = match is_overdue {
+            // Nothing records which dates an answer left out. Unless it is declared now, this has the next run ask again.
+            _ if dates.len() < question.dates && !is_missed => second.max(Some(today)),
             true => (is_to_be_declared && reached.is_none()).then_some(today),
             // The first announcement shows in the history from when this command answers for the bond.
             false => (record_date != Some(payment.due) || settled.is_none()).then_some(payment.due),
@@ -460,7 +465,7 @@ impl Due {
             counted,
             displaced: other.map(|date| date.to_string()),
             record_date: to_announce,
-            is_missed: is_overdue && settled.is_none(),
+            is_missed,
             supply,
             is_rounded: false,
         })
