@@ -17,3 +17,5 @@ An id is closed only by the log, which turns the request away before it looks at
 
 **What we weighed, and what is left.** To judge the id before the level in the log would need no stand-in. But resolvers of two releases must agree, so that change would itself wait for an activation. An empty request would do as a stand-in, but the log takes none.
 A gateway of 0.5.0 ignores the header, and a client of 0.5.0 sends none, so their held copies can still land.
+
+The stand-in [was deleted](gateway-stand-in-sweep-reaches-the-log.md), so the part about ids is open again.

@@ -315,12 +315,12 @@ async fn an_applied_id_with_no_transactions_is_a_conflict() {
 }
 
 #[tokio::test]
-async fn the_id_of_a_request_beyond_the_feature_level_expires_and_no_activation_lets_it_in() {
+async fn an_old_id_beyond_the_feature_level_never_reaches_the_log_and_no_activation_lets_it_in() {
     let venue = Venue::funded().await;
     let (broker, old) = (venue.broker(1, 0), id_at(-120));
     let txs = json!([{"op": "order", "account": 10, "asset": 1, "units": 7}]);
     assert_refused(broker.submit_with_id(&id_at(0), txs.clone()).await, 400, "malformed");
-    assert_refused(broker.submit_with_id(&old, txs.clone()).await, 410, "expired");
+    assert_refused(broker.submit_with_id(&old, txs.clone()).await, 400, "malformed");
     let activation = json!([{"op": "set_feature_level", "level": 2}]);
     let answer = venue.broker(0, 0).submit_with_id(&id_at(0), activation).await.unwrap();
     assert_eq!(answer["results"][0]["seq"], "5", "nothing was sequenced in its place");

@@ -8,7 +8,6 @@ pub mod keys;
 pub mod legs;
 pub mod log;
 pub mod moments;
-mod old_ids;
 pub mod open_items;
 pub mod query;
 pub mod reads;

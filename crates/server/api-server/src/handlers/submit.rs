@@ -20,7 +20,7 @@ use keelhaul_protocol::{
     results::reasons_of,
 };
 
-use super::{dry_run::dry_run, legs::LegsWanted, log, old_ids, reads::standing, status::executed};
+use super::{dry_run::dry_run, legs::LegsWanted, log, reads::standing, status::executed};
 use crate::{
     broker_quota::Work,
     caller::{Caller, WriteAccess},
@@ -45,8 +45,6 @@ pub struct CheckedRequest {
     level: FeatureLevel,
     /// The highest that its sender lets it use.
     level_allowed: Option<FeatureLevel>,
-    /// Why it is refused, if the submission is only a stand-in by which the log closes its id.
-    refusal: Option<Box<Failure>>,
     demands: Demands,
     /// The most legs that its answer can have.
     legs: usize,
@@ -68,7 +66,7 @@ impl CheckedRequest {
     }
 
     /// Checks that every node is ready for it, and that its operations' feature level is in force.
-    pub async fn ensure_ready(mut self, service: &Service) -> Result<Self, Failure> {
+    pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
         let raises = self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run;
         let (rise, mut may_have_old_nodes) =
             (raises.then(|| service.level().while_a_rise_is_checked()), false);
@@ -83,14 +81,7 @@ impl CheckedRequest {
             // It must not wait for itself.
             drop(rise);
             if let Some(refusal) = Box::pin(self.refusal_for_level(service, needed)).await? {
-                if is_barred {
-                    return Err(refusal.for_good());
-                }
-                let Some(stand_in) = Box::pin(old_ids::stand_in(service, &self.submission)).await else {
-                    return Err(refusal);
-                };
-                (self.submission, self.refusal) = (stand_in, Some(Box::new(refusal)));
-                return Ok(self);
+                return Err(if is_barred { refusal.for_good() } else { refusal });
             }
         }
         if is_barred {
@@ -136,7 +127,7 @@ impl CheckedRequest {
         let Submission { wants_legs, transactions, reference, .. } = &self.submission;
         let needs_lookup =
             transactions.is_empty() && matches!(reference, Some(Reference::Id(..) | Reference::Piece(..)));
-        !self.is_dry_run && !wants_legs && self.warning.is_none() && self.refusal.is_none() && !needs_lookup
+        !self.is_dry_run && !wants_legs && self.warning.is_none() && !needs_lookup
     }
 
     /// By when it must be answered.
@@ -269,17 +260,7 @@ fn check_and_pack(
         Submission { broker, key, reference, transactions, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
-    Ok(CheckedRequest {
-        submission,
-        level,
-        level_allowed: None,
-        refusal: None,
-        demands,
-        legs,
-        warning,
-        is_dry_run,
-        packed,
-    })
+    Ok(CheckedRequest { submission, level, level_allowed: None, demands, legs, warning, is_dry_run, packed })
 }
 
 pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
@@ -442,7 +423,7 @@ pub async fn submit(
     arrived_at: Instant,
 ) -> Result<Submitted, Failure> {
     request.reserve(memory)?;
-    let (is_plain, CheckedRequest { submission, legs, mut warning, is_dry_run, packed, refusal, .. }) =
+    let (is_plain, CheckedRequest { submission, legs, mut warning, is_dry_run, packed, .. }) =
         (request.is_plain(), request);
     let send =
         |submission| Submitted::Sent { call: service.send(Call::Submit(submission), arrived_at), packed };
@@ -457,10 +438,6 @@ pub async fn submit(
         );
     }
     let with_more = async {
-        if let Some(refusal) = refusal {
-            let expiry = send(submission).answer().await.err().filter(|it| it.code == Code::Expired);
-            return Err(expiry.unwrap_or(*refusal));
-        }
         if is_dry_run {
             return Ok((dry_run(service, submission, memory).await?, None));
         }
