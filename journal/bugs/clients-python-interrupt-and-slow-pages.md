@@ -13,3 +13,5 @@
 **Cost.** A long list takes three more pages.
 
 **What we weighed, and what is left.** We did not change Go and Java, whose pages are several times smaller on the wire.
+
+The fix of `resend` [was undone](clients-python-resend-gives-an-earlier-payments-results.md).

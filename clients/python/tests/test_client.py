@@ -9,6 +9,7 @@ import sys
 from collections.abc import Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
+from unittest import expectedFailure
 from unittest.mock import patch
 from urllib.parse import parse_qs
 
@@ -16,6 +17,7 @@ from aiohttp import ClientTimeout
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay, until
 from keelhaul import AlreadyApplied, AsyncClient, Client, OutcomeUnknown, Refused, Replayed, Result, Stream, moments, tx
 from keelhaul.blocking import _next_of, _run
+from keelhaul.gateways import Request
 
 # (func (export "check") (param i64 i64 i64 i64 i64 i64 i64) (result i64) (loop (br_if 0 (i32.const 0))) (i64.const 0))
 LOOPING_RULE = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoNAQsAA0BBAA0AC0IACw=="
@@ -112,6 +114,21 @@ class Calls(ClusterTest):
                         second.submit(txs[:count])
                     self.assertEqual(isinstance(caught.exception, Refused), is_refused)
 
+    def test_a_thread_that_resends_anothers_request_does_not_get_the_results_of_its_own_earlier_one(self) -> None:
+        stream, txs = self.client().stream("pool"), [tx.set_authority(26, broker=2, allowed=False)]
+
+        async def lose(_: object, request: Request, deadline: float) -> None:
+            request.unrefused += 1
+            raise OutcomeUnknown("outcome_unknown", "it was lost")
+
+        with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other:
+            for sender, resender in (one, other), (other, one):
+                with patch("keelhaul.gateways.Gateways.call", lose):
+                    self.assertRaises(OutcomeUnknown, sender.submit(stream.submit, txs).result)
+                resender.submit(stream.resend, txs).result()
+        self.assertEqual(self.client().stream("pool").next, 3)
+
+    @expectedFailure
     def test_resend_gives_the_results_of_a_submit_that_was_interrupted_just_as_it_ended(self) -> None:
         stream, txs = self.client().stream("interrupted"), [tx.set_authority(26, broker=2, allowed=False)]
 

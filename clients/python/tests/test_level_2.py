@@ -1,7 +1,10 @@
 """Every operation of feature level 2, and what can be read of it."""
 
+import asyncio
 from datetime import date
 from decimal import Decimal
+from typing import Any
+from unittest.mock import patch
 
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest, Relay
 from keelhaul import Client, Instruction, Order, Refused, Reservation, Side, tx
@@ -72,3 +75,23 @@ class Activation(ClusterTest):
             stream.submit([tx.transfer(10, 11, asset=1, amount=1)])
             self.assertFalse(stream.submit(txs)[0].replayed)
         self.assertTrue(self.client().stream("held", next=2).submit(txs)[0].replayed)
+
+
+class SilentGateway(ClusterTest):
+    def test_a_streams_first_request_of_a_level_does_not_wait_for_a_silent_gateway(self) -> None:
+        self.client(0).submit([{"op": "set_feature_level", "level": 2}])
+        with Client(self.manifest["gateways"][:1] * 2, self.manifest["keys"]["1"], timeout=TIMEOUT_SECONDS) as client:
+            stream, silence = client.stream("desk"), list[str]()
+            gateways = stream._inner._gateways
+            exchange = gateways._exchange
+
+            async def hold_the_first(*call: Any) -> tuple[Any, bool]:
+                if not silence:
+                    silence.append("began")
+                    await asyncio.sleep(TIMEOUT_SECONDS / 2)
+                    silence.append("ended")
+                return await exchange(*call)
+
+            with patch.object(gateways, "_exchange", hold_the_first):
+                stream.submit([tx.order(10, asset=1, units=7)])
+            self.assertEqual((silence, stream.next), (["began"], 2))

@@ -16,7 +16,7 @@ from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .client import AsyncClient
 from .open_items import Instruction, Order, Reservation
 from .options import BaseClient
-from .stream import AsyncStream, Submission
+from .stream import AsyncStream
 from .tx import Transaction
 
 T = TypeVar("T")
@@ -65,8 +65,6 @@ class Stream:
 
     def __init__(self, client: "Client", inner: AsyncStream) -> None:
         self._client, self._inner = client, inner
-        # Each thread's submission, until it has got the results. It may be interrupted after the loop has finished.
-        self._unclaimed = threading.local()
 
     @property
     def name(self) -> str:
@@ -85,22 +83,11 @@ class Stream:
 
     def submit(self, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
         """Sequences transactions in their order, and returns their results. See `AsyncStream.submit`."""
-        self._unclaimed.submission = None
-        self._unclaimed.submission = submission = self._inner._note(txs, legs)
-        results = _run(self._inner._submit(submission))
-        self._unclaimed.submission = None
-        return results
+        return _run(self._inner.submit(list(txs), legs=legs))
 
     def resend(self, txs: Iterable[Transaction] | None = None) -> list[Result]:
         """Finishes a `submit` whose outcome is unknown, and returns its results. See `AsyncStream.resend`."""
-        listed = None if txs is None else list(txs)
-        own: Submission | None = getattr(self._unclaimed, "submission", None)
-        if own and listed in (None, own.txs) and len(own.results) == len(own.txs):
-            results = own.results
-        else:
-            results = _run(self._inner.resend(listed))
-        self._unclaimed.submission = None
-        return results
+        return _run(self._inner.resend(None if txs is None else list(txs)))
 
 
 class Client(BaseClient):

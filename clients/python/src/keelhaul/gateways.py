@@ -281,6 +281,8 @@ class Gateways:
                     backoff.after_fault(answer.retry_after)
                     continue
                 self._preferred = gateway
+                if errors.level_asked_for(answer):
+                    raise answer
                 if answer.code in OVERLOAD and (self._retry_refusals or request.in_doubt):
                     backoff.pause(answer.retry_after)
                 elif request.in_doubt and isinstance(answer, Refused) and not answer.is_final and not answer.fits:

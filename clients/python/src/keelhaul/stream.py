@@ -71,9 +71,6 @@ class AsyncStream:
         If the venue finds the request too costly to take whole, it is sent in pieces, in order. A failure
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
         """
-        return self._submit(self._note(txs, legs))
-
-    def _note(self, txs: Iterable[Transaction], legs: bool) -> Submission:
         listed, caller = list(txs), _caller()
         is_overlapping = any(it.is_awaited or it is not self._open for it in list(self._unsettled))
         self._is_shared |= is_overlapping or self._caller not in (None, caller)
@@ -81,7 +78,7 @@ class AsyncStream:
         # It is noted here, since a task may be cancelled before its first step.
         submission = Submission(listed, len(listed), legs)
         self._unsettled.append(submission)
-        return submission
+        return self._submit(submission)
 
     async def resend(self, txs: Iterable[Transaction] | None = None) -> list[Result]:
         """Finishes the `submit` of these transactions, which was in doubt or was cancelled. They are applied only once.
