@@ -107,6 +107,12 @@ fn standard_stream_at(path: &Path) -> Option<File> {
     })
 }
 
+/// Whether it names a descriptor, as `/dev/fd/3` does. Whoever opened that has emptied the file, or means to keep its lines.
+fn is_descriptor(path: &Path) -> bool {
+    let folder = path.parent().and_then(|it| it.canonicalize().ok());
+    folder.is_some() && folder == Path::new("/dev/fd").canonicalize().ok()
+}
+
 /// A file whose errors name it.
 pub struct Output<'a> {
     path: &'a Path,
@@ -118,8 +124,10 @@ pub struct Output<'a> {
 impl<'a> Output<'a> {
     /// Writes straight into the file, for lines that are worth having even if the command fails later.
     pub fn create(path: &'a Path) -> anyhow::Result<Self> {
+        let open =
+            || if is_descriptor(path) { File::options().append(true).open(path) } else { File::create(path) };
         let file = standard_stream_at(path)
-            .map_or_else(|| File::create(path), Ok)
+            .map_or_else(open, Ok)
             .with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: None })
     }
@@ -128,7 +136,10 @@ impl<'a> Output<'a> {
     pub fn replace(path: &'a Path) -> anyhow::Result<Self> {
         let old = path.metadata().ok();
         // A pipe or a terminal has no contents to lose, and must not be renamed over.
-        if old.as_ref().is_some_and(|old| !old.is_file()) || standard_stream_at(path).is_some() {
+        if old.as_ref().is_some_and(|old| !old.is_file())
+            || is_descriptor(path)
+            || standard_stream_at(path).is_some()
+        {
             return Self::create(path);
         }
         let begin = || {

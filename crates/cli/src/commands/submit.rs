@@ -280,6 +280,7 @@ impl Sender<'_> {
             let results = results.await;
             if self.may_skip && results.as_ref().is_err_and(|failure| failure.code == Code::AlreadyApplied) {
                 self.unreported += count;
+                self.shared_through = self.shared_through.max(reach);
                 self.progress.inc(count);
                 continue;
             }

@@ -487,6 +487,17 @@ async fn an_export_to_standard_output_under_any_name_keeps_what_the_file_had() {
 }
 
 #[tokio::test]
+async fn an_export_to_any_other_descriptor_keeps_what_the_file_had() {
+    let venue = Venue::funded().await;
+    venue.write("out", &["kept", ""]);
+    let out = fs::File::options().append(true).open(venue.dir.path().join("out")).unwrap();
+    assert!(
+        venue.command("export log /dev/fd/0 --cluster cluster.json").stdin(out).status().unwrap().success()
+    );
+    assert!(venue.read("out").starts_with(b"kept\n{"));
+}
+
+#[tokio::test]
 async fn each_line_of_a_named_pipe_gets_its_result_before_the_next_is_written() {
     let venue = Venue::funded().await;
     venue.write("told", &[]);

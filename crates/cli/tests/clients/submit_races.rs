@@ -166,3 +166,28 @@ async fn a_run_that_was_held_up_does_not_go_on_once_its_file_has_been_sent_in_tw
     let output = tokio::select! { output = whole.output() => output.unwrap(), _ = split => unreachable!() };
     assert_eq!((output.status.success(), client.stream_next("day").await), (false, Ok(101)), "{output:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_skips_applied_lines_does_not_go_on_once_a_shorter_version_has_ended_it() {
+    use keelhaul_protocol::file_runs::{digest, stream_name};
+    let (venue, dirs) = (Venue::start(1, false), [(); 2].map(|()| TempDir::new().unwrap()));
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let lines = Vec::from_iter((1..=300).map(line));
+    let packed = keelhaul_clearing::Packed::<Transaction>::from_iter(&lines);
+    let name = stream_name(BrokerId::VENUE, &digest(blake3::hash(packed.bytes())));
+    let (mut slow, mut quick) =
+        (Relay::start(&venue.manifest, 1).await, Relay::start(&venue.manifest, 1).await);
+    let mut whole = submit_unnamed(&slow, &dirs[0], &lines);
+    let shorten = async {
+        let held = slow.next().await;
+        let mut command = submit_unnamed(&quick, &dirs[1], &lines[..100]);
+        let output = command.args(["--stream", &name]).output();
+        let output = tokio::select! { it = output => it.unwrap(), _ = quick.pass_all() => unreachable!() };
+        assert!(output.status.success(), "{output:?}");
+        held.refuse(keelhaul_client::Code::AlreadyApplied.because("the store cannot say").with_next(101));
+        slow.pass_all().await
+    };
+    let output = tokio::select! { output = whole.output() => output.unwrap(), _ = shorten => unreachable!() };
+    assert_eq!((output.status.success(), client.stream_next(&name).await), (false, Ok(101)), "{output:?}");
+}

@@ -72,6 +72,8 @@ impl Comparison {
                 anyhow!("cannot compare this file with the earlier ones ({cause:#}). {own_name}")
             })?;
 
+        let single = shared.iter().filter(|(file, _)| lengths[file] == 1).flat_map(|(_, shared)| shared);
+        self.whole_files.extend(single.filter(|it| it.2).map(|it| it.1));
         // A large file's request may have only a few lines of this broker's, of which one is equal by chance.
         shared.retain(|file, shared| file.request_at.is_none() || shared.len() > 1);
         let ends = [self.lines.first(), self.lines.last()];
@@ -83,8 +85,6 @@ impl Comparison {
                 self.with_common_end = Some(file.stream.clone());
             }
         }
-        let single = shared.iter().filter(|(file, _)| lengths[file] == 1).flat_map(|(_, shared)| shared);
-        self.whole_files.extend(single.filter(|it| it.2).map(|it| it.1));
         let repeated = shared.iter().filter(|(file, shared)| self.repeats(shared, lengths[file], &copies));
         let begins_with = |file, shared: &Shared| {
             shared.len() as u64 == lengths[file]

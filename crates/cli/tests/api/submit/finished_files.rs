@@ -521,3 +521,18 @@ async fn a_file_that_lost_its_turn_needs_a_name_once_another_with_its_ends_is_ap
     venue.write_payments(&version(10));
     assert!(venue.refusal(&submit("file")).contains("begins or ends like"));
 }
+
+#[tokio::test]
+async fn a_broker_does_not_pay_again_the_venues_named_files_of_one_line() {
+    let venue = Venue::funded().await;
+    let lines = |amounts: std::ops::Range<u64>| Vec::from_iter(amounts.map(|it| payment(1, it))).join("\n");
+    for (name, amounts) in [10..30, 3..4, 2..3, 1..2].into_iter().enumerate() {
+        venue.write("file", &[&lines(amounts)]);
+        venue.run(&submit(&format!("file --stream {name}")));
+    }
+    let paid = venue.paid().await;
+    venue.write("own", &[&lines(30..40), &lines(1..5)]);
+    let said = venue.refusal(&submit("own --as 1"));
+    assert!(said.contains("3 files of one line"), "{said}");
+    assert_eq!(venue.paid().await, paid);
+}
