@@ -1,13 +1,11 @@
-# Mirrors stayed doubled in one site after a lost one was replaced
+# Mirrors stay doubled in one site after a lost one is replaced (no bug)
 
 **Found by** an independent test of the fixes to `init`, by a model.
 
-**How it showed.** The far site's nodes were replaced in the east, and later moved to a new third site. Its mirror stayed in the east, so losing that site would have ended all certificates.
+**How it showed.** The far site's nodes were replaced in the east, and later moved to a new third site. Its unlisted mirror stayed in the east, and `init` warned of that.
 
-**Cause.** [An earlier fix](ops-init-refuses-its-own-placement.md) ranked staying in place above an even spread.
+**What we tried.** We ranked an even spread above [staying in place](ops-init-refuses-its-own-placement.md). Another independent test then found that `init` took running mirrors and clerks off listed machines without a word, even for an unchanged list of 0.5.0's. We undid it.
 
-**Fix.** The spread comes first. A node stays only where that is as even.
+**Why it is no bug.** Promise 259 says that `init` moves no node whose machine is still listed. We had not read it. The operator moves the mirror by naming it, and the guide now says so.
 
-**Test.** `mirrors_that_are_not_listed_are_spread_again_once_a_lost_site_is_replaced`, in [tests.rs](../../crates/server/node/src/plan/tests.rs). It failed before the fix.
-
-**Cost.** A new site can take over an unlisted mirror, which then refills.
+**Test.** `a_mirror_leaves_a_listed_machine_for_a_new_site_only_once_it_is_named_there`, in [tests.rs](../../crates/server/node/src/plan/tests.rs).

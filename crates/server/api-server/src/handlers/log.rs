@@ -77,9 +77,14 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
         let stride = (from.0 - start).max(LIMIT_DEFAULT);
         let wanted = if broker == BrokerId::VENUE { missing } else { missing.max(stride) };
         let count = wanted.min(STRETCH_ENTRIES_MAX).min(end.0 - from.0 + 1);
+        // The caller reads on after a loss, so it must first be given what comes before.
+        let ends_page = |failure: &Failure| failure.code == Code::Pruned && from.0 > start;
         if broker == BrokerId::VENUE && request.brief {
             // Nothing is hidden and no leg is shown, so there is nothing to sort out.
-            let bundles = fetch::bundles(service, from, count, from).await?;
+            let bundles = match fetch::bundles(service, from, count, from).await {
+                Err(failure) if ends_page(&failure) => break,
+                found => found?,
+            };
             for entry in entries::entries_from(&bundles, from).take(count as usize) {
                 entries::soundness::ensure_form(&entry, Seq(page.reply.next))?;
                 if !page.add(entries::brief(&entry, form)) {
@@ -88,7 +93,10 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
             }
             continue;
         }
-        let stretch = fetch::stretch(service, from, count).await?;
+        let stretch = match fetch::stretch(service, from, count).await {
+            Err(failure) if ends_page(&failure) => break,
+            found => found?,
+        };
         skipper.note(&stretch);
         let (is_quick, service, is_brief) = (stretch.is_quick_to_show(), service.clone(), request.brief);
         let fill = move || {

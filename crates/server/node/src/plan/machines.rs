@@ -39,7 +39,7 @@ impl MachineList {
         self.nodes.iter().filter(|(_, role)| *role == wanted).map(|(host, _)| host.clone()).collect()
     }
 
-    /// Adds so many nodes on the machines of their `neighbours`: site by site, and where they are `placed` if that is as even.
+    /// Adds so many nodes on the machines of their `neighbours`: first where they are `placed`, and then site by site.
     fn add_beside(
         &mut self,
         neighbours: Role,
@@ -54,7 +54,7 @@ impl MachineList {
                 let before = placed.iter().filter(|(id, at)| id.role == role && at.host == *host).count();
                 let in_site =
                     taken.iter().filter(|other| self.sites.of(other) == self.sites.of(host)).count();
-                (in_site, here >= before, here)
+                (here >= before, in_site, here)
             });
             self.nodes.extend(host.map(|host| (host, role)));
         }

@@ -800,17 +800,19 @@ fn clerks_that_are_not_listed_are_spread_over_the_sites() {
 }
 
 #[test]
-fn mirrors_that_are_not_listed_are_spread_again_once_a_lost_site_is_replaced() {
-    let (dir, mut hosts) = (TempDir::new().unwrap(), Vec::new());
+fn a_mirror_leaves_a_listed_machine_for_a_new_site_only_once_it_is_named_there() {
+    let dir = TempDir::new().unwrap();
     let near = "127.0.9.1 site=east\n127.0.9.2 site=west
         127.0.9.[1-2] sequencer ledger archive gateway resolver executor poster referee";
-    for third in ["127.0.9.3 site=far", "127.0.9.3 site=far", "127.0.9.1", "127.0.9.4 site=north"] {
+    let mirrors_with = |third: &str| {
         let plan = try_init(&dir, &format!("{near}\n{third} sequencer ledger archive"), &[]).unwrap();
         let mirrors = plan.endpoints().into_iter().filter(|(id, _)| id.role == Role::Mirror);
-        hosts = Vec::from_iter(mirrors.map(|(_, at)| at.host));
         Plan { mirrors: Some(3), ..plan }.save().unwrap();
-    }
-    assert_eq!(hosts, ["127.0.9.1", "127.0.9.2", "127.0.9.4"]);
+        Vec::from_iter(mirrors.map(|(_, at)| at.host))
+    };
+    _ = ["127.0.9.3 site=far", "127.0.9.3 site=far", "127.0.9.1"].map(mirrors_with);
+    assert_eq!(mirrors_with("127.0.9.4 site=north"), ["127.0.9.1", "127.0.9.2", "127.0.9.1"]);
+    assert_eq!(mirrors_with("127.0.9.4 site=north mirror"), ["127.0.9.1", "127.0.9.2", "127.0.9.4"]);
 }
 
 #[test]
