@@ -10,6 +10,6 @@
 
 **Test.** `the_transactions_of_a_lost_file_are_said_to_be_pruned_until_it_is_back`, in [damage.rs](../../crates/roles/history/tests/history/damage.rs). It failed before the fix. It used to assert the old number. It now wants the next file's first, and reads that.
 
-**What we missed.** A page that ran into the loss dropped what it had read, so `next` still passed over the entries before it. Our test read one entry at a time, and an independent test of the fix found that. Such a page now ends before the loss (`a_page_of_the_log_ends_before_a_lost_file_and_pruned_leads_past_it`).
+**What we missed.** A page that ran into the loss dropped what it had read, so `next` still passed over the entries before it. Our test read one entry at a time, and an independent test of the fix found that. Such a page now ends before the loss (`an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up`).
 
 **Cost.** A loss of over 16 files answers `pruned` several times.

@@ -362,6 +362,22 @@ fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
     drop(start(&venue.dir, Options { publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
     let desk = Desk::resume(&venue);
     assert_eq!(desk.settle(&desk.pay(1, on("desk", 4), &[5])), last + 1);
+
+    // A reader that follows `next` misses only what is lost.
+    let (lost, mut refusal) = (last - 2, Value::Null);
+    until("the loss is known", || {
+        refusal = desk.ask(0, &format!("log?from={lost}"), None)["error"].take();
+        refusal["code"] == "pruned"
+    });
+    assert_eq!(refusal["next"], lost + 1);
+    for (broker, path) in [(0, "log"), (0, "log?brief=true"), (1, "log")] {
+        let mut page = Value::Null;
+        until(path, || {
+            page = desk.ask(broker, path, None);
+            page["error"]["code"] != "unavailable"
+        });
+        assert_eq!(page["next"], lost.to_string(), "{path}: {page}");
+    }
 }
 
 #[test]
