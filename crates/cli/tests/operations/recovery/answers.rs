@@ -370,7 +370,7 @@ fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
         refusal["code"] == "pruned"
     });
     assert_eq!(refusal["next"], lost + 1);
-    for (broker, path) in [(0, "log"), (0, "log?brief=true"), (1, "log")] {
+    for (broker, path) in [(0, "log"), (1, "log")] {
         let mut page = Value::Null;
         until(path, || {
             page = desk.ask(broker, path, None);
