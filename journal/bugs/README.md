@@ -195,21 +195,30 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An agent's own event wiped out a coupon](books-agents-own-event-wipes-out-a-coupon.md)
 - [An operator's answer paid the wrong holders, or covered a coupon that nobody had paid](books-an-answer-pays-the-wrong-holders.md)
 - [One buyer's blocked instructions held up everybody's](books-blocked-instructions-starve-the-rest.md)
+- [An instruction never settled if a new rule's charge was what funded it](books-clerk-misses-a-charge-that-funds-the-issuer.md)
+- [Clerks fall behind a venue that answers slowly (open)](books-clerks-fall-behind-a-slow-venue.md)
 - [A late coupon was paid to an account that held none of the bond at the close](books-coupon-goes-to-later-holders.md)
 - [At level 2, an outage of the store stops feeds, the log and lookups](books-feed-and-log-stop-without-the-store.md)
 - [A younger instruction passed one that a third was about to fund, or its rule to allow](books-issue-lets-a-younger-one-overtake-a-chain.md)
 - [Joined coupons were rounded in two ways](books-joined-coupons-are-rounded-in-two-ways.md)
+- [Two instructions that cancel out never settled beside two larger ones that cannot](books-larger-instructions-hide-a-ring.md)
 - [`open-day --confirm` activated level 3 by itself](books-open-day-activates-level-3.md)
 - [A mistyped date made `open-day` exit as if the day were open](books-open-day-exits-as-if-open.md)
 - [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
+- [After a true `--paid` for one coupon, `open-day` paid the next a second time](books-open-day-forgets-an-early-declare.md)
+- [`open-day` held a payment just after `activate 3`](books-open-day-misses-a-fresh-activation.md)
 - [A coupon paid large holders more than the bond's terms give](books-open-day-rounds-coupons-up.md)
 - [`open-day` took one coupon's `declare` for another's, and dropped an unpaid coupon](books-open-day-takes-a-declare-for-another-coupon.md)
 - [A redemption that was paid by transfers left the bond with its holders](books-paid-redemption-leaves-the-bond-trading.md)
 - [A plain `set_date` hid a bond's first payment from `open-day`](books-plain-set-date-hides-a-first-coupon.md)
 - [The guide's recipe recorded two coupons as paid, and paid nobody](books-recipe-records-an-empty-owed-list-as-paid.md)
+- [A holder whose pledge was released was never redeemed](books-released-holder-is-never-redeemed.md)
+- [A restarted clerk forgets which instruction of a date was matched first (open)](books-restarted-clerks-forget-the-order.md)
+- [A funded part never settled if its buyer had a sale back](books-sale-back-keeps-a-funded-part-from-settling.md)
 - [The statement of an account that changed brokers did not add up](books-statement-of-a-moved-account-is-wrong.md)
 - [A `set_date` on a stream named `open-day` hid a coupon](books-stream-named-open-day-hides-a-coupon.md)
 - [A younger instruction took what an older one was free to take](books-younger-instruction-overtakes.md)
+- [Younger instructions took the cash of older ones in a bond with a rule](books-younger-instructions-overtake-a-bond-with-a-rule.md)
 - [Another name for a gateway turned refusals into doubt](clients-another-name-turns-refusals-into-doubt.md)
 - [`--as` set `--key` aside](clients-as-overrides-key.md)
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
@@ -221,19 +230,26 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The guide's nginx lost streams with a slash](clients-nginx-loses-streams-with-a-slash.md)
 - [Three clients gave no statement of an account that had come back](clients-no-statement-of-a-returned-account.md)
 - [A gateway of 0.4 gave wrong answers to newer options](clients-old-gateway-ignores-symbol-and-marks.md)
+- [A proxy could pass for a direct connection](clients-proxy-passes-for-a-direct-connection.md)
+- [Python's `resend` lost the results of an interrupted call, and its positions never crossed a slow line](clients-python-interrupt-and-slow-pages.md)
 - [Python's `log()` ended early while a resolver lagged](clients-python-log-ends-early.md)
 - [Python's `log` never ended beside a busy venue](clients-python-log-never-ends.md)
 - [Python's `minor_units` gave a wrong amount if `decimals` was NumPy's](clients-python-minor-units-wraps-around.md)
+- [Python's `Replayed` escaped `except Refused`, even where the call had added nothing](clients-python-replay-is-no-refusal.md)
 - [Python's `Replayed` escaped `except Refused`, and a reopened stream jammed](clients-python-replayed-escapes-refused.md)
 - [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
 - [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
 - [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
 - [Behind a proxy, one refused request jammed a Python stream](clients-refusal-behind-a-proxy-jams-a-stream.md)
 - [`transfer --id` called a paid request `unavailable`](clients-repeat-with-id-is-refused-though-paid.md)
+- [A request beyond the feature level stayed in doubt, or landed after its refusal](clients-requests-beyond-the-level-stay-in-doubt.md)
 - [The Rust client ignored the wait that it was asked for](clients-rust-ignores-the-wait-it-is-asked-for.md)
+- [Through nginx under TLS, `submit` stalled for seconds at each MiB](clients-session-stalls-behind-nginx.md)
+- [`export` emptied a file behind `/dev/fd/1`, Python lost streams named by dots, and two clients lost warnings](clients-small-losses.md)
 - [`--abandon` of a finished run paid its file again](clients-submit-abandon-pays-a-finished-file.md)
 - [`submit` refused a file, and applied hundreds of its lines](clients-submit-applies-lines-of-a-refused-file.md)
 - [`submit` paid most of a file, and then called a line malformed](clients-submit-applies-part-of-a-malformed-file.md)
+- [A broker paid again its lines of a file that the venue had sent](clients-submit-broker-repeats-the-venues-file.md)
 - [A file of long lines could not be run again](clients-submit-cannot-rerun-large-settles.md)
 - [A completed run stayed unfinished](clients-submit-completed-run-stays-unfinished.md)
 - [Two runs of equal files both said "Confirmed", and one had applied nothing](clients-submit-confirms-a-run-that-applied-nothing.md)
@@ -241,6 +257,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A distant `submit` waited 10 s, and compared no lines](clients-submit-far-away-compares-nothing.md)
 - [An edit of a piped file was paid again](clients-submit-forgets-a-pipes-last-line.md)
 - [`submit` held a pipe's lines back](clients-submit-holds-back-a-pipe.md)
+- [A file that had lost its turn paid its first and last lines again](clients-submit-lost-turn-excuses-an-edit.md)
 - [The venue's key paid a broker's named file again](clients-submit-other-key-repays-a-named-file.md)
 - [`submit`'s summary overwrote its results](clients-submit-overwrites-its-results-on-stdout.md)
 - [A finished file was paid again as the beginning of a corrected one](clients-submit-pays-a-finished-beginning-again.md)
@@ -251,11 +268,16 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Before `activate 2`, every edit of a finished file was paid again](clients-submit-repays-edits-before-activation.md)
 - [Reruns of a growing file got its broker's payments refused](clients-submit-reruns-get-the-broker-refused.md)
 - [`submit` did not compare a file with a named one whose run was forgotten](clients-submit-skips-a-forgotten-named-file.md)
+- [A broker paid all of a small file of the venue's again, because the venue had also sent a large one](clients-submit-sums-the-venues-files.md)
+- [A suspended `submit` went on after its file had been sent in two halves](clients-submit-suspended-run-goes-on.md)
 - [`submit` took another key's lines for an earlier file's, and paid that file again](clients-submit-takes-a-namesakes-lines.md)
 - [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)
+- [`export` and `submit` gave up after 3 s if they began in an outage](commands-give-up-in-an-outage-that-they-begin-in.md)
 - [The console's alarm cleared while settlement was stopped](console-alarm-clears-while-settlement-is-stopped.md)
+- [The console's accounts stood still once one had moved to another broker](console-balances-freeze-after-an-account-moves.md)
 - [An instruction's page misled](console-misdescribes-an-instruction.md)
 - [The console misled in outages, and with some keys](console-misleads-in-outages.md)
+- [The console misstated a coupon's rate](console-misstates-a-coupons-rate.md)
 - [A redeemed bond "took orders"](console-redeemed-bond-takes-orders.md)
 - [Searches gave misleading errors](console-searches-mislead.md)
 - [The console said "Serving" without clerks](console-serves-without-clerks.md)
@@ -263,12 +285,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A quiet broker was told "None lately"](console-tells-a-quiet-broker-none.md)
 - [A ledger panics at every start if a record is misplaced among its notes](core-ledger-panics-at-a-misplaced-note.md)
 - [No proof showed that the last open item was gone](core-no-proof-that-the-last-item-is-gone.md)
+- [`prove` exited as for a false proof when its own arguments were bad](core-prove-calls-a-slip-false.md)
 - [`prove` exited with 1 when no gateway answered](core-prove-calls-silence-false.md)
 - [`prove` waited for ever at a halted venue](core-prove-waits-for-ever-at-a-halt.md)
 - [One flipped bit in the referee's compiled rule halted an honest venue](core-referee-halts-on-one-flipped-bit-of-a-rule.md)
 - [A running replica never notices that a file of its log is gone](core-running-replica-never-repairs-a-lost-file.md)
 - [`verify` proved a balance that the referee had found false](core-verify-proves-a-balance-that-the-referee-found-false.md)
 - [A quick rule's traps throttled an honest broker](exec-a-rules-traps-throttle-an-honest-broker.md)
+- [A ruling that crossed an objection let another slow step run](exec-a-ruling-lets-another-slow-step-run.md)
 - [Calls that a resolver abandoned while looking ahead stopped it for up to a minute](exec-abandoned-calls-are-free.md)
 - [One entry could make a block of over 4 GiB](exec-block-of-over-4-gib.md)
 - [A dry run of a slow rule stopped every broker's payments for over 200 ms](exec-dry-run-stops-a-resolver.md)
@@ -277,10 +301,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An honest file sent with the venue's key was struck at every resend](exec-honest-file-is-struck-for-ever.md)
 - [One request of trapping calls suspended an honest rule for everybody](exec-late-traps-suspend-an-honest-rule.md)
 - [One request that moves accounts stops backup and settlement for good](exec-moving-accounts-stops-settlement-for-good.md)
+- [One trap put a broker's lookups behind all slow calls](exec-one-trap-puts-a-brokers-lookups-behind-slow-rules.md)
 - [Others' slow dry runs stopped a broker's reads, and a listing paused a resolver](exec-others-dry-runs-stop-a-brokers-reads.md)
 - [Others' slow listings held up a broker's lookup of an instruction](exec-others-listings-hold-up-a-brokers-instructions.md)
+- [A few brokers' traps, or one's mildly slow calls, held up the log without end](exec-overruns-have-no-joint-bound.md)
 - [A small dry run got `too_large` if the resolver lost its core during a call that trapped](exec-pause-cuts-a-dry-run-short.md)
 - [A few small requests put the referee minutes behind](exec-referee-runs-calls-that-were-never-made.md)
+- [A resolver that rejoined in a stall made all its calls stand](exec-rejoining-lets-slow-calls-stand.md)
 - [A resolver that restarted after a strike gave an acknowledged number to another payment](exec-restart-after-a-strike-forks-the-resolvers.md)
 - [Slow calls in small requests raised their broker's bound on calls in flight](exec-slow-calls-earn-room.md)
 - [Slow calls that came one at a time were never restrained](exec-slow-calls-in-small-requests-are-never-struck.md)
@@ -290,16 +317,23 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A day that had closed was called open](gateway-closed-day-is-called-open.md)
 - [The disk brake counts sequencers that do not vote](gateway-disk-brake-counts-non-voters.md)
 - [Many empty requests on a stream ended their session](gateway-empty-requests-end-a-session.md)
+- [Calls beyond what a gateway can read are not refused](gateway-excess-calls-are-not-refused.md)
+- [A false entry from an archive aborted a gateway](gateway-false-entry-aborts.md)
+- [A feed said `caught up` before the log's end](gateway-feed-says-caught-up-before-the-end.md)
 - [The venue's first call after a revocation waited behind the thief's](gateway-first-call-after-a-revocation-waits.md)
+- [After the switch of formats, calls to an asset's first rule were not counted](gateway-first-rules-calls-are-not-counted.md)
 - [A flood of new connections kept a freeze waiting](gateway-flood-of-connections-delays-a-freeze.md)
 - [The repeat of a level 2 request needed a majority](gateway-level-2-repeat-needs-majority.md)
 - [Two long steps ran on a thread that serves everybody](gateway-long-steps-on-a-serving-thread.md)
 - [Looking up a large request stopped the gateway](gateway-lookup-by-id-stops-gateway.md)
+- [The venue's older failed transactions are hidden from brokers](gateway-older-failures-are-hidden.md)
 - [A surviving gateway's old report starts a restored venue](gateway-one-survivor-starts-a-restored-venue.md)
 - [Others' idle sessions shut out a large request](gateway-others-sessions-shut-out-a-large-request.md)
 - [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
+- [A repeat that asked for over a million legs got `outcome_unknown`](gateway-repeat-with-many-legs-stays-in-doubt.md)
 - [A request for over a million legs was applied, and stayed in doubt](gateway-request-for-many-legs-stays-in-doubt.md)
 - [A revoked key still got the status](gateway-revoked-key-gets-the-status.md)
+- [A revoked key's connections kept the venue's budgets](gateway-revoked-key-keeps-the-venues-budgets.md)
 - [A revoked key read new, unpublished transactions](gateway-revoked-key-reads-bodies.md)
 - [Restarts in turn stop trading while the base ledger is away](gateway-rolling-restart-without-ledger-stops-trading.md)
 - [A restored venue forks if it starts while the base ledger is away](gateway-serves-a-restored-venue-unchecked.md)
@@ -307,31 +341,41 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A slow reader's session of small frames was ended](gateway-slow-reader-of-small-frames.md)
 - [A small body made a gateway hold gigabytes](gateway-small-bodies-take-gigabytes.md)
 - [A status ended before an acknowledged payment](gateway-status-ends-before-an-acknowledged-payment.md)
+- [The status had the earlier feature level](gateway-status-has-the-earlier-level.md)
 - [Two requests for many legs in one call were applied, and stayed in doubt](gateway-submissions-for-many-legs-stay-in-doubt.md)
+- [Tiny frames took a gateway past its budgets of memory](gateway-tiny-frames-pass-the-memory-budgets.md)
 - [Another node's answer could abort a gateway, or falsify a proof](gateway-trusts-answers-by-shape.md)
 - [Unread lookups passed the limit of memory](gateway-unread-lookups-pass-memory-limit.md)
 - [Sequencers that are taken off the list come back on `auto` machines](log-auto-venue-cannot-shrink.md)
 - [A replica that caught up flooded a slow link](log-catching-up-floods-a-slow-link.md)
+- [A cold start waits for the store or the base ledger (no fix found)](log-cold-start-needs-the-store-or-the-ledger.md)
 - [An emptied leader doubted the store's clock](log-emptied-leader-doubts-the-stores-clock.md)
 - [An empty successor can fork a log that has excused a replica](log-empty-successor-forks-beside-an-excused-replica.md)
+- [A failover lifted the stop by a late receipt](log-failover-lifts-the-stop-by-a-late-receipt.md)
 - [The first site got the lead back ever later](log-first-site-gets-the-lead-back-ever-later.md)
+- [A late receipt stopped nothing if it reached only followers](log-followers-ignore-a-late-receipt.md)
 - [A ledger's folder of another history joins unnoticed](log-foreign-ledger-folder-is-spliced-in.md)
 - [One machine's foreign folders wipe the true log](log-foreign-machine-wipes-the-log.md)
 - [Full disks were reported as no answer](log-full-disks-are-called-no-answer.md)
 - [`init` accepted mirrors that one site could stop](log-init-puts-two-mirrors-in-one-site.md)
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
 - [Numbers are reused although a gateway has proved that the log is short](log-late-receipt-is-ignored.md)
+- [A late receipt passed once the log was pruned beyond it](log-late-receipt-passes-once-the-log-is-pruned.md)
+- [A leader misjudges slow and hung disks](log-leader-misjudges-slow-and-hung-disks.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
-- [A log waits though a majority is up (open)](log-majority-waits-for-the-third.md)
+- [A log waits though a majority is up (partly fixed)](log-majority-waits-for-the-third.md)
 - [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)
+- [A node that is running out of inodes calls itself healthy](log-nodes-count-no-inodes.md)
 - [`resume` drops a payment at the damaged end of an older release's log](log-older-releases-folder-hides-a-damaged-end.md)
 - [One sequencer's folder from another history overwrites the true log](log-one-foreign-folder-overwrites-the-log.md)
 - [`recover` forgot a damaged end that a start had cut off](log-recover-forgets-a-doubted-end.md)
+- [A log whose files were replaced by equal copies is deleted at the next start](log-replaced-metadata-wipes-the-log.md)
 - [A restart before an empty disk is admitted leaves only `recover`](log-restart-before-admission-needs-a-recovery.md)
 - [`resume` drops acknowledged payments if a surviving disk has a bad sector](log-resume-calls-a-damaged-disk-whole.md)
 - [A restored venue reuses numbers that a running gateway remembers](log-running-gateway-is-no-witness.md)
 - [A start destroys the entries behind a bad sector in a pruned one](log-start-drops-entries-behind-a-pruned-one.md)
 - [A failing first site kept getting the lead back after 5 s](log-two-stand-ins-reset-the-handovers-backoff.md)
+- [A sector that cannot be read ends a replica at every start](log-unreadable-sector-ends-the-node.md)
 - [A sequencer that is listed but not started costs a spare](log-unstarted-newcomer-costs-a-spare.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)
 - [`audit` passed a venue that was halted for a false root](more-audit-passes-a-halted-venue.md)
@@ -358,9 +402,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A list's first `auto` machine inherited a removed sequencer](ops-first-auto-list-keeps-a-removed-sequencer.md)
 - [A first recovery's unused logs blocked the second](ops-first-recoverys-leftovers-block-the-second.md)
 - [`init` refused its own placement](ops-init-refuses-its-own-placement.md)
+- [Mirrors stay doubled in one site after a lost one is replaced (no bug)](ops-mirrors-stay-doubled-in-one-site.md)
 - [A move left the old store open under its earlier name](ops-move-misses-the-stores-earlier-spelling.md)
+- [`recover` hangs at a torn write in an older release's ledger](ops-recover-hangs-at-an-older-ledgers-torn-write.md)
 - [A recovered venue could not move its store](ops-recovered-venue-cannot-move-its-store.md)
 - [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
+- [A `rotate` or `init` beside `recover` was silently undone](ops-rotate-beside-recover-is-undone.md)
+- [The true disks were refused after a start on old ones](ops-true-disks-stay-refused.md)
+- [`up --store` left the old store looking live](ops-up-leaves-two-live-stores.md)
 - [Archives with wrong clocks stopped the backup on S3](outside-archives-clocks-stop-the-backup.md)
 - [`audit` and `verify` called the venue wrong when their own disk was full](outside-audit-cries-wrong-at-a-full-disk.md)
 - [A client that closed its sending side got no answer, though it had paid](outside-half-closed-call-is-paid-unanswered.md)
@@ -394,6 +443,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`recover` failed at its last step over a dead link, or over two folders of one name](recover-trips-over-links-and-names.md)
 - [Nodes advised `recover` while the archives only refilled](refilling-archives-are-called-a-loss.md)
 - [An auditor was told to renew its key, and then refused](settle-auditors-key-cannot-be-renewed.md)
+- [The backlog's budget lapsed for 5 s](settle-budget-lapses-after-a-restart.md)
 - [A mirror with a full disk hung at a new key](settle-full-mirror-hangs-at-a-new-key.md)
 - [Every node is healthy while settlement stands still](settle-healthy-while-nothing-moves.md)
 - [A recovery that was interrupted and repeated voided every key](settle-interrupted-correction-voids-keys.md)
@@ -406,6 +456,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A resumed audit reported an empty chain](settle-resumed-audit-reports-empty-chain.md)
 - [The status told every broker what the others were doing](status-names-other-brokers.md)
 - [A full store was not marked as left](store-full-store-is-not-marked-as-left.md)
+- [`pruned` pointed past entries that could be read](store-pruned-points-past-readable-entries.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
 - [The first `up` after `activate 2` added no clerks](upgrade-first-up-adds-no-clerks.md)
 - [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
@@ -414,7 +465,9 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [0.4's `rotate` dropped a resized venue's founders](upgrade-old-rotate-spoils-the-plan.md)
 - [After an upgrade, one plain `set_date` made paid coupons due again](upgrade-one-plain-day-owes-paid-coupons-again.md)
 - [`open-day` hung on an older gateway](upgrade-open-day-hangs-on-an-older-gateway.md)
+- [After an upgrade, `open-day` asked needless questions, and some had no right answer](upgrade-open-day-invites-paying-twice.md)
 - [`open-day` missed unpaid coupons from before its first run, and asked about paid ones](upgrade-open-day-misjudges-earlier-coupons.md)
+- [`open-day` did not list a missed payment behind 16 later declares](upgrade-open-day-sees-only-16-declares.md)
 - [An older resolver diverged at a request that both activated level 3 and used it](upgrade-raise-and-per-in-one-request-diverge.md)
 - [A second `init` shuts out sequencers that still vote](upgrade-second-init-shuts-out-voters.md)
 - [Turning `start_unchecked` off locks older gateways out](upgrade-start-unchecked-false-locks-old-gateways-out.md)
