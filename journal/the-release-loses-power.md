@@ -48,7 +48,7 @@ We then gave the exported log to the black box's model. All 5,372,130 results, 1
 That does not show that refused requests stayed out of the log, that reads were right, or that the clerks did all that was due.
 
 `bench` counts a refusal and does not send it again. Nearly all of the 343,728 refused transactions came around the loss of a majority or of both resolvers, and 27 while the venue was split.
-**But 45 were refused with only one fault,** a second after a gateway came back from being cut off for 3 s. That is against [promise 21](../tests/black-box/promises.md#answers-and-errors). The totals suggest that they got `overloaded`. No gateway logged a cause, and we did not trace it.
+**But 45 were refused with only one fault,** a second after a gateway came back from being cut off for 3 s. That is against [promise 21](../tests/black-box/promises.md#answers-ids-and-streams). The totals suggest that they got `overloaded`. No gateway logged a cause, and we did not trace it.
 **After the last loss of power, about 53,000 were refused as `overloaded`,** probably because all that the clients had held arrived at once. Those due from five seconds after the restart were on time again.
 
 Three figures looked like faults, so we ran the same load five more times on that venue, with no fault.

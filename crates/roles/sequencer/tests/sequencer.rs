@@ -1285,3 +1285,16 @@ fn newcomers_that_have_not_started_are_not_needed_to_tell_the_time() {
 fn every_test_also_passes_in_the_formats_of_0_4() {
     keelhaul_sim_world::formats::rerun_in_old();
 }
+
+#[test]
+#[should_panic(expected = "the venue waits for its store")]
+fn known_issue_a_venue_restarts_by_itself_after_ten_minutes_though_its_store_is_away() {
+    let mut scene = Scene::new();
+    scene.store_error_ms = Some(0);
+    scene.wait_seconds(12);
+    assert!(scene.commit(0));
+    scene.store_error_ms = None;
+    scene.stop_and_start(600_000, 0);
+    scene.wait_seconds(60);
+    assert!(scene.commit(1), "the venue waits for its store");
+}
