@@ -81,6 +81,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let broker = BrokerId(status.broker.try_into()?);
         // A line that is malformed or forbidden is best found before anything is sent.
         let survey = Survey::of(snapshot.lines(broker)?)?;
+        let ask = async || client.status().await;
+        let status = applied_files::status_with_resolver(status, ask, args.cluster.timeout()).await?;
         levels::ensure_usable(&client, &status, &survey, &args.file).await?;
         let mut run = Run::choose(&args, &survey, Some(&snapshot), &client, &status).await?;
         if args.stream.is_none() {

@@ -2,13 +2,13 @@
 //!
 //! Such a file may be the old one again, or a new one with the same payments. Only its sender knows, so it needs a name.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use chrono::{DateTime, TimeDelta, Utc};
 use keelhaul_clearing::FeatureLevel;
 use keelhaul_client::{
-    Client,
+    Client, Failure,
     rpc::{AppliedFilesRequest, LogEntry, StatusReply},
 };
 
@@ -19,6 +19,7 @@ use super::{
 
 /// An equal file that comes later than this may be the next day's, even if nobody has moved the business date.
 const RERUN_AGE_MAX: TimeDelta = TimeDelta::hours(12);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 pub const NEW_NAME: &str =
     "If this is another file, and all its lines are to be applied, give it a new name with --stream";
@@ -33,6 +34,21 @@ pub fn is_understood(status: &StatusReply, level: FeatureLevel) -> bool {
     let mut asked =
         status.nodes.iter().filter(|node| node.up && ["gateway", "resolver"].contains(&&*node.role));
     asked.all(|node| node.feature_level_max >= level.0.into())
+}
+
+/// A status from amid an outage may show no resolver, and so not what their release can tell. This waits for one that does.
+pub async fn status_with_resolver(
+    mut status: StatusReply,
+    ask: impl AsyncFn() -> Result<StatusReply, Failure>,
+    timeout: Duration,
+) -> anyhow::Result<StatusReply> {
+    let deadline = Instant::now() + timeout;
+    while !status.nodes.iter().any(|node| node.up && node.role == "resolver") {
+        ensure!(Instant::now() < deadline, "unavailable: no resolver is up, and nothing was sent");
+        tokio::time::sleep(STATUS_INTERVAL).await;
+        status = ask().await?;
+    }
+    Ok(status)
 }
 
 pub fn ensure_can_be_found(status: &StatusReply, run: &Run<'_>) -> anyhow::Result<()> {
@@ -113,5 +129,22 @@ mod tests {
             let is_asked = |now: &str| earlier_day(&first, date, sets_today, now.parse().unwrap()).is_some();
             assert_eq!(["2027-01-05T05:59:00Z", "2027-01-05T06:01:00Z"].map(is_asked), [false, true]);
         }
+    }
+}
+
+#[tokio::test]
+async fn resolvers_that_are_down_at_first_are_judged_by_the_release_that_returns() {
+    let status = |up, feature_level_max| {
+        let role = "resolver".into();
+        let node = keelhaul_client::rpc::NodeStatus { up, role, feature_level_max, ..Default::default() };
+        StatusReply { nodes: vec![node], ..Default::default() }
+    };
+    for level in [2, 3] {
+        let later = status_with_resolver(
+            status(false, 0),
+            async || Ok(status(true, level)),
+            Duration::from_secs(600),
+        );
+        assert_eq!(is_understood(&later.await.unwrap(), FeatureLevel::THIRD), level == 3);
     }
 }
