@@ -4,7 +4,9 @@
 
 **Cause.** Only calls of over 20 ms counted across requests. And [each broker's traps](exec-a-rules-traps-throttle-an-honest-broker.md) could take half of the time, so their sum had no bound.
 
-**Fix.** [One budget for the venue](../../crates/roles/resolver/src/strikes/overruns.rs) replaces the buckets for traps. It counts any call that takes longer than its cost explains, but only while the log is late. When it is spent, its largest users are throttled.
+**Still open.** The attempt below [throttled honest brokers](exec-a-late-log-throttles-honest-brokers.md), and was undone.
+
+**Attempt.** In 71cbb375, one budget for the venue replaces the buckets for traps. It counts any call that takes longer than its cost explains, but only while the log is late. When it is spent, its largest users are throttled.
 
 | option | verdict, by reasoning |
 |---|---|
@@ -12,8 +14,8 @@
 | Bound each broker's share of all calls' time. | One large honest broker may need most of it, as may one `submit`. |
 | Count overruns also while the log is prompt. | A few honest brokers' traps would add up, though nobody waited. |
 
-**Test.** The two on throttled brokers at the end of [the strikes' tests](../../crates/roles/resolver/src/strikes/tests.rs), and those beside the budget.
+**Test.** The two expected failures at the end of [the strikes' tests](../../crates/roles/resolver/src/strikes/tests.rs), and the scripts of [the known issues](../../docs/known-issues.md#mildly-slow-calls-hold-up-the-log-without-end).
 
-**Cost.** One broker's traps are throttled from a quarter of the time on, not half, if the log is late meanwhile. So is a rule that is over eight times slower than its cost says, if its calls take over 1 ms.
+**Cost of the attempt.** One broker's traps are throttled from a quarter of the time on, not half, if the log is late meanwhile. So is a rule that is over eight times slower than its cost says, if its calls take over 1 ms.
 
-**What remains.** A flood of calls that are as quick as their cost says is an ordinary overload, and [still delays the others](../../docs/known-issues.md#hostile-brokers-raise-the-others-latency-above-200-ms).
+**What it missed.** Each transaction had 1 ms free, so the same work in 192 calls was never restrained. A flood of calls that are as quick as their cost says is an ordinary overload, and [still delays the others](../../docs/known-issues.md#hostile-brokers-raise-the-others-latency-above-200-ms).

@@ -18,4 +18,4 @@ On processes the rule was suspended after four or five calls, also with calls th
 
 **Cost.** A single resolver on which honest calls take over 20 ms, which is twelve times the dearest's usual time, now suspends their rule.
 
-**What remains.** Requests of twelve calls of 12 ms each are still taken for ever. Another broker's payments then waited 134 ms at the median, and at most 180 ms. That was [fixed later](exec-overruns-have-no-joint-bound.md).
+**What remains.** Requests of twelve calls of 12 ms each are still taken for ever. Another broker's payments then waited 134 ms at the median, and at most 180 ms. [A later fix](exec-overruns-have-no-joint-bound.md) was undone.

@@ -26,8 +26,6 @@ pub struct RuleRun {
     pub time: Duration,
     /// The part of that which shows how slow the rule is. Whoever makes any rule trap has its call interpreted again.
     pub rule_time: Duration,
-    /// Its cost, or all that it might have cost if it was abandoned.
-    pub cost: u32,
 }
 
 /// A runner that times its calls.
@@ -64,7 +62,7 @@ impl TimedRunner {
         // A virtual machine may count its own pause as processor time.
         let cost = if run == Run::ABANDONED { arguments.cost_max } else { run.cost as u32 };
         let time = own.min(2 * worst_case_time(cost));
-        self.runs.push(RuleRun { seq, rule, time, rule_time: time.saturating_sub(diagnosing), cost });
+        self.runs.push(RuleRun { seq, rule, time, rule_time: time.saturating_sub(diagnosing) });
         (run, run.cost.max(elapsed.as_nanos() as u64))
     }
 }

@@ -44,11 +44,6 @@ impl EntryTimer {
         self.arrival(index).map(|arrival| arrival.at)
     }
 
-    /// For how long the oldest entry has been here that was not finished before this turn.
-    pub fn longest_wait(&self, now: Time) -> Duration {
-        self.arrivals.front().map_or(Duration::ZERO, |arrival| now - arrival.at)
-    }
-
     /// The times of an entry that is finished now.
     pub fn timing(&self, index: LogIndex, now: Time) -> ResolverTiming {
         self.arrival(index).map_or_else(ResolverTiming::default, |arrival| ResolverTiming {

@@ -6,23 +6,15 @@
 //! The log also waits for calls that an executor runs and that are never made, as their transaction fails before them.
 //! So a transaction that fails is charged at least what was run for it.
 
-use std::{
-    cell::{LazyCell, OnceCell},
-    collections::VecDeque,
-    ops::RangeInclusive,
-    time::Duration,
-};
+use std::{cell::OnceCell, collections::VecDeque, ops::RangeInclusive, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Outcome, Packed, Seq, Status};
+use keelhaul_clearing::{Outcome, Packed, Seq, Status};
 use keelhaul_engine::{RuleCall, Source};
 use keelhaul_protocol::{
     results::{Disposition, RequestUsage},
     speculation::{CallTime, PackedTraces, Traces},
 };
-use keelhaul_rules::{limits::COST_MAX, worst_case_time};
-use rustc_hash::FxHashMap;
-
-use crate::strikes::is_overrun;
+use keelhaul_rules::worst_case_time;
 
 /// An executor's work is taken to overlap with that of the others, unless one transaction takes longer than this.
 const BLOCKING_MIN: Duration = Duration::from_millis(5);
@@ -32,33 +24,6 @@ const CHUNK_SLACK: Duration = Duration::from_millis(5);
 const WASTE_MIN: Duration = Duration::from_micros(20);
 /// Far more chunks than can be waiting for their turn.
 const CHUNKS_MAX: usize = 4_096;
-
-/// What one transaction's calls took on an executor.
-pub(crate) struct RemoteTime {
-    pub seq: Seq,
-    pub by: BrokerId,
-    pub total: Duration,
-    /// The part of that which did not go on finding the causes of traps.
-    pub rule_time: Duration,
-    pub is_overrun: bool,
-}
-
-impl RemoteTime {
-    fn all(times: Vec<CallTime>, traces: &PackedTraces) -> impl Iterator<Item = Self> {
-        let costs = LazyCell::new(|| {
-            let mut costs = FxHashMap::<Seq, u64>::default();
-            traces.iter().for_each(|trace| *costs.entry(trace.seq).or_default() += trace.cost);
-            costs
-        });
-        times.into_iter().map(move |CallTime { seq, by, us, diagnosing_us }| {
-            let [total, diagnosing] = [us, diagnosing_us].map(|us| Duration::from_micros(us.into()));
-            // A call that was abandoned has left no trace.
-            let cost = || costs.get(&seq).copied().unwrap_or(COST_MAX.into());
-            let is_overrun = is_overrun(total, diagnosing, cost);
-            Self { seq, by, total, rule_time: total.saturating_sub(diagnosing), is_overrun }
-        })
-    }
-}
 
 /// How quickly an executor got through a chunk.
 struct ChunkSpeed {
@@ -109,13 +74,13 @@ pub(crate) struct UsageMeter {
     /// The transactions that have called a rule, in order, until their bundles are finished.
     spent: VecDeque<(Seq, Spent)>,
     /// What executors have reported since the debts were last counted.
-    pub call_times: Vec<RemoteTime>,
+    pub call_times: Vec<CallTime>,
 }
 
 impl UsageMeter {
     pub fn on_traces(&mut self, Traces { header, traces, busy_us, .. }: &Traces) {
         let (busy, (traces, times)) = (Duration::from_micros((*busy_us).into()), traces.split_times());
-        self.call_times.extend(RemoteTime::all(times, &traces));
+        self.call_times.extend(times);
         let is_blocking = busy > CHUNK_SLACK + Duration::from_nanos(header.cost);
         // Decoding is too costly to do for every chunk, and one that took the expected time had about the expected cost.
         let cost = if is_blocking { traces.iter().map(|trace| trace.cost).sum() } else { header.cost };

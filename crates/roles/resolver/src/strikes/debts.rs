@@ -18,13 +18,11 @@ use keelhaul_engine::{Engine, RuleCall, Source};
 use keelhaul_protocol::{
     Io, Time,
     log::{LogIndex, rulings::Suspect},
+    speculation::CallTime,
 };
 
-use super::{
-    overruns::{Overruns, is_overrun},
-    slow_calls::SlowCalls,
-};
-use crate::{pipeline::Pipeline, usage_meter::RemoteTime};
+use super::slow_calls::SlowCalls;
+use crate::pipeline::Pipeline;
 
 /// What a unit of an honest rule's cost takes, in seconds, and what is allowed for each that a broker's calls usually have.
 const UNIT_SECONDS: f32 = 0.25e-9;
@@ -44,6 +42,12 @@ const DOUBTED_DIVISOR: f32 = 4.0;
 const EVIDENCE_DIVISOR: f32 = 25.0;
 /// A stall may last so many times the limit, which by default makes 750 ms. A gateway lets in about a third of that.
 const STALL_FACTOR: f32 = 3.0;
+/// Slow calls may take one part in so many of the time for ever.
+const SLOW_CALLS_TOLERATED_DIVISOR: u32 = 100;
+/// Explaining a trap is slow even if the rule and the broker are honest. So that may take half of the time for ever, and
+/// so many times the limit besides.
+const TRAPS_TOLERATED_DIVISOR: u32 = 2;
+const TRAPS_LIMIT_FACTOR: u32 = 8;
 
 /// Calls that all waited in the log at once.
 #[derive(Clone, Copy, Default)]
@@ -112,24 +116,22 @@ pub(crate) struct Debts {
     pub suspects: Vec<Suspect>,
     /// Unlike debts, these are remembered when the log moves on.
     slow_calls: SlowCalls,
-    overruns: Overruns,
+    traps: SlowCalls,
 }
 
 impl Debts {
     pub fn new(limit: Duration) -> Self {
         Self {
             limit_seconds: limit.as_secs_f32(),
-            slow_calls: SlowCalls::new(limit),
-            overruns: Overruns::new(limit),
+            slow_calls: SlowCalls::new(limit, SLOW_CALLS_TOLERATED_DIVISOR),
+            traps: SlowCalls::new(limit.saturating_mul(TRAPS_LIMIT_FACTOR), TRAPS_TOLERATED_DIVISOR),
             ..Self::default()
         }
     }
 
-    /// Those whose slow calls or overruns have added up to too much, across requests. The oldest entry has `waited` so long.
-    pub fn take_offenders(&mut self, waited: Duration, now: Time) -> Vec<Suspect> {
-        let mut offenders = self.slow_calls.take_offenders();
-        offenders.extend(self.overruns.take_offenders(waited, now).into_iter().map(Suspect::Broker));
-        offenders
+    /// Those whose slow calls or traps have added up to too much, across requests.
+    pub fn take_offenders(&mut self) -> Vec<Suspect> {
+        [self.slow_calls.take_offenders(), self.traps.take_offenders()].concat()
     }
 
     /// Counts the calls of the engine's last step, which took `elapsed`.
@@ -182,10 +184,7 @@ impl Debts {
                 let seconds = run.time.as_secs_f32();
                 self.lengthen_stall(id, seconds * share);
                 self.charge(id, seconds - allowance);
-                self.count_if_slow(Suspect::Broker(id), run.rule_time);
-                if share > 0.0 && is_overrun(run.time, run.time - run.rule_time, || run.cost.into()) {
-                    self.overruns.add(id, run.time);
-                }
+                self.count_brokers_call(id, run.time, run.time - run.rule_time);
                 if self.count_if_slow(Suspect::Rule(run.rule), run.rule_time) {
                     self.rules.retain(|_, debt| debt.through >= index);
                     let debt = self.rules.entry(run.rule).or_insert(Debt { through: taken, seconds: 0.0 });
@@ -200,14 +199,14 @@ impl Debts {
     /// Counts what executors have spent on transactions that are committed and still wait, whether or not it is of any use.
     pub fn count_executors_times(
         &mut self,
-        times: &[RemoteTime],
+        times: &[CallTime],
         executors: usize,
         pipeline: &Pipeline,
         now: Time,
     ) {
         self.now = now;
         let Some((front, ..)) = pipeline.numbered_from(Seq(pipeline.executed().0 + 1)).next() else { return };
-        let is_awaited = |time: &&RemoteTime| {
+        let is_awaited = |time: &&CallTime| {
             pipeline.executed() < time.seq
                 && time.seq <= pipeline.sequenced()
                 && pipeline.transaction(time.seq).by == time.by
@@ -215,22 +214,30 @@ impl Debts {
         let mut times = Vec::from_iter(times.iter().filter(is_awaited));
         times.sort_by_key(|time| time.seq);
         for (id, _, times) in by_request(&times, |time| time.seq, pipeline) {
-            let seconds: f32 = times.iter().map(|time| time.total.as_secs_f32()).sum();
+            let seconds: f32 = times.iter().map(|time| time.us as f32 * 1e-6).sum();
             self.broker(id, front.index, pipeline.taken());
             self.lengthen_stall(id, seconds / executors.max(1) as f32);
             for time in times {
                 // A group or a `settle` may make many calls, none of which is slow.
                 let calls = pipeline.transaction(time.seq).operation.steps().max(1);
-                self.count_if_slow(Suspect::Broker(id), time.rule_time / calls);
-                if time.is_overrun {
-                    self.overruns.add(id, time.total);
-                }
+                let of_one = |us: u32| Duration::from_micros(us.into()) / calls;
+                self.count_brokers_call(id, of_one(time.us), of_one(time.diagnosing_us));
             }
         }
     }
 
+    fn count_brokers_call(&mut self, id: BrokerId, time: Duration, diagnosing: Duration) {
+        if !self.count_if_slow(Suspect::Broker(id), time.saturating_sub(diagnosing)) && self.is_slow(time) {
+            self.traps.add(Suspect::Broker(id), time, self.now);
+        }
+    }
+
+    fn is_slow(&self, time: Duration) -> bool {
+        time.as_secs_f32() * SLOW_CALL_DIVISOR > self.limit_seconds
+    }
+
     fn count_if_slow(&mut self, suspect: Suspect, time: Duration) -> bool {
-        let is_slow = time.as_secs_f32() * SLOW_CALL_DIVISOR > self.limit_seconds;
+        let is_slow = self.is_slow(time);
         if is_slow {
             self.slow_calls.add(suspect, time, self.now);
         }
@@ -313,6 +320,7 @@ impl Debts {
     pub fn review(&mut self, now: Time) {
         self.doubted.retain(|_, until| now < *until);
         self.slow_calls.review(now);
+        self.traps.review(now);
     }
 }
 
@@ -329,4 +337,16 @@ fn by_request<'a, T>(
         let own = calls.split_off(..calls.iter().take_while(|call| seq(call) <= last).count())?;
         Some((request.sender()?, place.index, own))
     })
+}
+
+#[test]
+fn a_quick_rules_traps_throttle_a_broker_only_if_they_take_most_of_the_time() {
+    for (diagnosing_ms, period_ms, is_throttled) in [(39, 250, false), (39, 45, true), (0, 250, true)] {
+        let (ms, mut debts) = (Duration::from_millis, Debts::new(Duration::from_millis(250)));
+        for _ in 0..1_000 {
+            debts.now += ms(period_ms);
+            debts.count_brokers_call(BrokerId(1), ms(40), ms(diagnosing_ms));
+        }
+        assert_eq!(!debts.take_offenders().is_empty(), is_throttled, "{diagnosing_ms} ms in {period_ms}");
+    }
 }

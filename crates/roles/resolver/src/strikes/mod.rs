@@ -4,7 +4,6 @@
 //! which ruling to propose, so a mistake here costs time, and never a right answer.
 
 mod debts;
-mod overruns;
 mod roster;
 mod slow_calls;
 #[cfg(test)]
@@ -23,7 +22,6 @@ use keelhaul_protocol::{
     timing::{RESOLVER_HEARTBEAT_PERIOD, RESOLVER_PEER_TIMEOUT, log_limited},
 };
 
-pub(crate) use self::overruns::is_overrun;
 use self::{debts::Debts, roster::Roster};
 use crate::Resolver;
 
@@ -245,7 +243,7 @@ impl Resolver {
 
     /// Has the gateways hold back those whose calls keep being slow. That undoes nothing, and so needs no ruling.
     pub(crate) fn restrain_slow_calls(&mut self, now: Time, io: &mut dyn Io) {
-        let suspects = self.strikes.debts.take_offenders(self.entry_timer.longest_wait(now), now);
+        let suspects = self.strikes.debts.take_offenders();
         if !suspects.is_empty() && self.is_current() {
             log_limited!(warn, ?suspects, "slow calls to rules keep holding up the log");
             self.restrain(&suspects, now, io);
