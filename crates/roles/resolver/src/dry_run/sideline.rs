@@ -14,7 +14,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, RuleId, View, answer};
 use keelhaul_rule_engine::{Runner, Timed};
-use keelhaul_rules::{Arguments, HostCall, Module, ModuleHash};
+use keelhaul_rules::{Arguments, HostCall, Module, ModuleHash, limits::COST_MAX, worst_case_time};
 
 use super::{Ending, fair_queue::FairQueue};
 
@@ -92,7 +92,7 @@ impl Sideline {
 
 /// It sorts a call only when that has its turn, so a whole queue of one slow rule's calls holds it up just once.
 fn start_first(slow_call: Duration) -> Worker {
-    let second = LazyCell::new(|| Worker::start(|job, ticket| _ = job.run(ticket)));
+    let second = LazyCell::new(|| Worker::start(Job::run));
     let mut culprits = HashMap::<Culprit, Instant>::new();
     Worker::start(move |job, ticket| {
         culprits.retain(|_, since| since.elapsed() < SLOW_MEMORY);
@@ -102,15 +102,25 @@ fn start_first(slow_call: Duration) -> Worker {
                 _ = job.report.send(Event::Queued);
             }
             second.push(job);
-        } else if let Some(timed) = job.run(ticket).filter(|timed| timed.own >= slow_call) {
+            return None;
+        }
+        let timed = job.run(ticket)?;
+        if timed.own >= slow_call {
             let is_rules = timed.own.saturating_sub(timed.diagnosing) >= slow_call;
             culprits.insert(if is_rules { rule } else { reader }, Instant::now());
         }
+        Some(timed)
     })
 }
 
+/// What a call counts against its reader. A pause of the process adds little, and one that a virtual machine takes for
+/// processor time makes it no worse than the slowest call.
+fn charge_for(timed: Timed) -> Duration {
+    timed.elapsed.min(timed.running + SLOW_CALL).min(2 * worst_case_time(COST_MAX))
+}
+
 impl Worker {
-    fn start(mut take: impl FnMut(Job, Arc<()>) + Send + 'static) -> Self {
+    fn start(mut take: impl FnMut(Job, Arc<()>) -> Option<Timed> + Send + 'static) -> Self {
         let (queue, jobs) = channel::<(Job, Arc<()>)>();
         let work = move || {
             let mut waiting = FairQueue::default();
@@ -118,9 +128,7 @@ impl Worker {
                 let awaited = waiting.is_empty().then(|| jobs.recv().ok()).flatten();
                 awaited.into_iter().chain(jobs.try_iter()).for_each(|it| waiting.push(it.0.reader, it));
                 let Some((job, ticket)) = waiting.pop() else { return };
-                let (reader, began) = (job.reader, Instant::now());
-                take(job, ticket);
-                waiting.charge(reader, began.elapsed());
+                waiting.charge(job.reader, take(job, ticket).map_or(Duration::ZERO, charge_for));
             }
         };
         std::thread::Builder::new()
@@ -218,4 +226,13 @@ fn a_reader_that_has_used_less_time_goes_first_among_the_slow_calls() {
         std::thread::yield_now();
     }
     assert!(later.has_news());
+}
+
+#[test]
+fn a_pause_during_a_call_counts_little_against_its_reader() {
+    let ms = Duration::from_millis;
+    let charge = |elapsed, running| charge_for(Timed { elapsed, running, own: running, diagnosing: ms(0) });
+    assert_eq!([charge(ms(50), ms(45)), charge(ms(2), ms(0))], [ms(50), ms(2)]);
+    assert!(charge(ms(5_000), ms(45)) < ms(90));
+    assert!(charge(ms(5_000), ms(5_000)) < ms(500));
 }
