@@ -1,5 +1,5 @@
-//! The `set_rule`s that are on their way. The resolvers tell of a rule only once it is in force, and a strike can fail, so
-//! its calls must be bounded from the first. Gateways therefore announce each to one another.
+//! The `set_rule`s that are on their way. The resolvers tell of a rule only once it is in force, and a venue that cannot
+//! strike must bound its calls from the first. So until the switch of formats, gateways announce each to one another.
 
 use std::collections::BTreeMap;
 

@@ -253,7 +253,9 @@ impl<Ticket> Gateway<Ticket> {
 
     /// Has every gateway count an asset's movements as calls, from before its new rule is in the log.
     fn announce_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
-        let Some(submission) = job.submission().filter(|it| it.broker == BrokerId::VENUE) else {
+        let Some(submission) =
+            job.submission().filter(|it| it.broker == BrokerId::VENUE && !self.cluster.is_switched())
+        else {
             return;
         };
         let settings = rules_set_by(&submission.transactions);

@@ -122,11 +122,13 @@ fn strike(scene: &mut Scene) {
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_before_the_resolvers_tell_of_it() {
+    keelhaul_sim_world::formats::keep_old();
     (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
 }
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.model.borrow_mut().pause(ms(10_000));
     assert_eq!(scene.ask(1, set_rule(PLAIN_BOND)).unwrap_err().code, Code::OutcomeUnknown);
@@ -136,6 +138,7 @@ fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_a_gateway_is_slow_to_get_the_rules() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     scene.world.set_filter(|_, _, message| match message {
         Message::Results(ResultMessage::Read { read: Read::Rules | Read::RulePage(_), .. }) => Delivery::Drop,
@@ -163,6 +166,7 @@ fn calls_to_a_first_rule_are_bounded_if_the_gateway_starts_while_the_set_rule_wa
 
 #[test]
 fn calls_to_a_first_rule_are_bounded_if_the_venues_gateway_has_not_heard_that_the_asset_lost_its_last_rule() {
+    keelhaul_sim_world::formats::keep_old();
     let mut scene = trusting_scene(0);
     give_rule(&mut scene);
     scene.world.run_for(ms(100));
@@ -245,6 +249,25 @@ fn known_issue_calls_to_a_first_rule_are_bounded_at_a_gateway_that_does_not_hear
     let mut scene = trusting_scene(0);
     scene.world.set_filter(|from, to, _| if from.role == to.role { Delivery::Drop } else { Delivery::Pass });
     strike_after_first_rule(&mut scene, 1);
+}
+
+fn switched_scene() -> Scene {
+    let mut scene = trusting_scene(0);
+    scene.set_formats(Formats::V0_5);
+    scene
+}
+
+#[test]
+#[should_panic(expected = "calls were not counted")]
+fn known_issue_calls_to_a_first_rule_are_bounded_after_the_switch_of_formats() {
+    strike_after_first_rule(&mut switched_scene(), 1);
+}
+
+#[test]
+fn after_the_switch_of_formats_a_set_rule_that_comes_to_nothing_limits_nobody() {
+    let mut scene = switched_scene();
+    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
+    scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 8_000))).unwrap();
 }
 
 #[test]
