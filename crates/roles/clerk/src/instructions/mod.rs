@@ -78,6 +78,8 @@ pub(crate) struct Instructions {
     foreseen: Age,
     /// Whether the one that is being tried must wait, for facts or for an older one.
     is_set_aside: bool,
+    /// Whether the last deferred one was tried ahead of its turn.
+    has_jumped: bool,
     /// The last in the line of those to be tried, and when it was that.
     watched: Option<(Time, Age)>,
     shares: RuleShares,
@@ -267,29 +269,40 @@ impl Instructions {
         Some(age)
     }
 
-    /// The oldest that is ready. But those whose asset is in debt wait until no other is.
+    /// The oldest that is ready. But those whose asset is in debt, or whose search has paused, wait until no other is.
+    /// Then the oldest of them alternates with one that others wait behind.
     fn pop_ready(&mut self, facts: &Facts, now: Time) -> Option<Age> {
         loop {
+            let awaited = self.queue.next_awaited().filter(|_| !self.has_jumped);
             let Queue { ready, deferred, .. } = &self.queue;
-            if let Some(&first) = ready.first().or(deferred.first()) {
+            if let Some(&first) = ready.first().or(awaited.as_ref()).or(deferred.first()) {
                 self.queue.wake_unread_before(first);
             }
             let Queue { ready, deferred, entries, .. } = &mut self.queue;
-            let is_in_debt = |age: &Age| self.shares.is_in_debt(entries[age].instruction().deal.asset, now);
-            if deferred.first().is_some_and(|age| !is_in_debt(age) && ready.first().is_none_or(|it| age < it))
-            {
+            let is_slow = |age: &Age| {
+                let entry = &entries[age];
+                entry.part_search.is_some() || self.shares.is_in_debt(entry.instruction().deal.asset, now)
+            };
+            let is_next = |age| ready.first().map_or(awaited.is_none(), |it| age < it);
+            if deferred.first().is_some_and(|age| !is_slow(age) && is_next(age)) {
+                self.has_jumped = false;
                 return deferred.pop_first();
             }
             let Some(age) = ready.pop_first() else { break };
-            if entries[&age].stage != Stage::Open || !is_in_debt(&age) {
+            if entries[&age].stage != Stage::Open || !is_slow(&age) {
                 return Some(age);
             }
-            deferred.insert(age);
-            self.queue.postpone(age, facts);
+            self.queue.defer(age, facts);
         }
         self.foreseen = Age::MIN;
         let is_reading = !self.reading.is_empty() || self.queue.has_unread(facts.date);
-        if is_reading && self.steps > 0 { None } else { self.queue.deferred.pop_first() }
+        if is_reading && self.steps > 0 {
+            return None;
+        }
+        let awaited = self.queue.next_awaited().filter(|_| !self.has_jumped);
+        self.has_jumped = awaited.is_some();
+        let age = awaited.or(self.queue.deferred.first().copied())?;
+        self.queue.deferred.take(&age)
     }
 
     fn attempt_in_share(
@@ -308,7 +321,8 @@ impl Instructions {
             return self.pass_on_gains(age, facts);
         }
         self.is_set_aside = false;
-        if self.attempt(age, search_steps == QUICK_SEARCH, draft, facts) {
+        let was_ready = search_steps == QUICK_SEARCH;
+        if !self.queue.only_resumes(age, was_ready) && self.attempt(age, was_ready, draft, facts) {
             let (owed, before, searched_from) =
                 (self.foresight_at.saturating_sub(began), self.steps, io.now());
             if search_steps == FULL_SEARCH {

@@ -1,14 +1,19 @@
 //! Settling a part of one instruction alone. What a rule allows or charges need not be in proportion, so each part is tried.
 
+use std::collections::BTreeSet;
+
 use keelhaul_clearing::{AccountId, RuleId};
 use keelhaul_protocol::clerical::Fact;
 
 use super::{
-    Instructions,
-    queue::{Age, Entry},
+    Instructions, TURN_STEPS,
+    queue::{Age, Entry, Queue},
     shortfalls,
 };
-use crate::{draft::Draft, facts::Facts};
+use crate::{draft::Draft, facts::Facts, probe::Trial};
+
+/// A search pauses after so many steps, and ends the turn.
+const SLICE_STEPS: usize = TURN_STEPS / 4;
 
 impl Entry {
     /// The most of it that the seller can deliver, and the buyer pay for if the whole has this `cost`, and any part this `refund`.
@@ -35,13 +40,41 @@ impl Entry {
     }
 }
 
+/// Tries its guesses from the largest down, and raises the first that works by bisection.
+pub(super) struct PartSearch {
+    guesses: Vec<u64>,
+    good: Option<u64>,
+    bad: u64,
+    balances: [Fact; 3],
+    read: BTreeSet<Fact>,
+    /// Whether facts may have changed since it began. It goes on even so, or a busy balance would never let it end.
+    is_stale: bool,
+}
+
+impl PartSearch {
+    fn next(&self) -> Option<u64> {
+        match self.good {
+            Some(good) => (good + 1 < self.bad).then(|| good.midpoint(self.bad)),
+            None => self.guesses.last().copied(),
+        }
+    }
+
+    fn record(&mut self, quantity: u64, works: bool) {
+        self.guesses.pop();
+        if works {
+            self.good = Some(quantity);
+        } else {
+            self.bad = quantity;
+        }
+    }
+}
+
 impl Instructions {
-    /// Settles the largest part that it finds of a parked instruction. If there is none, it watches what stood in their way.
-    pub(super) fn settle_part(&mut self, age: Age, draft: &mut Draft, facts: &mut Facts) {
+    fn begin_part_search(&self, age: Age, facts: &Facts) -> Option<Box<PartSearch>> {
         let entry = &self.queue.entries[&age];
         let (id, deal, least) = (entry.id, entry.instruction().deal, entry.least());
-        let Some(record) = facts.asset(deal.asset).filter(|_| least < deal.quantity.0) else { return };
-        let Some(cash) = record.listing.security.as_ref().map(|it| it.cash) else { return };
+        let record = facts.asset(deal.asset).filter(|_| least < deal.quantity.0)?;
+        let cash = record.listing.security.as_ref()?.cash;
         let (ceiling, priced) = (entry.ceiling(facts), entry.most_funded(deal.cash_amount.0, 0, facts));
         let [ceiling, priced] = [ceiling, priced].map(|it| it.min(deal.quantity.0 - 1));
 
@@ -57,34 +90,85 @@ impl Instructions {
         guesses.sort_unstable();
         guesses.dedup();
         if guesses.is_empty() && !nets.is_empty() {
-            return;
+            return None;
         }
 
-        let balances = [(id.seller, deal.asset), (id.seller, cash), (id.buyer, cash)];
-        let mut read = Vec::from(balances.map(|(account, asset)| Fact::Balance(account, asset)));
-        let mut works = |quantity| {
-            let (_, trial) = self.trial(&[(age, quantity)], facts);
-            read.extend(&trial.read);
-            trial.result.is_ok_and(|nets| shortfalls(&nets, facts).next().is_none())
-        };
-        let found = guesses.iter().rposition(|&it| works(it)).map(|place| {
-            let (mut good, mut bad) = (guesses[place], *guesses.get(place + 1).unwrap_or(&ceiling));
-            while good + 1 < bad {
-                let middle = good.midpoint(bad);
-                *if works(middle) { &mut good } else { &mut bad } = middle;
-            }
-            [(age, good)]
-        });
+        let balances = [(id.seller, deal.asset), (id.seller, cash), (id.buyer, cash)]
+            .map(|(account, asset)| Fact::Balance(account, asset));
+        let read = balances.into();
+        Some(Box::new(PartSearch { guesses, good: None, bad: ceiling, balances, read, is_stale: false }))
+    }
 
-        if read.iter().any(|&fact| !facts.knows(fact)) {
-            self.wanted.extend(read.into_iter().filter(|&fact| !facts.knows(fact)));
-            self.await_facts(age);
-        } else if let Some(chosen) = found {
-            if let Some((items, trial)) = self.try_out(age, &chosen, facts) {
-                self.commit(&chosen, items, trial, draft, facts);
+    /// Settles the largest part that it finds of a parked instruction. If there is none, it watches what stood in their way.
+    /// If its rule is costly, it does only some of that, and the instruction becomes ready for the rest.
+    pub(super) fn settle_part(&mut self, age: Age, draft: &mut Draft, facts: &mut Facts) {
+        let paused = self.queue.part_search(age).take();
+        let mut has_paused = paused.is_some();
+        if has_paused {
+            self.queue.ready.remove(&age);
+            self.queue.deferred.remove(&age);
+        }
+        let Some(mut search) = paused.or_else(|| self.begin_part_search(age, facts)) else { return };
+        let end = self.steps + SLICE_STEPS;
+        self.await_unknown(age, &search.balances, facts);
+        while !self.is_set_aside
+            && let Some(quantity) = search.next()
+        {
+            if self.steps >= end {
+                self.queue.postpone(age, facts);
+                self.queue.ready.insert(age);
+                (has_paused, self.is_set_aside, self.steps) = (true, true, self.steps.max(TURN_STEPS));
+                break;
             }
-        } else {
-            self.queue.watch(age, read);
+            let (_, trial) = self.trial(&[(age, quantity)], facts);
+            if !self.await_unknown(age, &trial.read, facts) {
+                search.record(quantity, works(&trial, facts));
+                search.read.extend(trial.read);
+            }
+        }
+        if let Some(good) = search.good.filter(|_| !self.is_set_aside)
+            && let Some((items, trial)) = self.try_out(age, &[(age, good)], facts)
+        {
+            if works(&trial, facts) {
+                return self.commit(&[(age, good)], items, trial, draft, facts);
+            }
+            search.is_stale = true;
+        }
+
+        self.queue.watch(age, search.read.iter().copied());
+        if self.is_set_aside {
+            *self.queue.part_search(age) = has_paused.then_some(search);
+        } else if search.is_stale {
+            self.queue.doubtful.insert(age);
+            self.queue.denied.insert(age, &self.queue.entries[&age], facts);
         }
     }
+
+    /// Sets it aside if any of these is unknown, and says so.
+    fn await_unknown(&mut self, age: Age, read: &[Fact], facts: &Facts) -> bool {
+        let before = self.wanted.len();
+        self.wanted.extend(read.iter().filter(|&&fact| !facts.knows(fact)));
+        if self.wanted.len() > before {
+            self.await_facts(age);
+        }
+        self.is_set_aside
+    }
+}
+
+impl Queue {
+    fn part_search(&mut self, age: Age) -> &mut Option<Box<PartSearch>> {
+        &mut self.entries.get_mut(&age).expect("it is being tried").part_search
+    }
+
+    /// Whether it has come up only to go on with its search. If something else has woken it, that search is stale.
+    pub fn only_resumes(&mut self, age: Age, was_ready: bool) -> bool {
+        let is_undisturbed = was_ready && self.parked.get(&age).is_some_and(|it| it.is_patient);
+        let Some(search) = self.part_search(age) else { return false };
+        search.is_stale |= !is_undisturbed;
+        is_undisturbed
+    }
+}
+
+fn works(trial: &Trial, facts: &Facts) -> bool {
+    trial.result.as_ref().is_ok_and(|nets| shortfalls(nets, facts).next().is_none())
 }

@@ -5,15 +5,18 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use keelhaul_clearing::RuleId;
+use keelhaul_clearing::{Amount, RuleId};
 
 use super::queue::{Age, Entry, Queue};
 use crate::facts::{Cell, Facts};
 
 /// So many older ones are woken at once. A larger crowd of denied ones keeps its turns among the doubtful.
 const WOKEN_MAX: usize = 32;
-/// It gives way to denied ones only so often, or a rule that reads a busy balance could keep it waiting for ever.
+/// It gives way to denied ones only so often, and as often to those that were postponed during its wait.
+/// Otherwise a rule that reads a busy balance, or a stream of backdated instructions, could keep it waiting for ever.
 const YIELDS_MAX: u8 = 8;
+/// No cash is enough for a sale whose rule has no `charge_max`. So only a few of an account's claim their charges.
+const CHARGES_MAX: i128 = WOKEN_MAX as i128 * Amount::MAX.0 as i128;
 
 /// The most that some instructions may take from each balance.
 #[derive(Default)]
@@ -21,18 +24,25 @@ pub(super) struct Demands {
     amounts: HashMap<Age, Vec<(Cell, u64)>>,
     by_balance: BTreeSet<(Cell, Age)>,
     totals: HashMap<Cell, i128>,
+    /// They are numbered from 1 as they come.
+    numbers: HashMap<Age, u64>,
+    count: u64,
 }
 
 impl Demands {
     pub fn insert(&mut self, age: Age, entry: &Entry, facts: &Facts) {
+        self.count += 1;
+        let number = self.numbers.get(&age).copied().unwrap_or(self.count);
         self.remove(age);
         let (id, deal) = (entry.id, entry.instruction().deal);
         let Some(record) = facts.asset(deal.asset) else { return };
         let Some(terms) = &record.listing.security else { return };
+        let claims_charge = record.rule != RuleId::NONE
+            && self.totals.get(&(id.seller, terms.cash)).is_none_or(|&total| total < CHARGES_MAX);
         let mut amounts = vec![
             ((id.seller, deal.asset), deal.quantity.0),
             ((id.buyer, terms.cash), deal.cash_amount.0),
-            ((id.seller, terms.cash), if record.rule == RuleId::NONE { 0 } else { record.charge_max.0 }),
+            ((id.seller, terms.cash), if claims_charge { record.charge_max.0 } else { 0 }),
         ];
         amounts.retain(|&(_, amount)| amount > 0);
         for &(cell, amount) in &amounts {
@@ -40,9 +50,11 @@ impl Demands {
             *self.totals.entry(cell).or_default() += i128::from(amount);
         }
         self.amounts.insert(age, amounts);
+        self.numbers.insert(age, number);
     }
 
     pub fn remove(&mut self, age: Age) {
+        self.numbers.remove(&age);
         for (cell, amount) in self.amounts.remove(&age).unwrap_or_default() {
             self.by_balance.remove(&(cell, age));
             let left = self.totals.remove(&cell).expect("it was counted") - i128::from(amount);
@@ -71,11 +83,14 @@ impl Demands {
 /// A place in the circle of the doubtful: the lap, and the next to be tried in it.
 pub(super) type Turn = (u64, Age);
 
-/// How an instruction has given way to denied ones since it was last tried to the end.
+/// How an instruction has given way since it was last tried to the end.
 #[derive(Default)]
 pub(super) struct Yields {
     count: u8,
     awaited: Option<Turn>,
+    /// It waits for the postponed ones up to this number, which it has raised so often.
+    horizon: u64,
+    raises: u8,
 }
 
 impl Queue {
@@ -96,12 +111,40 @@ impl Queue {
         } else if let Some(older) =
             scarce.iter().filter_map(|&cell| self.last_untried(cell, seed, facts)).max()
         {
-            self.behind.insert((older, seed));
+            self.wait_behind(older, seed);
         } else if !self.yields_to_denied(seed, &scarce) {
             return false;
         }
         self.postpone(seed, facts);
         true
+    }
+
+    fn wait_behind(&mut self, older: Age, seed: Age) {
+        if self.deferred.contains(&older) && !self.is_awaited(older) {
+            self.awaited.push_back(older);
+        }
+        self.behind.insert((older, seed));
+        let yields = &mut self.entries.get_mut(&seed).expect("it is being tried").yields;
+        if yields.raises < YIELDS_MAX && self.postponed.numbers.get(&older) > Some(&yields.horizon) {
+            (yields.horizon, yields.raises) = (self.postponed.count, yields.raises + 1);
+        }
+    }
+
+    fn is_awaited(&self, age: Age) -> bool {
+        self.behind.range((age, Age::MIN)..=(age, Age::MAX)).next().is_some()
+    }
+
+    pub fn defer(&mut self, age: Age, facts: &Facts) {
+        if self.deferred.insert(age) && self.is_awaited(age) {
+            self.awaited.push_back(age);
+        }
+        self.postpone(age, facts);
+    }
+
+    /// The deferred one that may be tried ahead of its turn, so that those behind it need not wait for its asset's backlog.
+    pub fn next_awaited(&mut self) -> Option<Age> {
+        while self.awaited.pop_front_if(|age| !self.deferred.contains(age)).is_some() {}
+        self.awaited.front().copied()
     }
 
     fn let_pass(&mut self, older: Vec<Age>, seed: Age) {
@@ -112,7 +155,9 @@ impl Queue {
     /// The youngest older one that was postponed, or of which more may settle once its part has.
     fn last_untried(&self, cell: Cell, seed: Age, facts: &Facts) -> Option<Age> {
         let may_go_on = |age: &Age| self.entries[age].ceiling(facts) > 0;
-        let postponed = self.postponed.before(cell, seed).next_back();
+        let Yields { horizon, raises, .. } = self.entries[&seed].yields;
+        let counts = |age: &Age| raises < YIELDS_MAX || self.postponed.numbers[age] <= horizon;
+        let postponed = self.postponed.before(cell, seed).rfind(counts);
         postponed.or_else(|| self.sent_in_part.before(cell, seed).rfind(may_go_on))
     }
 
@@ -147,7 +192,7 @@ impl Queue {
     pub fn conclude(&mut self, age: Age) {
         self.postponed.remove(age);
         self.sent_in_part.remove(age);
-        self.entries.entry(age).and_modify(|entry| entry.yields = Yields::default());
+        self.entries.entry(age).and_modify(|entry| (entry.yields, entry.part_search) = Default::default());
         let behind = Vec::from_iter(self.behind.extract_if((age, Age::MIN)..=(age, Age::MAX), |_| true));
         behind.into_iter().for_each(|(_, younger)| self.wake(younger));
     }

@@ -4,7 +4,7 @@
 //! and costs nothing until a fact changes that stood in its way.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
@@ -14,7 +14,10 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::{Time, clerical::Fact};
 
-use super::precedence::{Demands, Turn, Yields};
+use super::{
+    parts::PartSearch,
+    precedence::{Demands, Turn, Yields},
+};
 use crate::facts::{Cell, Change, Facts, Nets};
 
 /// After a part has settled, an instruction *rests* for this long. A little liquidity that goes round a ring would otherwise make
@@ -56,6 +59,8 @@ pub(super) struct Entry {
     /// How many of its `settle`s in a row have failed.
     pub failures: u8,
     pub yields: Yields,
+    /// The search for a part of it, while that pauses.
+    pub part_search: Option<Box<PartSearch>>,
     is_resting: bool,
     small_parts: u8,
 }
@@ -78,7 +83,7 @@ impl Entry {
     /// Takes in its new row, and says for how long it rests if that shows a part to have settled.
     fn update(&mut self, row: &RowValue) -> Option<Duration> {
         let before = self.instruction().deal.quantity.0;
-        self.row = row.clone();
+        (self.row, self.part_search) = (row.clone(), None);
         let part = before.checked_sub(self.instruction().deal.quantity.0).filter(|&part| part > 0)?;
         let is_small = part < before / SMALL_PART_DIVISOR;
         let doublings = if is_small { self.small_parts.min(DOUBLINGS_MAX) } else { 0 };
@@ -115,6 +120,8 @@ pub(super) struct Queue {
     pub ready: BTreeSet<Age>,
     /// Ready too, but in an asset whose rule has had its share of the time.
     pub deferred: BTreeSet<Age>,
+    /// The deferred ones that others wait behind, in the order in which they came to. Some may have been tried since.
+    pub awaited: VecDeque<Age>,
     pub parked: HashMap<Age, Parked>,
     /// The parked ones, by the balances that they take from, by those that they add to, and by their causes and patience.
     debtors: BTreeMap<(Cell, Age), Need>,
@@ -178,6 +185,7 @@ impl Queue {
                 stage: Stage::Open,
                 failures: 0,
                 yields: Yields::default(),
+                part_search: None,
                 is_resting: false,
                 small_parts: 0,
             },
@@ -275,12 +283,10 @@ impl Queue {
     }
 
     /// Adds to a parked one's causes.
-    pub fn watch(&mut self, age: Age, causes: Vec<Fact>) {
+    pub fn watch(&mut self, age: Age, causes: impl Iterator<Item = Fact>) {
         let parked = self.parked.get_mut(&age).expect("it is parked");
         let is_patient = parked.is_patient;
-        parked
-            .causes
-            .extend(causes.into_iter().filter(|&fact| self.watchers.insert((fact, is_patient, age))));
+        parked.causes.extend(causes.filter(|&fact| self.watchers.insert((fact, is_patient, age))));
     }
 
     /// The older debtors that a balance has become enough for. Either index has them all, so the shorter ends the search.

@@ -96,6 +96,13 @@ impl Book {
         assert_eq!(self.execute(&Transaction { by: BrokerId::VENUE, operation }), Status::Ok);
     }
 
+    /// Each call of it costs a good share of a turn.
+    fn install_costly(&mut self, rule: RuleId, body: &str) {
+        let count = "(local.tee $n (i32.add (local.get $n) (i32.const 1)))";
+        let spin = format!("(local $n i32) (loop (br_if 0 (i32.lt_u {count} (i32.const 700000))))");
+        self.install(rule, &format!("{spin} {body}"));
+    }
+
     fn execute(&mut self, transaction: &Transaction) -> Status {
         let follow = |write: &Write| {
             self.copy.apply(write);
@@ -117,11 +124,16 @@ impl Book {
         self.story.extend([format!("{line}: {status:?}\n")]);
     }
 
-    fn instruct(&mut self, seller: u32, buyer: u32, terms: &str) {
-        let reference = self.matched.len() as u64 + 1;
+    /// The judge ignores this one, which may have too many parts to try.
+    fn instruct_unjudged(&mut self, seller: u32, buyer: u32, reference: u64, terms: &str) {
         self.send(&format!(
             r#"instruct seller={seller} buyer={buyer} ref={reference} {terms} settle_date="2030-01-01""#
         ));
+    }
+
+    fn instruct(&mut self, seller: u32, buyer: u32, terms: &str) {
+        let reference = self.matched.len() as u64 + 1;
+        self.instruct_unjudged(seller, buyer, reference, terms);
         let id =
             InstructionId { seller: AccountId(seller), buyer: AccountId(buyer), reference: Ref(reference) };
         self.matched.push((id, false));
@@ -230,11 +242,26 @@ const SLOW: Duration = Duration::from_millis(80);
 
 #[test]
 fn in_random_books_nothing_that_could_settle_alone_is_left_or_overtaken() {
-    let count = std::env::var("KEELHAUL_BOOKS").map_or(1_000, |count| count.parse().unwrap());
+    judge_random_books(1_000, |_, _| {});
+}
+
+#[test]
+fn in_random_books_with_costly_rules_nothing_is_left_or_overtaken() {
+    judge_random_books(60, |book, random| {
+        for asset in 2..=3 {
+            book.install_costly(RuleId(90 + asset), RULES[random.random_range(1..RULES.len())]);
+            book.send(&format!("set_rule asset={asset} rule=9{asset} param={}", random.random_range(1..16)));
+        }
+    });
+}
+
+fn judge_random_books(count: u64, prepare: impl Fn(&mut Book, &mut ChaCha8Rng)) {
+    let count = std::env::var("KEELHAUL_BOOKS").map_or(count, |count| count.parse().unwrap());
     for seed in 0..count {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut book = Book::new(if seed % 3 == 0 { SLOW } else { Duration::ZERO });
         book.story = format!("seed {seed}\n");
+        prepare(&mut book, random);
         for _ in 0..12 {
             (0..random.random_range(1..8)).for_each(|_| book.act(random));
             if seed % 2 == 0 {
@@ -317,6 +344,87 @@ fn a_denied_crowd_whose_rule_reads_a_busy_balance_does_not_starve_a_younger_inst
         }
         assert_eq!(book.available(AccountId(1), AssetId(3)), 1);
     }
+}
+
+#[test]
+fn the_search_for_a_part_under_a_costly_rule_lets_others_settle_meanwhile() {
+    let mut book = Book::new(SLOW);
+    book.install_costly(RuleId(99), "(call $need (i64.le_s (local.get 4) (local.get 6)))");
+    book.send("set_rule asset=2 rule=99 param=777 charge_max=0");
+    book.send("issue asset=3 first=1 amount=1");
+    book.instruct_unjudged(5, 4, 9, "asset=2 quantity=99999 partial=true");
+    (0..3).for_each(|_| _ = book.turn());
+    book.instruct(1, 3, "asset=3 quantity=1");
+    assert!((0..100).any(|_| book.turn() && book.available(AccountId(4), AssetId(2)) > 0));
+    assert!(book.story.ends_with("Ok\nsettle [(1, None)]\nsettle [(9, Some(777))]\n"), "{}", book.story);
+}
+
+/// Account 1 is rich. Asset 2 is deferred, and its rule denies for want of account 4's cash, and has no `charge_max`.
+fn book_with_a_slow_denial() -> Book {
+    let mut book = Book::new(SLOW);
+    book.install_costly(RuleId(99), RULES[4]);
+    book.send("set_rule asset=2 rule=99 param=99999");
+    (1..=2).for_each(|asset| book.send(&format!("issue asset={asset} first=1 amount=1000000000")));
+    book.clerk.shares.charge(&[AssetId(2)], 100 * SLOW, Time::ZERO);
+    book
+}
+
+/// Whether account 1 buys asset 3 within so many turns, if `meanwhile` comes before each.
+fn buys_within(turns: usize, book: &mut Book, meanwhile: impl Fn(&mut Book, usize)) -> bool {
+    book.instruct_unjudged(5, 1, 1, "asset=3 quantity=1 cash_amount=100");
+    (0..turns).any(|turn| {
+        meanwhile(book, turn);
+        book.clerk.shares.charge(&[AssetId(2)], 100 * SLOW, book.clock.now.get());
+        book.turn();
+        book.available(AccountId(1), AssetId(3)) == 1
+    })
+}
+
+fn backdate(book: &mut Book, seller: u32, turn: usize) {
+    for reference in 1_000 + 20 * turn..1_020 + 20 * turn {
+        let terms = r#"asset=2 quantity=1 settle_date="2029-12-31""#;
+        book.send(&format!("instruct seller={seller} buyer=3 ref={reference} {terms}"));
+    }
+}
+
+#[test]
+fn a_denied_sale_does_not_put_its_sellers_purchase_behind_a_backlog() {
+    for seller in [5, 1] {
+        let book = &mut book_with_a_slow_denial();
+        (0..1_000).for_each(|_| book.instruct(seller, 3, "asset=2 quantity=1"));
+        book.instruct(1, 3, "asset=2 quantity=1");
+        assert!(buys_within(20, book, |_, _| {}), "behind the sales of {seller}");
+    }
+}
+
+#[test]
+fn a_stream_of_backdated_sales_does_not_starve_a_purchase() {
+    for seller in [5, 1] {
+        let book = &mut book_with_a_slow_denial();
+        book.instruct(1, 3, "asset=2 quantity=1");
+        assert!(buys_within(100, book, |book, turn| backdate(book, seller, turn)), "sales of {seller}");
+    }
+}
+
+#[test]
+fn searches_for_parts_that_a_busy_balance_renews_do_not_starve_a_purchase() {
+    let book = &mut book_with_a_slow_denial();
+    (1..=5).for_each(|it| book.instruct_unjudged(1, 3, it, "asset=2 quantity=123456 partial=true"));
+    assert!(buys_within(200, book, |book, _| book.send("transfer from=5 to=4 asset=1 amount=1")));
+}
+
+#[test]
+#[should_panic(expected = "were overtaken")]
+fn known_issue_each_of_many_deferred_sales_keeps_the_cash_for_its_unlimited_charge() {
+    let mut book = Book::new(Duration::ZERO);
+    book.send("set_rule asset=2 rule=3");
+    book.send("issue asset=1 first=1 amount=100");
+    book.send("issue asset=2 first=1 amount=9999");
+    book.clerk.shares.charge(&[AssetId(2)], 100 * SLOW, Time::ZERO);
+    (0..40).for_each(|_| book.instruct(1, 4, "asset=2 quantity=101"));
+    book.instruct(1, 4, "asset=2 quantity=100");
+    book.instruct(5, 1, "asset=3 quantity=1 cash_amount=100");
+    book.rest();
 }
 
 fn settles_in_lots_of(lot: u64) -> bool {
