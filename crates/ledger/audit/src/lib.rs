@@ -29,6 +29,7 @@ mod reader;
 mod referee;
 mod seek;
 mod source;
+mod start_up;
 mod state_file;
 mod verdicts;
 

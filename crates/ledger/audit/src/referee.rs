@@ -28,6 +28,7 @@ use crate::{
     body_fetcher::{self, BodyFetcher},
     checkpointer::Checkpointer,
     doubts::Doubts,
+    start_up::StartUp,
 };
 
 /// A few milliseconds of work, at tens of microseconds for a rule.
@@ -41,6 +42,7 @@ pub struct Referee {
     halt_keys: HaltKeys,
     ledger: ReplicaClient,
     ledger_contact: CatchUp<()>,
+    start_up: StartUp,
     head: Option<Head>,
     notes_read: u64,
     key: Option<PublishedKey>,
@@ -85,6 +87,7 @@ impl Referee {
             halt_keys: halt_keys.into(),
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
             ledger_contact: CatchUp::default(),
+            start_up: StartUp::AwaitsHead,
             head: None,
             notes_read: 0,
             key: None,
@@ -464,6 +467,9 @@ impl Node for Referee {
             tracing::error!(batch = invalid.batch.0, "{}", alert(invalid));
         }
         self.logged_wrong = wrong;
+        if let Some(head) = self.head.as_ref().filter(|_| self.unconfirmed.is_none()) {
+            self.start_up.review(head, &self.auditor, is_executing);
+        }
         let now = io.now();
         self.ledger_contact.review(now, |()| true);
         if self.ledger.is_due(now) {
@@ -506,6 +512,10 @@ impl Node for Referee {
             .not_ready_if(unreadable.is_some(), unreadable.unwrap_or_default())
             .not_ready_if(unserved.is_some(), unserved.map(body_fetcher::alarm).unwrap_or_default())
             .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
+            .not_ready_if(
+                self.start_up != StartUp::Done && self.too_old.is_none(),
+                "it is catching up with the base ledger",
+            )
             .gauge("challenges_open", "Challenges that wait for a verdict.", self.open.len())
             .counter(
                 "referee_checkpoints_total",

@@ -150,6 +150,16 @@ impl Composer {
         self.certifier.certificate(tip.watermarks.published, now).filter(|_| self.may_certify(tip))
     }
 
+    /// Whether it has nothing to compress again of what is final.
+    pub fn has_caught_up(&self, LedgerView { standing, .. }: &LedgerView) -> bool {
+        !self.publishes(&standing.tip) || self.status.encoded >= standing.finalized.watermarks.published.seq
+    }
+
+    /// After a mismatch it may read the same segment for ever, so that does not count.
+    pub fn is_compressing(&self) -> bool {
+        self.bodies.encoder.is_none() && self.bodies.mismatches == 0
+    }
+
     fn newest_batch(&mut self, tip: &Watermarks) -> BatchNumber {
         self.headers.waiting().last().map_or(tip.anchored.batch, |header| header.number)
     }

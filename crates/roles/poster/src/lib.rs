@@ -16,6 +16,7 @@
 //! | `composer` | joins those four, and makes the next entry |
 //! | `expiries` | keeps an id from being called expired before the ledger knows |
 //! | `postscripts` | tells the ledger of revocations, and of other closures that no batch follows |
+//! | `warm_up` | keeps a restarted archive unhealthy until it can offer bodies |
 //! | `signing`, `poster` | are the two nodes |
 
 mod certifier;
@@ -30,6 +31,7 @@ mod poster;
 mod postscripts;
 mod schedule;
 mod signing;
+mod warm_up;
 
 pub use composer::Compression;
 pub use observer::Observer;

@@ -19,6 +19,7 @@ use crate::{
     Compression, Observer,
     composer::{Composer, Draft},
     postscripts::Postscripts,
+    warm_up::WarmUp,
 };
 
 /// What an archive needs in order to sign.
@@ -41,6 +42,8 @@ pub struct Signing<N> {
     signer: Signer,
     /// Absent until the switch.
     parts: Option<(Observer, Composer)>,
+    /// Absent once that is over.
+    warm_up: Option<WarmUp>,
     /// Why it last found that it may not sign.
     objection: Option<&'static str>,
     postscripts: Option<Postscripts<N>>,
@@ -105,6 +108,7 @@ impl<N: Node> Signing<N> {
             topology: topology.clone(),
             signer,
             parts: None,
+            warm_up: Some(WarmUp::default()),
             objection: None,
             postscripts: None,
             read_keys: None,
@@ -188,6 +192,8 @@ impl<N: Node> Signing<N> {
             tracing::error!("signing nothing: {objection}");
         }
         let (payload, wake) = composer.advance(observer, io);
+        self.warm_up.take_if(|_| observer.watcher.view.as_ref().is_some_and(|it| composer.has_caught_up(it)));
+        self.warm_up.iter_mut().for_each(|it| it.review(composer.is_compressing(), io.now()));
         if let Some(append) =
             payload.filter(|_| objection.is_none()).and_then(|it| signer.sign(it, observer, composer))
         {
@@ -283,6 +289,10 @@ impl<N: Node> Node for Signing<N> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        // Otherwise the switch would make all archives unhealthy at once.
+        if !self.is_switched() {
+            self.warm_up.take_if(|_| self.archive.report().is_ready());
+        }
         let id = self.id;
         let is_local = |to, message: &Message| {
             to == id || matches!(message, Message::Archive(ArchiveMessage::Lookup { .. }))
@@ -316,13 +326,18 @@ impl<N: Node> Node for Signing<N> {
         self.archive.reconfigure(topology);
     }
 
-    /// The archive itself says when anchoring has stalled, so the signer adds only metrics.
+    /// The archive itself says when anchoring has stalled, so the signer adds only its warm-up.
     fn report(&self) -> Report {
         let parts = self.parts.as_ref();
         let (skipped_count, status) = parts
             .map(|(observer, composer)| (observer.watcher.skipped_count, composer.status))
             .unwrap_or_default();
-        status.add_to(self.archive.report()).counter(
+        let is_warming_up = self.is_switched() && self.warm_up.as_ref().is_some_and(|it| !it.is_stuck);
+        let report = self.archive.report().not_ready_if(
+            is_warming_up,
+            "it is catching up with the base ledger, and compresses again what is already posted",
+        );
+        status.add_to(report).counter(
             "entries_skipped_total",
             "Entries on the base ledger that bear the venue's name and do not count.",
             skipped_count,

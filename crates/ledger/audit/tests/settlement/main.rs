@@ -7,6 +7,7 @@ mod forgeries;
 mod mirrors;
 mod reading;
 mod referee;
+mod restarts;
 mod second_pass;
 mod signed;
 mod snapshots;

@@ -118,3 +118,16 @@ fn known_issue_a_referee_that_restarts_between_checkpoints_keeps_what_it_had_ver
     start_referee(&mut stage, &disk);
     assert!(time_to_uphold(&mut stage, wrong) < SLOT * 5, "it executed the chain again");
 }
+
+#[test]
+fn a_referee_that_starts_is_unhealthy_until_it_has_verified_what_was_final() {
+    let mut stage = settle(History::new(traffic(14, 3000), repeat(100)), 9000);
+    let last = stage.history.headers.len() as u64;
+    let report = |stage: &Stage| stage.world.report(node(Role::Referee, 0)).unwrap();
+    let disk = SimulatedDisk::new();
+    for _ in 0..2 {
+        start_referee(&mut stage, &disk);
+        assert!(stage.run_until(SLOT * 15, |stage| report(stage).is_ready()));
+        assert_eq!(report(&stage).metric("verified_batch"), last);
+    }
+}

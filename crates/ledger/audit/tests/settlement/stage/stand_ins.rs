@@ -120,6 +120,6 @@ impl Node for StandIn {
     fn reconfigure(&mut self, _: &keelhaul_protocol::Topology) {}
 
     fn report(&self) -> Report {
-        Report::default()
+        Report::healthy()
     }
 }
