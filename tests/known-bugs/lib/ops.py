@@ -111,7 +111,7 @@ class Venue:
         cluster = json.loads((self.dir / "cluster.json").read_text())
         self.gateways, self.keys = cluster["gateways"], cluster["keys"]
         self.nodes = {node["name"]: node for node in cluster["nodes"]}
-        self.trust = ssl.create_default_context(cadata=cluster["ca"])
+        self.trust = ssl.create_default_context(cadata=cluster["ca"] + (cluster.get("monitoring_ca") or ""))
         self.trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
 
     def file(self, name):

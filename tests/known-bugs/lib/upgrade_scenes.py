@@ -44,7 +44,8 @@ class Venue(ops.Venue):
         self.gateways, self.keys = self.cluster["gateways"], self.cluster["keys"]
         self.nodes = {node["name"]: node for node in self.cluster["nodes"]}
         if self.cluster.get("ca"):
-            self.trust = ssl.create_default_context(cadata=self.cluster["ca"])
+            authorities = self.cluster["ca"] + (self.cluster.get("monitoring_ca") or "")
+            self.trust = ssl.create_default_context(cadata=authorities)
             self.trust.verify_flags &= ~ssl.VERIFY_X509_STRICT
 
     def connect(self, url):

@@ -136,7 +136,8 @@ impl Attester {
         if let Some(Testimony { own_receipt: Some(own), seq, .. }) = testimony
             && own.signer == self.id
             && own.incarnation != incarnation
-            && own.index > last
+            // A spare may have run in its place meanwhile. All that the spare signed is beyond what this one has committed.
+            && (last.next()..=replica.committed()).contains(&own.index)
         {
             let theirs = Position { index: own.index, seq, hash: own.hash, ..Position::default() };
             let shown = self.unmatched.entry(gateway).or_default();

@@ -402,6 +402,28 @@ fn a_receipt_for_a_pruned_entry_stops_nothing_if_it_is_of_this_incarnation_or_fo
 }
 
 #[test]
+fn a_sequencer_that_wakes_takes_no_receipt_of_a_spare_in_its_place_for_a_proof() {
+    let (mut scene, _) = Scene::with_late_receipts(false, 5);
+    let leader = scene.leader().unwrap();
+    let sleeper = scene.sequencers().into_iter().find(|&id| id != leader).unwrap();
+    scene.world.set_paused(sleeper, true);
+    scene.sequencers().into_iter().for_each(|other| scene.world.cut(other, sleeper));
+    assert!((5..10).all(|number| scene.commit(number)));
+    let given = scene.attestations(None)[0].receipt;
+    let keys = keelhaul_protocol::keys::HaltKeys::from(HALT_KEY);
+    let shown = ping(Some((keys.sign_receipt(given.index, given.hash, sleeper, 1), None))).into();
+    assert!((10..15).all(|number| scene.commit(number)));
+    scene.prune_past(&[given]);
+    scene.world.set_paused(sleeper, false);
+    scene.world.call(sleeper, |it: &mut Sequencer, io| {
+        keelhaul_protocol::Node::receive(it, GATEWAY, shown, io).unwrap()
+    });
+    scene.world.heal();
+    scene.wait_seconds(4);
+    assert!(scene.commit(15));
+}
+
+#[test]
 #[should_panic(expected = "the fork went on")]
 fn known_issue_a_late_receipt_for_a_pruned_entry_stops_a_fork_whose_sequencers_all_restarted_again() {
     let (mut scene, receipts) = Scene::with_late_receipts(true, 20);
