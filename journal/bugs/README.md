@@ -198,16 +198,21 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An instruction never settled if a new rule's charge was what funded it](books-clerk-misses-a-charge-that-funds-the-issuer.md)
 - [Clerks fall behind a venue that answers slowly (open)](books-clerks-fall-behind-a-slow-venue.md)
 - [A late coupon was paid to an account that held none of the bond at the close](books-coupon-goes-to-later-holders.md)
+- [One denied sale held up its seller's purchases of other bonds](books-denied-sale-holds-up-a-rich-accounts-purchases.md)
 - [At level 2, an outage of the store stops feeds, the log and lookups](books-feed-and-log-stop-without-the-store.md)
 - [A younger instruction passed one that a third was about to fund, or its rule to allow](books-issue-lets-a-younger-one-overtake-a-chain.md)
 - [Joined coupons were rounded in two ways](books-joined-coupons-are-rounded-in-two-ways.md)
 - [Two instructions that cancel out never settled beside two larger ones that cannot](books-larger-instructions-hide-a-ring.md)
 - [`open-day --confirm` activated level 3 by itself](books-open-day-activates-level-3.md)
 - [A mistyped date made `open-day` exit as if the day were open](books-open-day-exits-as-if-open.md)
+- [`open-day` forgot one early `declare` that paid two coupons](books-open-day-forgets-a-joined-early-declare.md)
 - [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
 - [After a true `--paid` for one coupon, `open-day` paid the next a second time](books-open-day-forgets-an-early-declare.md)
+- [`open-day` paid the dates that an answer had left out, if the issuer was short at first](books-open-day-forgets-the-paid-dates-of-an-answer.md)
 - [`open-day` held a payment just after `activate 3`](books-open-day-misses-a-fresh-activation.md)
+- [`open-day` declared again a coupon that 0.5.0's command had paid](books-open-day-repays-a-coupon-of-the-older-command.md)
 - [A coupon paid large holders more than the bond's terms give](books-open-day-rounds-coupons-up.md)
+- [From its second run, `open-day` hid which date it had counted a `declare` for](books-open-day-stops-showing-what-it-counted.md)
 - [`open-day` took one coupon's `declare` for another's, and dropped an unpaid coupon](books-open-day-takes-a-declare-for-another-coupon.md)
 - [A redemption that was paid by transfers left the bond with its holders](books-paid-redemption-leaves-the-bond-trading.md)
 - [A plain `set_date` hid a bond's first payment from `open-day`](books-plain-set-date-hides-a-first-coupon.md)
@@ -215,6 +220,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A holder whose pledge was released was never redeemed](books-released-holder-is-never-redeemed.md)
 - [A restarted clerk forgets which instruction of a date was matched first (open)](books-restarted-clerks-forget-the-order.md)
 - [A funded part never settled if its buyer had a sale back](books-sale-back-keeps-a-funded-part-from-settling.md)
+- [One divisible instruction with a slow rule stopped both clerks](books-slow-rules-parts-stop-the-clerks.md)
 - [The statement of an account that changed brokers did not add up](books-statement-of-a-moved-account-is-wrong.md)
 - [A `set_date` on a stream named `open-day` hid a coupon](books-stream-named-open-day-hides-a-coupon.md)
 - [A younger instruction took what an older one was free to take](books-younger-instruction-overtakes.md)
@@ -222,6 +228,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Another name for a gateway turned refusals into doubt](clients-another-name-turns-refusals-into-doubt.md)
 - [`--as` set `--key` aside](clients-as-overrides-key.md)
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
+- [`export log /dev/fd/3 3>> file` replaced the file](clients-export-empties-a-file-behind-another-descriptor.md)
 - [`export` could never succeed over 10 Mbit/s](clients-export-never-ends-on-a-slow-line.md)
 - [Behind HAProxy, Go called a paid request refused](clients-go-refuses-a-paid-request-behind-haproxy.md)
 - [A resend without its id was called refused, though the request was paid](clients-go-resend-refuses-a-paid-request.md)
@@ -237,9 +244,11 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Python's `minor_units` gave a wrong amount if `decimals` was NumPy's](clients-python-minor-units-wraps-around.md)
 - [Python's `Replayed` escaped `except Refused`, even where the call had added nothing](clients-python-replay-is-no-refusal.md)
 - [Python's `Replayed` escaped `except Refused`, and a reopened stream jammed](clients-python-replayed-escapes-refused.md)
+- [Python's `resend` confirmed a payment that it never sent](clients-python-resend-gives-an-earlier-payments-results.md)
 - [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
 - [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
 - [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
+- [A Python stream's first request of level 2 waited for a paused gateway](clients-python-stream-waits-for-a-paused-gateway.md)
 - [Behind a proxy, one refused request jammed a Python stream](clients-refusal-behind-a-proxy-jams-a-stream.md)
 - [`transfer --id` called a paid request `unavailable`](clients-repeat-with-id-is-refused-though-paid.md)
 - [A request beyond the feature level stayed in doubt, or landed after its refusal](clients-requests-beyond-the-level-stay-in-doubt.md)
@@ -249,6 +258,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`--abandon` of a finished run paid its file again](clients-submit-abandon-pays-a-finished-file.md)
 - [`submit` refused a file, and applied hundreds of its lines](clients-submit-applies-lines-of-a-refused-file.md)
 - [`submit` paid most of a file, and then called a line malformed](clients-submit-applies-part-of-a-malformed-file.md)
+- [A `submit` that began in an outage paid an earlier file's lines again, amid an upgrade](clients-submit-begun-in-an-outage-repays-lines.md)
 - [A broker paid again its lines of a file that the venue had sent](clients-submit-broker-repeats-the-venues-file.md)
 - [A file of long lines could not be run again](clients-submit-cannot-rerun-large-settles.md)
 - [A completed run stayed unfinished](clients-submit-completed-run-stays-unfinished.md)
@@ -266,8 +276,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` refused a new file for one standing payment](clients-submit-refuses-a-file-for-one-common-line.md)
 - [`submit` refused a file that had lost its turn as an edit of itself](clients-submit-refuses-a-file-that-lost-its-turn.md)
 - [Before `activate 2`, every edit of a finished file was paid again](clients-submit-repays-edits-before-activation.md)
+- [A broker's `submit` paid again the venue's named files of one line](clients-submit-repays-the-venues-one-line-files.md)
 - [Reruns of a growing file got its broker's payments refused](clients-submit-reruns-get-the-broker-refused.md)
 - [`submit` did not compare a file with a named one whose run was forgotten](clients-submit-skips-a-forgotten-named-file.md)
+- [A run of `submit` that got `already_applied` went on after another version had ended it](clients-submit-skips-past-its-end.md)
 - [A broker paid all of a small file of the venue's again, because the venue had also sent a large one](clients-submit-sums-the-venues-files.md)
 - [A suspended `submit` went on after its file had been sent in two halves](clients-submit-suspended-run-goes-on.md)
 - [`submit` took another key's lines for an earlier file's, and paid that file again](clients-submit-takes-a-namesakes-lines.md)
@@ -291,6 +303,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [One flipped bit in the referee's compiled rule halted an honest venue](core-referee-halts-on-one-flipped-bit-of-a-rule.md)
 - [A running replica never notices that a file of its log is gone](core-running-replica-never-repairs-a-lost-file.md)
 - [`verify` proved a balance that the referee had found false](core-verify-proves-a-balance-that-the-referee-found-false.md)
+- [While the log was late, an honest broker was throttled for a quick rule's traps](exec-a-late-log-throttles-honest-brokers.md)
 - [A quick rule's traps throttled an honest broker](exec-a-rules-traps-throttle-an-honest-broker.md)
 - [A ruling that crossed an objection let another slow step run](exec-a-ruling-lets-another-slow-step-run.md)
 - [Calls that a resolver abandoned while looking ahead stopped it for up to a minute](exec-abandoned-calls-are-free.md)
@@ -306,6 +319,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Others' slow listings held up a broker's lookup of an instruction](exec-others-listings-hold-up-a-brokers-instructions.md)
 - [A few brokers' traps, or one's mildly slow calls, held up the log without end](exec-overruns-have-no-joint-bound.md)
 - [A small dry run got `too_large` if the resolver lost its core during a call that trapped](exec-pause-cuts-a-dry-run-short.md)
+- [After a resolver's pause, one broker's listings failed for many times as long](exec-pause-starves-one-brokers-lookups.md)
 - [A few small requests put the referee minutes behind](exec-referee-runs-calls-that-were-never-made.md)
 - [A resolver that rejoined in a stall made all its calls stand](exec-rejoining-lets-slow-calls-stand.md)
 - [A resolver that restarted after a strike gave an acknowledged number to another payment](exec-restart-after-a-strike-forks-the-resolvers.md)
@@ -318,6 +332,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The disk brake counts sequencers that do not vote](gateway-disk-brake-counts-non-voters.md)
 - [Many empty requests on a stream ended their session](gateway-empty-requests-end-a-session.md)
 - [Calls beyond what a gateway can read are not refused](gateway-excess-calls-are-not-refused.md)
+- [After a `set_rule` that failed, large requests got `too_large`](gateway-failed-set-rule-refuses-large-requests.md)
 - [A false entry from an archive aborted a gateway](gateway-false-entry-aborts.md)
 - [A feed said `caught up` before the log's end](gateway-feed-says-caught-up-before-the-end.md)
 - [The venue's first call after a revocation waited behind the thief's](gateway-first-call-after-a-revocation-waits.md)
@@ -340,6 +355,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Dry runs in sessions passed a broker's limit of memory](gateway-session-dry-runs-pass-memory-limit.md)
 - [A slow reader's session of small frames was ended](gateway-slow-reader-of-small-frames.md)
 - [A small body made a gateway hold gigabytes](gateway-small-bodies-take-gigabytes.md)
+- [A gateway sequenced a `sweep` that nobody had sent](gateway-stand-in-sweep-reaches-the-log.md)
 - [A status ended before an acknowledged payment](gateway-status-ends-before-an-acknowledged-payment.md)
 - [The status had the earlier feature level](gateway-status-has-the-earlier-level.md)
 - [Two requests for many legs in one call were applied, and stayed in doubt](gateway-submissions-for-many-legs-stay-in-doubt.md)
@@ -377,6 +393,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A failing first site kept getting the lead back after 5 s](log-two-stand-ins-reset-the-handovers-backoff.md)
 - [A sector that cannot be read ends a replica at every start](log-unreadable-sector-ends-the-node.md)
 - [A sequencer that is listed but not started costs a spare](log-unstarted-newcomer-costs-a-spare.md)
+- [A sequencer that woke after a spare had replaced it stopped an honest venue](log-woken-sequencer-stops-an-honest-venue.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)
 - [`audit` passed a venue that was halted for a false root](more-audit-passes-a-halted-venue.md)
 - [A bad sector takes back final entries of the base ledger](more-bad-sector-takes-back-final-entries.md)
@@ -408,6 +425,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A recovered venue could not move its store](ops-recovered-venue-cannot-move-its-store.md)
 - [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
 - [A `rotate` or `init` beside `recover` was silently undone](ops-rotate-beside-recover-is-undone.md)
+- [`up` overwrites the files of a concurrent `rotate` (open)](ops-starting-up-undoes-a-rotations-ca.md)
 - [The true disks were refused after a start on old ones](ops-true-disks-stay-refused.md)
 - [`up --store` left the old store looking live](ops-up-leaves-two-live-stores.md)
 - [Archives with wrong clocks stopped the backup on S3](outside-archives-clocks-stop-the-backup.md)
@@ -453,8 +471,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [One archive with little to offer wins every slot](settle-one-archive-wins-every-slot.md)
 - [An audit in ranges left out mirrors' keys](settle-range-audit-hides-mirror-keys.md)
 - [An archive that restarts reports published bytes as backlog](settle-restart-inflates-backlog.md)
+- [A restarted archive or referee is healthy before it can do its job](settle-restarted-nodes-are-healthy-too-soon.md)
 - [A resumed audit reported an empty chain](settle-resumed-audit-reports-empty-chain.md)
 - [The status told every broker what the others were doing](status-names-other-brokers.md)
+- [An archive that cannot write to the store is healthy](store-archive-that-cannot-write-is-healthy.md)
 - [A full store was not marked as left](store-full-store-is-not-marked-as-left.md)
 - [`pruned` pointed past entries that could be read](store-pruned-points-past-readable-entries.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
