@@ -92,6 +92,7 @@ If you read only a few, read these, in this order:
 - [The resolver's thread on a real book](the-resolvers-thread-on-a-real-book.md)
 - [The roster in the log](the-roster-in-the-log.md)
 - [A note in the machine's memory](a-note-in-the-machines-memory.md)
+- [An entry in several deltas](an-entry-in-several-deltas.md)
 - [Telling a stop from a jump by the store's clock](the-stores-clock.md)
 - [Thousands of rules, and an executor's cores](thousands-of-rules.md)
 - [Timeouts that follow distance](timeouts-that-follow-distance.md)

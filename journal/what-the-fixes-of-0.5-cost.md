@@ -26,4 +26,17 @@ A later comparison, made in the same way, also had no refusal and equalled seria
 
 There the median p99 is 6% higher, and the processor time 4%. The host was busier during the two slower runs. Between those commits the trie lost `popcnt`, and the gateways began to check answers and keep receipts. The later one also counted HTTP/2's frames, which has been undone.
 
+A third covers the port's own use of `h2`, the logs' check of their files at each sync, and the note in shared memory. Its host was busy at times:
+
+| | `e9dd55c9` | `498c379c` |
+|---|---|---|
+| median, ms | 6.5, 5.0, 4.5 | 4.8, 5.4, 4.8 |
+| p99, ms | 520, 15.9, 10.1 | 16.5, 42.2, 12.7 |
+| longest, ms | 10,027, 37, 20 | 48, 104, 36 |
+| refused | 17,227, 0, 0 | 0, 0, 0 |
+| the whole run's processor time, s | 456, 452, 436 | 470, 452, 463 |
+| the cores' wait for their host, s | 120, 21, 3 | 12, 62, 10 |
+
+Each run equalled serial execution. The latencies follow the wait for the host, so they show no cost either way. The median processor time is 2% higher, and the sequencers' rose from 12.5 to 14.2 µs a transaction.
+
 The larger costs are in availability, and [each bug's page](bugs/README.md#the-bugs-of-05) has its own.
