@@ -1,5 +1,8 @@
 # A note in the machine's memory
 
+**This was built in `6fc9d1a3`, and undone.** An independent test, by a model, had B run on another machine for a while and then start on its first. Its note there still matched its old disk, so B and C went on unasked, and the final height fell from 7 to 1.
+One machine did the same once an older release, which leaves the note alone, had run in between. A note shows only what the last process *that kept it* did. The model and 161 faults under load had found nothing. The rest of this page is the design as it was.
+
 **Problem.** C is silent but not yet excused, and B restarts beside A. B's disk may be an old copy, so B and C might hide a commit, and [the log waited](bugs/log-majority-waits-for-the-third.md) though a majority was up.
 [No protocol among disks and processes](restarting-without-trusting-the-disk.md#what-cannot-be-done) can go on. It takes a memory that a copy of the disk does not carry.
 

@@ -26,7 +26,7 @@ A later comparison, made in the same way, also had no refusal and equalled seria
 
 There the median p99 is 6% higher, and the processor time 4%. The host was busier during the two slower runs. Between those commits the trie lost `popcnt`, and the gateways began to check answers and keep receipts. The later one also counted HTTP/2's frames, which has been undone.
 
-A third covers the port's own use of `h2`, the logs' check of their files at each sync, and the note in shared memory. Its host was busy at times:
+A third covers the port's own use of `h2`, the logs' check of their files at each sync, and a note in shared memory that has been undone. Its host was busy at times:
 
 | | `e9dd55c9` | `498c379c` |
 |---|---|---|

@@ -373,13 +373,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A ledger's folder of another history joins unnoticed](log-foreign-ledger-folder-is-spliced-in.md)
 - [One machine's foreign folders wipe the true log](log-foreign-machine-wipes-the-log.md)
 - [Full disks were reported as no answer](log-full-disks-are-called-no-answer.md)
+- [`resume` takes back final entries after a left-out ledger wakes (open)](log-hung-left-out-ledger-takes-back-final-entries.md)
 - [`init` accepted mirrors that one site could stop](log-init-puts-two-mirrors-in-one-site.md)
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
 - [Numbers are reused although a gateway has proved that the log is short](log-late-receipt-is-ignored.md)
 - [A late receipt passed once the log was pruned beyond it](log-late-receipt-passes-once-the-log-is-pruned.md)
 - [A leader misjudges slow and hung disks](log-leader-misjudges-slow-and-hung-disks.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
-- [A log waits though a majority is up (partly fixed)](log-majority-waits-for-the-third.md)
+- [A log waits though a majority is up (open)](log-majority-waits-for-the-third.md)
 - [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)
 - [A node that is running out of inodes calls itself healthy](log-nodes-count-no-inodes.md)
 - [`resume` drops a payment at the damaged end of an older release's log](log-older-releases-folder-hides-a-damaged-end.md)
@@ -391,7 +392,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A restored venue reuses numbers that a running gateway remembers](log-running-gateway-is-no-witness.md)
 - [A start destroys the entries behind a bad sector in a pruned one](log-start-drops-entries-behind-a-pruned-one.md)
 - [A failing first site kept getting the lead back after 5 s](log-two-stand-ins-reset-the-handovers-backoff.md)
-- [A sector that cannot be read ends a replica at every start](log-unreadable-sector-ends-the-node.md)
+- [A sector that cannot be read ends a replica at every start (open)](log-unreadable-sector-ends-the-node.md)
 - [A sequencer that is listed but not started costs a spare](log-unstarted-newcomer-costs-a-spare.md)
 - [A sequencer that woke after a spare had replaced it stopped an honest venue](log-woken-sequencer-stops-an-honest-venue.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)

@@ -1,4 +1,4 @@
-# A log waits though a majority is up (partly fixed)
+# A log waits though a majority is up (open)
 
 **Found by** the careless operator's `majority_back_without_the_third`. We called it [a limit](../the-roster-in-the-log.md#what-stays). An independent test of the core, by a model, showed that our argument covers only the worst case.
 
@@ -16,9 +16,8 @@ The same happens if C is excused, B dies and C returns, although A never stopped
 3. Record each new term in the store or the ledger before its first commit. A running leader of the newest term then has every commit, however far the store's entries lag. It costs time at each election.
 4. In the second case A has every commit. Write C's readmission to the store, which every cold start reads, to fence the later fork of B with an old disk of A's.
 
-**Fix.** A process that was stopped or killed shows by [a note in the machine's memory](../a-note-in-the-machines-memory.md) that its disk has forgotten nothing, and goes on beside the peer that ran on.
+**Tried, and undone.** A restarted process showed by [a note in the machine's memory](../a-note-in-the-machines-memory.md) that its disk had forgotten nothing. A stale note then forked the base ledger.
 
-**Tests.** `a_follower_restarts_beside_its_leader_before_the_third_is_excused`, which failed before, and the three after it. `a_log_that_has_not_switched_its_formats_excuses_nobody` now cuts the power, and `a_majority_of_whole_disks_resumes_over_tls_and_only_when_told_to` stops all three, since a plain restart no longer waits.
+**The second case** is untouched: A and C must not go on while B and an old disk of A's could, and only the store could tell those two of it. Every cold start of the ledgers would then need the venue's store.
 
-**What stays open.** A reboot, or a new container, loses the note. And the second case is untouched: A and C must not go on while B and an old disk of A's could, and only the store could tell those two of it. Every cold start of the ledgers would then need the venue's store.
-`a_followers_machine_reboots_beside_its_leader_before_the_third_is_excused` and `an_excused_replica_returns_to_its_leader_after_the_third_is_lost` are expected to fail.
+**Tests.** `a_follower_restarts_beside_its_leader_before_the_third_is_excused` and `an_excused_replica_returns_to_its_leader_after_the_third_is_lost` are expected to fail.

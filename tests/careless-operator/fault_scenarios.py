@@ -11,7 +11,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from brokers import Exchange, new_id
-from operator_steps import begin, leader, lose_every_disk
+from operator_steps import begin, known_bug, leader, lose_every_disk
 from venue import PRUNING, Broken, require, wait_for
 from verdict import check_record, judge
 
@@ -176,6 +176,7 @@ def without_posters(venue, brokers, chance):
     judge(venue, brokers)
 
 
+@known_bug("a majority is up, and nothing is served")
 def majority_back_without_the_third(venue, brokers, chance):
     """One sequencer is gone for good, and another restarts."""
     begin(venue, brokers)

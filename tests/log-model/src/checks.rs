@@ -37,7 +37,6 @@ fn fixed_roster(plain: &Check) -> Vec<Check> {
         (AnyEmpty, false, None, Some(EmptyDisksCount)),
         (OneAtATime, false, None, Some(UncommittedMarker)),
         (OneAtATime, false, None, Some(VotesInTheTermOfJoining)),
-        (OneAtATime, false, None, Some(ContinuesOnAnOldDisk)),
         (Any, true, None, Some(ResumesOldDisks)),
         (OneAtATime, false, Some(0), Some(OlderLivesCount)),
         (OneAtATime, false, Some(0), Some(NoHearsay)),

@@ -72,8 +72,6 @@ enum Flaw {
     ForgetsBesideATwin,
     /// With one replica excused, an empty disk joins without an operator.
     AdmitsUnasked,
-    /// A process continues its predecessor's life without comparing its disk with the note.
-    ContinuesOnAnOldDisk,
 }
 
 #[derive(Clone)]
@@ -117,10 +115,7 @@ impl Check {
             .chain(self.history.map(|_| Action::Raft(raft::Action::Resign(0))))
             // With four replicas, `resume` makes too many states.
             .filter(|it| self.size == 3 || !matches!(it, Action::Recovery(recovery::Action::Resume { .. })))
-            .filter(|it| {
-                self.history.is_some()
-                    || !matches!(it, Action::Recovery(recovery::Action::Admit | recovery::Action::Fill(_)))
-            })
+            .filter(|it| self.history.is_some() || *it != Action::Recovery(recovery::Action::Admit))
             .collect();
         Self { all_actions, ..self }
     }

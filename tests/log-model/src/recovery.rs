@@ -20,10 +20,6 @@ pub struct Recovery {
     absent: Option<usize>,
     /// Whether `resume` has said that no disk is old, and that no replica has a second process.
     is_admitted: bool,
-    /// Whether it continues the life of its last process, whose note its disk has matched.
-    is_continued: bool,
-    /// Whether its disk began empty, and has copied all that a covered census showed. A restart keeps this.
-    is_filled: bool,
     pub memory: Memory,
 }
 
@@ -49,8 +45,6 @@ struct Census {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     Restart(usize),
-    /// Only the process restarts, and finds its note.
-    Continue(usize),
     RestartEmpty(usize),
     /// The disk goes back to when its log had this length.
     RestartOld(usize, usize),
@@ -67,7 +61,6 @@ pub enum Action {
         peer: usize,
         length: usize,
     },
-    Fill(usize),
     Join(usize),
     Bootstrap,
     Admit,
@@ -82,8 +75,7 @@ pub fn actions(size: usize, entries: usize) -> impl Iterator<Item = Action> {
             let copies = (1..=entries).map(move |length| Action::Copy { id, peer, length });
             copies.chain([Action::HearAnswer { id, peer }, Action::HearMarker { id, leader: peer }])
         });
-        let own = [Action::Restart, Action::Continue, Action::RestartEmpty, Action::Fill, Action::Join]
-            .map(|it| it(id));
+        let own = [Action::Restart, Action::RestartEmpty, Action::Join].map(|it| it(id));
         let old = (0..=entries).map(move |length| Action::RestartOld(id, length));
         pairs.chain(own).chain(old).chain([Action::Resume { absent: id }])
     };
@@ -94,23 +86,7 @@ pub fn actions(size: usize, entries: usize) -> impl Iterator<Item = Action> {
 pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
     let has = |flaw| check.has(flaw);
     match action {
-        Action::Restart(id) => {
-            let is_filled = recovery_of(&mut state.replicas[id]).is_some_and(|it| it.is_filled);
-            restart(state, id, Memory::True, check)?;
-            recovery_of(&mut state.replicas[id])?.is_filled = is_filled;
-        }
-        Action::Continue(id) => {
-            recovery_of(&mut state.replicas[id]).is_none_or(|it| it.is_continued).then_some(())?;
-            restart(state, id, Memory::True, check)?;
-            recovery_of(&mut state.replicas[id])?.is_continued = true;
-        }
-        Action::Fill(id) => {
-            let own = &mut state.replicas[id];
-            let last = (!own.is_whole).then(|| own.last())?;
-            let recovery = recovery_of(own)?;
-            (recovery.is_covered && last >= recovery.cold?).then_some(())?;
-            recovery.is_filled = true;
-        }
+        Action::Restart(id) => restart(state, id, Memory::True, check)?,
         Action::RestartEmpty(id) => {
             restart(state, id, Memory::Emptied, check)?;
             let replica = &mut state.replicas[id];
@@ -123,7 +99,6 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
             (length <= replica.log.len()).then_some(())?;
             replica.log.truncate(length);
             replica.term = replica.last().0;
-            recovery_of(replica)?.is_continued = has(Flaw::ContinuesOnAnOldDisk);
         }
         Action::HearAnswer { id, peer } => hear_answer(state, id, peer, check)?,
         Action::HearMarker { id, leader } => {
@@ -145,12 +120,10 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
         Action::Join(id) => {
             let is_cleared = !check.has_witnesses || state.replicas[id].log.starts_with(&state.committed);
             let own = &mut state.replicas[id];
-            let Recovery { warm, cold, is_covered, absent, is_admitted, is_continued, .. } =
-                *recovery_of(own)?;
+            let Recovery { warm, cold, is_covered, absent, is_admitted, .. } = *recovery_of(own)?;
             let is_covered = is_covered && (is_admitted || has(Flaw::AdmitsUnasked));
             let cold = cold.filter(|_| (own.is_whole || is_covered) && is_cleared);
-            // The code also waits for a quorum that is at work, on which safety must not depend.
-            (is_continued || own.last() >= warm.or(cold)?).then_some(())?;
+            (own.last() >= warm.or(cold)?).then_some(())?;
             absent.into_iter().for_each(|absent| vouch(own, absent, check));
             (own.is_whole, own.role) =
                 (true, Role::Follower { has_voted: !has(Flaw::VotesInTheTermOfJoining) });
@@ -172,12 +145,10 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
                 (recovery.memory != Memory::Old).then_some(())?;
                 recovery.is_admitted = true;
             }
-            state.replicas.iter_mut().for_each(admit_if_filled);
         }
         Action::Resume { absent } => {
             for (_, replica) in state.replicas.iter_mut().enumerate().filter(|&(id, _)| id != absent) {
                 let roster = replica.roster(check);
-                admit_if_filled(replica);
                 (replica.is_whole && roster.has_majority(!(1 << absent))).then_some(())?;
                 if replica.has_joined() {
                     vouch(replica, absent, check);
@@ -191,10 +162,6 @@ pub fn act(state: &mut State, action: Action, check: &Check) -> Option<()> {
     state.was_overruled |= state.replicas.iter().any(|replica| replica.vouched != 0);
     let is_sound = !state.was_overruled || state.replicas.iter().all(|it| memory_of(it) == Memory::True);
     (is_sound || has(Flaw::ForgetsAfterOverruling)).then_some(())
-}
-
-fn admit_if_filled(replica: &mut Replica) {
-    replica.is_whole |= recovery_of(replica).is_some_and(|it| std::mem::take(&mut it.is_filled));
 }
 
 /// If no quorum is left without the absent one, all the other voters count.

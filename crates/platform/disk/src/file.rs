@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{Disk, Space, volatile::VolatileNote};
+use crate::{Disk, Space};
 
 /// Far below the usual limit of 1,024 descriptors, which sockets share.
 const OPEN_FILES_MAX: usize = 64;
@@ -28,7 +28,6 @@ pub struct FileDisk {
     folder: Arc<Folder>,
     open: BTreeMap<String, File>,
     waits_for_room: bool,
-    note: Option<Arc<VolatileNote>>,
 }
 
 /// What the handles to one folder share.
@@ -103,14 +102,14 @@ impl FileDisk {
         }
         let folder =
             Arc::new(Folder { path, file: folder, is_writable: true, names_changed: Mutex::new(true) });
-        Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false, note: None })
+        Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false })
     }
 
     /// Opens a folder only to read it, without its lock.
     pub fn inspect(path: &Path) -> io::Result<Self> {
         let (path, file) = (path.to_owned(), File::open(path)?);
         let folder = Arc::new(Folder { path, file, is_writable: false, names_changed: Mutex::new(false) });
-        Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false, note: None })
+        Ok(Self { folder, open: BTreeMap::new(), waits_for_room: false })
     }
 
     /// Makes a write wait until there is room for it, where it would fail. To its peers the node is then merely paused.
@@ -118,15 +117,6 @@ impl FileDisk {
     #[must_use]
     pub fn waiting_for_room(self) -> Self {
         Self { waits_for_room: true, ..self }
-    }
-
-    /// Has it keep a [volatile note](Disk::volatile_note) under a name that is this node's alone, if the machine allows.
-    #[must_use]
-    pub fn with_volatile_note(self, name: &str) -> Self {
-        let note = VolatileNote::open(name).inspect_err(|error| {
-            tracing::warn!(%error, "cannot keep a note in /dev/shm, so a restart may wait for a silent peer");
-        });
-        Self { note: note.ok().map(Arc::new), ..self }
     }
 
     /// Makes a change that may be repeated. A sync may not: after a failure the system forgets what it could not write.
@@ -227,25 +217,12 @@ impl Disk for FileDisk {
         }
     }
 
-    fn volatile_note(&self) -> Option<Vec<u8>> {
-        self.note.as_ref()?.read()
-    }
-
-    fn set_volatile_note(&mut self, note: &[u8]) -> io::Result<()> {
-        self.note.as_ref().map_or(Ok(()), |file| file.write(note))
-    }
-
     fn space(&self) -> io::Result<Space> {
         Ok(space_of(&rustix::fs::fstatvfs(&self.folder.file)?))
     }
 
     fn share(&self) -> Box<dyn Disk> {
-        Box::new(Self {
-            folder: self.folder.clone(),
-            open: BTreeMap::new(),
-            note: self.note.clone(),
-            ..*self
-        })
+        Box::new(Self { folder: self.folder.clone(), open: BTreeMap::new(), ..*self })
     }
 
     fn is_simulated(&self) -> bool {

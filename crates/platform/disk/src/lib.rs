@@ -9,7 +9,6 @@ mod overlay;
 pub mod record;
 mod simulated;
 mod task;
-mod volatile;
 mod watch;
 mod worker;
 
@@ -53,15 +52,6 @@ pub trait Disk: Send {
     /// Whether this handle has the file open, but something else has deleted or replaced it in the folder.
     fn is_unlinked(&self, _name: &str) -> io::Result<bool> {
         Ok(false)
-    }
-    /// What was last [noted](Self::set_volatile_note) on this machine, if it has not stopped since.
-    fn volatile_note(&self) -> Option<Vec<u8>> {
-        None
-    }
-    /// Leaves up to 4,000 bytes in the machine's memory for the node's next process, if the disk keeps such a note. It is
-    /// no part of the files, so it does not go back in time with them.
-    fn set_volatile_note(&mut self, _note: &[u8]) -> io::Result<()> {
-        Ok(())
     }
     /// How full it is, also of what others have put there.
     fn space(&self) -> io::Result<Space> {

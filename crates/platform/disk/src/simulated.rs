@@ -1,6 +1,6 @@
 //! A [`Disk`] in memory that fails in the ways real ones do.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -55,8 +55,6 @@ struct File {
     /// What was last synced, if the file ever was.
     durable: Option<Vec<u8>>,
     unsynced: Vec<Change>,
-    /// The bytes that cannot be read.
-    unreadable: Range<u64>,
 }
 
 impl File {
@@ -68,12 +66,7 @@ impl File {
     fn after_power_loss(self, rng: &mut ChaCha8Rng) -> Option<Self> {
         let mut contents = self.durable.or_else(|| rng.random::<bool>().then(Vec::new))?;
         self.unsynced.iter().for_each(|change| change.tear(&mut contents, rng));
-        Some(Self {
-            durable: Some(contents.clone()),
-            contents,
-            unsynced: Vec::new(),
-            unreadable: self.unreadable,
-        })
+        Some(Self { durable: Some(contents.clone()), contents, unsynced: Vec::new() })
     }
 }
 
@@ -84,7 +77,6 @@ pub struct DiskImage(BTreeMap<String, File>);
 #[derive(Debug, Default)]
 struct Device {
     files: BTreeMap<String, File>,
-    volatile_note: Option<Vec<u8>>,
     failing_syncs: bool,
     reads_before_failure: Option<u64>,
     full: bool,
@@ -126,7 +118,6 @@ impl SimulatedDisk {
     /// Drops, tears or keeps each unsynced write, as the seed decides.
     pub fn lose_power(&self, seed: u64) {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        self.0.lock().volatile_note = None;
         let files = &mut self.0.lock().files;
         *files = std::mem::take(files)
             .into_iter()
@@ -173,13 +164,6 @@ impl SimulatedDisk {
             if let Some(byte) = copy.get_mut((bit / 8) as usize) {
                 *byte ^= 1 << (bit % 8);
             }
-        }
-    }
-
-    /// Makes every read of these bytes of a file fail, as bad sectors do.
-    pub fn make_unreadable(&self, name: &str, bytes: Range<u64>) {
-        if let Ok(file) = self.0.lock().file(name) {
-            file.unreadable = bytes;
         }
     }
 
@@ -242,10 +226,6 @@ impl Disk for SimulatedDisk {
         device.count_read()?;
         let rest = device.file(name)?.contents.get(offset as usize..).unwrap_or_default();
         let bytes = rest[..length.min(rest.len())].to_vec();
-        let unreadable = &device.file(name)?.unreadable;
-        if unreadable.start.max(offset) < unreadable.end.min(offset + bytes.len() as u64) {
-            return Err(io::Error::other("a simulated bad sector"));
-        }
         device.bytes_read += bytes.len() as u64;
         Ok(bytes)
     }
@@ -289,15 +269,6 @@ impl Disk for SimulatedDisk {
 
     fn remove(&mut self, name: &str) -> io::Result<()> {
         self.0.lock().files.remove(name);
-        Ok(())
-    }
-
-    fn volatile_note(&self) -> Option<Vec<u8>> {
-        self.0.lock().volatile_note.clone()
-    }
-
-    fn set_volatile_note(&mut self, note: &[u8]) -> io::Result<()> {
-        self.0.lock().volatile_note = Some(note.to_vec());
         Ok(())
     }
 

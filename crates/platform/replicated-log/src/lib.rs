@@ -7,8 +7,7 @@
 //! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument. Of two processes with one name,
 //! only the newer of those `lives` counts. A log begins, or goes on without
 //! a replica that it should have waited for, only on the word of an [`operator`].
-//! A process that finds all its predecessor's `promises` on the disk need not wait for a silent peer.
-//! The log's own `roster` says who is waited for, and `attendance` changes it as replicas come and go.
+//! The log's own `roster` says which those are, and `attendance` changes it as replicas come and go.
 //!
 //! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
 //! and `ranking` moves the lead to the replica that would commit soonest.
@@ -20,7 +19,6 @@ mod log;
 mod member;
 pub mod operator;
 mod persistence;
-mod promises;
 mod proposals;
 mod raft_storage;
 mod ranking;

@@ -51,8 +51,6 @@ pub struct Member {
     /// The voters that it counts on an operator's word, until the roster changes.
     vouched: Peers,
     pub lives: Lives,
-    /// Whether its life began in an earlier process, of whose promises it has forgotten none.
-    pub is_continued: bool,
     pub raft: Raft<RaftStorage>,
     pub timers: Timers,
 }
@@ -102,7 +100,6 @@ impl Member {
             witnessed: u64::MAX,
             vouched: Peers::NONE,
             lives,
-            is_continued: false,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
             timers: Timers::new(settings),
         };

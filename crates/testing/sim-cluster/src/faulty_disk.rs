@@ -78,14 +78,6 @@ impl Disk for FaultyDisk {
         self.change()?.remove(name)
     }
 
-    fn volatile_note(&self) -> Option<Vec<u8>> {
-        self.disk.volatile_note()
-    }
-
-    fn set_volatile_note(&mut self, note: &[u8]) -> io::Result<()> {
-        self.disk.set_volatile_note(note)
-    }
-
     fn space(&self) -> io::Result<Space> {
         self.disk.space()
     }

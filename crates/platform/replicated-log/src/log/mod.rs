@@ -4,7 +4,6 @@
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
 //! Every method that writes has synced by the time it returns, unless the log has been told to [`Log::write_behind`].
 
-mod bad_sectors;
 mod doubted_end;
 mod high_water;
 mod metadata;
@@ -505,24 +504,13 @@ impl Log {
         self.tail_cache.before_last(self.last_index - index).or_else(loaded).cloned()
     }
 
-    /// A file that is gone or has bad sectors is made again, so that the entries which it has lost are holes.
+    /// A file that is gone is made again, empty, so that its entries are holes.
     fn read_segment(&mut self, name: Name) -> io::Result<Segment> {
-        // This finishes any writes to it, whose failure must not pass for a bad sector.
-        or_missing(self.disk.length(&name.text()))?;
-        match or_missing(Segment::read(&mut self.disk, name).map(Some)) {
-            Ok(Some(segment)) => return Ok(segment),
-            Ok(None) => {
-                self.disk.relink(&name.text())?;
-                self.disk.write(&name.text(), 0, &[])?;
-            }
-            Err(error) => {
-                let Some(rest) = bad_sectors::read_around(&mut self.disk, &name.text()) else {
-                    return Err(error);
-                };
-                tracing::warn!(%error, "a file of the log has bad sectors; writing the rest of it anew");
-                self.disk.replace(&name.text(), &rest)?;
-            }
+        if let Some(segment) = or_missing(Segment::read(&mut self.disk, name).map(Some))? {
+            return Ok(segment);
         }
+        self.disk.relink(&name.text())?;
+        self.disk.write(&name.text(), 0, &[])?;
         Segment::read(&mut self.disk, name)
     }
 

@@ -12,9 +12,6 @@
 //! A census that finds no majority at work is a *cold start*. An empty disk is no witness to one: it takes a majority of
 //! whole disks, this replica's among them, or else a replica of every quorum that has run on. And since the disks may
 //! all be old, the replica's owner may want to clear it.
-//!
-//! A [continued](crate::promises) life has forgotten nothing, and needs no proof. It tries for one all the same, and
-//! failing that starts cold, if it makes a quorum with peers that are at work.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -33,8 +30,6 @@ pub struct Target {
     incarnations: BTreeMap<Peer, Incarnation>,
     /// When all that are awaited had first answered.
     had_enough_at: Option<Duration>,
-    /// When a continued life first made a quorum with peers that are at work.
-    had_quorum_at: Option<Duration>,
     /// That of the best log among the answers.
     pub roster: Option<Roster>,
     /// The nearest marker, and the nearest end of the best log in a census that found a majority at work.
@@ -86,13 +81,6 @@ impl Target {
             |least| states.clone().filter(|(_, it)| it.stage >= least).map(|(peer, _)| peer).collect();
         let [answered, whole, joined]: [Peers; 3] = [Stage::Empty, Stage::Whole, Stage::Joined].map(at_least);
         let own = Peers::only(member.raft.id);
-        if member.is_continued
-            && roster.is_quorum(joined | own)
-            && !member.timers.is_recent(*self.had_quorum_at.get_or_insert(member.now()))
-            && (joined | own).are_most_of(member.listed)
-        {
-            self.cold = Some(best.map(|state| state.last).unwrap_or_default());
-        }
         let accounted = answered | own | member.absent;
         // An old disk may be from a time when there were far fewer replicas.
         if !(roster.awaited - accounted).is_empty() || !accounted.are_most_of(member.listed) {

@@ -110,11 +110,6 @@ impl DataDir {
         Ok(Box::new(self.open()?.waiting_for_room()))
     }
 
-    /// The same for a replica of a log, which also leaves a note for its next process on this machine.
-    pub fn replica_disk(&self, config: &Config) -> anyhow::Result<Box<dyn Disk>> {
-        Ok(Box::new(self.open()?.waiting_for_room().with_volatile_note(&owner(config))))
-    }
-
     fn open(&self) -> anyhow::Result<FileDisk> {
         let path = self.path.join("disk");
         let disk = FileDisk::open(&path).with_context(|| format!("cannot open {}", path.display()))?;

@@ -42,7 +42,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             })
         }
         Role::Sequencer => {
-            let (settings, disk) = (config.settings()?, data.replica_disk(config)?);
+            let (settings, disk) = (config.settings()?, data.patient_disk()?);
             let halt_keys = process.watcher.halt_keys.clone();
             let venue = config.venue.clone();
             let api = |handle, routes: Router| {
@@ -89,7 +89,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         }
         Role::Ledger => {
             let (settings, disk, venue) =
-                (config.settings()?, data.replica_disk(config)?, process.watcher.token_hashes.subscribe());
+                (config.settings()?, data.patient_disk()?, process.watcher.token_hashes.subscribe());
             let api = |handle: Handle<_>, routes: Router| {
                 operator_api::routes(
                     handle.clone(),
