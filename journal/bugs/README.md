@@ -230,6 +230,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
 - [`export log /dev/fd/3 3>> file` replaced the file](clients-export-empties-a-file-behind-another-descriptor.md)
 - [`export` could never succeed over 10 Mbit/s](clients-export-never-ends-on-a-slow-line.md)
+- [A later write to a descriptor overwrites an export (open)](clients-export-to-a-descriptor-is-overwritten.md)
 - [Behind HAProxy, Go called a paid request refused](clients-go-refuses-a-paid-request-behind-haproxy.md)
 - [A resend without its id was called refused, though the request was paid](clients-go-resend-refuses-a-paid-request.md)
 - [An interrupted `transfer` hid its id](clients-interrupted-transfer-hides-its-id.md)
@@ -479,6 +480,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A full store was not marked as left](store-full-store-is-not-marked-as-left.md)
 - [`pruned` pointed past entries that could be read](store-pruned-points-past-readable-entries.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
+- [`submit` pays lines again once an older resolver returns (open)](submit-repays-lines-once-an-older-node-returns.md)
 - [The first `up` after `activate 2` added no clerks](upgrade-first-up-adds-no-clerks.md)
 - [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
 - [`init` wrote files that 0.4 could not read before activation](upgrade-init-locks-0.4-out-before-activation.md)
