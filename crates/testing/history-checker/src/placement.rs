@@ -180,7 +180,9 @@ fn walk<'a>(
     for (place, seq) in (1..=log.len() as u64).map(Seq).enumerate() {
         if claims[place].is_none() {
             let fits = |attempt: &'a Attempt| fit(attempt, &streams, &log[place..], &claims[place..]);
-            let mut fitting: Vec<_> = doubts
+            let is_clerks = record.places_of_clerks.binary_search(&seq).is_ok();
+            let candidates = if is_clerks { &[] } else { &doubts[..] };
+            let mut fitting: Vec<_> = candidates
                 .iter()
                 .enumerate()
                 .filter_map(|(index, attempt)| Some((index, fits(attempt)?)))

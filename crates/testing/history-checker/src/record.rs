@@ -33,6 +33,9 @@ pub struct Record {
     /// What clerks sent, without their repeats. Each explains at most one place in the log.
     #[serde(default)]
     pub sent_by_clerks: Vec<Transaction>,
+    /// The places that the log itself gives to the clerks' stream, in order. No request in doubt explains one of them.
+    #[serde(default)]
+    pub places_of_clerks: Vec<Seq>,
 }
 
 /// One request to one gateway, and what came of it.

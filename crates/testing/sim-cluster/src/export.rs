@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     Role,
     archive::{Lookup, LookupResult},
     ledger::{Author, Request, Response},
+    log::Reference,
 };
 use keelhaul_store::SharedStore;
 
@@ -34,9 +35,19 @@ impl Cluster {
         Err(failure("silence".into()))
     }
 
-    /// The log up to `end`: from the archives and their store, and from the ledger as far as those have lost it.
+    #[cfg(test)]
     pub fn export(&mut self, end: Seq) -> Result<Vec<(Transaction, Outcome)>, Violation> {
-        let mut log = Vec::new();
+        self.export_noting_clerks(end, &mut Vec::new())
+    }
+
+    /// The log up to `end`: from the archives and their store, and from the ledger as far as those have lost it.
+    /// It adds the `places` that the archives give to the clerks' stream.
+    pub fn export_noting_clerks(
+        &mut self,
+        end: Seq,
+        places: &mut Vec<Seq>,
+    ) -> Result<Vec<(Transaction, Outcome)>, Violation> {
+        let (mut log, clerks) = (Vec::new(), keelhaul_protocol::clerical::stream());
         while (log.len() as u64) < end.0 {
             let from = Seq(log.len() as u64 + 1);
             match self.call_and_wait(Call::Lookup(Lookup::Entries {
@@ -45,7 +56,15 @@ impl Cluster {
                 min_seq: end,
                 repeater: None,
             }))? {
-                Reply::Lookup(LookupResult::Entries(bundles)) => log.extend(log_from(from, &bundles)),
+                Reply::Lookup(LookupResult::Entries(bundles)) => {
+                    for entry in bundles.iter().flat_map(|it| it.entries()).filter(|it| it.seq >= from) {
+                        if matches!(entry.reference, Some(Reference::Stream(it, _)) if it.broker == clerks.broker && it.name == clerks.name)
+                        {
+                            places.push(entry.seq);
+                        }
+                    }
+                    log.extend(log_from(from, &bundles));
+                }
                 Reply::Lookup(LookupResult::Pruned(kept)) => {
                     let posted = self.read_ledger(kept).map_err(|error| Check::Chain.fails(error))?;
                     log.extend(posted.into_iter().skip(log.len()));

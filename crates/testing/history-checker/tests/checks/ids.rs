@@ -83,3 +83,17 @@ fn a_place_is_not_credited_to_an_expired_id_while_another_request_in_doubt_expla
         assert_eq!(found, verdict, "{has_other}");
     }
 }
+
+#[test]
+fn an_expired_id_is_cleared_of_a_place_only_if_a_clerk_sent_it_and_the_log_says_so() {
+    for (is_sent, is_named, is_sound) in [(true, true, true), (true, false, false), (false, true, false)] {
+        let found = with_clock(|story| {
+            name(story.fail(None, 0..1, Code::Expired), -100);
+            name(story.fail(None, 0..1, Code::OutcomeUnknown), -100);
+            story.sequence(0..1);
+            story.record.sent_by_clerks.extend(is_sent.then(|| story.traffic[0].clone()));
+            story.record.places_of_clerks = Vec::from_iter(is_named.then(|| story.end()));
+        });
+        assert_eq!(found.is_none(), is_sound, "sent: {is_sent}, named: {is_named}, found: {found:?}");
+    }
+}

@@ -401,7 +401,7 @@ impl Run {
             (self.nemesis.incidents.clone(), self.cluster.scenario.results_kept());
         record.epoch =
             Timestamp(self.cluster.world.wall_clock().0 - self.cluster.world.now().as_millis() as u64);
-        let log = self.cluster.export(end)?;
+        let log = self.cluster.export_noting_clerks(end, &mut record.places_of_clerks)?;
         record.sent_by_clerks.extend(self.fork_detector.borrow().sent_by_clerks());
         if self.cluster.scenario.has_clerks() {
             clerks::check_nothing_is_left(&log)?;
