@@ -227,6 +227,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A `set_date` on a stream named `open-day` hid a coupon](books-stream-named-open-day-hides-a-coupon.md)
 - [A younger instruction took what an older one was free to take](books-younger-instruction-overtakes.md)
 - [Younger instructions took the cash of older ones in a bond with a rule](books-younger-instructions-overtake-a-bond-with-a-rule.md)
+- [The checker credited a clerk's transaction to an expired id](checker-credits-a-clerks-transaction-to-an-expired-id.md)
 - [Another name for a gateway turned refusals into doubt](clients-another-name-turns-refusals-into-doubt.md)
 - [`--as` set `--key` aside](clients-as-overrides-key.md)
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
