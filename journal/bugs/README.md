@@ -428,6 +428,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A move left the old store open under its earlier name](ops-move-misses-the-stores-earlier-spelling.md)
 - [`recover` hangs at a torn write in an older release's ledger](ops-recover-hangs-at-an-older-ledgers-torn-write.md)
 - [A recovered venue could not move its store](ops-recovered-venue-cannot-move-its-store.md)
+- [A refused recovery left an empty `config` folder](ops-refused-recovery-leaves-a-folder.md)
 - [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
 - [A `rotate` or `init` beside `recover` was silently undone](ops-rotate-beside-recover-is-undone.md)
 - [`up` overwrites the files of a concurrent `rotate` (open)](ops-starting-up-undoes-a-rotations-ca.md)

@@ -8,7 +8,7 @@
 
 Its request was a single `settle`. A resend at 18.084 s got no answer, and so stayed in doubt. At about 35.3 s a clerk sent an equal `settle`, which became transaction 17390, as number 619 of `keelhaul-clerks`. The checker saw only transactions and outcomes, and guessed who sent each one that nobody had acknowledged. It tried every request in doubt before the clerks, even one whose id was called expired. That guess explained the log, so no other was tried, and the check of answers then found the id used. [An earlier repair](../simulating-the-cluster.md#an-expired-id-that-fitted) had put such an id behind other clients' requests only.
 
-**Fix.** The simulation tells the checker which places the archives give to the clerks' stream. No request in doubt can explain one of those, and a clerk must still have been heard to send the transaction. Every other place is judged as before.
+**Fix.** The simulation tells the checker which places the archives give to the clerks' stream. No request in doubt can begin at one of those, and a clerk must still have been heard to send the transaction. Every other place is judged as before.
 
 **Considered, and dropped.** Trying clerks before expired ids everywhere. It would pass a log that did apply an expired id, whenever a clerk had sent an equal transaction in vain.
 

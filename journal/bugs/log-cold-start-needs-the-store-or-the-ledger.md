@@ -24,6 +24,6 @@ After a reboot, the disks, the clocks and the messages are the same in both. To 
 2. The venue trades and anchors more. All nodes stop, and the disks and the store are put back to the state of the first run.
 
 Only the ledger differs, and it is away. To serve in the first is to [give out numbers twice](gateway-serves-a-restored-venue-unchecked.md) in the second.
-[The note in the machine's memory](../a-note-in-the-machines-memory.md) does tell them apart if no machine rebooted, so the sequencers could carry the last check of the ledger through such a stop. That was not built.
+[The note in the machine's memory](../a-note-in-the-machines-memory.md) seemed to tell them apart if no machine rebooted, but proved unsound, and is undone.
 
 In both cases the venue waits, says why, and goes on by itself when the store or the ledger returns.

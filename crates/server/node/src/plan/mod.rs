@@ -175,7 +175,9 @@ impl Plan {
     /// Keeps other commands from changing the plan in `dir` while the result is open. Take it before reading the plan, or
     /// writing that would undo their work. The folder's own lock will not do, as `up` holds that while it runs.
     pub(crate) fn lock(dir: &Path) -> anyhow::Result<Option<fs::File>> {
-        let lock = dir.join("plan.json").exists().then(|| lock_folder(&dir.join("config")));
+        // A command that is refused must leave nothing behind, so this makes no folder.
+        let config = dir.join("config");
+        let lock = config.exists().then(|| lock_folder(&config));
         lock.transpose()
             .context("cannot lock the plan: let any `init`, `rotate`, `recover` or start of `up` finish")
     }
