@@ -49,7 +49,7 @@ We meant to list those files from the registry, but it keeps only hashes of stre
 
 ## Comparing every line
 
-Sampling only moved the border: testers passed it with a ninth file, the other key, a short piece and a file begun at the same moment. Each time, a comparison that was not made counted as "new". The rule is now that it never does.
+Sampling only moved the border: independent tests by models passed it with a ninth file, the other key, a short piece and a file begun at the same moment. Each time, a comparison that was not made counted as "new". The rule is now that it never does.
 
 - **Every line of every earlier file is read.** The venue lists the last transaction of each stream, and the log has the rest. Where streams are not listed or shown, as by 0.5.0, after a gap, or to a broker of the venue's files, the log itself is read. If that fails or outlasts `--timeout`, the file needs a name.
 - **Unnamed files take turns.** After its beginning is in the log, a run steps back if it sees any other, and tries again after a random pause. So all that it must be compared with is applied by then.

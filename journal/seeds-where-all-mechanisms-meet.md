@@ -1,6 +1,6 @@
 # Seeds in which all mechanisms meet
 
-Each mechanism of 0.5 had its own family of seeds, and most of the bugs that testers then found on real processes lay between two of them. No seed had both strikes and a raise of the level, or both a roster and a replica that had left but still ran.
+Each mechanism of 0.5 had its own family of seeds, and most of the bugs that independent tests by models then found on real processes lay between two of them. No seed had both strikes and a raise of the level, or both a roster and a replica that had left but still ran.
 
 ## The two families
 
