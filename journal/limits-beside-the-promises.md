@@ -40,3 +40,27 @@ An independent review by a model disputed two rows, and another model then went 
 | A restarted referee, and the keys that `rotate` keeps | They break 87 and 69, and can be fixed, so they are now known issues with tests. Neither fix was tried. |
 | Clocks, `plan.json`, hints at balances, an unknown codec, the number of mirrors, the time before `activate 2`, keys with an expiry, a full queue | The arguments follow from the promises that they name. They were read against those, and not against the code. |
 | A dead generation's entry, a stolen node that crashes its peers, hidden failed transactions | Not examined. |
+
+## The whole list
+
+A model then held every line of [the limits](../docs/limits.md) to the promises. Again nothing was run. These moved to the known issues, because they break a promise and nobody has shown a fix to be impossible:
+
+| limit | breaks | what a fix would take |
+|---|---|---|
+| A revocation can be lost without a sign. | 76 | Approval of the keys [after every disaster](what-no-source-can-show.md#a-second-reading). |
+| An id that only the base ledger had gets `unavailable`. | 27, 31, 32 | A format that publishes ids, at the cost of the ledger's room. |
+| A stop of over 2 minutes needs the store, and one of over 7 days the operator. | 55 | Another witness of the time, and trust in the store's clock for longer. |
+| `open-day` can repeat a coupon that was paid outside it. | 111 | A `declare` that names its coupon. Most cases were known issues already. |
+| Clerks net by a greedy search. | 230 | A [better search](gridlocks.md). An exact one cannot always end within the second of 229. |
+
+These break a promise and stay, beside those of the first table:
+
+| limit | breaks | why no fix is possible |
+|---|---|---|
+| After a whole stop, every replica must return. | 13 | A majority with one old copy looks the same, and to go on would break 58. Where a node ran on, it is [a known issue](bugs/log-majority-waits-for-the-third.md). |
+| Repeats need the lease. | 33 | An old venue would acknowledge them, against 79. |
+| Three faults can fork three replicas. | 58 | [Any design that keeps 258 has that run.](a-fork-that-no-roster-avoids.md) |
+| Restored disks beside a restored store, an old venue with its own store, and a frozen machine | 58, 65, 79 | Each [looks like a run in which the venue must go on](second-histories-that-remain.md), by 55, 80 and 15. |
+| An old folder, a lost strike and a lost `expired` | 19, 29, 75 | [Two pasts leave the same bytes.](what-no-source-can-show.md) |
+| A certified batch needs its body from elsewhere, and `final` passes `published`. | 17, 49 | Promises 250 and 253 demand just that of a venue that chooses mirrors. |
+| A rule that turns slow gets its callers throttled. | 52 | Promise 236 demands it. |
