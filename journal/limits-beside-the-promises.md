@@ -64,3 +64,4 @@ These break a promise and stay, beside those of the first table:
 | An old folder, a lost strike and a lost `expired` | 19, 29, 75 | [Two pasts leave the same bytes.](what-no-source-can-show.md) |
 | A certified batch needs its body from elsewhere, and `final` passes `published`. | 17, 49 | Promises 250 and 253 demand just that of a venue that chooses mirrors. |
 | A rule that turns slow gets its callers throttled. | 52 | Promise 236 demands it. |
+| A revoked key can read at a gateway that is cut off together with a resolver. | 82 | That [looks like a lost majority](bugs/gateway-revoked-key-gets-the-status.md), in which 39 promises reads. |

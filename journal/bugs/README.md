@@ -405,9 +405,9 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A correction changed a charge, and told nobody](more-correction-hides-a-changed-charge.md)
 - [gRPC's `SubmitEach` ignored an idempotency key, and paid a repeat again](more-grpc-batch-ignores-idempotency-key.md)
 - [A replica is healthy without an old file of its log](more-healthy-without-an-old-log-file.md)
-- [`recover` missed a lost file of the tables behind one that it could not read](more-k11-missing-file-behind-an-unreadable-one.md)
-- [A folder of the store on a missing mount was listed as empty](more-k11-missing-mount-is-an-empty-backup.md)
-- [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-k20-submit-skips-todays-equal-file.md)
+- [`recover` missed a lost file of the tables behind one that it could not read](more-missing-file-behind-an-unreadable-one.md)
+- [A folder of the store on a missing mount was listed as empty](more-missing-mount-is-an-empty-backup.md)
+- [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-submit-skips-todays-equal-file.md)
 - [`submit` exited with 0 though its named file was rewritten meanwhile](more-named-file-may-change-as-it-runs.md)
 - [`open-day` paid again a coupon that had been declared by hand before its date](more-open-day-repeats-an-early-coupon.md)
 - [A proxy's retry turned a payment into a refusal](more-proxys-retry-turns-paid-into-refused.md)
