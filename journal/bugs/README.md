@@ -407,7 +407,6 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A replica is healthy without an old file of its log](more-healthy-without-an-old-log-file.md)
 - [`recover` missed a lost file of the tables behind one that it could not read](more-missing-file-behind-an-unreadable-one.md)
 - [A folder of the store on a missing mount was listed as empty](more-missing-mount-is-an-empty-backup.md)
-- [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-submit-skips-todays-equal-file.md)
 - [`submit` exited with 0 though its named file was rewritten meanwhile](more-named-file-may-change-as-it-runs.md)
 - [`open-day` paid again a coupon that had been declared by hand before its date](more-open-day-repeats-an-early-coupon.md)
 - [A proxy's retry turned a payment into a refusal](more-proxys-retry-turns-paid-into-refused.md)
@@ -419,6 +418,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The Rust client forgot its own writes](more-rust-forgets-its-own-writes.md)
 - [The Rust client's query missed pieces that it had confirmed](more-rust-query-misses-confirmed-pieces.md)
 - [Splitting a stopped file let lines in a paused gateway be paid twice](more-shortened-file-lets-lines-be-paid-twice.md)
+- [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-submit-skips-todays-equal-file.md)
 - [A clerk's health did not show its backlog](ops-clerks-health-hides-its-backlog.md)
 - [The clerks never worked after a recovery with a gap](ops-clerks-never-work-after-a-gap.md)
 - [A list's first `auto` machine inherited a removed sequencer](ops-first-auto-list-keeps-a-removed-sequencer.md)
@@ -490,6 +490,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`init` wrote files that 0.4 could not read before activation](upgrade-init-locks-0.4-out-before-activation.md)
 - [A plan from 0.5.0 lost the replicas of an `auto` machine](upgrade-old-plan-loses-an-auto-sequencer.md)
 - [0.4's `rotate` dropped a resized venue's founders](upgrade-old-rotate-spoils-the-plan.md)
+- [Archives of 0.5.0 drop an upgraded gateway in an outage (open)](upgrade-older-archives-drop-a-new-gateway.md)
 - [After an upgrade, one plain `set_date` made paid coupons due again](upgrade-one-plain-day-owes-paid-coupons-again.md)
 - [`open-day` hung on an older gateway](upgrade-open-day-hangs-on-an-older-gateway.md)
 - [After an upgrade, `open-day` asked needless questions, and some had no right answer](upgrade-open-day-invites-paying-twice.md)

@@ -18,6 +18,6 @@ It also found that archives vouched by a copy of the store, though they saw the 
 
 **Tests.** `a_repeat_gets_its_results_without_a_majority_but_not_without_the_lease` and `a_repeat_needs_the_lease_but_no_sequencer_that_runs_or_has_room`.
 
-**Cost.** A repeat needs one sequencer in reach, or else the store. There is one new message, which older archives skip.
+**Cost.** A repeat needs one sequencer in reach, or else the store. There is one new message, which we expected older archives to skip. [Those of 0.5.0 do not](upgrade-older-archives-drop-a-new-gateway.md).
 
 **What remains.** An old venue still answers lookups of its past, such as that of a request by its id.
