@@ -16,7 +16,7 @@ We thought of having the empty disk note that it had copied everything, but that
 **Undone.** The cost was not none. An independent test of the fix, by a model, had `resume --confirm` take back final entries of the base ledger, from height 3 to 1. A replica that an earlier `resume` had left out still had the older roster, by which its one disk covered every quorum. No disk had been put back, so the operator's word was true. The model leaves that case out. That is worse than a needless recovery, so the rule is gone from the code and the model.
 
 **Second fix.** We built the idea that we had set aside. An empty disk that has copied everything from replicas that ran on, and that cover every quorum, saves its end in the file `filled`. It then holds all that its replica ever acknowledged, whoever restarts later.
-`resume` counts it as whole while its log reaches that end, and the order makes it so. Without an order it still counts as empty. No single stopped disk's roster is trusted, though [a running replica's is](log-hung-left-out-ledger-takes-back-final-entries.md).
+`resume` counts it as whole while its log reaches that end, and the order makes it so. Without an order it still counts as empty. No single stopped disk's roster is trusted, and a running ledger's only [if no earlier order has replaced it](log-hung-left-out-ledger-takes-back-final-entries.md).
 
 The first test had a second case, in which the whole replica stops at the moment when the other is emptied. That is what the survivors see in the scene that undid the first fix, so `resume` must refuse it. The excused replica's disk, or `recover`, is needed there.
 `a_disk_that_an_earlier_resume_left_out_admits_no_empty_one` has taken that case's place, and `a_filled_disk_that_loses_its_end_before_it_is_admitted_is_empty_again` is new. The model has the rule as `Fill`.

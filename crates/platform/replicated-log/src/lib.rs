@@ -25,6 +25,7 @@ mod ranking;
 mod recovery;
 mod repair;
 mod replica;
+mod resumptions;
 mod roster;
 mod settings;
 mod stopped;
@@ -33,6 +34,7 @@ mod timers;
 mod wire;
 
 pub use replica::Replica;
+pub use resumptions::Resumptions;
 pub use roster::REPLICAS_MAX;
 pub use settings::Settings;
 pub use stopped::StoppedLog;

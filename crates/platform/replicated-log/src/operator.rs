@@ -130,8 +130,7 @@ pub fn resume_trusting(surveys: &Surveys, trusts_old_folders: bool) -> Result<Ve
     }
     // The others copy the best log before they join, so it alone must hold what the witnesses do.
     let best = answers(surveys).max_by_key(|(_, survey)| survey.last);
-    let voters = best.map(|(_, best)| best.voters.clone()).filter(|voters| !voters.is_empty());
-    let voters = voters.unwrap_or_else(|| surveys.keys().copied().collect());
+    let voters = voters_by(best.map(|(_, best)| best), surveys);
     let whole_count =
         answers(surveys).filter(|(id, survey)| survey.is_whole() && voters.contains(id)).count();
     let Some((id, best)) =
@@ -217,11 +216,16 @@ fn those(surveys: &Surveys, is_meant: fn(&Survey) -> bool) -> Peers {
     answers(surveys).filter(|(_, survey)| is_meant(survey)).map(|(id, _)| peer_of(id)).collect()
 }
 
-fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {
+pub(crate) fn voters_by(log: Option<&Survey>, surveys: &Surveys) -> Vec<NodeId> {
+    let voters = log.map(|log| log.voters.clone()).filter(|voters| !voters.is_empty());
+    voters.unwrap_or_else(|| surveys.keys().copied().collect())
+}
+
+pub(crate) fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {
     surveys.iter().filter_map(|(&id, survey)| Some((id, survey.as_ref()?)))
 }
 
-fn silent(surveys: &Surveys) -> Vec<NodeId> {
+pub(crate) fn silent(surveys: &Surveys) -> Vec<NodeId> {
     surveys.iter().filter(|(_, survey)| survey.is_none()).map(|(&id, _)| id).collect()
 }
 

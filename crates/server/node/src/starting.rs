@@ -15,7 +15,9 @@ use anyhow::{anyhow, bail, ensure};
 use keelhaul_protocol::{NodeId, Role, clocks::ClockDoubt};
 use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
 
-use crate::{Plan, files::POLL_PERIOD, plan::NEW_MARK, probe, process::OPERATOR_PATH};
+use crate::{
+    Plan, files::POLL_PERIOD, plan::NEW_MARK, probe, process::OPERATOR_PATH, resume_record::ResumeRecord,
+};
 
 /// How long nodes that were just started have to answer, and replicas that were given orders to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -52,12 +54,18 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
 pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyhow::Result<String> {
     let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
-    let mut doubt = None;
+    let (mut doubt, mut record) = (None, None);
     for role in [Role::Sequencer, Role::Ledger] {
         let mut surveys = Surveys::new();
         let decision = decide(SURVEY_TIMEOUT, || {
             surveys = survey(&plan, role);
-            operator::resume_trusting(&surveys, trusts_old_folders)
+            let orders = operator::resume_trusting(&surveys, trusts_old_folders)?;
+            if role == Role::Ledger && !orders.is_empty() {
+                let record = record.get_or_insert_with(|| ResumeRecord::read(&plan));
+                record.check(&surveys)?;
+                record.resumptions.note_orders(&surveys);
+            }
+            Ok(orders)
         });
         describe(&surveys, &mut report)?;
         doubt = doubt.or(clock_doubts(&surveys).find(|(_, doubt)| *doubt != ClockDoubt::Unheard));
@@ -83,9 +91,11 @@ pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyho
         Some(error) => writeln!(report, "Settlement will wait, as {error}.\n")?,
         None => {}
     }
+    let mut record = record.filter(|_| orders.iter().any(|(id, _)| id.role == Role::Ledger));
     if orders.is_empty() && doubt.is_none() {
         report += "There is nothing to resume.";
     } else if is_confirmed {
+        record.iter_mut().try_for_each(ResumeRecord::save)?;
         give(&plan, &orders)?;
         await_leaders(&plan, &orders)?;
         if orders.is_empty() {
@@ -97,6 +107,13 @@ pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyho
                 let outcome =
                     decide(EXCUSE_TIMEOUT, || operator::have_excused_the_silent(&survey(&plan, role)));
                 outcome.or_else(|error| writeln!(report, "The {role}s are at work, but {error}.\n"))?;
+            }
+            // If the outcome does not show, the note of the orders stands.
+            if let Some(record) = &mut record
+                && decide(SURVEY_TIMEOUT, || record.resumptions.note_outcome(&survey(&plan, Role::Ledger)))
+                    .is_ok()
+            {
+                record.save()?;
             }
             report +=
                 "They have resumed. Replace each replica that is gone with one that has an empty folder.";
@@ -111,6 +128,7 @@ pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyho
         report += "Nothing was changed. If none of these disks was put back to an older copy, and no machine that was \
                    replaced still runs, run this with --confirm.";
     }
+    record.iter().flat_map(ResumeRecord::warnings).try_for_each(|warning| write!(report, "\n\n{warning}"))?;
     Ok(report.trim_end().into())
 }
 

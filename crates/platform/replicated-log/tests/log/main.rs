@@ -10,6 +10,7 @@ mod host;
 mod lost_ends;
 mod operator;
 mod restarts;
+mod resumptions;
 mod returns;
 mod roster_storms;
 mod rosters;
