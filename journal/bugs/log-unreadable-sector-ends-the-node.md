@@ -10,4 +10,6 @@
 If most of a file cannot be read, the node still ends and changes nothing: the whole disk may be away for a moment, on every replica at once. That includes a file of one page.
 
 **Why it is undone.** An independent test, by a model, made one page fail for 2 s while no peer had its entries. The replica wrote rubbish over the only copy, and `resume` refused for good. Before, it had ended, and recovered at its next start.
-A fix must keep the original until a peer has supplied the entries. No test shows the open bug, as the simulated disk's unreadable sectors went with that commit.
+A fix must keep the original until a peer has supplied the entries.
+
+**Test.** `known_issue_a_replica_outlives_an_unreadable_sector_whose_entries_its_peers_have`, in [bad_sectors.rs](../../crates/platform/replicated-log/tests/log/bad_sectors.rs), is expected to fail.

@@ -1,5 +1,6 @@
 //! The replicated log under faults, on a simulated network, clock and disks.
 
+mod bad_sectors;
 mod batches;
 mod cluster;
 mod damage;
