@@ -10,4 +10,4 @@
 
 **Test.** `a_take_over_that_the_ledger_would_refuse_or_cannot_record_changes_nothing`, in [generations.rs](../../crates/cli/tests/operations/recovery/generations.rs). It failed before the fix.
 
-**Cost.** A folder that holds only `plan.json` has no such lock, as before. `init` and `rotate` could take the folder's own lock there.
+**Cost.** A folder that held only `plan.json` had no such lock, until [the folder's own lock stood in](ops-starting-up-undoes-a-rotations-ca.md).

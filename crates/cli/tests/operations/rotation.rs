@@ -161,3 +161,28 @@ fn every_file_that_a_node_writes_is_private_to_its_owner() {
         cluster.manifest().nodes.into_iter().map(|node| node.data_dir).chain([dir.path().join("store")]);
     assert!(folders.map(|folder| assert_private(&folder)).sum::<usize>() > 50);
 }
+
+#[test]
+fn a_local_cluster_undoes_no_step_of_a_rotation_and_still_reaches_its_nodes() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = start(&dir, Options { tls: true, ..Options::default() });
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let written = || (["ca.pem", "plan.json", "config/gateway-0.toml"].map(read), manifest(&dir).ca);
+    let rotate = |cluster: &LocalCluster, step| {
+        keelhaul(&dir, "rotate --dir .");
+        await_credentials(cluster, step);
+        written()
+    };
+    cluster.wait_until_ready(&cluster.nodes()).unwrap();
+
+    let rotated = rotate(&cluster, 1);
+    cluster.set_faults(Default::default()).unwrap();
+    assert!(written() == rotated, "the older plan is back");
+
+    rotate(&cluster, 2);
+    cluster.wait_until_ready(&[node("gateway-0")]).unwrap();
+
+    let rotated = rotate(&cluster, 3);
+    cluster.restart(node("gateway-0")).unwrap();
+    assert!(written() == rotated, "the older authorities are back");
+}

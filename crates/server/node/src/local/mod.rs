@@ -33,7 +33,7 @@ use crate::{
     Options, Plan,
     config::is_loopback,
     files::{POLL_PERIOD, lock_folder},
-    plan::{Endpoint, free_name},
+    plan::{Endpoint, PlanLock, free_name},
     probe, starting,
 };
 use ports::Ports;
@@ -63,7 +63,7 @@ impl LocalCluster {
     pub fn start(program: &Path, dir: &Path, options: Options) -> anyhow::Result<Self> {
         let folder_lock = lock_folder(dir)?;
         let (program, dir) = (std::path::absolute(program)?, fs::canonicalize(dir)?);
-        let plan_lock = Plan::lock(&dir)?;
+        let mut plan_lock = PlanLock::in_locked_folder(&dir)?;
         let mut plan = Plan::open(&dir)?;
         let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
@@ -84,7 +84,7 @@ impl LocalCluster {
         }
         crate::recovery::ensure_store_is_ours(&plan)?;
         plan.leave_stores()?;
-        plan.write()?;
+        plan_lock.write(&plan)?;
         for folder in ["logs", LOCKS_FOLDER] {
             fs::create_dir_all(dir.join(folder))?;
         }
@@ -95,8 +95,7 @@ impl LocalCluster {
             cluster.spawn(id)?;
         }
         cluster.start_logs()?;
-        cluster.dismiss_leavers()?;
-        drop(plan_lock);
+        cluster.dismiss_leavers(plan_lock)?;
         let (gateways, others): (Vec<_>, _) =
             cluster.nodes().into_iter().partition(|id| id.role == Role::Gateway);
         cluster.wait_until_ready(&gateways)?;
@@ -118,7 +117,8 @@ impl LocalCluster {
     /// What `cluster.json` holds.
     pub fn manifest(&self) -> Manifest {
         let mut manifest = self.plan.manifest();
-        for (entry, id) in manifest.nodes.iter_mut().zip(self.nodes()) {
+        let staying = self.nodes().into_iter().filter(|id| !self.plan.leaving().contains(id));
+        for (entry, id) in manifest.nodes.iter_mut().zip(staying) {
             entry.pid = self.pid(id).map(|pid| pid.as_raw_pid().cast_unsigned());
             entry.data_dir = self.data_dir(id);
             entry.command = self.command(id);
@@ -233,37 +233,63 @@ impl LocalCluster {
 
     /// Puts a node of the same name, with an empty disk, at a new address.
     pub fn replace(&mut self, id: NodeId) -> anyhow::Result<()> {
-        let mut endpoints = self.plan.endpoints();
+        let (lock, mut endpoints) = (self.lock_plan()?, self.plan.endpoints());
         endpoints.insert(id, self.ports.claim(None)?);
-        self.replan(endpoints)?;
+        self.replan(lock, endpoints)?;
         self.wipe(id)?;
         self.restart(id)
     }
 
     /// Takes a node out of the cluster for good.
     pub fn remove(&mut self, id: NodeId) -> anyhow::Result<()> {
-        let mut endpoints = self.plan.endpoints();
+        let (lock, mut endpoints) = (self.lock_plan()?, self.plan.endpoints());
         endpoints.remove(&id);
-        self.replan(endpoints)?;
+        self.replan(lock, endpoints)?;
         self.wipe(id)?;
         self.publish()
     }
 
     /// Has every node inject these faults into its messages, from within a fraction of a second. The default heals.
     pub fn set_faults(&mut self, faults: Faults) -> anyhow::Result<()> {
+        let mut lock = self.lock_plan()?;
         self.plan.faults = faults;
-        self.plan.write()
+        lock.write(&self.plan)
     }
 
-    fn replan(&mut self, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
+    /// Locks the plan and reads it again. It outwaits a slow command, since to fail would stop a venue that serves.
+    fn lock_plan(&mut self) -> anyhow::Result<PlanLock> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        let lock = loop {
+            match PlanLock::in_locked_folder(&self.dir) {
+                Err(_) if Instant::now() < deadline && !self.interrupted.load(Ordering::Relaxed) => {
+                    thread::sleep(POLL_PERIOD);
+                }
+                lock => break lock?,
+            }
+        };
+        self.reread_plan().map(|()| lock)
+    }
+
+    /// Takes up what a command such as `rotate` has changed while the cluster ran.
+    fn reread_plan(&mut self) -> anyhow::Result<()> {
+        if !self.plan.is_new() {
+            let faults = self.plan.faults.clone();
+            self.plan = Plan::open_existing(&self.dir)?;
+            self.plan.faults = faults;
+        }
+        Ok(())
+    }
+
+    fn replan(&mut self, mut lock: PlanLock, endpoints: BTreeMap<NodeId, Endpoint>) -> anyhow::Result<()> {
         let mut plan = self.plan.clone();
         plan.place(endpoints, Vec::new())?;
-        plan.write()?;
+        lock.write(&plan)?;
         self.plan = plan;
         Ok(())
     }
 
-    fn publish(&self) -> anyhow::Result<()> {
+    fn publish(&mut self) -> anyhow::Result<()> {
+        let _lock = self.lock_plan()?;
         self.plan.write_manifest(&self.manifest())
     }
 
@@ -331,7 +357,7 @@ impl LocalCluster {
     }
 
     /// Waits until the logs have let go of the replicas that are leaving, and takes those out of the cluster.
-    fn dismiss_leavers(&mut self) -> anyhow::Result<()> {
+    fn dismiss_leavers(&mut self, lock: PlanLock) -> anyhow::Result<()> {
         let (deadline, leaving) = (Instant::now() + READY_TIMEOUT, self.plan.leaving().to_vec());
         if leaving.is_empty() {
             return Ok(());
@@ -346,15 +372,17 @@ impl LocalCluster {
             self.pause_a_moment("the number of replicas had changed")?;
         }
         leaving.iter().try_for_each(|&id| self.kill(id))?;
-        self.replan(self.plan.endpoints().into_iter().filter(|(id, _)| !leaving.contains(id)).collect())
+        self.replan(lock, self.plan.endpoints().into_iter().filter(|(id, _)| !leaving.contains(id)).collect())
     }
 
     /// Returns a node that was still not ready when the time was up.
     fn wait_for(&mut self, nodes: &[NodeId], time_max: Duration) -> anyhow::Result<Option<NodeId>> {
         let deadline = Instant::now() + time_max;
         for &id in nodes {
-            while !self.is_ready(id) {
+            while self.nodes().contains(&id) && !self.is_ready(id) {
                 self.pause_a_moment(&format!("{id} was ready"))?;
+                // After a rotation, only the new certificates reach the node.
+                self.reread_plan()?;
                 if Instant::now() > deadline {
                     return Ok(Some(id));
                 }

@@ -15,7 +15,7 @@ use keelhaul_protocol::{NodeId, Role};
 use rustls::pki_types::ServerName;
 
 use super::{
-    Endpoint, LOG_ROLES, Options, Plan, free_name, placement,
+    Endpoint, LOG_ROLES, Options, Plan, PlanLock, free_name, placement,
     sites::{self, Sites},
 };
 use crate::starting;
@@ -66,7 +66,7 @@ impl MachineList {
 pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Plan> {
     let text = keelhaul_environment::read_text(machines)
         .with_context(|| format!("cannot read {}", machines.display()))?;
-    let _lock = Plan::lock(dir)?;
+    let mut lock = PlanLock::take(dir)?;
     let mut plan = Plan::open(&std::path::absolute(dir)?)?;
     let hosts = plan.endpoints().into_values().map(|place| place.host).collect();
     let mut list = parse(&text, hosts).with_context(|| format!("{} is wrong", machines.display()))?;
@@ -143,7 +143,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         Some(before) => plan.change_store(before, options.store_change)?,
     }
     plan.leave_stores()?;
-    plan.write()?;
+    lock.write(&plan)?;
     plan.write_manifest(&plan.manifest())?;
     Ok(plan)
 }

@@ -4,6 +4,7 @@
 //! each node, and `cluster.json` for clients.
 
 mod authority;
+mod lock;
 mod machines;
 mod options;
 mod placement;
@@ -31,10 +32,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Config,
     config::{Certificates, End, PublicCertificate, SiteMembers, is_loopback, recoveries_hash, venue_name},
-    files::{lock_folder, write_private},
+    files::write_private,
 };
 use authority::{Credential, authority_of, tls_host};
 pub(crate) use authority::{DAY, RENEWAL_PERIOD};
+pub(crate) use lock::PlanLock;
 pub use machines::init;
 pub use options::Options;
 use rotation::Rotation;
@@ -170,16 +172,6 @@ impl Plan {
             dir.display()
         );
         Self::open(&fs::canonicalize(dir)?)
-    }
-
-    /// Keeps other commands from changing the plan in `dir` while the result is open. Take it before reading the plan, or
-    /// writing that would undo their work. The folder's own lock will not do, as `up` holds that while it runs.
-    pub(crate) fn lock(dir: &Path) -> anyhow::Result<Option<fs::File>> {
-        // A command that is refused must leave nothing behind, so this makes no folder.
-        let config = dir.join("config");
-        let lock = config.exists().then(|| lock_folder(&config));
-        lock.transpose()
-            .context("cannot lock the plan: let any `init`, `rotate`, `recover` or start of `up` finish")
     }
 
     fn parse(text: &[u8]) -> anyhow::Result<Self> {

@@ -11,7 +11,7 @@ use keelhaul_protocol::Role;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Plan,
+    Plan, PlanLock,
     authority::{CERTIFICATE_DAYS, RENEWAL_PERIOD, authority_of, tls_host},
     secrets::Secrets,
 };
@@ -48,7 +48,7 @@ pub fn rotate(
     days: Option<u32>,
     announce: impl FnOnce(RotationStep),
 ) -> anyhow::Result<()> {
-    let _lock = Plan::lock(dir)?;
+    let mut lock = PlanLock::take(dir)?;
     let mut plan = Plan::open_existing(dir)?;
     let step = match plan.unfinished_step {
         _ if certificates_only => RotationStep::Renewed,
@@ -57,7 +57,8 @@ pub fn rotate(
     };
     let renews_all = matches!(step, RotationStep::Renewed | RotationStep::UseNew);
     plan.provide_for_members(renews_all.then_some(days.unwrap_or(CERTIFICATE_DAYS)))?;
-    plan.write_for_rotation().context("the step is unfinished: copy no file out, and run this again")?;
+    plan.write_for_rotation(&mut lock)
+        .context("the step is unfinished: copy no file out, and run this again")?;
     announce(step);
     plan.unfinished_step.take_if(|unfinished| *unfinished == step);
     plan.save().context("the step could not be noted as finished, so the next run will repeat it")
@@ -79,8 +80,8 @@ impl Plan {
         *self.unfinished_step.insert(step)
     }
 
-    fn write_for_rotation(&self) -> anyhow::Result<()> {
-        self.write()?;
+    fn write_for_rotation(&self, lock: &mut PlanLock) -> anyhow::Result<()> {
+        lock.write(self)?;
         // `up` has put its processes into the manifest, so those are kept.
         let mut manifest = self.manifest();
         for known in Manifest::read(&self.manifest_path()).map_or(Vec::new(), |known| known.nodes) {

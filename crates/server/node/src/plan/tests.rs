@@ -906,6 +906,24 @@ fn neither_init_nor_rotate_nor_recover_changes_a_plan_that_another_command_has_r
 }
 
 #[test]
+fn a_plan_without_a_config_folder_is_locked_before_and_after_that_is_made() {
+    let dir = TempDir::new().unwrap();
+    let (plan, config) = (try_init(&dir, MACHINES, &[]).unwrap(), dir.path().join("config"));
+    fs::remove_dir_all(&config).unwrap();
+    let is_locked =
+        || try_rotate(&dir, false).is_err_and(|it| it.to_string().contains("cannot lock the plan"));
+
+    // These are the locks of `recover` and `up`.
+    let _folder_lock = crate::files::lock_folder(dir.path()).unwrap();
+    let mut lock = PlanLock::in_locked_folder(dir.path()).unwrap();
+    assert!(is_locked() && !config.exists());
+    lock.write(&plan).unwrap();
+    assert!(is_locked());
+    drop(lock);
+    assert!(try_rotate(&dir, false).unwrap() == RotationStep::AcceptNew);
+}
+
+#[test]
 fn on_a_loopback_address_with_one_name_ca_takes_only_a_gateway_for_a_gateway() {
     let (dir, list) = (TempDir::new().unwrap(), format!("127.0.0.2 {ONE_OF_EACH}\n127.0.0.3 executor"));
     let plan = init_with(&dir, &list, Options { tls: true, ..Options::default() });

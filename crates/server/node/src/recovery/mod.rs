@@ -25,6 +25,7 @@ use self::folders::Survivors;
 use crate::{
     Config, Plan,
     files::{lock_folder, write_private},
+    plan::PlanLock,
     process::DataDir,
 };
 
@@ -68,7 +69,8 @@ pub fn recover(
 ) -> anyhow::Result<(Report, PathBuf)> {
     crate::files::keep_new_files_private();
     let dir = Plan::open_existing(dir)?.dir;
-    let _locks = (lock_folder(&dir).context("stop the venue first")?, Plan::lock(&dir)?);
+    let _folder_lock = lock_folder(&dir).context("stop the venue first")?;
+    let mut plan_lock = PlanLock::in_locked_folder(&dir)?;
     let mut plan = Plan::open(&dir)?;
     let mut survivors = Survivors::find(&plan)?;
     if let Some(id) = survivors.running.iter().find(|id| id.role != Role::Ledger) {
@@ -108,7 +110,7 @@ pub fn recover(
     plan.generation_name = Some(recovered.name);
     plan.switch_formats();
     plan.adopt_keys(&recovered.keys);
-    plan.write().and_then(|()| renew_manifest(&plan)).context(unfinished)?;
+    plan_lock.write(&plan).and_then(|()| renew_manifest(&plan)).context(unfinished)?;
     replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
     Ok((report, records))
 }
