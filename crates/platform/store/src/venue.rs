@@ -327,9 +327,19 @@ impl VenueStore {
         }
     }
 
+    /// Whether the venue has left this store under any URL, or the one that it is a copy of.
+    pub fn bears_leaving_mark(&self) -> io::Result<bool> {
+        let prefix = format!("{}.", self.leaving_name());
+        Ok(self.list_valid(OWNER_FOLDER)?.iter().any(|mark| mark.key.starts_with(&prefix)))
+    }
+
+    fn leaving_name(&self) -> String {
+        format!("{OWNER_FOLDER}/{}.{LEFT}", self.owner.venue)
+    }
+
     /// It is made of the URL, so it means nothing in a copy, or to those who reach the same store by another way.
     fn leaving_mark(&self) -> String {
-        let name = format!("{OWNER_FOLDER}/{}.{LEFT}", self.owner.venue);
+        let name = self.leaving_name();
         format!("{name}.{}", blake3::Hash::from(self.prove(&name, self.url.as_bytes())))
     }
 

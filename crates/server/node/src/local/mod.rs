@@ -77,10 +77,12 @@ impl LocalCluster {
         plan.ensure_no_early_novelty(novelties, || has_switched)?;
         if plan.is_new() {
             plan.found_store()?;
-        } else if store_before != plan.store()
-            && (options.store_change.is_some() || plan.still_owns(&store_before))
-        {
-            plan.change_store(store_before, options.store_change)?;
+        } else if store_before != plan.store() {
+            if options.store_change.is_some() || plan.still_owns(&store_before) {
+                plan.change_store(store_before, options.store_change)?;
+            } else {
+                plan.ensure_store_was_not_left()?;
+            }
         }
         crate::recovery::ensure_store_is_ours(&plan)?;
         plan.leave_stores()?;

@@ -41,13 +41,17 @@ impl Plan {
             change.is_none() || !are_one_store(&before, after),
             "{after} is no copy, but another name for {before}"
         );
-        let standing =
-            config.open_store()?.patient().standing().with_context(|| format!("cannot read {after}"))?;
+        let store = config.open_store()?.patient();
+        let standing_at =
+            |url| store.clone().at(url).standing().with_context(|| format!("cannot read {after}"));
+        let standing = standing_at(after)?;
         ensure!(matches!(standing, Standing::Ours | Standing::Left), "{after}: {standing}");
         if change.is_some() {
             self.stores_to_leave.clear();
             self.store_spellings.clear();
         } else {
+            // An older plan must not get past its store's mark by another spelling.
+            ensure!(standing_at(&before)? != Standing::Left, "{before}: {}", Standing::Left);
             self.store_spellings.push(before);
         }
         self.found_store()
@@ -61,6 +65,17 @@ impl Plan {
             )
         };
         read().is_ok_and(|standing| standing == Standing::Ours)
+    }
+
+    /// For a store that is taken for the last one under a new name. A link or a rename would hide that the venue has left it.
+    pub(crate) fn ensure_store_was_not_left(&self) -> anyhow::Result<()> {
+        let (store, url) = (self.store_config()?.open_store()?.patient(), self.store());
+        ensure!(
+            !store.bears_leaving_mark().with_context(|| format!("cannot read {url}"))?,
+            "the venue has moved to another store from {url}, or from one that it is a copy of, so it may lack history. \
+             Name the current store, or add --move-store"
+        );
+        Ok(())
     }
 
     /// Makes the venue's store, unless the plan is wrong or the store holds something else.

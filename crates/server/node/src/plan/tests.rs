@@ -729,6 +729,33 @@ fn a_move_shuts_out_the_files_with_every_name_that_the_store_has_had() {
     assert_eq!([first, second, third, last].map(backs_up), [false, false, false, true]);
 }
 
+#[test]
+fn a_store_that_was_left_is_not_taken_unasked_under_another_name() {
+    let dir = TempDir::new().unwrap();
+    let path = |name| dir.path().join(name);
+    let old_plan = try_init(&dir, &format!("127.0.0.1 {ONE_OF_EACH}"), &[]).unwrap();
+    init_with_store(&dir, "second", Some(StoreChange::Move)).unwrap();
+    fs::rename(path("second"), path("renamed")).unwrap();
+    std::os::unix::fs::symlink("store", path("link")).unwrap();
+    // There is no such program, so a start that takes its store fails there.
+    let up = |name, store_change| {
+        let store = Some(keelhaul_store::Location::Folder(path(name)));
+        let options = Options { store, store_change, ..Options::default() };
+        crate::LocalCluster::start(&path("program"), dir.path(), options).map(drop).unwrap_err().to_string()
+    };
+    for (name, change, end) in [
+        ("link", None, "moved to another store"),
+        ("renamed", None, "cannot run"),
+        ("link", Some(StoreChange::Move), "cannot run"),
+    ] {
+        let error = up(name, change);
+        assert!(error.contains(end), "{name}: {error}");
+    }
+    old_plan.save().unwrap();
+    assert!(init_with_store(&dir, "link", None).is_err_and(|it| it.contains("moved to another store")));
+    assert!(up("link", None).contains("moved to another store"));
+}
+
 fn with_sequencers(count: usize, others: &str) -> String {
     format!("127.0.9.1 gateway resolver executor archive poster ledger sequencer*{count} {others}")
 }
