@@ -26,7 +26,7 @@ A model read some documented limits against [the promises](../tests/black-box/pr
 ## Could be narrowed, and was not tried
 
 - **A restarted referee is late.** It must execute the chain again from its checkpoint. Saving the codec's model would shorten that, and a second referee hides it.
-- **`rotate` keeps the store's key,** and a 0.4 venue's signing key until its first recovery. Stored objects would need a ring of keys, which is a new format.
+- **`rotate` keeps the store's key,** and a 0.4 venue's signing key until its first recovery. Stored objects would need a ring of keys, which is a new format. [A later attempt](bugs/ops-rotate-keeps-two-keys.md) fixed the signing key.
 - **Some failed venue transactions from before `activate 2` are hidden.** Their entries do not say which accounts were open, and to show them all would leak (45). An index of when each account was opened would settle it. They have no legs.
 
 ## A second reading

@@ -6,13 +6,16 @@ use keelhaul_manifest::Manifest;
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::NodeId;
 use reqwest::{Certificate, Client};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
     broker::{Broker, Connection},
+    kept_venues::unpack,
     node,
     process::keelhaul,
     start, until,
+    upgraded::submit,
 };
 
 fn log(cluster: &LocalCluster, id: NodeId) -> String {
@@ -64,7 +67,7 @@ fn every_secret_is_replaced_under_load_and_a_stolen_file_is_then_refused() {
             .build()
             .unwrap()
             .post(format!("{}/v1/rewrite", new.ledgers[0]));
-        let request = request.bearer_auth(token).json(&serde_json::json!({"depth": 0, "replace": false}));
+        let request = request.bearer_auth(token).json(&json!({"depth": 0, "replace": false}));
         watcher.threads.block_on(async { request.send().await }).unwrap().status().as_u16()
     };
     // A ledger that is changing its leader says 503, which is no verdict on the token either way.
@@ -185,4 +188,48 @@ fn a_local_cluster_undoes_no_step_of_a_rotation_and_still_reaches_its_nodes() {
     let rotated = rotate(&cluster, 3);
     cluster.restart(node("gateway-0")).unwrap();
     assert!(written() == rotated, "the older authorities are back");
+}
+
+#[test]
+fn a_venue_from_0_4_replaces_its_signing_key_once_it_is_activated_and_can_then_be_recovered() {
+    let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
+    let options = || Options { slot_ms: Some(120), ..Options::default() };
+    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
+    let format = || serde_json::from_str::<Value>(&read("plan.json")).unwrap()["format"].take();
+    let key_after = |account: u32| {
+        let connection = Connection::new(&manifest(&dir));
+        let seq =
+            submit(&connection, &[json!({"op": "open_accounts", "first": account, "count": 1, "broker": 1})]);
+        until("the transaction is final", || connection.status().r#final() >= seq);
+        let mut audit: Value =
+            serde_json::from_str(&keelhaul(&dir, "audit --cluster cluster.json --json")).unwrap();
+        audit["archives_key"].take()
+    };
+
+    // Until then 0.4 may be put back, so it must be able to read every file.
+    assert!(keelhaul(&dir, "rotate --dir .").contains("keeps the archives' signing key"));
+    (2..=3).for_each(|_| drop(keelhaul(&dir, "rotate --dir .")));
+    let mut cluster = start(&dir, options());
+    cluster.wait_until_ready(&cluster.nodes()).unwrap();
+    let rotate = |step| {
+        keelhaul(&dir, "rotate --dir .");
+        await_credentials(&cluster, step);
+    };
+    (1..=3).for_each(rotate);
+    assert!(format() == 4 && !read("config/archive-0.toml").contains("signing_seed"));
+
+    keelhaul(&dir, "activate 2 --cluster cluster.json");
+    key_after(7_000_000);
+    let first_key = key_after(7_000_001);
+    rotate(4);
+    assert!(first_key.is_string() && key_after(7_000_002) == first_key);
+    (5..=6).for_each(rotate);
+    let second_key = key_after(7_000_003);
+    assert_ne!(second_key, first_key);
+    assert_eq!(format(), 6, "0.5.0 would give the archives their old key back");
+    drop(cluster);
+
+    keelhaul(&dir, "recover --dir . --confirm --hold-keys");
+    let _cluster = start(&dir, options());
+    assert_eq!(key_after(7_000_004), second_key);
 }

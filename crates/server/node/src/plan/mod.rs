@@ -49,8 +49,8 @@ pub use store::StoreChange;
 const FORMAT: u32 = 5;
 /// That of a plan whose venue 0.4 began.
 const FORMAT_OF_0_4: u32 = 4;
-/// The same once it has founders, which 0.4 would drop. That release refuses this number.
-const FORMAT_OF_0_4_RESIZED: u32 = 6;
+/// The same once it has founders or a new signing key, which earlier releases would drop. They refuse this number.
+const FORMAT_OF_0_4_ACTIVATED: u32 = 6;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 pub(crate) const NEW_MARK: &str = "awaits-bootstrap";
 /// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.
@@ -177,7 +177,7 @@ impl Plan {
     fn parse(text: &[u8]) -> anyhow::Result<Self> {
         let json: serde_json::Value = serde_json::from_slice(text)?;
         ensure!(
-            [FORMAT, FORMAT_OF_0_4, FORMAT_OF_0_4_RESIZED].iter().any(|&known| json["format"] == known),
+            [FORMAT, FORMAT_OF_0_4, FORMAT_OF_0_4_ACTIVATED].iter().any(|&known| json["format"] == known),
             "it was written by a release of Keelhaul whose format {} cannot read; run that release, or use a new folder",
             env!("CARGO_PKG_VERSION")
         );
@@ -348,9 +348,10 @@ impl Plan {
     }
 
     fn save_as(&self, name: &str) -> anyhow::Result<()> {
-        let is_resized = self.formats().is_old() && !self.founders.is_empty();
+        let is_activated = self.formats().is_old()
+            && (!self.founders.is_empty() || self.accepted_secrets().any(|it| it.follow_activation));
         let plan =
-            Self { format: if is_resized { FORMAT_OF_0_4_RESIZED } else { self.format }, ..self.clone() };
+            Self { format: if is_activated { FORMAT_OF_0_4_ACTIVATED } else { self.format }, ..self.clone() };
         write_private(&self.dir.join(name), &serde_json::to_string_pretty(&plan)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         Ok(fs::File::open(&self.dir)?.sync_all()?)
@@ -383,10 +384,7 @@ impl Plan {
         let Member { place, credential } = &self.members[&id];
         let fingerprints =
             |id| self.accepted_secrets().map(|it| it.node_keys[id].fingerprint.clone()).collect();
-        // 0.4 cannot read a file that has one, so a venue that it began gets its new key with its first recovery.
-        let signing_seed = |it: &Secrets| {
-            it.signing_seed.clone().filter(|_| id.role == Role::Archive && !self.formats().is_old())
-        };
+        let signing_seed = |it: &Secrets| self.signing_seed(it).filter(|_| id.role == Role::Archive);
         Config {
             name: id,
             http_port: place.port,

@@ -55,7 +55,8 @@ fn a_list_of_machines_becomes_a_file_for_each_node() {
 fn no_node_is_given_an_api_key_an_authoritys_key_or_another_nodes() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, MACHINES, &[]).unwrap();
-    let Secrets { root, ledger_token, signing_seed: _, node_keys, authorities } = &plan.secrets;
+    let Secrets { root, ledger_token, signing_seed: _, follow_activation: _, node_keys, authorities } =
+        &plan.secrets;
     for &id in plan.members.keys() {
         let text = fs::read_to_string(plan.config_path(id)).unwrap();
         let others = node_keys.iter().filter(|(other, _)| **other != id).map(|(_, key)| &key.secret);
