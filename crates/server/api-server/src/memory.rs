@@ -54,7 +54,7 @@ impl Memory {
     /// Whether it has less room left than its other calls may need in ordinary times.
     pub fn is_nearly_spent(&self) -> bool {
         let borrowed = (self.held.load(Relaxed) + OWN_BYTES / 2).saturating_sub(OWN_BYTES);
-        may_borrow(borrowed, || self.pool.load(Relaxed) + borrowed.min(OWN_BYTES / 2) as isize)
+        !may_borrow(borrowed, || self.pool.load(Relaxed) + borrowed.min(OWN_BYTES / 2) as isize)
     }
 
     /// Counts more, and says whether there was room for it.

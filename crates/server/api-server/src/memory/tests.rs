@@ -25,3 +25,13 @@ fn five_hoarders_share_one_pool_and_leave_another_broker_its_own_part() {
     drop(hoards);
     assert_eq!(hoard().len(), 256);
 }
+
+#[test]
+fn memory_is_nearly_spent_once_under_16_mib_are_left() {
+    let memory = Memory::new(Pool::default());
+    assert!(!memory.is_nearly_spent());
+    let reservation = memory.reserve(BUDGET_BYTES - (16 << 20)).unwrap();
+    assert!(!memory.is_nearly_spent());
+    reservation.add(1).unwrap();
+    assert!(memory.is_nearly_spent());
+}
