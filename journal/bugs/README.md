@@ -357,6 +357,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Restarts in turn stop trading while the base ledger is away](gateway-rolling-restart-without-ledger-stops-trading.md)
 - [A restored venue forks if it starts while the base ledger is away](gateway-serves-a-restored-venue-unchecked.md)
 - [Dry runs in sessions passed a broker's limit of memory](gateway-session-dry-runs-pass-memory-limit.md)
+- [Sessions were held back while memory was free, and not once it was nearly spent](gateway-sessions-are-held-back-at-the-wrong-time.md)
 - [A slow reader's session of small frames was ended](gateway-slow-reader-of-small-frames.md)
 - [A small body made a gateway hold gigabytes](gateway-small-bodies-take-gigabytes.md)
 - [A gateway sequenced a `sweep` that nobody had sent](gateway-stand-in-sweep-reaches-the-log.md)
@@ -431,9 +432,11 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A refused recovery left an empty `config` folder](ops-refused-recovery-leaves-a-folder.md)
 - [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
 - [A `rotate` or `init` beside `recover` was silently undone](ops-rotate-beside-recover-is-undone.md)
-- [`up` overwrites the files of a concurrent `rotate` (open)](ops-starting-up-undoes-a-rotations-ca.md)
+- [`rotate` left two keys as they were (the store's is open)](ops-rotate-keeps-two-keys.md)
+- [`up` overwrote the files of a concurrent `rotate`](ops-starting-up-undoes-a-rotations-ca.md)
 - [The true disks were refused after a start on old ones](ops-true-disks-stay-refused.md)
 - [`up --store` left the old store looking live](ops-up-leaves-two-live-stores.md)
+- [`up --store` took a link to a store that the venue had left](ops-up-takes-a-link-to-an-abandoned-store.md)
 - [Archives with wrong clocks stopped the backup on S3](outside-archives-clocks-stop-the-backup.md)
 - [`audit` and `verify` called the venue wrong when their own disk was full](outside-audit-cries-wrong-at-a-full-disk.md)
 - [A client that closed its sending side got no answer, though it had paid](outside-half-closed-call-is-paid-unanswered.md)
