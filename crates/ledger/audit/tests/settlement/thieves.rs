@@ -138,6 +138,37 @@ fn a_thief_who_takes_each_slot_first_does_not_keep_the_venue_off_the_ledger() {
     assert!(is_final);
 }
 
+/// Whether the venue settles beside a thief who has the chain at every step.
+fn settles_beside(thief: impl Fn(&mut Chain)) -> bool {
+    let history = Rc::new(History::new(traffic(13, 600), repeat(20)).with_annexes_from(1));
+    Stage::signed(1, history, None).run_until(SLOT * 40, |stage| {
+        thief(&mut stage.chain());
+        stage.shared.borrow().settled.finalized.0 == 600
+    })
+}
+
+#[test]
+#[should_panic(expected = "the thief has stopped settlement")]
+fn known_issue_settlement_goes_on_while_a_thief_keeps_the_ledgers_queue_full() {
+    let fill = |chain: &mut Chain| {
+        while chain.append(Append::after(Chain::head(chain).tip(), Bytes::from_static(b"mine"))).is_ok() {}
+    };
+    assert!(settles_beside(|_| {}));
+    assert!(settles_beside(fill), "the thief has stopped settlement");
+}
+
+#[test]
+#[should_panic(expected = "the thief's batch counts")]
+fn known_issue_a_thiefs_batch_does_not_count_before_a_venue_from_0_4_is_activated() {
+    let history = Rc::new(History::new(traffic(13, 600), repeat(20)));
+    let forged = History::new(traffic(12, 19), [19]);
+    let mut stage = Stage::new(1, history);
+    append(&mut stage.chain(), next_batch(&forged, &Watermarks::default()).encode());
+    stage.run_for(SLOT * 6);
+    let first = stage.chain().anchored_header(BatchNumber(1)).unwrap().unwrap();
+    assert!(first.header != forged.headers[0], "the thief's batch counts");
+}
+
 /// The chain, as `recover` speaks to it.
 struct AsOperator(Chain);
 
