@@ -68,3 +68,20 @@ async fn a_gateway_that_cannot_hear_of_a_revocation_gives_no_feed_an_entry() {
         assert_eq!(poll(&revoked, from).await, None);
     }
 }
+
+#[tokio::test]
+async fn a_new_feed_gives_what_was_acknowledged_before_it_says_that_it_has_caught_up() {
+    let venue = Venue::funded().await;
+    let broker = venue.broker(1, 0);
+    let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let from = |from| broker.grpc(FeedRequest { from, ..Default::default() });
+    // This one keeps the gateway's view of the log's end fresh, though some milliseconds behind.
+    let mut other = until(async || client.feed(from(1)).await.ok()).await.into_inner();
+    until(async || other.message().await.unwrap().filter(|batch| batch.caught_up())).await;
+    for number in 1..=100 {
+        let reply = broker.submit("desk", number, json!([transfer(10, 11, 1)])).await.unwrap();
+        let seq = reply["results"][0]["seq"].as_str().unwrap().parse().unwrap();
+        let first = until(async || client.feed(from(seq)).await.ok()?.get_mut().message().await.ok()?).await;
+        assert!(!first.caught_up(), "it lacks transaction {seq}");
+    }
+}
