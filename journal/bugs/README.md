@@ -345,6 +345,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The repeat of a level 2 request needed a majority](gateway-level-2-repeat-needs-majority.md)
 - [Two long steps ran on a thread that serves everybody](gateway-long-steps-on-a-serving-thread.md)
 - [Looking up a large request stopped the gateway](gateway-lookup-by-id-stops-gateway.md)
+- [A new feed said `caught up` without an acknowledged payment](gateway-new-feed-is-caught-up-too-soon.md)
 - [The venue's older failed transactions are hidden from brokers](gateway-older-failures-are-hidden.md)
 - [A surviving gateway's old report starts a restored venue](gateway-one-survivor-starts-a-restored-venue.md)
 - [Others' idle sessions shut out a large request](gateway-others-sessions-shut-out-a-large-request.md)
@@ -472,6 +473,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An auditor was told to renew its key, and then refused](settle-auditors-key-cannot-be-renewed.md)
 - [The backlog's budget lapsed for 5 s](settle-budget-lapses-after-a-restart.md)
 - [A mirror with a full disk hung at a new key](settle-full-mirror-hangs-at-a-new-key.md)
+- [Gateways believe the watermarks of a refuted entry (open)](settle-gateway-believes-a-wrong-entrys-watermarks.md)
 - [Every node is healthy while settlement stands still](settle-healthy-while-nothing-moves.md)
 - [A recovery that was interrupted and repeated voided every key](settle-interrupted-correction-voids-keys.md)
 - [A key could disown batches that an audit had passed](settle-key-disowns-an-audited-past.md)
