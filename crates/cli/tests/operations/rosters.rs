@@ -195,6 +195,27 @@ fn init_forgets_a_sequencer_only_once_the_log_has() {
 }
 
 #[test]
+fn a_venue_is_recovered_while_its_first_ledgers_are_leaving() {
+    let counts = Role::CORE.map(|role| (role, if role == Role::Ledger { 3 } else { 1 }));
+    let mut operator = Operator::start(counts, &format!("--slot-ms {SLOT_MS}"));
+    let ledgers = operator.hosts(Role::Ledger);
+    operator.machines.retain(|(host, _)| !ledgers[..2].contains(host));
+    operator.write_list();
+    assert!(keelhaul(&operator.dir, "init machines --dir venue").contains("ledger-0 is leaving"));
+
+    fs::create_dir(operator.path("venue", "data")).unwrap();
+    for (host, role) in operator.machines.clone().into_iter().filter(|(_, role)| *role != Role::Ledger) {
+        operator.stop_node(&host);
+        if matches!(role, Role::Sequencer | Role::Archive) {
+            fs::rename(operator.path(&host, "data"), operator.path("venue", &format!("data/{role}-0")))
+                .unwrap();
+        }
+    }
+    keelhaul(&operator.dir, "recover --dir venue --confirm --take-over --folders current");
+    assert!(operator.path("venue", "recovery-1/report.txt").exists());
+}
+
+#[test]
 fn a_venue_that_was_bootstrapped_from_a_copy_of_its_plan_can_grow() {
     let mut operator = with_sequencers(1);
     let elsewhere = operator.buy_machine();

@@ -54,7 +54,9 @@ pub fn open(
         survivors.others.note(copy.name, Condition::Unused, "a copy of the base ledger may be out of date");
     }
     let manifest = plan.manifest();
-    let tokens = plan.nodes(Role::Ledger).map(|id| plan.operator_token(id));
+    // The manifest omits those that are leaving.
+    let staying = plan.nodes(Role::Ledger).filter(|id| !plan.leaving().contains(id));
+    let tokens = staying.map(|id| plan.operator_token(id));
     let mut client = Client::new(&manifest.ledgers, manifest.ledger_authority())?.with_tokens(tokens);
     let is_stopped = match (plan.is_local, stopped.is_empty()) {
         // These folders may be copies of those that it runs on.
