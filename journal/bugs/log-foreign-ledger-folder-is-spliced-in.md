@@ -12,3 +12,6 @@ Our first try was noticed, as the poster had been running until both histories s
 **Test.** `a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots`.
 
 **Cost.** Six bytes an entry. Two histories that older releases wrote to their ends can still be confused.
+
+**Why that has no small fix,** by reasoning. The last entries of those logs are equal byte for byte, so the replicas would have to compare something else: the last entry that is no idle slot, or the hash of the chain.
+The first means reading back through an idle log without bound at every start, and equal appends can still follow different notes. The second is a new message, which older peers do not send. Both change who may join. The gap closes once either history has an entry of this release's at an index that both reach.

@@ -22,4 +22,4 @@ The record is kept twice: beside the plan, since the store may be away, and in t
 **Cost.** A `resume` of the ledgers reads the store once and writes to it twice, and waits up to 3 s for each. It takes one more survey, which is 3 s beside a hung ledger.
 If it was interrupted before its orders took effect, and the missing ledger then returns while another goes, the next one refuses without need.
 
-**What remains.** An older release's `resume` left no record. Nor is there one for a run on a copy of the plan that cannot reach the store, which says so.
+**What remains.** An older release's `resume` left no record. Nor is there one for a run on a copy of the plan that cannot reach the store, which says so. [A script](../../tests/known-bugs/log-resume-without-its-record-takes-back-final-entries.py) shows that, and is expected to fail.

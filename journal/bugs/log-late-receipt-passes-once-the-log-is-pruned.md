@@ -18,3 +18,5 @@ Terms prove nothing, as a restored log uses them again. Keeping every pruned has
 
 **Left open.** If every sequencer restarts again after the log has passed the receipt, none knows where the fork began. To save that point is not enough: after one disk is put back in an honest venue, its lost incarnations look the same.
 The log itself would have to record its cold starts and keep them through pruning, which is a new format.
+
+A later look, by reasoning, found no small fix either. No command runs in this scene, so there is no order to record, as `resume` [does](log-hung-left-out-ledger-takes-back-final-entries.md). And whatever the nodes wrote to their disks or the store was put back with them.
