@@ -4,6 +4,7 @@ use keelhaul_gateway::{Call, Gateway, Reply, Settings};
 use keelhaul_protocol::keys::KeyProof;
 use keelhaul_protocol::{
     Message, NodeId, Role, api::Code, log::Command, results::ResultMessage, settlement::BatchNumber,
+    timing::REPORT_TIMEOUT,
 };
 use keelhaul_sim_world::Delivery;
 
@@ -268,12 +269,41 @@ fn while_no_archive_can_tell_the_backlog_its_bound_is_held_to_the_budget() {
     }
 }
 
-#[test]
-#[should_panic(expected = "the budget lapsed")]
-fn known_issue_the_backlogs_budget_holds_while_no_archive_is_up() {
-    let scene = &mut scene();
+fn kill_archives(scene: &mut Scene) {
     (0..3).for_each(|index| scene.world.kill(NodeId { role: Role::Archive, index }));
-    scene.model.borrow_mut().backlog_bytes = 1_001;
-    scene.world.run_for(ms(200));
-    assert!(submit(scene, 0, 1, &[10]).is_err(), "the budget lapsed");
+    scene.world.run_for(2 * REPORT_TIMEOUT);
+}
+
+/// Submits one transaction after another, and gives the number of the first that is refused.
+fn first_refused(scene: &mut Scene) -> u64 {
+    let is_refused = |&number: &u64| submit(scene, 0, number, &[number]) == Err((Code::Unavailable, None));
+    (1..1_000).find(is_refused).expect("the budget lapsed")
+}
+
+#[test]
+fn the_backlogs_budget_holds_while_no_archive_is_up() {
+    let [roomy, tight] = [0, 900].map(|backlog_bytes| {
+        let scene = &mut scene();
+        scene.model.borrow_mut().backlog_bytes = backlog_bytes;
+        scene.world.run_for(ms(200));
+        kill_archives(scene);
+        let taken = first_refused(scene) - 1;
+        assert_eq!(scene.model.borrow().marks.len() as u64, taken);
+        taken
+    });
+    // Each of two gateways has half of the room, and a transaction takes at least four bytes.
+    assert!((1..=13).contains(&tight) && (5 * tight..=126).contains(&roomy), "{tight} and {roomy}");
+}
+
+#[test]
+fn a_gateway_that_restarts_while_no_archive_is_up_grants_no_new_budget() {
+    for (count, is_taken) in [(5, true), (300, false)] {
+        let scene = &mut scene();
+        submit(scene, 0, 1, &Vec::from_iter(1..=count)).unwrap();
+        kill_archives(scene);
+        scene.start_gateway(0);
+        scene.world.run_for(2 * REPORT_TIMEOUT);
+        let expected = if is_taken { Ok(vec![count + 1]) } else { Err((Code::Unavailable, None)) };
+        assert_eq!(submit(scene, 0, count + 1, &[7]), expected);
+    }
 }

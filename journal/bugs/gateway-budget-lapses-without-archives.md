@@ -1,0 +1,15 @@
+# The backlog's budget lapsed while no archive was up
+
+**Found by** an independent test of [an earlier fix](settle-restart-inflates-backlog.md), by a model. It is partly fixed.
+
+**How it showed.** With every archive down, gateways took transactions past `backlog_budget_bytes`.
+
+**Cause.** A gateway went by the archives' last figure, or after a restart by 0, and added nothing to it.
+
+**Fix.** While it hears no archive, a gateway counts the bytes that it has added since, and takes only its equal part of the room that was left. Then it says `unavailable`, as it cannot know that the backlog is full. One that has heard no archive starts from 64 bytes for each transaction that is executed and not on the base ledger.
+
+**Tests.** `the_backlogs_budget_holds_while_no_archive_is_up` and the next, in [`streams.rs`](../../crates/roles/gateway/tests/gateway/streams.rs). They replace a test that raised the dead archives' figure without sending a transaction. Only refusing everything could have passed that.
+
+**Cost.** With no archive in reach, a busy gateway refuses before the budget is used. One that restarts while the base ledger is away too takes the whole log for backlog.
+
+**What remains.** The guess is too low if the waiting transactions average over 64 bytes, and a gateway that restarts takes a new part of the room that is left by then. An exact figure needs the resolvers to count the log's bytes, in their checkpoints and their reports, and the ledger's entries to say how many they cover. Those are new formats.
