@@ -6,7 +6,6 @@ mod faults;
 mod finality;
 mod forks;
 mod questions;
-mod read_only_store;
 mod rig;
 mod root_votes;
 mod script;

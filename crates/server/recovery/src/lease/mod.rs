@@ -9,6 +9,8 @@
 
 mod ledger_check;
 mod store_check;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -285,7 +287,10 @@ impl<N: Node> Node for Leaseholder<N> {
             Some(standing) => report.not_ready = Some(standing.to_string()),
             None => report = report.not_ready_if(self.lease.is_none(), "it has not reached the store yet"),
         }
-        let Some(lease) = &self.lease else { return report };
+        let Some(lease) = &self.lease else {
+            // An archive that stands by writes nothing else, so only this shows that it could not take over.
+            return report.not_ready_if(!self.store.can_write(), "it cannot write to the store");
+        };
         let is_held = lease.was_held && !lease.is_denied;
         report
             .not_ready_if(!is_held, format!("it {}", OutageKind::NoLease))

@@ -12,7 +12,7 @@ use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp,
     clocks::StoreTime,
-    timing::{LEASE_RENEWAL_PERIOD, Periodic, lease_term, store_renewal_period},
+    timing::{LEASE_RENEWAL_PERIOD, Periodic, Stall, lease_term, store_renewal_period},
 };
 use keelhaul_store::{Standing, Store, VenueStore, if_intact};
 
@@ -39,6 +39,7 @@ pub struct StoreCheck {
     standing: Option<Standing>,
     /// When the last renewal that succeeded was begun.
     renewed: Option<Time>,
+    renewals: Stall<Option<Time>>,
     /// When that ended, and what the store's clock showed then.
     reading: Option<(Time, StoreTime)>,
 }
@@ -54,6 +55,7 @@ impl StoreCheck {
             relieved_until: Time::ZERO,
             standing: None,
             renewed: None,
+            renewals: Stall::new(slot),
             reading: None,
         }
     }
@@ -70,6 +72,11 @@ impl StoreCheck {
     /// A moment after which the store was still this generation's. Only a write counts, since a recovery can see that.
     pub fn confirmed_at(&self) -> Option<Time> {
         self.renewed
+    }
+
+    /// Whether a write has succeeded since this node started, and they have not stalled since.
+    pub fn can_write(&self) -> bool {
+        self.renewed.is_some() && !self.renewals.is_stalled()
     }
 
     /// What the store's clock shows, if it has just been read.
@@ -108,6 +115,7 @@ impl StoreCheck {
             Some((_, Renewal::Failed(Ok(standing)))) => self.learn(standing),
             Some((_, Renewal::Failed(Err(_)))) | None => {}
         }
+        self.renewals.review(self.renewed, true, io.now());
         // In a venue that trades, the backup meets a recovery's mark before a renewal does.
         self.store.known_successor().into_iter().for_each(|it| self.learn(Standing::Superseded(it)));
         if self.timer.due(io.now()) && !self.worker.is_busy() && self.needs_renewal(io.uptime()) {
