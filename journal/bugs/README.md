@@ -331,6 +331,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Slow calls that came one at a time were never restrained](exec-slow-calls-in-small-requests-are-never-struck.md)
 - [After a strike the venue was at level 2, yet refused every request of that level](exec-strike-loses-the-feature-level.md)
 - [The watchdog could sleep through a call of native code](exec-watchdog-sleeps-through-a-call.md)
+- [The backlog's budget lapsed while no archive was up](gateway-budget-lapses-without-archives.md)
 - [A crowded port took a connection for idle while its first call was being parsed](gateway-call-is-pushed-out-while-parsed.md)
 - [A day that had closed was called open](gateway-closed-day-is-called-open.md)
 - [The disk brake counts sequencers that do not vote](gateway-disk-brake-counts-non-voters.md)
@@ -384,6 +385,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
 - [Numbers are reused although a gateway has proved that the log is short](log-late-receipt-is-ignored.md)
 - [A late receipt passed once the log was pruned beyond it](log-late-receipt-passes-once-the-log-is-pruned.md)
+- [A leader keeps resigning beside a slower disk (open)](log-leader-keeps-resigning-beside-a-slower-disk.md)
 - [A leader misjudges slow and hung disks](log-leader-misjudges-slow-and-hung-disks.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
 - [A log waits though a majority is up (open)](log-majority-waits-for-the-third.md)
@@ -429,6 +431,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Mirrors stay doubled in one site after a lost one is replaced (no bug)](ops-mirrors-stay-doubled-in-one-site.md)
 - [A move left the old store open under its earlier name](ops-move-misses-the-stores-earlier-spelling.md)
 - [`recover` hangs at a torn write in an older release's ledger](ops-recover-hangs-at-an-older-ledgers-torn-write.md)
+- [`recover` refused while a ledger was leaving](ops-recover-refuses-while-a-ledger-is-leaving.md)
 - [A recovered venue could not move its store](ops-recovered-venue-cannot-move-its-store.md)
 - [A refused recovery left an empty `config` folder](ops-refused-recovery-leaves-a-folder.md)
 - [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
