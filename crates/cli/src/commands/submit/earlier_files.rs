@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use keelhaul_clearing::{Amount, BrokerId, FeatureLevel, Outcome, Seq, files};
 use keelhaul_client::{
-    Client, Code, Entry,
+    Client, Code, Entry, Failure,
     rpc::{AppliedFilesRequest, EarlierRun, LogEntry, StatusReply},
 };
 use keelhaul_protocol::file_runs::{digest_of_line, parse_name};
@@ -152,7 +152,7 @@ async fn may_be_file(run: &Run<'_>, used: &EarlierRun, name: &str) -> anyhow::Re
     if !is_known
         && may_be_forgotten
         && used.broker == run.whose(name)
-        && let Ok(first) = run.client.stream_entry(name, 1).await
+        && let Ok(first) = unless_outage(run.client.stream_entry(name, 1).await)?
     {
         let first = decoded(&first)?.transaction;
         return is_marked(run, used.broker, first.by, digest_of_line(Some(&first))).await;
@@ -161,13 +161,21 @@ async fn may_be_file(run: &Run<'_>, used: &EarlierRun, name: &str) -> anyhow::Re
 }
 
 /// Whether a line is surely the file's. The log names its stream, but not whether that is the venue's or the line's broker's.
-async fn is_own(run: &Run<'_>, file: &EarlierFile, number: u64, line: &Entry) -> bool {
+async fn is_own(run: &Run<'_>, file: &EarlierFile, number: u64, line: &Entry) -> Result<bool, Failure> {
     if run.whose(&file.stream) != 0 || line.transaction.by == BrokerId::VENUE {
-        return true;
+        return Ok(true);
     }
-    match run.client.stream_entry(&file.stream, number).await {
+    Ok(match unless_outage(run.client.stream_entry(&file.stream, number).await)? {
         Ok(venues) => (venues.seq == line.seq.0) == (file.broker == 0),
         Err(failure) => failure.code == Code::NotFound && file.broker != 0,
+    })
+}
+
+/// The comparison can do without a lookup, but must not wait out the timeout once for every file.
+fn unless_outage<T>(found: Result<T, Failure>) -> Result<Result<T, Failure>, Failure> {
+    match found {
+        Err(failure) if failure.code.is_retryable() => Err(failure),
+        found => Ok(found),
     }
 }
 
@@ -189,13 +197,13 @@ async fn read_backwards(
         lines.iter().for_each(|(number, entry)| visit(file, *number, entry));
         last -= count;
         if let Some((number, line)) = lines.first()
-            && (line.seq == end || is_own(run, file, *number, line).await)
+            && (line.seq == end || is_own(run, file, *number, line).await?)
         {
             (left, is_sparse) = (number - 1, false);
         } else if std::mem::replace(&mut is_sparse, true) && can_look_up {
             // A file may have grown over days. Without the lookups, the log between its pieces is read too.
             let [first, latest] = [1, left].map(|number| client.stream_entry(&file.stream, number));
-            match tokio::try_join!(first, latest) {
+            match unless_outage(tokio::try_join!(first, latest))? {
                 Ok((first, latest)) => (start, last) = (first.seq, last.min(latest.seq)),
                 Err(_) => can_look_up = false,
             }

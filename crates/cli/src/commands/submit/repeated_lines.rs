@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
+    pin::pin,
     time::Duration,
 };
 
@@ -22,6 +23,7 @@ use super::{
 
 /// Lone lines are no coincidence if they make up one in so many of either file.
 const SHARED_ONE_IN: u64 = 3;
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 pub struct Comparison {
     lines: Vec<Digest>,
@@ -65,12 +67,9 @@ impl Comparison {
             }
         };
         let own_name = format!("{NEW_NAME}, such as {}", run.stream());
-        let lengths = tokio::time::timeout(self.timeout, self.earlier.read(run, visit))
-            .await
-            .unwrap_or_else(|_| Err(anyhow!("that takes longer than --timeout")))
-            .map_err(|cause| {
-                anyhow!("cannot compare this file with the earlier ones ({cause:#}). {own_name}")
-            })?;
+        let lengths = remark_if_long(self.earlier.read(run, visit)).await.map_err(|cause| {
+            anyhow!("cannot compare this file with the earlier ones ({cause:#}). {own_name}")
+        })?;
 
         let single = shared.iter().filter(|(file, _)| lengths[file] == 1).flat_map(|(_, shared)| shared);
         self.whole_files.extend(single.filter(|it| it.2).map(|it| it.1));
@@ -147,6 +146,16 @@ impl Comparison {
         count * SHARED_ONE_IN >= length.min(self.lines.len() as u64)
             || !pairs.is_empty() && self.lines.windows(2).any(|pair| pairs.contains(pair))
     }
+}
+
+/// Each read has its timeout. The whole has none, as earlier files only add up, and would at last outgrow any.
+async fn remark_if_long<T>(reading: impl Future<Output = T>) -> T {
+    let mut reading = pin!(reading);
+    if let Ok(read) = tokio::time::timeout(SILENCE_MAX, &mut reading).await {
+        return read;
+    }
+    remark!("Still comparing this file with the earlier ones. A file with a --stream name need not wait.");
+    reading.await
 }
 
 /// Whether it moved or promised something, as it would a second time.
