@@ -2,9 +2,9 @@
 
 use std::{
     fs::{File, Permissions},
-    io::{self, BufReader, BufWriter, Write},
+    io::{self, BufReader, BufWriter, Seek, SeekFrom, Write},
     os::{
-        fd::AsFd,
+        fd::{AsFd, BorrowedFd, RawFd},
         unix::fs::{MetadataExt, PermissionsExt},
     },
     path::{Path, PathBuf},
@@ -107,10 +107,29 @@ fn standard_stream_at(path: &Path) -> Option<File> {
     })
 }
 
-/// Whether it names a descriptor, as `/dev/fd/3` does. Whoever opened that has emptied the file, or means to keep its lines.
-fn is_descriptor(path: &Path) -> bool {
-    let folder = path.parent().and_then(|it| it.canonicalize().ok());
-    folder.is_some() && folder == Path::new("/dev/fd").canonicalize().ok()
+/// The descriptor that it names or links to, as `/dev/fd/3` does.
+fn descriptor_at(path: &Path) -> Option<RawFd> {
+    const LINKS_MAX: usize = 40;
+    let descriptors = Path::new("/dev/fd").canonicalize().ok()?;
+    let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    let mut paths = std::iter::successors(std::path::absolute(path).ok(), follow).take(LINKS_MAX);
+    let is_in_folder =
+        |path: &PathBuf| path.parent().is_some_and(|it| it.canonicalize().is_ok_and(|it| it == descriptors));
+    paths.find(is_in_folder)?.file_name()?.to_str()?.parse().ok()
+}
+
+/// Whoever opened a descriptor has emptied its file, or means to keep its lines, and may write more at its position.
+#[expect(unsafe_code, reason = "the standard library gives only the three standard descriptors")]
+fn open_output(path: &Path) -> io::Result<File> {
+    let Some(number) = descriptor_at(path) else { return File::create(path) };
+    let reopened = File::options().append(true).open(path)?;
+    if !reopened.metadata()?.is_file() {
+        return Ok(reopened);
+    }
+    // SAFETY: its path has just been opened, so the descriptor is open, and nothing closes one that was inherited.
+    let mut shared = File::from(unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned()?);
+    shared.seek(SeekFrom::End(0))?;
+    Ok(shared)
 }
 
 /// A file whose errors name it.
@@ -124,10 +143,8 @@ pub struct Output<'a> {
 impl<'a> Output<'a> {
     /// Writes straight into the file, for lines that are worth having even if the command fails later.
     pub fn create(path: &'a Path) -> anyhow::Result<Self> {
-        let open =
-            || if is_descriptor(path) { File::options().append(true).open(path) } else { File::create(path) };
         let file = standard_stream_at(path)
-            .map_or_else(open, Ok)
+            .map_or_else(|| open_output(path), Ok)
             .with_context(|| format!("cannot create {}", path.display()))?;
         Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: None })
     }
@@ -137,7 +154,7 @@ impl<'a> Output<'a> {
         let old = path.metadata().ok();
         // A pipe or a terminal has no contents to lose, and must not be renamed over.
         if old.as_ref().is_some_and(|old| !old.is_file())
-            || is_descriptor(path)
+            || descriptor_at(path).is_some()
             || standard_stream_at(path).is_some()
         {
             return Self::create(path);

@@ -498,6 +498,21 @@ async fn an_export_to_any_other_descriptor_keeps_what_the_file_had() {
 }
 
 #[tokio::test]
+async fn a_later_write_to_a_descriptor_comes_after_an_export_to_it() {
+    let venue = Venue::funded().await;
+    venue.run("export log whole --cluster cluster.json");
+    std::os::unix::fs::symlink("/dev/fd/0", venue.dir.path().join("link")).unwrap();
+    for path in ["/dev/fd/0", "link"] {
+        let mut out = fs::File::create(venue.dir.path().join("out")).unwrap();
+        let mut command = venue.command(&format!("export log {path} --cluster cluster.json"));
+        assert!(command.stdin(out.try_clone().unwrap()).status().unwrap().success());
+        out.write_all(b"end").unwrap();
+        let all = venue.read("out");
+        assert!(all.starts_with(&venue.read("whole")) && all.ends_with(b"}\nend"), "{path}");
+    }
+}
+
+#[tokio::test]
 async fn each_line_of_a_named_pipe_gets_its_result_before_the_next_is_written() {
     let venue = Venue::funded().await;
     venue.write("told", &[]);
