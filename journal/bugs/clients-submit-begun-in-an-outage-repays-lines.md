@@ -12,4 +12,4 @@
 
 **Cost.** Up to 100 ms after such an outage.
 
-**What we weighed, and what is left.** To read the whole log whenever a resolver is down would slow or refuse ordinary files. So the release of one that is down beside a running one is not looked at. We did not try whether such a resolver of 0.5.0 can return in time to answer.
+**What we weighed, and what is left.** To read the whole log whenever a resolver is down would slow or refuse ordinary files. So the release of one that is down beside a running one is not looked at. Such a resolver of 0.5.0 can return in time to answer, which took [another fix](submit-repays-lines-once-an-older-node-returns.md).

@@ -1,4 +1,4 @@
-# `submit` pays lines again once an older resolver returns (open)
+# `submit` pays lines again once an older resolver returns
 
 **Found by** an independent test of the fixes to the commands, by a model.
 
@@ -6,8 +6,10 @@
 
 **Cause.** It judges the resolvers' release once, by those that are up. One of 0.5.0 that then takes over lists no earlier files.
 
-**Fix.** None is built. The list itself should show that its resolver knows of such files.
+**Fix.** A resolver ends each list of streams with an entry that no answer of 0.5.0's can have. If any list lacks that, the command reads the whole log, as it does when the status shows an older node.
 
-**Test.** [Its script](../../tests/known-bugs/submit-repays-lines-once-an-older-node-returns.py) is expected to fail.
+**Test.** `a_file_is_compared_though_a_resolver_that_lists_no_streams_has_taken_over`.
 
-**Cost.** None yet.
+**Cost.** One more entry in each list. No format changes, and 0.5.0's command never asks for such a list.
+
+**What we weighed.** To read the status again after the list would only narrow the window.

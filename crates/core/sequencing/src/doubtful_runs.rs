@@ -21,12 +21,15 @@ use crate::{
 impl Registry {
     /// Every unfinished run that may have lines of `reader`'s, and every finished one that may have begun or ended with this
     /// line, each with its stream's last transaction. Those with the line count as the same file. The gateway shows a broker no
-    /// name of the venue's. The digest of no line asks instead for the streams of `by`.
+    /// name of the venue's. The digest of no line asks instead for the streams of `by`. That list ends with an entry that counts
+    /// as the same file and has no transaction, which tells it from any answer of 0.5.0's.
     pub fn doubtful_runs(&self, reader: BrokerId, by: BrokerId, line: Digest) -> Vec<(EarlierRun, u64)> {
         let is_venue = reader == BrokerId::VENUE;
         if line == digest_of_line(None) {
             let mut streams = self.streams_of(by, reader);
             streams.extend(self.bound_of_venues_files().filter(|_| by == BrokerId::VENUE && !is_venue));
+            let stream = StreamId { broker: by, name: String::new() };
+            streams.push((EarlierRun { stream, is_same_file: true, is_finished: true }, 0));
             return streams;
         }
         let by = if is_venue { by } else { reader };

@@ -63,7 +63,11 @@ impl EarlierFiles {
         mut visit: impl FnMut(&EarlierFile, u64, &Entry),
     ) -> anyhow::Result<Lengths> {
         let (client, mut lengths) = (run.client, Lengths::new());
-        let mut streams = streams(run).await?;
+        let streams = streams(run).await?;
+        if streams.is_none() && self.are_listed {
+            (self.are_listed, self.scanned_through) = (false, 0);
+        }
+        let mut streams = streams.unwrap_or_default();
         // The log shows a broker no stream of the venue's.
         let hidden = streams.extract_if(.., |it| it.broker == 0 && run.broker != BrokerId::VENUE);
         let mut unlisted_through =
@@ -131,8 +135,8 @@ impl EarlierFiles {
     }
 }
 
-/// The streams of the file's brokers and of the venue.
-async fn streams(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {
+/// The streams of the file's brokers and of the venue, unless a resolver that lists none has given any of the answers.
+async fn streams(run: &Run<'_>) -> anyhow::Result<Option<Vec<EarlierRun>>> {
     let list = |broker| {
         let first = digest_of_line(None).to_vec().into();
         run.client.applied_files(AppliedFilesRequest {
@@ -143,7 +147,10 @@ async fn streams(run: &Run<'_>) -> anyhow::Result<Vec<EarlierRun>> {
         })
     };
     let brokers = run.survey.brokers.iter().copied().filter(|&it| it != 0).chain([0]);
-    Ok(stream::iter(brokers).map(list).buffered(LOOKUPS_AT_ONCE).map_ok(|it| it.doubts).try_concat().await?)
+    let lists = stream::iter(brokers).map(list).buffered(LOOKUPS_AT_ONCE).map_ok(|it| it.doubts);
+    let mut lists: Vec<_> = lists.try_collect().await?;
+    let is_end_mark = |it: EarlierRun| it.same_file && it.last_seq == 0;
+    Ok(lists.iter_mut().all(|list| list.pop().is_some_and(is_end_mark)).then(|| lists.concat()))
 }
 
 /// Whether `submit` may have sent a stream. Of a forgotten run the venue has kept a mark of the first line.
