@@ -12,4 +12,4 @@
 
 **Cost.** One read after each repeated request. Of two versions that run at once, the longer may stop and need another run.
 
-**What we weighed, and what is left.** A run of 0.5.0 has several requests under way, and asks nothing. A pipe records its reach before each request, which opens its run again.
+**What we weighed, and what is left.** A run of 0.5.0 has several requests under way, and asks nothing. A pipe records its reach before each request, which opens its run again, and took [a fix of its own](clients-submit-suspended-pipe-goes-on.md).

@@ -268,11 +268,10 @@ impl Sender<'_> {
             let (count, is_overtaken) =
                 (request.len() as u64, reach > run.applied && reach == self.shared_through);
             reach += count;
-            if is_overtaken {
-                run.ensure_may_send(reach).await?;
-            }
             if pipe.is_some() && reach > run.applied {
-                run.record_reach(reach).await?;
+                run.record_reach(reach - count + 1..=reach, is_overtaken).await?;
+            } else if is_overtaken {
+                run.ensure_may_send(reach).await?;
             }
             let (sent_at, results) = (Instant::now(), stream.submit(request));
             // No result waits for a line that has yet to be written.

@@ -41,7 +41,7 @@ pub struct Relay {
 pub struct Call {
     gateway: String,
     head: Parts,
-    body: Bytes,
+    pub body: Bytes,
 }
 
 /// A copy of a submission, whose sender waits for the test to decide its fate.
@@ -57,15 +57,26 @@ impl Relay {
 
     /// A gateway of 0.4 names no generation.
     pub async fn of_release(real: &Manifest, count: usize, is_0_4: bool) -> Self {
-        Self::serve(real, count, is_0_4, Duration::ZERO).await
+        Self::serve(real, count, is_0_4, Duration::ZERO, None).await
     }
 
     /// Every call but a submission takes this much longer.
     pub async fn distant(real: &Manifest, delay: Duration) -> Self {
-        Self::serve(real, 1, false, delay).await
+        Self::serve(real, 1, false, delay, None).await
     }
 
-    async fn serve(real: &Manifest, count: usize, is_0_4: bool, delay: Duration) -> Self {
+    /// The calls of this method are handed to the test too.
+    pub async fn holding(real: &Manifest, method: &'static str) -> Self {
+        Self::serve(real, 1, false, Duration::ZERO, Some(method)).await
+    }
+
+    async fn serve(
+        real: &Manifest,
+        count: usize,
+        is_0_4: bool,
+        delay: Duration,
+        held_method: Option<&'static str>,
+    ) -> Self {
         let (held, copies) = mpsc::unbounded_channel();
         let gateway = real.gateways[0].clone();
         let router = Router::new().fallback(async move |request: Request| {
@@ -77,7 +88,9 @@ impl Relay {
                 return StatusCode::BAD_REQUEST.into_response();
             };
             let call = Call { gateway, head, body };
-            if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path()) {
+            if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path())
+                && !held_method.is_some_and(|it| call.is_to(it))
+            {
                 tokio::time::sleep(delay).await;
                 let mut response = call.deliver().await;
                 if is_0_4 {
@@ -154,7 +167,7 @@ pub fn frame(message: &impl Message) -> Bytes {
     [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat().into()
 }
 
-fn take_frame<M: Message + Default>(bytes: &mut Vec<u8>) -> Option<M> {
+pub fn take_frame<M: Message + Default>(bytes: &mut Vec<u8>) -> Option<M> {
     let end = FRAME_HEAD_BYTES + u32::from_be_bytes(*bytes.get(1..)?.first_chunk()?) as usize;
     let message = M::decode(bytes.get(FRAME_HEAD_BYTES..end)?).unwrap();
     bytes.drain(..end);
@@ -167,6 +180,10 @@ fn broken() -> Response {
 }
 
 impl Call {
+    pub fn is_to(&self, method: &str) -> bool {
+        self.head.uri.path().ends_with(method)
+    }
+
     fn is_grpc(&self) -> bool {
         self.head.uri.path().starts_with("/keelhaul.")
     }

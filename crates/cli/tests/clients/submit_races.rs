@@ -1,13 +1,16 @@
 //! `keelhaul submit`, when its requests are held up, or another run takes its stream's first numbers just before it.
 
-use std::{fs, time::Duration};
+use std::{fs, io, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Operation, Transaction, files};
-use keelhaul_client::{Client, OnRefusal, Options};
+use keelhaul_client::{Client, OnRefusal, Options, rpc};
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::{relay::Relay, venue::Venue};
+use crate::{
+    relay::{Relay, frame, take_frame},
+    venue::Venue,
+};
 
 /// The size of the command's first request.
 const RIVALS_LINES: usize = 64;
@@ -190,4 +193,90 @@ async fn a_run_that_skips_applied_lines_does_not_go_on_once_a_shorter_version_ha
     };
     let output = tokio::select! { output = whole.output() => output.unwrap(), _ = shorten => unreachable!() };
     assert_eq!((output.status.success(), client.stream_next(&name).await), (false, Ok(101)), "{output:?}");
+}
+
+async fn apply_file(relay: &mut Relay, days: impl Iterator<Item = u16>, flags: &[&str]) {
+    let dir = TempDir::new().unwrap();
+    let mut command = submit_unnamed(relay, &dir, &Vec::from_iter(days.map(line)));
+    let output = command.args(flags).output();
+    let output = tokio::select! { it = output => it.unwrap(), _ = relay.pass_all() => unreachable!() };
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_file_is_applied_though_the_earlier_ones_take_longer_than_the_timeout_to_read() {
+    let venue = Venue::start(1, false);
+    let mut near = Relay::start(&venue.manifest, 1).await;
+    for days in 1..=54 {
+        apply_file(&mut near, days..=days, &["--stream", &days.to_string()]).await;
+    }
+    let mut far = Relay::distant(&venue.manifest, Duration::from_millis(300)).await;
+    apply_file(&mut far, 100..110, &["--timeout", "15"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_compared_though_a_resolver_that_lists_no_streams_has_taken_over() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let mut relay = Relay::holding(&venue.manifest, "FindAppliedFiles").await;
+    apply_file(&mut relay, 10..20, &[]).await;
+    let mut command = submit_unnamed(&relay, &dir, &Vec::from_iter((5..25).map(line)));
+    let answer_as_0_5_0 = async {
+        loop {
+            let mut copy = relay.next().await;
+            if copy.call.is_to("FindAppliedFiles") {
+                // To that release, the digest of no line is like that of any line which no file has.
+                let question = take_frame(&mut copy.call.body.to_vec()).unwrap();
+                copy.call.body = frame(&rpc::AppliedFilesRequest { first: vec![0; 16].into(), ..question });
+            }
+            copy.pass().await;
+        }
+    };
+    let output =
+        tokio::select! { it = command.output() => it.unwrap(), _ = answer_as_0_5_0 => unreachable!() };
+    assert!(String::from_utf8_lossy(&output.stderr).contains("this file repeats 10"), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipe_does_not_go_on_once_its_file_has_been_sent_in_two_halves() {
+    for is_held_at_its_record in [true, false] {
+        let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+        let client =
+            Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+        let (mut slow, mut quick) =
+            (Relay::holding(&venue.manifest, "RecordFileRun").await, Relay::start(&venue.manifest, 1).await);
+        let (reader, mut writer) = io::pipe().unwrap();
+        fs::write(dir.path().join("cluster.json"), serde_json::to_string(&slow.manifest).unwrap()).unwrap();
+        let mut piped = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+        piped.args(["submit", "/dev/stdin", "--stream", "day", "--cluster", "cluster.json"]);
+        piped.current_dir(&dir).stdin(reader);
+        let split = async {
+            files::write_transaction(&mut writer, &line(1)).unwrap();
+            let mut held = slow.next().await;
+            let mut records = Vec::new();
+            while held.call.is_to("RecordFileRun") {
+                records.push(held.call.body.clone());
+                held.pass().await;
+                held = slow.next().await;
+            }
+            held.call.deliver().await;
+            (2..=200).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
+            drop(writer);
+            while is_held_at_its_record
+                && (!held.call.is_to("RecordFileRun") || records.contains(&held.call.body))
+            {
+                held.pass().await;
+                held = slow.next().await;
+            }
+            apply_file(&mut quick, 1..=100, &["--stream", "day"]).await;
+            apply_file(&mut quick, 101..=200, &[]).await;
+            held.pass().await;
+            slow.pass_all().await
+        };
+        let output = tokio::select! { it = piped.output() => it.unwrap(), _ = split => unreachable!() };
+        assert_eq!(
+            (output.status.success(), client.stream_next("day").await),
+            (false, Ok(101)),
+            "{output:?}"
+        );
+    }
 }

@@ -3,6 +3,8 @@
 //! A file that is mended after its run has stopped has other contents, and so another stream. Each run therefore tells
 //! the venue when it begins and ends, and a file that is like an unfinished one is refused until the user says which it is.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::{BrokerId, Transaction};
 use keelhaul_client::{
@@ -19,6 +21,9 @@ use super::{
     repeated_lines::Comparison,
     stopped_versions,
 };
+
+const ENDED_BY_ANOTHER: &str =
+    "another run has ended this one meanwhile, and the rest of its lines may have been sent in another file";
 
 /// One run of `submit`, among the others.
 pub struct Run<'a> {
@@ -148,24 +153,41 @@ impl<'a> Run<'a> {
         self.client.record_run(Change::Begin(self.file.clone())).await
     }
 
-    /// A pipe's length is not known, so it says how far each request goes before it sends that.
-    pub async fn record_reach(&self, number: u64) -> Result<(), Failure> {
-        let last = stopped_versions::digest_of_reach(number).to_vec().into();
-        self.client.record_run(Change::Begin(FileRun { last, ..self.file.clone() })).await
+    /// A pipe's length is not known, so it says how far each request goes before it sends that. This opens its run again, and
+    /// must not hide that another version has ended it, even just as the record was on its way.
+    pub async fn record_reach(&self, numbers: RangeInclusive<u64>, is_overtaken: bool) -> anyhow::Result<()> {
+        let before = self.versions().await?;
+        if !before.iter().any(is_own_and_open) {
+            let next = self.client.stream_next(self.stream()).await?;
+            if next > *numbers.end() {
+                return Ok(());
+            }
+            // No version ends a run without adding lines. One that was only given up or forgotten goes on.
+            ensure!(!is_overtaken && next <= *numbers.start(), ENDED_BY_ANOTHER);
+        }
+        let last = stopped_versions::digest_of_reach(*numbers.end()).to_vec().into();
+        self.client.record_run(Change::Begin(FileRun { last, ..self.file.clone() })).await?;
+        let finished =
+            |versions: &[EarlierRun]| versions.iter().filter(|it| it.finished && !it.same_file).count();
+        ensure!(finished(&self.versions().await?) <= finished(&before), ENDED_BY_ANOTHER);
+        Ok(())
     }
 
     /// Another version may have ended this run while it stood still. Its remaining lines may then have gone in any file.
     pub async fn ensure_may_send(&self, through: u64) -> anyhow::Result<()> {
-        let is_own = |it: &EarlierRun| {
-            it.same_file && it.stream == self.stream() && it.broker == self.whose(&it.stream)
-        };
-        let runs = self.client.earlier_runs(self.file.clone()).await?;
         ensure!(
-            runs.iter().any(|it| is_own(it) && !it.finished)
+            self.versions().await?.iter().any(is_own_and_open)
                 || self.client.stream_next(self.stream()).await? > through,
-            "another run has ended this one meanwhile, and the rest of its lines may have been sent in another file"
+            ENDED_BY_ANOTHER
         );
         Ok(())
+    }
+
+    /// The runs on this one's stream.
+    async fn versions(&self) -> Result<Vec<EarlierRun>, Failure> {
+        let mut runs = self.client.earlier_runs(self.file.clone()).await?;
+        runs.retain(|it| it.stream == self.stream() && it.broker == self.whose(&it.stream));
+        Ok(runs)
     }
 
     /// Makes this version of an unfinished file known at once, which holds up nothing that the earlier one does not.
@@ -271,6 +293,10 @@ async fn earlier_runs(client: &Client, file: &FileRun, survey: &Survey) -> Resul
     let mut runs = client.earlier_runs(file.clone()).await?;
     runs.retain(|run| survey.concerns(run.broker));
     Ok(runs)
+}
+
+fn is_own_and_open(version: &EarlierRun) -> bool {
+    version.same_file && !version.finished
 }
 
 /// Whether it stands for runs that had to make room, or whose records a recovery could not restore.
