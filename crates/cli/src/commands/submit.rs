@@ -262,9 +262,9 @@ impl Sender<'_> {
         let (is_dry, mut ready) = (|| pipe.is_some_and(Pipe::is_dry), None);
         loop {
             if ready.is_none() {
-                ready = next_request(&mut lines, size, is_dry)?;
+                ready = next_request(&mut lines, size, is_dry).transpose();
             }
-            let Some((numbers, request)) = ready.take() else { return Ok(()) };
+            let Some((numbers, request)) = ready.take().transpose()? else { return Ok(()) };
             let (count, is_overtaken) =
                 (request.len() as u64, reach > run.applied && reach == self.shared_through);
             reach += count;
@@ -274,9 +274,9 @@ impl Sender<'_> {
                 run.ensure_may_send(reach).await?;
             }
             let (sent_at, results) = (Instant::now(), stream.submit(request));
-            // No result waits for a line that has yet to be written.
+            // No result waits for a line that has yet to be written, and a bad line stops the run only after these results.
             if !is_dry() {
-                ready = next_request(&mut lines, size, is_dry)?;
+                ready = next_request(&mut lines, size, is_dry).transpose();
             }
             let results = results.await;
             if self.may_skip && results.as_ref().is_err_and(|failure| failure.code == Code::AlreadyApplied) {

@@ -34,6 +34,14 @@ fn submit_unnamed(relay: &Relay, dir: &TempDir, lines: &[Transaction]) -> Comman
     command
 }
 
+fn submit_piped(relay: &Relay, dir: &TempDir) -> (Command, io::PipeWriter) {
+    fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
+    let ((reader, writer), mut command) = (io::pipe().unwrap(), Command::new(env!("CARGO_BIN_EXE_keelhaul")));
+    command.args("submit /dev/stdin --stream day --results told --cluster cluster.json".split(' '));
+    command.current_dir(dir).stdin(reader);
+    (command, writer)
+}
+
 /// Whether the command succeeded, what it said, and how many lines the stream then has.
 async fn submit_behind_a_rival(lines: &[Transaction]) -> (bool, String, usize) {
     let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
@@ -244,11 +252,7 @@ async fn a_pipe_does_not_go_on_once_its_file_has_been_sent_in_two_halves() {
             Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
         let (mut slow, mut quick) =
             (Relay::holding(&venue.manifest, "RecordFileRun").await, Relay::start(&venue.manifest, 1).await);
-        let (reader, mut writer) = io::pipe().unwrap();
-        fs::write(dir.path().join("cluster.json"), serde_json::to_string(&slow.manifest).unwrap()).unwrap();
-        let mut piped = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
-        piped.args(["submit", "/dev/stdin", "--stream", "day", "--cluster", "cluster.json"]);
-        piped.current_dir(&dir).stdin(reader);
+        let (mut piped, mut writer) = submit_piped(&slow, &dir);
         let split = async {
             files::write_transaction(&mut writer, &line(1)).unwrap();
             let mut held = slow.next().await;
@@ -279,4 +283,21 @@ async fn a_pipe_does_not_go_on_once_its_file_has_been_sent_in_two_halves() {
             "{output:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipe_with_a_malformed_line_reports_every_line_that_it_has_sent() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let (mut piped, mut writer) = submit_piped(&relay, &dir);
+    (1..=70).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
+    io::Write::write_all(&mut writer, b"TOTAL 70\n").unwrap();
+    drop(writer);
+    let output =
+        tokio::select! { it = piped.output() => it.unwrap(), _ = relay.pass_all() => unreachable!() };
+    let told = fs::read_to_string(dir.path().join("told")).unwrap().lines().count() as u64;
+    assert!(!output.status.success() && told > 0, "{output:?}");
+    assert_eq!(client.stream_next("day").await, Ok(told + 1));
 }
