@@ -12,4 +12,4 @@
 
 **Cost.** A coupon that was declared by hand over half a period late is asked about twice.
 
-**What we weighed, and what is left.** To ask again about every forgotten `declare` would put in doubt each coupon that follows one paid by hand. So one that is over half a period early, and older than the last answer, is still forgotten.
+**What we weighed, and what is left.** To ask again about every forgotten `declare` would put in doubt each coupon that follows one paid by hand. So one that is over half a period early, and older than the last answer, was still forgotten, until [a later fix](books-open-day-forgets-a-very-early-declare.md).

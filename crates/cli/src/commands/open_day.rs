@@ -9,6 +9,7 @@ mod missed;
 mod plan;
 mod report;
 mod stream;
+mod surplus;
 
 use std::process::ExitCode;
 

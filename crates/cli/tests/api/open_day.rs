@@ -737,6 +737,41 @@ async fn an_answer_for_one_coupon_does_not_forget_the_early_declare_of_the_next(
 }
 
 #[tokio::test]
+async fn coupons_that_were_declared_months_ahead_are_asked_about_and_the_next_is_not() {
+    for (count, answers) in [(3, ["--paid"; 3]), (2, ["--unpaid", "--paid", "--paid"])] {
+        let venue = Venue::on_a_friday().await;
+        venue.apply(&monthly_bond(2)).await;
+        for _ in 0..count {
+            venue.apply(&by_hand(2, "2028-01-14", None)).await;
+        }
+        for (date, answer) in ["2028-01-15", "2028-02-15", "2028-03-15"].into_iter().zip(answers) {
+            assert_eq!(
+                venue.open_day(&format!("{date} --confirm")).1,
+                json!([[2, COUPON, "in_doubt"]]),
+                "{date}"
+            );
+            assert_eq!(
+                venue.open_day(&format!("{date} --confirm {answer} {}", venue.questions(date)[0])).0,
+                0
+            );
+            venue.pay(2).await;
+        }
+        assert_eq!(venue.open_day("2028-04-15 --confirm").0, 0);
+        assert_eq!(venue.pots(), [(2, vec![COUPON; 4])].into());
+    }
+}
+
+#[tokio::test]
+async fn a_coupon_that_was_left_in_doubt_stays_listed_though_nobody_held_the_bond_at_the_missed_date() {
+    let venue = Venue::on_a_friday().await;
+    let ([listing, issued], date) = (monthly_bond(2), json!({"op": "set_date", "date": "2028-01-17"}));
+    venue.apply(&[listing, announce(2, "2028-01-15"), date, issued]).await;
+    assert_eq!(venue.open_day("2028-02-15 --confirm").0, 2);
+    venue.apply(&[json!({"op": "declare", "asset": 2, "rate": 0})]).await;
+    assert_eq!(venue.open_day("2028-02-16 --confirm"), (2, json!([[2, COUPON, "in_doubt"]]), json!([])));
+}
+
+#[tokio::test]
 async fn a_coupon_that_the_former_stream_paid_after_the_first_run_is_asked_about() {
     let venue = Venue::on_a_friday().await;
     venue.apply(&monthly_bond(2)).await;

@@ -7,7 +7,7 @@ use futures_util::TryStreamExt;
 use keelhaul_clearing::{AssetId, Date, FeatureLevel, Seq};
 use keelhaul_client::{
     Client,
-    rpc::{CouponHistory, CouponsRequest, OtherDeclare, StatusReply},
+    rpc::{CouponHistory, CouponsRequest, StatusReply},
 };
 use keelhaul_protocol::history::moment::OTHER_DECLARES_MAX;
 
@@ -33,7 +33,7 @@ pub async fn read(client: &Client, since: Seq, at: Seq) -> anyhow::Result<HashMa
     Ok(all)
 }
 
-/// All the declares of a bond that this command has never dealt with. One answer has only the latest few.
+/// All the declares that a bond's history stands for. One answer has only the latest few.
 pub async fn all_declares(client: &Client, history: &CouponHistory) -> anyhow::Result<Vec<Seq>> {
     let (mut all, mut latest) = (Vec::new(), history.other_declares.clone());
     loop {
@@ -42,15 +42,15 @@ pub async fn all_declares(client: &Client, history: &CouponHistory) -> anyhow::R
             all.reverse();
             return Ok(all);
         }
-        latest = declares_before(client, history.asset, latest[0].seq).await?;
+        latest = before(client, history.asset, latest[0].seq).await?.other_declares;
     }
 }
 
-/// The declares that a bond's history listed just before a transaction.
-pub async fn declares_before(client: &Client, asset: u32, seq: u64) -> anyhow::Result<Vec<OtherDeclare>> {
+/// A bond's history just before a transaction.
+pub async fn before(client: &Client, asset: u32, seq: u64) -> anyhow::Result<CouponHistory> {
     let before = CouponsRequest { from: asset, since: 0, at: Some(seq - 1) };
     let page = pin!(client.coupons(before)).try_next().await?.context("a list of coupons has no page")?;
-    Ok(page.assets.into_iter().find(|it| it.asset == asset).unwrap_or_default().other_declares)
+    Ok(page.assets.into_iter().find(|it| it.asset == asset).unwrap_or_default())
 }
 
 /// Whether a bond's payment is paid. It names the last transaction that bears on that, and how many of the bond's dates

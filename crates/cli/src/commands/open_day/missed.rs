@@ -85,8 +85,10 @@ pub async fn find(
     for ((bond, declares), mut unpaid) in bonds.into_iter().zip(declares).zip(open) {
         let (asset, issuer) = (bond.asset, bond.issuer);
         let at_close = |date| holders::entitled(client, issuer, holders::at_close_before(asset, date));
+        // Once a date is missed, this command may pass later ones too without a record of the bond.
+        unpaid.drain(..unpaid.iter().take_while(|date| !passed.contains(date)).count());
         while let Some(&date) = unpaid.first()
-            && (!passed.contains(&date) || at_close(date).await?.is_empty())
+            && at_close(date).await?.is_empty()
         {
             unpaid.remove(0);
         }
@@ -131,7 +133,7 @@ pub async fn early_declares(
     let Some(settlement) = history.settled_by.filter(|_| settled_on.is_some_and(is_nearer)) else {
         return Ok(Vec::new());
     };
-    let mut forgotten = history::declares_before(client, history.asset, settlement).await?;
+    let mut forgotten = history::before(client, history.asset, settlement).await?.other_declares;
     forgotten.retain(|it| !history.other_declares.contains(it));
     let mut found = declares(client, forgotten.iter().map(|it| Seq(it.seq)).collect()).await?;
     // One that paid more may have joined it with others.
@@ -140,15 +142,15 @@ pub async fn early_declares(
     Ok(found.iter().map(|it| it.seq).collect())
 }
 
-/// One from before this command first dealt with its bond.
-struct Declare {
-    seq: Seq,
-    date: Date,
+/// As the log has it.
+pub struct Declare {
+    pub seq: Seq,
+    pub date: Date,
     /// For 1,000,000,000,000 units.
-    rate: Amount,
-    retire_ppm: u32,
+    pub rate: Amount,
+    pub retire_ppm: u32,
     /// Whether an earlier build of this command is known to have sent it.
-    is_former: bool,
+    pub is_former: bool,
 }
 
 impl Declare {
@@ -182,7 +184,7 @@ impl Declare {
     }
 }
 
-async fn declares(client: &Client, seqs: Vec<Seq>) -> anyhow::Result<Vec<Declare>> {
+pub async fn declares(client: &Client, seqs: Vec<Seq>) -> anyhow::Result<Vec<Declare>> {
     let mut declares = Vec::new();
     for seq in seqs {
         let entries = client.entries(seq, 1).await?.entries;

@@ -19,7 +19,7 @@ use serde::{Serialize, Serializer};
 use super::{
     history::{self, Answer, Answers, Question},
     holders::{self, Owed},
-    missed,
+    missed, surplus,
 };
 
 /// One query reads each of these bonds and its cash for each of their issuers.
@@ -180,10 +180,18 @@ impl Plan {
         stream::iter(histories.values_mut().map(Ok))
             .try_for_each_concurrent(READS_AT_ONCE, |it| missed::leave_out_former(client, it))
             .await?;
+        let routine = surplus::unless_lost(surplus::routine_bonds(client, &histories).await)?;
         let recall = async |bond: &mut Bond| {
             if let Some(history) = histories.get(&bond.asset) {
                 let due = bond.owed_dates(Some(history), after, date)[0];
                 bond.early = missed::early_declares(client, history, bond.schedule, due).await?;
+                if !routine.contains(&bond.asset) {
+                    let earlier =
+                        surplus::unless_lost(surplus::declares(client, history, bond.schedule, due).await)?;
+                    bond.early.extend(earlier);
+                    bond.early.sort();
+                    bond.early.dedup();
+                }
             }
             anyhow::Ok(())
         };
