@@ -19,6 +19,9 @@ use crate::commands::export::page_size::PageSize;
 pub const LOOKUPS_AT_ONCE: usize = 16;
 /// A shorter stretch is not worth the two lookups that let it be read briefly.
 const BRIEF_ENTRIES_MIN: u64 = 1_000;
+/// The last lines of streams are read in one page if they are no further apart.
+const ENDS_GAP_MAX: u64 = 4;
+const PAGE_ENDS_MAX: usize = 128;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct EarlierFile {
@@ -73,8 +76,12 @@ impl EarlierFiles {
         let mut unlisted_through =
             hidden.map(|it| it.last_seq).fold(if self.are_listed { 0 } else { u64::MAX }, u64::max);
         streams.retain(|it| self.are_listed && self.read.insert(it.last_seq));
-        let ends = stream::iter(&streams).map(async |used| {
-            let end = entry_at(client, used.last_seq).await?.and_then(|it| it.stream.zip(it.number));
+        streams.sort_by_key(|it| it.last_seq);
+        let groups = streams.chunk_by(|one, next| next.last_seq - one.last_seq <= ENDS_GAP_MAX);
+        let pages =
+            stream::iter(groups.flat_map(|it| it.chunks(PAGE_ENDS_MAX))).map(|it| ends_of(client, it));
+        let ends = pages.buffered(LOOKUPS_AT_ONCE).try_concat().await?;
+        let ends = stream::iter(streams.iter().zip(ends)).map(async |(used, end)| {
             let Some((stream, length)) = end else { return anyhow::Ok(None) };
             Ok(Some((may_be_file(run, used, &stream).await?, stream, length)))
         });
@@ -151,6 +158,18 @@ async fn streams(run: &Run<'_>) -> anyhow::Result<Option<Vec<EarlierRun>>> {
     let mut lists: Vec<_> = lists.try_collect().await?;
     let is_end_mark = |it: EarlierRun| it.same_file && it.last_seq == 0;
     Ok(lists.iter_mut().all(|list| list.pop().is_some_and(is_end_mark)).then(|| lists.concat()))
+}
+
+/// The name and the length of each of these streams, which are in the order of their last lines.
+async fn ends_of(client: &Client, streams: &[EarlierRun]) -> anyhow::Result<Vec<Option<(String, u64)>>> {
+    let (mut ends, mut from, last) =
+        (HashMap::new(), streams[0].last_seq, streams[streams.len() - 1].last_seq);
+    while from <= last {
+        let page = client.entries(Seq(from), last + 1 - from).await?;
+        ends.extend(page.entries.into_iter().filter_map(|it| Some((it.seq, it.stream.zip(it.number)?))));
+        from = page.next.max(from + 1);
+    }
+    Ok(streams.iter().map(|it| ends.get(&it.last_seq).cloned()).collect())
 }
 
 /// Whether `submit` may have sent a stream. Of a forgotten run the venue has kept a mark of the first line.
