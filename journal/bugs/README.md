@@ -206,8 +206,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Two instructions that cancel out never settled beside two larger ones that cannot](books-larger-instructions-hide-a-ring.md)
 - [`open-day --confirm` activated level 3 by itself](books-open-day-activates-level-3.md)
 - [A mistyped date made `open-day` exit as if the day were open](books-open-day-exits-as-if-open.md)
+- [`open-day` dropped a coupon that it had left in doubt](books-open-day-forgets-a-coupon-that-it-left-in-doubt.md)
 - [`open-day` forgot one early `declare` that paid two coupons](books-open-day-forgets-a-joined-early-declare.md)
 - [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
+- [`open-day` declared again a coupon that was declared over half a period early](books-open-day-forgets-a-very-early-declare.md)
 - [After a true `--paid` for one coupon, `open-day` paid the next a second time](books-open-day-forgets-an-early-declare.md)
 - [`open-day` paid the dates that an answer had left out, if the issuer was short at first](books-open-day-forgets-the-paid-dates-of-an-answer.md)
 - [`open-day` held a payment just after `activate 3`](books-open-day-misses-a-fresh-activation.md)
@@ -233,7 +235,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Three clients named only the last gateway that they tried](clients-errors-name-one-gateway-only.md)
 - [`export log /dev/fd/3 3>> file` replaced the file](clients-export-empties-a-file-behind-another-descriptor.md)
 - [`export` could never succeed over 10 Mbit/s](clients-export-never-ends-on-a-slow-line.md)
-- [A later write to a descriptor overwrites an export (open)](clients-export-to-a-descriptor-is-overwritten.md)
+- [A later write to a descriptor overwrites an export](clients-export-to-a-descriptor-is-overwritten.md)
 - [Behind HAProxy, Go called a paid request refused](clients-go-refuses-a-paid-request-behind-haproxy.md)
 - [A resend without its id was called refused, though the request was paid](clients-go-resend-refuses-a-paid-request.md)
 - [An interrupted `transfer` hid its id](clients-interrupted-transfer-hides-its-id.md)
@@ -270,9 +272,11 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` crawled over a round trip of 0.6 s](clients-submit-crawls-beyond-half-a-second.md)
 - [A distant `submit` waited 10 s, and compared no lines](clients-submit-far-away-compares-nothing.md)
 - [An edit of a piped file was paid again](clients-submit-forgets-a-pipes-last-line.md)
+- [A pipe's malformed line hid lines that were paid](clients-submit-hides-paid-lines-of-a-bad-pipe.md)
 - [`submit` held a pipe's lines back](clients-submit-holds-back-a-pipe.md)
 - [A file that had lost its turn paid its first and last lines again](clients-submit-lost-turn-excuses-an-edit.md)
 - [The venue's key paid a broker's named file again](clients-submit-other-key-repays-a-named-file.md)
+- [After many streams, `submit` refused every file without a name](clients-submit-outgrows-its-timeout.md)
 - [`submit`'s summary overwrote its results](clients-submit-overwrites-its-results-on-stdout.md)
 - [A finished file was paid again as the beginning of a corrected one](clients-submit-pays-a-finished-beginning-again.md)
 - [`submit` paid files of one line again when they were merged into another](clients-submit-pays-merged-one-line-files.md)
@@ -285,6 +289,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` did not compare a file with a named one whose run was forgotten](clients-submit-skips-a-forgotten-named-file.md)
 - [A run of `submit` that got `already_applied` went on after another version had ended it](clients-submit-skips-past-its-end.md)
 - [A broker paid all of a small file of the venue's again, because the venue had also sent a large one](clients-submit-sums-the-venues-files.md)
+- [A pipe went on after its file had been sent in two halves](clients-submit-suspended-pipe-goes-on.md)
 - [A suspended `submit` went on after its file had been sent in two halves](clients-submit-suspended-run-goes-on.md)
 - [`submit` took another key's lines for an earlier file's, and paid that file again](clients-submit-takes-a-namesakes-lines.md)
 - [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)
@@ -492,7 +497,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A full store was not marked as left](store-full-store-is-not-marked-as-left.md)
 - [`pruned` pointed past entries that could be read](store-pruned-points-past-readable-entries.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
-- [`submit` pays lines again once an older resolver returns (open)](submit-repays-lines-once-an-older-node-returns.md)
+- [`submit` pays lines again once an older resolver returns](submit-repays-lines-once-an-older-node-returns.md)
 - [The first `up` after `activate 2` added no clerks](upgrade-first-up-adds-no-clerks.md)
 - [A slash at the end of `--store` made `init` end the backup and all settlement](upgrade-init-abandons-the-live-store.md)
 - [`init` wrote files that 0.4 could not read before activation](upgrade-init-locks-0.4-out-before-activation.md)
