@@ -307,3 +307,17 @@ fn a_gateway_that_restarts_while_no_archive_is_up_grants_no_new_budget() {
         assert_eq!(submit(scene, 0, count + 1, &[7]), expected);
     }
 }
+
+#[test]
+#[should_panic(expected = "the budget lapsed")]
+fn known_issue_a_gateway_that_restarts_while_no_archive_is_up_knows_a_backlog_of_large_transactions() {
+    let scene = &mut scene();
+    submit(scene, 0, 1, &[10]).unwrap();
+    scene.model.borrow_mut().backlog_bytes = 1_001;
+    scene.world.run_for(ms(200));
+    assert_eq!(submit(scene, 0, 2, &[11]), Err((Code::SettlementBacklog, None)));
+    kill_archives(scene);
+    scene.start_gateway(0);
+    scene.world.run_for(2 * REPORT_TIMEOUT);
+    assert!(submit(scene, 0, 2, &[11]).is_err(), "the budget lapsed");
+}
