@@ -44,6 +44,8 @@ pub struct Referee {
     ledger_contact: CatchUp<()>,
     start_up: StartUp,
     head: Option<Head>,
+    /// The last request, and the revision that was known by then. Only a ledger that has lost its end answers with a lower one.
+    asked: (u64, u64),
     notes_read: u64,
     key: Option<PublishedKey>,
     /// Whether the key is known to come before any entry of the venue's, so that none is judged without it.
@@ -81,14 +83,13 @@ pub struct Referee {
 impl Referee {
     /// A referee that goes on from the checkpoint on its disk, or else from the first batch.
     pub fn new(id: NodeId, topology: &Topology, halt_keys: impl Into<HaltKeys>, disk: Box<dyn Disk>) -> Self {
-        let mut checkpointer = Checkpointer::new(disk);
-        let (auditor, unconfirmed) = checkpointer.load().unzip();
-        Self {
+        let mut referee = Self {
             halt_keys: halt_keys.into(),
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
             ledger_contact: CatchUp::default(),
             start_up: StartUp::AwaitsHead,
             head: None,
+            asked: (0, 0),
             notes_read: 0,
             key: None,
             awaits_key: !topology.formats.is_old(),
@@ -99,16 +100,49 @@ impl Referee {
             halt_orders: Vec::new(),
             restated: None,
             too_old: None,
-            auditor: auditor.unwrap_or_else(Auditor::genesis),
+            auditor: Auditor::genesis(),
             speculator: None,
             doubts: Doubts::default(),
             bodies: BodyFetcher::new(id, topology),
             previewed: None,
-            checkpointer,
-            unconfirmed: unconfirmed.filter(|last_read| last_read.height.0 > 0),
-            resumed_slot: unconfirmed.map_or(0, |last_read| last_read.slot),
+            checkpointer: Checkpointer::new(disk),
+            unconfirmed: None,
+            resumed_slot: 0,
             page: VecDeque::new(),
-        }
+        };
+        referee.resume_from_checkpoint();
+        referee
+    }
+
+    fn resume_from_checkpoint(&mut self) {
+        let (auditor, last_read) = self.checkpointer.load().unzip();
+        self.auditor = auditor.unwrap_or_else(Auditor::genesis);
+        self.unconfirmed = last_read.filter(|last_read| last_read.height.0 > 0);
+        self.resumed_slot = last_read.map_or(0, |last_read| last_read.slot);
+    }
+
+    /// Forgets what a restart would, since other entries and notes come in the place of those that the ledger has lost.
+    fn start_again(&mut self) {
+        tracing::warn!("the base ledger has lost its end: reading it afresh");
+        (self.head, self.asked, self.notes_read, self.key, self.logged_wrong, self.too_old) =
+            Default::default();
+        (self.open, self.decided, self.rejected, self.halt_orders) = Default::default();
+        (self.restated, self.doubts, self.page, self.previewed) = Default::default();
+        // The machine may have room for only one state.
+        (self.auditor, self.start_up) = (Auditor::genesis(), StartUp::AwaitsHead);
+        self.resume_from_checkpoint();
+    }
+
+    /// Whether the ledger has gone on from a replica that was behind. Once it has made up for that, only its entries show it.
+    fn shows_a_loss(&self, id: u64, Response { head, reply }: &Response) -> bool {
+        let ((asked, revision), read) = (self.asked, self.auditor.reader.state.link);
+        let has_other_parent =
+            |entry: &ledger::LedgerEntry| entry.height == read.height.next() && entry.parent != read.hash;
+        let has_forked =
+            matches!(reply, Reply::Entries(entries) if entries.first().is_some_and(has_other_parent));
+        let ends_otherwise = head.finalized.height == read.height && head.finalized.hash != read.hash;
+        (id == asked && head.revision < revision)
+            || ((has_forked || ends_otherwise) && self.unconfirmed.is_none())
     }
 
     /// Has it run rules ahead of their turn.
@@ -443,6 +477,9 @@ impl Node for Referee {
         match message {
             Message::Ledger(LedgerMessage::Response { id, response }) => {
                 self.ledger_contact.hear((), io.now());
+                if self.shows_a_loss(id, &response) {
+                    self.start_again();
+                }
                 let brought_news = self.learn(response);
                 self.ledger.on_response(id, brought_news);
             }
@@ -474,7 +511,8 @@ impl Node for Referee {
         self.ledger_contact.review(now, |()| true);
         if self.ledger.is_due(now) {
             let request = self.next_request(is_executing);
-            self.ledger.send(io, |id| LedgerMessage::Request { id, request });
+            let id = self.ledger.send(io, |id| LedgerMessage::Request { id, request });
+            self.asked = (id, self.head.as_ref().map_or(0, |head| head.revision));
         }
         let may_fetch = self.may_fetch();
         let bodies_due = self.bodies.advance(self.auditor.wanted().take_while(|_| may_fetch), io);

@@ -131,3 +131,20 @@ fn a_referee_that_starts_is_unhealthy_until_it_has_verified_what_was_final() {
         assert_eq!(report(&stage).metric("verified_batch"), last);
     }
 }
+
+#[test]
+fn a_running_referee_judges_what_comes_in_the_place_of_a_ledgers_lost_end() {
+    // In the second case it sees no lower revision, as if it had been paused meanwhile.
+    for (lost_slots, later_slots) in [(1000, 0), (0, 1000)] {
+        let mut stage = settle(History::new(traffic(14, 2600), repeat(100)), 9000);
+        start_referee(&mut stage, &SimulatedDisk::new());
+        (0..lost_slots).for_each(|_| stage.chain().tick());
+        assert_eq!(challenge(&mut stage, 25).wrong, None);
+
+        let mut other = settle(dishonest(), 9000).chain().clone();
+        (0..later_slots).for_each(|_| other.tick());
+        *stage.chain() = other;
+        stage.run_for(SLOT);
+        assert_eq!([25, 24].map(|batch| challenge(&mut stage, batch).wrong), [Some(BatchNumber(25)), None]);
+    }
+}
