@@ -392,6 +392,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A late receipt passed once the log was pruned beyond it](log-late-receipt-passes-once-the-log-is-pruned.md)
 - [A leader keeps resigning beside a slower disk (open)](log-leader-keeps-resigning-beside-a-slower-disk.md)
 - [A leader misjudges slow and hung disks](log-leader-misjudges-slow-and-hung-disks.md)
+- [A leader with a hung disk is never excused (open)](log-leader-with-a-hung-disk-is-never-excused.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
 - [A log waits though a majority is up (open)](log-majority-waits-for-the-third.md)
 - [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)
@@ -430,6 +431,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-submit-skips-todays-equal-file.md)
 - [A clerk's health did not show its backlog](ops-clerks-health-hides-its-backlog.md)
 - [The clerks never worked after a recovery with a gap](ops-clerks-never-work-after-a-gap.md)
+- [A ledger that has lost the last succession stops the venue (open)](ops-copied-ledger-without-the-succession-stops-the-venue.md)
 - [A list's first `auto` machine inherited a removed sequencer](ops-first-auto-list-keeps-a-removed-sequencer.md)
 - [A first recovery's unused logs blocked the second](ops-first-recoverys-leftovers-block-the-second.md)
 - [`init` refused its own placement](ops-init-refuses-its-own-placement.md)
@@ -438,11 +440,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`recover` hangs at a torn write in an older release's ledger](ops-recover-hangs-at-an-older-ledgers-torn-write.md)
 - [`recover` refused while a ledger was leaving](ops-recover-refuses-while-a-ledger-is-leaving.md)
 - [A recovered venue could not move its store](ops-recovered-venue-cannot-move-its-store.md)
+- [A healthy referee checked nothing after the ledgers had gone on from an older copy](ops-referee-is-blind-after-ledgers-were-copied.md)
 - [A refused recovery left an empty `config` folder](ops-refused-recovery-leaves-a-folder.md)
 - [A rehearsal passed with expired certificates](ops-rehearsal-passes-with-expired-certificates.md)
 - [A `rotate` or `init` beside `recover` was silently undone](ops-rotate-beside-recover-is-undone.md)
 - [`rotate` left two keys as they were (the store's is open)](ops-rotate-keeps-two-keys.md)
 - [`up` overwrote the files of a concurrent `rotate`](ops-starting-up-undoes-a-rotations-ca.md)
+- [Two generations acknowledged after the ledgers had gone on from an older copy](ops-take-over-does-not-fence-after-ledgers-were-copied.md)
 - [The true disks were refused after a start on old ones](ops-true-disks-stay-refused.md)
 - [`up --store` left the old store looking live](ops-up-leaves-two-live-stores.md)
 - [`up --store` took a link to a store that the venue had left](ops-up-takes-a-link-to-an-abandoned-store.md)
@@ -491,10 +495,12 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An audit in ranges left out mirrors' keys](settle-range-audit-hides-mirror-keys.md)
 - [An archive that restarts reports published bytes as backlog](settle-restart-inflates-backlog.md)
 - [A restarted archive or referee is healthy before it can do its job](settle-restarted-nodes-are-healthy-too-soon.md)
+- [A wrong batch can stand for over a minute](settle-restarted-referee-is-late.md)
 - [A resumed audit reported an empty chain](settle-resumed-audit-reports-empty-chain.md)
 - [The status told every broker what the others were doing](status-names-other-brokers.md)
 - [An archive that cannot write to the store is healthy](store-archive-that-cannot-write-is-healthy.md)
 - [A full store was not marked as left](store-full-store-is-not-marked-as-left.md)
+- [No more history is stored past a hole that no manifest describes](store-hole-without-a-manifest.md)
 - [`pruned` pointed past entries that could be read](store-pruned-points-past-readable-entries.md)
 - [A finished file with a line changed or removed was paid again in full](submit-pays-an-edited-file-again.md)
 - [`submit` pays lines again once an older resolver returns](submit-repays-lines-once-an-older-node-returns.md)
