@@ -772,6 +772,17 @@ async fn a_coupon_that_was_left_in_doubt_stays_listed_though_nobody_held_the_bon
 }
 
 #[tokio::test]
+async fn a_bond_with_a_missed_coupon_in_doubt_is_suspended_once_the_next_falls_due() {
+    let venue = Venue::on_a_friday().await;
+    venue.apply(&[&monthly_bond(2)[..], &[json!({"op": "set_date", "date": "2028-01-17"})]].concat()).await;
+    assert_eq!(venue.open_day("2028-02-15 --confirm").0, 2);
+    let trade = json!([{"op": "transfer", "from": 20, "to": 21, "asset": 2, "amount": 1_000}]);
+    venue.broker(0, 0).submit("trade", 1, trade).await.unwrap();
+    let answer = format!("2028-02-15 --confirm --unpaid {}", venue.questions("2028-02-15")[0]);
+    assert_eq!(venue.open_day(&answer), (0, json!([[2, 2 * COUPON, "declared"]]), json!([])));
+}
+
+#[tokio::test]
 async fn a_coupon_that_the_former_stream_paid_after_the_first_run_is_asked_about() {
     let venue = Venue::on_a_friday().await;
     venue.apply(&monthly_bond(2)).await;

@@ -445,6 +445,10 @@ impl Due {
         let to_announce = match is_overdue {
             // Nothing records which dates an answer left out. Unless it is declared now, this has the next run ask again.
             _ if dates.len() < question.dates && !is_missed => second.max(Some(today)),
+            // A further date falls due before the answer, and its holders must not change.
+            true if is_missed && answer.is_none() && reached.is_none() => {
+                dates.iter().copied().find(|&date| date > today).filter(|&date| record_date != Some(date))
+            }
             true => (is_to_be_declared && reached.is_none()).then_some(today),
             // The first announcement shows in the history from when this command answers for the bond.
             false => (record_date != Some(payment.due) || settled.is_none()).then_some(payment.due),
