@@ -118,18 +118,21 @@ fn descriptor_at(path: &Path) -> Option<RawFd> {
     paths.find(is_in_folder)?.file_name()?.to_str()?.parse().ok()
 }
 
-/// Whoever opened a descriptor has emptied its file, or means to keep its lines, and may write more at its position.
+/// A duplicate of the descriptor that it names, if that is a regular file's. Opened anew, the file would have another position.
 #[expect(unsafe_code, reason = "the standard library gives only the three standard descriptors")]
+pub fn inherited_file(path: &Path) -> io::Result<Option<File>> {
+    let Some(number) = descriptor_at(path).filter(|_| path.is_file()) else { return Ok(None) };
+    // SAFETY: its path leads to a file, so the descriptor is open, and nothing closes one that was inherited.
+    Ok(Some(unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned()?.into()))
+}
+
+/// Whoever opened a descriptor has emptied its file, or means to keep its lines, and may write more at its position.
 fn open_output(path: &Path) -> io::Result<File> {
-    let Some(number) = descriptor_at(path) else { return File::create(path) };
-    let reopened = File::options().append(true).open(path)?;
-    if !reopened.metadata()?.is_file() {
-        return Ok(reopened);
+    match inherited_file(path)? {
+        Some(mut file) => file.seek(SeekFrom::End(0)).map(|_| file),
+        None if descriptor_at(path).is_some() => File::options().append(true).open(path),
+        None => File::create(path),
     }
-    // SAFETY: its path has just been opened, so the descriptor is open, and nothing closes one that was inherited.
-    let mut shared = File::from(unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned()?);
-    shared.seek(SeekFrom::End(0))?;
-    Ok(shared)
 }
 
 /// A file whose errors name it.

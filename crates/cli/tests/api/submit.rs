@@ -513,6 +513,20 @@ async fn a_later_write_to_a_descriptor_comes_after_an_export_to_it() {
 }
 
 #[tokio::test]
+async fn lines_that_were_already_read_from_a_descriptor_are_not_paid() {
+    use std::io::{Seek, SeekFrom};
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1), &payment(1, 2)]);
+    let mut file = fs::File::open(venue.dir.path().join("file")).unwrap();
+    let second = SeekFrom::Start(payment(1, 1).len() as u64 + 1);
+    for (position, is_ok) in [(second, true), (SeekFrom::Current(0), true), (SeekFrom::End(0), false)] {
+        file.seek(position).unwrap();
+        let status = venue.command(&submit("/dev/stdin")).stdin(file.try_clone().unwrap()).status().unwrap();
+        assert_eq!((status.success(), venue.paid().await), (is_ok, 2));
+    }
+}
+
+#[tokio::test]
 async fn each_line_of_a_named_pipe_gets_its_result_before_the_next_is_written() {
     let venue = Venue::funded().await;
     venue.write("told", &[]);

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs::File,
-    io::{self, Read},
+    io::{self, Read, Seek, SeekFrom},
     os::unix::fs::FileExt,
     path::Path,
     time::SystemTime,
@@ -15,7 +15,7 @@ use keelhaul_client::rpc::FileVersion;
 use keelhaul_protocol::file_runs::{Digest, digest, digest_of_pipe, stream_name};
 
 use super::levels::Levels;
-use crate::output::read_lines;
+use crate::output::{inherited_file, read_lines};
 
 /// A transaction, and the number of its line.
 pub type Line = anyhow::Result<(u64, Transaction)>;
@@ -23,6 +23,8 @@ pub type Line = anyhow::Result<(u64, Transaction)>;
 /// A file or a pipe, as it was when the command began.
 pub struct Snapshot<'a> {
     path: &'a Path,
+    /// Whoever passed the file as a descriptor had read this many bytes. That position is left as it is, for a rerun.
+    start: u64,
     stamp: Option<(u64, SystemTime)>,
     copy: File,
 }
@@ -59,9 +61,11 @@ pub struct Survey {
 impl<'a> Snapshot<'a> {
     pub fn take(path: &'a Path) -> anyhow::Result<Self> {
         let (stamp, mut copy) = (stamp(path), tempfile::tempfile().context("cannot make a temporary file")?);
-        io::copy(&mut open(path)?, &mut copy)
+        let start = inherited_file(path)?.map_or(Ok(0), |mut file| file.stream_position())?;
+        let size = io::copy(&mut open_at(path, start)?, &mut copy)
             .with_context(|| format!("cannot copy {} to a temporary file", path.display()))?;
-        Ok(Self { path, stamp, copy })
+        ensure!(size > 0 || start == 0, "{} is at the end of its file, so nothing was sent", path.display());
+        Ok(Self { path, start, stamp, copy })
     }
 
     /// Reads it from the start.
@@ -86,7 +90,7 @@ impl<'a> Snapshot<'a> {
             return Ok(());
         }
         let compared = if may_grow { survey.count as usize } else { usize::MAX };
-        let now = Survey::of(read_lines(open(self.path)?, self.path).take(compared));
+        let now = Survey::of(read_lines(open_at(self.path, self.start)?, self.path).take(compared));
         ensure!(
             now.is_ok_and(|now| now.contents == survey.contents),
             "{} has changed since this command read it: is it still being written?",
@@ -145,6 +149,14 @@ impl Survey {
 
 pub fn open(path: &Path) -> anyhow::Result<File> {
     File::open(path).with_context(|| format!("cannot open {}", path.display()))
+}
+
+fn open_at(path: &Path, start: u64) -> anyhow::Result<File> {
+    let mut file = open(path)?;
+    if start > 0 {
+        file.seek(SeekFrom::Start(start))?;
+    }
+    Ok(file)
 }
 
 /// The lines of a file. One that the venue would not take with this broker's key is an error.
