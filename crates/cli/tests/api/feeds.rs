@@ -76,8 +76,16 @@ async fn a_new_feed_gives_what_was_acknowledged_before_it_says_that_it_has_caugh
     let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
     let from = |from| broker.grpc(FeedRequest { from, ..Default::default() });
     // This one keeps the gateway's view of the log's end fresh, though some milliseconds behind.
-    let mut other = until(async || client.feed(from(1)).await.ok()).await.into_inner();
-    until(async || other.message().await.unwrap().filter(|batch| batch.caught_up())).await;
+    let _other = until(async || {
+        let mut feed = client.feed(from(1)).await.ok()?.into_inner();
+        for _ in 0..5 {
+            if feed.message().await.ok()??.caught_up() {
+                return Some(feed);
+            }
+        }
+        None
+    })
+    .await;
     for number in 1..=100 {
         let reply = broker.submit("desk", number, json!([transfer(10, 11, 1)])).await.unwrap();
         let seq = reply["results"][0]["seq"].as_str().unwrap().parse().unwrap();
