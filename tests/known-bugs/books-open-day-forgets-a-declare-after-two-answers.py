@@ -1,4 +1,4 @@
-"""March's coupon is declared by hand in January. After a true `--unpaid` for January and February, it is declared again.
+"""March's coupon is declared by hand in January. After `--unpaid` for January and February, it is declared again.
 
 A correct command asks about March too. With CONTROL=1 that coupon is declared on its own eve.
 """

@@ -1,4 +1,4 @@
-//! The Rust client and a gateway that goes silent, at each stage of a connection.
+//! A client and a gateway that goes silent, at each stage of a connection.
 
 use std::{future::pending, io, time::Duration};
 
@@ -11,9 +11,13 @@ use axum::{
 use futures_util::{future::join_all, stream};
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, Price, Seq, Transaction};
 use keelhaul_client::{Client, OnRefusal, Options};
+use keelhaul_manifest::Manifest;
 use tokio::{net::TcpListener, sync::mpsc, time::timeout};
 
-use crate::venue::TIMEOUT;
+use crate::{
+    driver::{Driver, Language},
+    venue::{TIMEOUT, Venue},
+};
 
 /// What a gateway never gets to the end of.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -83,4 +87,16 @@ async fn every_call_ends_and_a_session_that_does_not_open_is_tried_again() {
         }
     }))
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn java_dials_again_if_a_new_connection_stays_silent() {
+    if !Language::all().contains(&Language::Java) {
+        return;
+    }
+    let (url, mut attempts) = silent_gateway(Stage::Http2Handshake).await;
+    let manifest = Manifest { gateways: vec![url], ..Venue::start(1, false).manifest.clone() };
+    let client = Driver::patient(Language::Java, &manifest);
+    let twice = async { (attempts.recv().await, attempts.recv().await) };
+    tokio::select! { _ = twice => {}, answer = client.ask("submit - 1 2 5") => panic!("it dialed once: {answer}") }
 }

@@ -4,6 +4,7 @@ import io.grpc.CallOptions;
 import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
+import io.grpc.ConnectivityState;
 import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -18,6 +19,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +36,8 @@ final class Gateways {
     private static final long LATE_MIN = Duration.ofMillis(10).toNanos(), LATE_MAX = Duration.ofSeconds(1).toNanos();
     /** A gateway answers within 5 s. */
     static final long COPY_TIMEOUT_SECONDS = 6;
+    /** An attempt to connect is given up this long after the first call that it has failed. */
+    private static final long STALL_MAX = Duration.ofSeconds(10).toNanos();
     static final String CANNOT_CONNECT = "cannot connect to ";
     /** A page of the log or of a statement is larger than gRPC takes by default. */
     private static final int REPLY_BYTES_MAX = 64 << 20;
@@ -50,6 +55,8 @@ final class Gateways {
     volatile String generation;
     final List<Batcher> batchers;
     private final List<ManagedChannel> channels;
+    /** When a channel first failed to send a call, if its state has not changed since. */
+    private final Map<ManagedChannel, Long> stalledSince = new ConcurrentHashMap<>();
     /** The path in each gateway's URL, which goes before each call's. */
     private final List<String> prefixes;
     private final long origin = System.nanoTime();
@@ -145,6 +152,7 @@ final class Gateways {
                 if (!departure.hasLeft && (code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED)) {
                     // By default, a gateway that has been away for a while would be tried only every two minutes.
                     channel.resetConnectBackoff();
+                    redialIfStalled(channel);
                     String why = CANNOT_CONNECT + options.gateways().get(gateway) + ": " + Failure.describe(status);
                     listener.accept(new Event<>(gateway, null, Failure.unavailable(why), false));
                 } else if (!isAnswered) {
@@ -157,6 +165,20 @@ final class Gateways {
         call.sendMessage(request);
         call.halfClose();
         return call;
+    }
+
+    /** gRPC has no timeout for the handshake of HTTP/2, and probes a connection only after it. */
+    private void redialIfStalled(ManagedChannel channel) {
+        ConnectivityState state = channel.getState(false);
+        if (state != ConnectivityState.CONNECTING && state != ConnectivityState.TRANSIENT_FAILURE) {
+            return;
+        }
+        Long since = stalledSince.putIfAbsent(channel, now());
+        if (since == null) {
+            channel.notifyWhenStateChanged(state, () -> stalledSince.remove(channel));
+        } else if (now() - since > STALL_MAX && stalledSince.remove(channel, since)) {
+            channel.enterIdle();
+        }
     }
 
     /** A gateway of 0.4, which names no generation, ignores these. */
