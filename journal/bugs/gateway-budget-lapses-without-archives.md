@@ -1,6 +1,6 @@
 # The backlog's budget lapsed while no archive was up
 
-**Found by** an independent test of [an earlier fix](settle-restart-inflates-backlog.md), by a model. It is partly fixed.
+**Found by** an independent test of [an earlier fix](settle-restart-inflates-backlog.md), by a model. It is open, as the fix below was undone.
 
 **How it showed.** With every archive down, gateways took transactions past `backlog_budget_bytes`.
 
@@ -13,3 +13,11 @@
 **Cost.** With no archive in reach, a busy gateway refuses before the budget is used. One that restarts while the base ledger is away too takes the whole log for backlog.
 
 **What remains.** The guess is too low if the waiting transactions average over 64 bytes, and a gateway that restarts takes a new part of the room that is left by then. An exact figure needs the resolvers to count the log's bytes, in their checkpoints and their reports, and the ledger's entries to say how many they cover. Those are new formats.
+
+**Undone.** An independent test of the fix on real processes, by a model, found two regressions and a gap.
+
+- A gateway that started with no archive in reach refused every payment, with an empty backlog and healthy ledgers. It learns how much is published only from archives, so it counted the venue's whole life. At the default budget that hits any venue past 168,000,000 transactions. We had thought that the ledger must be away too.
+- Once its part was spent, a gateway refused a repeat of the last acknowledged request, against promise 33.
+- The check was off for a gateway's first 1.5 s, in which it took four times the budget.
+
+To refuse honest payments is worse than a backlog that grows during an outage. Two of the new tests stay, and are expected to fail.

@@ -28,8 +28,6 @@ use crate::{
 /// A full backlog must drain to this share of its budget before transactions are taken again, so that refusals do not
 /// start and stop all the time.
 const RELEASE_PERCENT: u64 = 90;
-/// What a transaction is taken to add to the backlog until an archive has been heard. Most add under half of it.
-const GUESSED_TRANSACTION_BYTES: u64 = 64;
 /// A poster that follows the ledger speaks at least twice in this time.
 const POSTER_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -60,8 +58,6 @@ pub(crate) struct ClusterView {
     /// How far the tables reach, by the archives that have seen the store since they started.
     stored: Option<Seq>,
     backlog_bytes: u64,
-    /// What this gateway had added to the backlog when an archive last spoke.
-    reported_own_bytes: u64,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
 }
@@ -176,8 +172,7 @@ impl ClusterView {
     }
 
     /// The backlog is what the archive that has come furthest says it is.
-    pub fn on_archive_status(&mut self, from: NodeId, status: ArchiveStatus, own_bytes: u64, now: Time) {
-        self.reported_own_bytes = own_bytes;
+    pub fn on_archive_status(&mut self, from: NodeId, status: ArchiveStatus, now: Time) {
         self.archives.insert(from, (status, now));
         self.limits = self.limits.into_iter().chain(status.limits).reduce(|one, other| Limits {
             by_restart: one.by_restart.max(other.by_restart),
@@ -207,29 +202,13 @@ impl ClusterView {
         }
     }
 
-    /// Whether no archive can tell the backlog, and it may be over the budget. This gateway has added `own_bytes` to it.
-    pub fn may_backlog_be_full(&self, own_bytes: u64, now: Time) -> bool {
-        if !self.has_archive(now) {
-            // Each gateway takes an equal part of the room that was left, as none knows what the others add.
-            let gateway_count = self.topology.of(Role::Gateway).count() as u64;
-            let added_bytes = (own_bytes - self.reported_own_bytes) * gateway_count;
-            return now > REPORT_TIMEOUT
-                && self.last_backlog_bytes() + added_bytes > self.backlog_budget_bytes;
-        }
+    /// Whether no archive can tell the backlog yet, and it was over the budget when each last could.
+    pub fn may_backlog_be_full(&self, now: Time) -> bool {
         let mut fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
         fresh.all(|(status, _)| {
             status.backlog_bytes == ArchiveStatus::BACKLOG_UNKNOWN
                 && status.backlog_bytes_max > Some(self.backlog_budget_bytes)
-        })
-    }
-
-    /// The archives' last figure, or else a guess from how many transactions wait for the base ledger.
-    fn last_backlog_bytes(&self) -> u64 {
-        if self.archives.values().any(|(status, _)| status.backlog_bytes != ArchiveStatus::BACKLOG_UNKNOWN) {
-            return self.backlog_bytes;
-        }
-        let Backlog { bytes, published, executed, .. } = self.backlog();
-        bytes.max(executed.0.saturating_sub(published.0).saturating_mul(GUESSED_TRANSACTION_BYTES))
+        }) && self.has_archive(now)
     }
 
     /// Whether the mirrors are to take the backlog over. At half the budget no broker is over its share yet.

@@ -201,11 +201,6 @@ impl<Ticket> Admission<Ticket> {
         self.shares.check(id).map(|()| self.shares.add_sequenced(id, 0, bytes, 0))
     }
 
-    /// All that this gateway has added to the backlog since it started.
-    pub fn sequenced_bytes(&self) -> u64 {
-        self.shares.sequenced_bytes
-    }
-
     /// What waits in a broker's queue.
     pub fn queued(&self, broker: BrokerId) -> impl Iterator<Item = &Job<Ticket>> {
         self.brokers.get(broker).into_iter().flat_map(|broker| &broker.queue).map(|(job, _)| job)

@@ -38,7 +38,6 @@ pub(super) struct Shares {
     new_entries_max: f64,
     backlog_bytes: f64,
     published: Seq,
-    pub sequenced_bytes: u64,
     /// The bytes of each broker's transactions that wait to be published.
     pub backlog: Meter,
     /// The balances and authorities that it has added, beyond what its transactions have earned.
@@ -52,7 +51,6 @@ impl Shares {
             new_entries_max: settings.broker_new_entries_max as f64,
             backlog_bytes: 0.0,
             published: Seq(0),
-            sequenced_bytes: 0,
             backlog: Meter::default(),
             new_entries: Meter::default(),
         }
@@ -71,7 +69,6 @@ impl Shares {
 
     /// Counts what was just sequenced, of which the archives will tell only later.
     pub fn add_sequenced(&mut self, broker: BrokerId, transactions: usize, bytes: usize, new_entries: i32) {
-        self.sequenced_bytes += bytes as u64;
         self.backlog_bytes += bytes as f64;
         self.backlog.add(broker, bytes as f64);
         self.new_entries.add(broker, f64::from(new_entries) - ENTRIES_PER_TRANSACTION * transactions as f64);

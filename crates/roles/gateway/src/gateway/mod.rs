@@ -335,7 +335,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             Message::Archive(ArchiveMessage::Status(holding)) => {
                 let known = &mut self.keys.progress.backed_up_through;
                 *known = holding.backup.map_or(*known, |end| end.position.index.max(*known));
-                self.cluster.on_archive_status(from, *holding, self.admission.sequenced_bytes(), now);
+                self.cluster.on_archive_status(from, *holding, now);
                 if self.cluster.is_overflowing() {
                     io.send(from, MirrorMessage::Overflowing.into());
                 }

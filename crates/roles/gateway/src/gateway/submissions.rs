@@ -44,11 +44,11 @@ impl<Ticket> Gateway<Ticket> {
             _ if self.cluster.is_backlog_full && job.submission().is_some_and(|it| !is_urgent(it)) => Some(
                 Code::SettlementBacklog.because("too much waits for the base ledger; it drains by itself"),
             ),
-            _ if self.cluster.may_backlog_be_full(self.admission.sequenced_bytes(), now)
+            _ if self.cluster.may_backlog_be_full(now)
                 && job.submission().is_some_and(|it| !is_urgent(it)) =>
             {
                 Some(job.unless_in_doubt(
-                    Code::Unavailable.because("the backlog may be full, and no archive can tell"),
+                    Code::Unavailable.because("the backlog was full when the archives last knew it"),
                 ))
             }
             // Once it was sequenced, it could be answered neither in full nor with a refusal.
