@@ -6,10 +6,12 @@
 
 **Cause.** The mark went by the gateway's shared view of the log, which is [up to 50 ms old](gateway-feed-says-caught-up-before-the-end.md), and a feed's first heartbeat is due at once.
 
-**Fix.** Before a feed first says it, a majority must say where the log ends, as for a page of the log.
+**A first fix, undone.** We had a majority say where the log ends, once for each feed. An independent test of that, by a model, found two regressions. Nearly full disks refuse such a barrier, so a new feed never got the mark, and its client gave up at a later restart. And each poll is a new feed, so one quiet poller added an object to the backup every second.
+
+**Fix.** A feed's first batch never has the mark. The next heartbeat comes a second later, by when the view has been renewed many times.
 
 **Test.** `a_new_feed_gives_what_was_acknowledged_before_it_says_that_it_has_caught_up`, in [feeds.rs](../../crates/cli/tests/api/feeds.rs).
 
-**Cost.** One barrier for each feed or poll that reaches the log's end. Without a majority, that heartbeat waits for the barrier's timeout, and has no mark.
+**Cost.** A new feed says `caught up` a second later.
 
-**What remains.** A feed that was open before its gateway was cut off says `caught up` for about a second more, or two under load. A barrier for each heartbeat would end that, but each quiet feed would then add an entry to the log every second, and to the backup. The feeds would have to share one beat, which we did not build. [Its script](../../tests/known-bugs/gateway-cut-off-feed-is-caught-up-for-seconds.py) is expected to fail.
+**What remains.** A gateway that is cut off says `caught up` for about a second more, or two under load. A barrier for each heartbeat would end that, but each quiet feed would then add an entry to the log every second, and to the backup. The feeds would have to share one beat, which we did not build. [Its script](../../tests/known-bugs/gateway-cut-off-feed-is-caught-up-for-seconds.py) is expected to fail.

@@ -15,6 +15,7 @@
 | with the `!`, and a stand-in that answers all that it has taken | 3,175 | 0 of 3 |
 
 **Fix.** The `!`. The stand-in now also keeps up, since `overloaded` is the documented end of a session whose gateway does not. The two tests' sizes and assertions are unchanged.
+An independent check, by a model, accepted that change. It also ran the missing row: with the new stand-in and no `!`, the old test passes. So only the new tests catch this bug, but they always do.
 
 **Test.** `a_session_may_send_300_000_submissions_before_it_reads` in [slow_reader.rs](../../crates/server/api-server/src/api/slow_reader.rs), and `memory_is_nearly_spent_once_under_16_mib_are_left`. Both failed before the fix.
 

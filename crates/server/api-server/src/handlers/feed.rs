@@ -32,8 +32,8 @@ struct Feed {
     form: Form,
     with_marks: bool,
     next: Seq,
-    /// Where a majority said that the log ended, after this feed began.
-    vouched_end: Option<Seq>,
+    /// The first batch comes at once, when the live log may not yet show what was acknowledged just before the call.
+    is_first_batch: bool,
     heartbeat_due: Instant,
     /// Until then it gathers entries.
     batch_due: Option<Instant>,
@@ -52,7 +52,7 @@ pub async fn open(
         form: if request.packed { Form::Packed } else { caller.form },
         with_marks: request.marks,
         next: Seq(request.from.max(1)),
-        vouched_end: None,
+        is_first_batch: true,
         heartbeat_due: Instant::now(),
         batch_due: None,
         with_permit: caller.with_permit(Work::Listening).await?,
@@ -68,7 +68,8 @@ pub async fn open(
         let batch = loop {
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
-                let caught_up = feed.is_caught_up().await.then_some(true);
+                let is_at_end = feed.caller.service.live_log().is_caught_up(feed.next);
+                let caught_up = (is_at_end && !feed.is_first_batch).then_some(true);
                 break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0, caught_up });
             };
             let batch = stretch.map(|stretch| feed.take_batch(stretch));
@@ -82,7 +83,7 @@ pub async fn open(
                 break batch;
             }
         };
-        feed.heartbeat_due = Instant::now() + HEARTBEAT_PERIOD;
+        (feed.is_first_batch, feed.heartbeat_due) = (false, Instant::now() + HEARTBEAT_PERIOD);
         let batch = feed.caller.service.ensure_running().and(ensure_current(&feed.caller).await).and(batch);
         let rest = batch.is_ok().then_some((feed, fetching));
         Some((batch, rest))
@@ -104,18 +105,6 @@ async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretc
 }
 
 impl Feed {
-    /// The live log lags a little, so a majority is asked too. That takes an entry of the log, so a feed does it once.
-    async fn is_caught_up(&mut self) -> bool {
-        let service = &self.caller.service;
-        if !service.live_log().is_caught_up(self.next) {
-            return false;
-        }
-        if self.vouched_end.is_none() {
-            self.vouched_end = service.latest().await.ok();
-        }
-        self.vouched_end.is_some_and(|end| self.next > end)
-    }
-
     /// Takes entries from this stretch, and from those that follow it and are at hand.
     fn take_batch(&mut self, mut stretch: Arc<Stretch>) -> rpc::LogReply {
         let (broker, known) = (self.caller.broker, self.caller.service.directory().known());
