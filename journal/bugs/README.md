@@ -207,6 +207,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`open-day --confirm` activated level 3 by itself](books-open-day-activates-level-3.md)
 - [A mistyped date made `open-day` exit as if the day were open](books-open-day-exits-as-if-open.md)
 - [`open-day` dropped a coupon that it had left in doubt](books-open-day-forgets-a-coupon-that-it-left-in-doubt.md)
+- [`open-day` left a bond trading while its coupon was in doubt](books-open-day-leaves-a-doubted-bond-trading.md)
 - [`open-day` forgot one early `declare` that paid two coupons](books-open-day-forgets-a-joined-early-declare.md)
 - [`open-day` forgot a redemption after the agent had declared something else](books-open-day-forgets-a-redemption.md)
 - [`open-day` declared again a coupon that was declared over half a period early](books-open-day-forgets-a-very-early-declare.md)
@@ -240,6 +241,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A resend without its id was called refused, though the request was paid](clients-go-resend-refuses-a-paid-request.md)
 - [An interrupted `transfer` hid its id](clients-interrupted-transfer-hides-its-id.md)
 - [Java called a payment that never left unknown](clients-java-unsent-payment-is-unknown.md)
+- [The Java client never left a connection that was silent from the start](clients-java-never-leaves-a-silent-new-connection.md)
 - [The guide's nginx lost streams with a slash](clients-nginx-loses-streams-with-a-slash.md)
 - [Three clients gave no statement of an account that had come back](clients-no-statement-of-a-returned-account.md)
 - [A gateway of 0.4 gave wrong answers to newer options](clients-old-gateway-ignores-symbol-and-marks.md)
@@ -290,6 +292,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A run of `submit` that got `already_applied` went on after another version had ended it](clients-submit-skips-past-its-end.md)
 - [A broker paid all of a small file of the venue's again, because the venue had also sent a large one](clients-submit-sums-the-venues-files.md)
 - [A pipe went on after its file had been sent in two halves](clients-submit-suspended-pipe-goes-on.md)
+- [`submit /dev/stdin` paid lines that the shell had skipped](clients-submit-pays-lines-that-were-skipped.md)
 - [A suspended `submit` went on after its file had been sent in two halves](clients-submit-suspended-run-goes-on.md)
 - [`submit` took another key's lines for an earlier file's, and paid that file again](clients-submit-takes-a-namesakes-lines.md)
 - [Two files that waited for the same run both paid their common lines](clients-submit-waiting-files-pass-each-other.md)

@@ -16,3 +16,5 @@ While `config` is missing, the lock on the plan's own folder stands in. The comm
 **Tests.** `a_local_cluster_undoes_no_step_of_a_rotation_and_still_reaches_its_nodes`, in [rotation.rs](../../crates/cli/tests/operations/rotation.rs), and `a_plan_without_a_config_folder_is_locked_before_and_after_that_is_made`, in [the plan's tests](../../crates/server/node/src/plan/tests.rs).
 
 **Cost.** Before it writes `cluster.json`, `up` waits for a running `rotate` or `init`, for up to five minutes.
+
+An independent test of the fix, by a model, found one more cost. If `config` is deleted under a running `up`, `rotate` now says that it cannot lock the plan, until `up` is restarted.
