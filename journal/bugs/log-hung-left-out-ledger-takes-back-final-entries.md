@@ -10,6 +10,7 @@ To the two that answer, this looks like the honest case in which C is excused an
 **Fix.** `resume` remembers its own orders, and the replicas' protocol is as it was. Once the ledgers have resumed, it records the term and index of an entry that a majority holds. A later `resume` refuses if the best log ends before that. A log that reaches it has the new roster too, so the old argument holds from there.
 The command may be interrupted before it sees that entry. So before its orders it records whom it leaves out, and the best log's term. While such a replica answers, another is silent and no log has a later term, it refuses too.
 The record is kept twice: beside the plan, since the store may be away, and in the store, since the next run may use a copy of the plan.
+The check of the best log [had two gaps](log-resume-admits-a-copy-of-a-left-out-ledger.md) and [refused an honest case](log-resume-refuses-after-ledgers-were-copied.md). A check of each disk that is to be admitted has replaced it.
 
 **Not chosen,** by reasoning.
 

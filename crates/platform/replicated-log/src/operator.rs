@@ -41,6 +41,11 @@ pub struct Survey {
     pub voters: Vec<NodeId>,
     /// Those that a cold start from its log would wait for, if the log keeps a roster.
     pub awaited: Option<Vec<NodeId>>,
+    /// The entry that carries that roster.
+    #[serde(default)]
+    pub(crate) roster_since: LogIndex,
+    /// Where its log ended when it was filled, if its disk began empty and is whole only once an order says so.
+    pub(crate) filled_to: Option<(u64, LogIndex)>,
 }
 
 impl Survey {

@@ -2,48 +2,66 @@
 //!
 //! An order to go on without a replica makes a quorum that this replica's roster rules out. If it was only hung or cut off,
 //! it then seems to hold every commit, and an empty disk that copies it seems whole. No survey can show otherwise.
+//!
+//! So such a disk gets no order, and counts as silent. The other logs from before the order are then a minority, whoever
+//! reaches whom. If they are a majority, somebody has copied folders, and that history is the one to go on from.
 
 use std::collections::BTreeMap;
 
 use keelhaul_protocol::{NodeId, log::LogIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::operator::{Refusal, Surveys, answers, silent, voters_by};
+use crate::operator::{Order, Refusal, Survey, Surveys, answers, resume_trusting, silent, voters_by};
 
-/// What earlier orders to resume demand of the best log. Of two copies, the greater is the newer.
+/// What earlier orders to resume demand of a disk that is to be admitted. Of two copies, the greater is the newer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Resumptions {
+    /// How often `reached` has gone back, as the log went on from an older copy.
+    #[serde(default)]
+    rewinds: u64,
     /// The term and the index of an entry that a majority held after the last orders that were seen to work.
     reached: (u64, LogIndex),
-    /// Those that later orders may have left out, each with the term in which the best log then ended.
-    left_out: BTreeMap<NodeId, u64>,
+    /// Those that later orders may have left out, each with where the best log then ended.
+    left_out: BTreeMap<NodeId, (u64, LogIndex)>,
 }
 
 impl Resumptions {
-    /// Whether the best log that answers is from after those orders.
-    pub fn check(&self, surveys: &Surveys) -> Result<(), Refusal> {
-        let (best, silent) = (best_end(surveys), silent(surveys));
-        // Orders are given only while there is no leader, so all that follows from them has a later term.
-        let may_be_stale = answers(surveys)
-            .any(|(id, it)| it.is_whole() && self.left_out.get(&id).is_some_and(|&term| best.0 <= term));
-        if best >= self.reached && (!may_be_stale || silent.is_empty()) {
-            return Ok(());
+    /// The orders of [`resume_trusting`], without the disks that may have copied a replica that was left out.
+    ///
+    /// It notes them, and must be saved before they are given, as the operator may not see their outcome.
+    pub fn resume(
+        &mut self,
+        surveys: &Surveys,
+        trusts_old_folders: bool,
+    ) -> Result<Vec<(NodeId, Order)>, Refusal> {
+        let heeded: Surveys =
+            surveys.iter().map(|(&id, it)| (id, it.clone().filter(|it| !self.rules_out(it)))).collect();
+        let orders = resume_trusting(&heeded, trusts_old_folders).map_err(|refusal| {
+            let Some((id, _)) = answers(surveys).find(|(_, it)| self.rules_out(it)) else { return refusal };
+            let missing = Vec::from_iter(silent(surveys).iter().map(NodeId::to_string)).join(" or ");
+            let remedy = if missing.is_empty() { missing } else { format!("Bring back {missing}. ") };
+            Refusal::NotYet(format!(
+                "what {id} has copied is from before an earlier `resume`, and may lack what was committed since. \
+                 {remedy}If it is still copying, run this again"
+            ))
+        })?;
+        if !orders.is_empty() {
+            self.left_out.extend(silent(&heeded).into_iter().map(|id| (id, best_end(&heeded))));
         }
-        let mut reason =
-            "every log that answers is from before an earlier `resume`, and lacks what was committed since"
-                .to_owned();
-        if !silent.is_empty() {
-            reason += &format!(
-                ". Bring back {}",
-                Vec::from_iter(silent.iter().map(NodeId::to_string)).join(" or ")
-            );
-        }
-        Err(Refusal::NotYet(reason))
+        Ok(orders)
     }
 
-    /// Notes that orders will be given by these surveys. It must be saved first, as the operator may not see their outcome.
-    pub fn note_orders(&mut self, surveys: &Surveys) {
-        self.left_out.extend(silent(surveys).into_iter().map(|id| (id, best_end(surveys).0)));
+    /// Whether an order would admit this disk on the strength of a log from before earlier orders.
+    fn rules_out(&self, disk: &Survey) -> bool {
+        let Some(copied) = disk.filled_to.or((!disk.is_whole()).then_some(disk.last)) else { return false };
+        // Its roster then says nothing of the log that filled it.
+        let has_moved_on = disk.last.0 > copied.0 || disk.roster_since > copied.1;
+        let may_have_missed = |(id, &end): (&NodeId, &(u64, LogIndex))| {
+            // Orders are given only while there is no leader, so a later term follows from them, and then a new roster.
+            let is_later = copied.0 > end.0 && disk.roster_since > end.1;
+            disk.last < end || has_moved_on || !is_later && disk.awaited.iter().flatten().any(|it| it == id)
+        };
+        copied < self.reached || self.left_out.iter().any(may_have_missed)
     }
 
     /// Notes how far a log that has found a leader has come, once a majority holds an entry of that leader's.
@@ -59,7 +77,8 @@ impl Resumptions {
         let Some(&reached) = ends.iter().filter(is_committed).max() else {
             return Err(Refusal::NotYet("no majority has shown a new entry".into()));
         };
-        *self = Self { reached: reached.max(self.reached), left_out: BTreeMap::new() };
+        let rewinds = self.rewinds + u64::from(reached < self.reached);
+        *self = Self { rewinds, reached, left_out: BTreeMap::new() };
         Ok(())
     }
 }

@@ -7,9 +7,10 @@ use std::{fs, path::PathBuf, sync::mpsc, thread, time::Duration};
 
 use anyhow::Context;
 use keelhaul_disk::or_missing;
+use keelhaul_protocol::NodeId;
 use keelhaul_replicated_log::{
     Resumptions,
-    operator::{Refusal, Surveys},
+    operator::{Order, Refusal, Surveys},
 };
 use keelhaul_store::Store;
 use serde::{Deserialize, Serialize};
@@ -56,8 +57,13 @@ impl<'a> ResumeRecord<'a> {
         record
     }
 
-    pub fn check(&self, surveys: &Surveys) -> Result<(), Refusal> {
-        self.resumptions.check(surveys).map_err(|(Refusal::NotYet(reason) | Refusal::Never(reason))| {
+    pub fn resume(
+        &mut self,
+        surveys: &Surveys,
+        trusts_old_folders: bool,
+    ) -> Result<Vec<(NodeId, Order)>, Refusal> {
+        let orders = self.resumptions.resume(surveys, trusts_old_folders);
+        orders.map_err(|(Refusal::NotYet(reason) | Refusal::Never(reason))| {
             Refusal::NotYet(format!(
                 "{reason}. If no later disk is left, delete {} and the store's {KEY}, which accepts the loss of final entries",
                 self.path().display()

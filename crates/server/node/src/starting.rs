@@ -62,8 +62,7 @@ pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyho
             let orders = operator::resume_trusting(&surveys, trusts_old_folders)?;
             if role == Role::Ledger && !orders.is_empty() {
                 let record = record.get_or_insert_with(|| ResumeRecord::read(&plan));
-                record.check(&surveys)?;
-                record.resumptions.note_orders(&surveys);
+                return record.resume(&surveys, trusts_old_folders);
             }
             Ok(orders)
         });

@@ -91,6 +91,8 @@ impl Replica {
             clock_doubt: None,
             voters: self.member.nodes_of(self.member.roster.voters),
             awaited: (!self.formats().is_old()).then(|| self.member.nodes_of(self.member.roster.awaited)),
+            roster_since: LogIndex(self.member.roster.since),
+            filled_to: self.member.log().filled_to().map(|end| (end.term, LogIndex(end.index))),
         })
     }
 
