@@ -12,5 +12,5 @@
 
 **Cost.** A pipe's request takes four round trips and not two. A pipe that stops at the second question leaves its run unfinished.
 
-**What we weighed, and what is left.** To stop at any ended run would also stop a live pipe that somebody had only given up with `--abandon`. A conditional record would need no reads, but a new format of the log.
+**What we weighed, and what is left.** To stop at any ended run would also stop a live pipe that somebody had only given up with `--abandon`. [We later had to](clients-submit-pipe-ended-by-a-pipe-goes-on.md). A conditional record would need no reads, but a new format of the log.
 Two pipes with one first line share a record, so the second question misses a first half that was itself a pipe. A run of 0.5.0 asks nothing.

@@ -1,6 +1,6 @@
 //! `keelhaul submit`, when its requests are held up, or another run takes its stream's first numbers just before it.
 
-use std::{fs, io, time::Duration};
+use std::{fs, io, process::Output, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Operation, Transaction, files};
 use keelhaul_client::{Client, OnRefusal, Options, rpc};
@@ -300,4 +300,58 @@ async fn a_pipe_with_a_malformed_line_reports_every_line_that_it_has_sent() {
     let told = fs::read_to_string(dir.path().join("told")).unwrap().lines().count() as u64;
     assert!(!output.status.success() && told > 0, "{output:?}");
     assert_eq!(client.stream_next("day").await, Ok(told + 1));
+}
+
+/// Gives a pipe its first 100 lines, and 100 more once those have their results and `meanwhile` has run.
+async fn stall_pipe(venue: &Venue, meanwhile: impl Future<Output = ()>) -> Output {
+    let (mut relay, dir) = (Relay::start(&venue.manifest, 1).await, TempDir::new().unwrap());
+    let (mut piped, mut writer) = submit_piped(&relay, &dir);
+    let feed = async {
+        (1..=100).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
+        while fs::read_to_string(dir.path().join("told")).unwrap_or_default().lines().count() < 100 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        meanwhile.await;
+        // The command may stop before it has read them all.
+        _ = (101..=200).try_for_each(|days| files::write_transaction(&mut writer, &line(days)));
+        drop(writer);
+        std::future::pending::<()>().await
+    };
+    tokio::select! { it = piped.output() => it.unwrap(), _ = feed => unreachable!(), _ = relay.pass_all() => unreachable!() }
+}
+
+async fn assert_stopped_at(venue: &Venue, output: &Output, applied: u64) {
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("has ended this one"), "{output:?}");
+    assert_eq!((output.status.success(), client.stream_next("day").await), (false, Ok(applied + 1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_pipe_stops_once_a_pipe_of_its_applied_lines_has_ended_its_run() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let split = async {
+        let (mut piped, mut writer) = submit_piped(&relay, &dir);
+        (1..=100).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
+        drop(writer);
+        let output =
+            tokio::select! { it = piped.output() => it.unwrap(), _ = relay.pass_all() => unreachable!() };
+        assert!(output.status.success(), "{output:?}");
+    };
+    assert_stopped_at(&venue, &stall_pipe(&venue, split).await, 100).await;
+    let rerun = stall_pipe(&venue, async {}).await;
+    assert!(rerun.status.success(), "{rerun:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_pipe_stops_if_its_file_was_split_before_its_first_new_line() {
+    let venue = Venue::start(1, false);
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    apply_file(&mut relay, 1..=100, &["--stream", "day"]).await;
+    let split = async {
+        apply_file(&mut relay, 1..=190, &["--stream", "day"]).await;
+        apply_file(&mut relay, 191..=200, &[]).await;
+    };
+    assert_stopped_at(&venue, &stall_pipe(&venue, split).await, 190).await;
 }

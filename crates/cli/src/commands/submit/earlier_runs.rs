@@ -162,8 +162,12 @@ impl<'a> Run<'a> {
             if next > *numbers.end() {
                 return Ok(());
             }
-            // No version ends a run without adding lines. One that was only given up or forgotten goes on.
-            ensure!(!is_overtaken && next <= *numbers.start(), ENDED_BY_ANOTHER);
+            // Another pipe shares this record, and can end it without adding lines. A run that was only forgotten goes on.
+            let was_open = self.claims_name
+                || (self.is_unfinished && self.is_record_stale)
+                || *numbers.start() > self.applied + 1;
+            let was_ended = was_open && before.iter().any(|it| it.same_file);
+            ensure!(!was_ended && !is_overtaken && next <= *numbers.start(), ENDED_BY_ANOTHER);
         }
         let last = stopped_versions::digest_of_reach(*numbers.end()).to_vec().into();
         self.client.record_run(Change::Begin(FileRun { last, ..self.file.clone() })).await?;
@@ -197,7 +201,9 @@ impl<'a> Run<'a> {
 
     /// It must come before the first new line. A run that only asks for results again writes nothing.
     pub async fn begin(&mut self) -> anyhow::Result<()> {
-        if std::mem::replace(&mut self.has_begun, true) {
+        // Such a pipe may have stood still, so it is left to `record_reach`, which asks what has happened meanwhile.
+        let is_resumed_pipe = self.snapshot.is_none() && self.applied > 0;
+        if std::mem::replace(&mut self.has_begun, true) || is_resumed_pipe {
             return Ok(());
         }
         let failure = "cannot begin, and has sent none of the new lines";
