@@ -86,6 +86,8 @@ pub fn ensure_apart<'a>(
     };
     let mut taken: Vec<_> = inputs.into_iter().filter_map(identity).collect();
     for (path, file) in outputs.into_iter().filter_map(|path| Some((path, identity(path)?))) {
+        // The next file that the command opens could get that number.
+        ensure!(path.exists() || descriptor_at(path).is_none(), "{} is not open", path.display());
         ensure!(
             !taken.contains(&file),
             "this command uses {} already: write to another file",

@@ -553,3 +553,15 @@ async fn a_key_is_not_set_aside_for_that_of_another_broker() {
     venue.copy_for_another_machine(&[]);
     venue.submit_elsewhere(&format!("file --as 1 --key {}", venue.manifest.keys[&1])).unwrap();
 }
+
+#[tokio::test]
+async fn nothing_is_paid_if_the_descriptor_for_the_results_is_not_open() {
+    let venue = Venue::funded().await;
+    venue.write("file", &[&payment(1, 1)]);
+    let script = format!("exec \"$0\" {} 3>&-", submit("file --stream day --results /dev/fd/3"));
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", &script, env!("CARGO_BIN_EXE_keelhaul")]).current_dir(venue.dir.path());
+    let output = shell.output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not open"), "{output:?}");
+    assert_eq!(venue.paid().await, 0);
+}
