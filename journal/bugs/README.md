@@ -292,6 +292,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A run of `submit` that got `already_applied` went on after another version had ended it](clients-submit-skips-past-its-end.md)
 - [A broker paid all of a small file of the venue's again, because the venue had also sent a large one](clients-submit-sums-the-venues-files.md)
 - [A pipe went on after its file had been sent in two halves](clients-submit-suspended-pipe-goes-on.md)
+- [A pipe went on after a second pipe had ended its run](clients-submit-pipe-ended-by-a-pipe-goes-on.md)
+- [A resumed pipe went on after its file had been sent in two halves](clients-submit-resumed-pipe-goes-on.md)
+- [An overtaken pipe leaves its run unfinished (open)](clients-submit-overtaken-pipe-stays-unfinished.md)
+- [`submit` wrote its results into its own copy of the file](clients-submit-writes-results-into-its-input.md)
 - [`submit /dev/stdin` paid lines that the shell had skipped](clients-submit-pays-lines-that-were-skipped.md)
 - [A suspended `submit` went on after its file had been sent in two halves](clients-submit-suspended-run-goes-on.md)
 - [`submit` took another key's lines for an earlier file's, and paid that file again](clients-submit-takes-a-namesakes-lines.md)
