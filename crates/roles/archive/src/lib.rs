@@ -6,6 +6,7 @@
 //! | module | does |
 //! |---|---|
 //! | `block_fetcher`, `root_collector`, `site_watch` | pull in blocks, and the executors' roots |
+//! | `root_checker` | hashes what only one executor has voted on |
 //! | `storage` | holds the blocks, the batch headers and the checkpoints |
 //! | `records`, `files`, `block_writer` | put those on the disk |
 //! | `reader`, `server` | read them back, and answer other nodes |
@@ -32,6 +33,7 @@ mod peers;
 mod reader;
 mod records;
 mod retention;
+mod root_checker;
 mod root_collector;
 mod salvage;
 mod scrub;

@@ -224,7 +224,10 @@ impl Remains {
             }
         };
         let read = |it: Manifest| {
-            Ok((it.read_state(keelhaul_image::core_count(), files)?, it.read_registry(files)?))
+            Ok((
+                it.read_state(keelhaul_clearing::Shard::WHOLE, keelhaul_image::core_count(), files)?,
+                it.read_registry(files)?,
+            ))
         };
         match manifest.map(read) {
             None | Some(Err(ReadError::Damaged(_))) => Ok(None),

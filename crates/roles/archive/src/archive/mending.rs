@@ -15,6 +15,7 @@ use crate::{
     backup::Refilled,
     block_writer::POLL_PERIOD,
     records::{self, ReadError},
+    root_checker::RootChecker,
     scrub::Scrub,
 };
 
@@ -107,6 +108,7 @@ impl Archive {
         self.compactor.abandon()?;
         self.storage = self.storage.start_over(&manifest, is_short, &mut self.files, now)?;
         self.storage.batches.votes.note_sole_voters(&self.topology);
+        self.root_checker = RootChecker::new(&self.files);
         // It may hold less than before, and must not pass for healthy on the strength of what it had.
         (self.catch_up, self.scrub, self.damaged_file) = (CatchUp::default(), Scrub::default(), None);
         self.block_fetcher.delivered_at = now;

@@ -27,6 +27,7 @@ use crate::{
     files::Files,
     peers::Peers,
     reader, retention,
+    root_checker::RootChecker,
     root_collector::RootCollector,
     scrub::Scrub,
     server::{DeltaCache, Responder, Server},
@@ -57,6 +58,7 @@ pub struct Archive {
     peers: Peers,
     block_fetcher: BlockFetcher,
     root_collector: RootCollector,
+    root_checker: RootChecker,
     site_watch: SiteWatch,
     server: Server,
     delta_cache: DeltaCache,
@@ -105,6 +107,7 @@ impl Archive {
             id,
             topology: topology.clone(),
             compactor: Compactor::new(&files),
+            root_checker: RootChecker::new(&files),
             files,
             disk_watch,
             log_cramped_at: None,
@@ -345,6 +348,16 @@ impl Archive {
         self.block_fetcher.advance(self.storage.position().index, &self.peers, io)
     }
 
+    /// Hashes what only one executor has voted on, and says when to look again.
+    fn check_roots(&mut self, now: Time) -> Result<Time, Fatal> {
+        let (files, cache) = (&mut self.files, &mut self.delta_cache);
+        let found = self.root_checker.advance(&self.storage, files, cache, self.topology.shards, now);
+        let found = self.tolerate(found)?.unwrap_or_default();
+        let due = if found.is_empty() { self.root_checker.due(now) } else { now };
+        found.into_iter().for_each(|roots| self.storage.batches.hear_own(roots));
+        Ok(due)
+    }
+
     /// Answers some requests, and says when there may be more.
     fn serve(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let in_peers = self.peers.statuses().map(|(_, peer)| (peer.stored.seq, peer.rooted));
@@ -510,6 +523,7 @@ impl Node for Archive {
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
             mending_due,
+            self.check_roots(now)?,
             self.serve(io)?,
             self.fetch_blocks(io),
             self.run_timers(io)?,
@@ -524,6 +538,7 @@ impl Node for Archive {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
+        self.storage.batches.votes.note_sole_voters(topology);
         self.block_fetcher = BlockFetcher::new(self.id, topology);
         self.root_collector = RootCollector::new(topology);
     }

@@ -188,6 +188,17 @@ impl Batches {
         self.votes.hear(from, roots, self.rooted())
     }
 
+    /// Notes roots that this archive has hashed itself.
+    pub fn hear_own(&mut self, roots: ShardRoots) {
+        self.count_at = Time::ZERO;
+        self.votes.hear_own(roots);
+    }
+
+    /// The oldest unfinished batch and a part of it, if that waits for this archive's own hash.
+    pub fn unconfirmed(&self) -> Option<(BatchNumber, u16)> {
+        self.votes.unconfirmed.filter(|&(batch, _)| Some(batch) == self.unrooted())
+    }
+
     /// Has no batch wait for the executors of these sites.
     pub fn note_lost_sites(&mut self, lost: BTreeSet<Site>, topology: &Topology) {
         if self.votes.note_lost_sites(lost, topology) {

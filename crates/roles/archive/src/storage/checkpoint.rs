@@ -176,9 +176,10 @@ impl Manifest {
         if registry.position() == self.position { Ok(registry) } else { Err(damaged()) }
     }
 
-    pub fn read_state(&self, threads: usize, files: &mut Files) -> Result<State, ReadError> {
-        let mut builder = Builder::new(Shard::WHOLE, threads);
-        for (section, chunks) in self.sections() {
+    pub fn read_state(&self, shard: Shard, threads: usize, files: &mut Files) -> Result<State, ReadError> {
+        let mut builder = Builder::new(shard, threads);
+        let wanted = Vec::from_iter(Section::of(shard));
+        for (section, chunks) in self.sections().into_iter().filter(|(section, _)| wanted.contains(section)) {
             for chunk in chunks {
                 builder.push(section, chunk.read_piece(files)?)?;
             }

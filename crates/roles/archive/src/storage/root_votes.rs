@@ -1,13 +1,15 @@
 //! Deciding a state root by the executors' votes on its *parts*, which are the partitions and the catalog.
 //!
-//! An archive cannot check a hash, and a false one would be anchored and halt the venue. But a shard usually has two
-//! copies, so each executor's word is only a *vote*. A part's root counts once at least two executors, and most of those
-//! that voted, agree on it. One vote is enough when no second is to be had: after a wait, or at once if that
-//! executor was alone last time too, or if the other copies are lost with their site. An executor's later vote replaces its earlier one.
+//! A false hash would be anchored and halt the venue. But a shard usually has two copies, so each executor's word is only
+//! a *vote*. A part's root counts once at least two executors, and most of those that voted, agree on it. An executor's
+//! later vote replaces its earlier one.
 //!
-//! Votes are lost in a restart, and the executor that was right may not vote again in time. So that a batch was
-//! *contested* is kept on disk, and told to the other archives. A lone vote does not finish such a batch, unless it is
-//! that of the only executor that the topology has for the part.
+//! When no second vote is to be had, the archive hashes the part itself: after a wait, or at once if that executor was
+//! alone last time too, or if the other copies are lost with their site. The vote counts if the two agree. It counts
+//! unchecked only if the topology has no other executor for the part.
+//!
+//! Votes are lost in a restart, and an archive of an earlier release takes a lone vote unchecked. So that a batch was
+//! *contested* is kept on disk, and told to the other archives.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +19,7 @@ use std::{
 use keelhaul_clearing::PARTITIONS;
 use keelhaul_protocol::{
     Hash, NodeId, Role, Shard, Site, Time, Topology, archive::ShardRoots, chain::ChainHash,
-    settlement::BatchNumber,
+    settlement::BatchNumber, timing::log_limited,
 };
 
 /// How long after its seal a batch waits for second votes. A proof waits as long, once, when an executor dies.
@@ -42,6 +44,10 @@ enum Tally {
 #[derive(Default)]
 pub(crate) struct RootVotes {
     votes: BTreeMap<BatchNumber, BTreeMap<NodeId, ShardRoots>>,
+    /// What the archive has hashed itself.
+    own: BTreeMap<BatchNumber, Vec<ShardRoots>>,
+    /// The batch that was last counted, and the part at which that stopped for want of the archive's own hash.
+    pub unconfirmed: Option<(BatchNumber, u16)>,
     /// The parts that were last decided by one vote, and whose it was, until another executor votes on them.
     sole_voters: BTreeMap<u16, NodeId>,
     /// The parts that the topology gives to one executor alone.
@@ -49,8 +55,8 @@ pub(crate) struct RootVotes {
     /// While any site is lost, the parts that one executor alone holds in the others.
     sole_survivors: BTreeMap<u16, NodeId>,
     lost_sites: BTreeSet<Site>,
-    /// The newest batch on which two executors are known to have differed before it was finished. Those before it
-    /// are treated likewise.
+    /// The newest batch on which an executor is known to have been contradicted before it was finished. Those before
+    /// it are treated likewise.
     pub contested: BatchNumber,
     /// Votes that differed from an earlier one.
     pub contradiction_count: u64,
@@ -97,6 +103,14 @@ impl RootVotes {
         contradicted
     }
 
+    pub fn hear_own(&mut self, roots: ShardRoots) {
+        self.own.entry(roots.batch).or_default().push(roots);
+    }
+
+    fn own_root(&self, batch: BatchNumber, part: u16) -> Option<Roots> {
+        self.own.get(&batch)?.iter().find_map(|roots| root_of(roots, part))
+    }
+
     /// The roots that a batch is to be finished with, if the votes suffice. Those of another history do not count.
     pub fn decide(
         &mut self,
@@ -105,37 +119,50 @@ impl RootVotes {
         sealed_at: Time,
         now: Time,
     ) -> Option<ShardRoots> {
+        self.unconfirmed = None;
         self.votes.get_mut(&batch)?.retain(|_, roots| roots.log_hash == log_hash);
-        let (has_waited, mut sole_voters) = (now >= sealed_at + SECOND_VOTE_TIMEOUT, BTreeMap::new());
-        let roots = self.count(batch, |part, voter| {
+        let has_waited = now >= sealed_at + SECOND_VOTE_TIMEOUT;
+        let (mut sole_voters, mut doubted) = (BTreeMap::new(), None);
+        let roots = self.count(batch, |part, voter, root| {
             sole_voters.insert(part, voter);
-            let may_be_alone = batch > self.contested || self.sole_holders.get(&part) == Some(&voter);
-            let is_alone =
-                [&self.sole_voters, &self.sole_survivors].iter().any(|it| it.get(&part) == Some(&voter));
-            may_be_alone && (has_waited || is_alone)
-        })?;
+            let is_alone = has_waited
+                || [&self.sole_voters, &self.sole_survivors].iter().any(|it| it.get(&part) == Some(&voter));
+            let is_believed =
+                self.sole_holders.get(&part) == Some(&voter) || self.own_root(batch, part) == Some(root);
+            doubted = (is_alone && !is_believed).then_some((part, voter));
+            is_alone && is_believed
+        });
+        match doubted {
+            Some((part, voter)) if self.own_root(batch, part).is_some() => {
+                log_limited!(error, %voter, batch = batch.0, "an executor and this archive disagree on a state root");
+                self.contested = self.contested.max(batch);
+            }
+            _ => self.unconfirmed = doubted.map(|(part, _)| (batch, part)),
+        }
+        let roots = roots?;
         self.sole_voters = sole_voters;
         Some(roots)
     }
 
     /// The roots of a finished batch, for a proof. One vote will do, since a proof is checked against the header.
     pub fn recall(&self, batch: BatchNumber) -> Option<ShardRoots> {
-        self.count(batch, |_, _| true)
+        self.count(batch, |_, _, _| true)
     }
 
     pub fn forget_long_before(&mut self, rooted: BatchNumber) {
         self.votes.remove(&BatchNumber(rooted.0.saturating_sub(WINDOW_BATCHES + 1)));
+        self.own.retain(|&batch, _| batch > rooted);
     }
 
     /// Each part's winning root, if all have one. `is_enough` says whether a lone vote on a part will do.
     fn count(
         &self,
         batch: BatchNumber,
-        mut is_enough: impl FnMut(u16, NodeId) -> bool,
+        mut is_enough: impl FnMut(u16, NodeId, Roots) -> bool,
     ) -> Option<ShardRoots> {
         let mut winner = |part| match self.tally(batch, part) {
             Tally::Agreed(root) => Some(root),
-            Tally::Alone(voter, root) => is_enough(part, voter).then_some(root),
+            Tally::Alone(voter, root) => is_enough(part, voter, root).then_some(root),
             Tally::None | Tally::Disputed => None,
         };
         let (mut partitions, rows): (Vec<_>, Vec<_>) =
@@ -191,18 +218,22 @@ fn root_of(roots: &ShardRoots, part: u16) -> Option<Roots> {
 }
 
 #[test]
-fn a_lone_vote_counts_at_once_only_while_every_other_copy_is_in_a_lost_site_and_none_has_contested_it() {
+fn a_lone_vote_is_checked_at_once_only_while_every_other_copy_is_in_a_lost_site() {
     let nodes = Vec::from_iter((0..3).map(|index| NodeId { role: Role::Executor, index }));
     let sites = nodes.iter().map(|&node| (node, Site(node.index))).collect();
     let topology = Topology { nodes, sites, shards: 1, ..Topology::default() };
     let (batch, log_hash) = (BatchNumber(1), ChainHash::default());
-    for (lost, contested, counts) in [(1..3, 0, true), (1..3, 1, false), (1..2, 0, false), (0..0, 0, false)] {
-        let mut votes = RootVotes { contested: BatchNumber(contested), ..RootVotes::default() };
+    for (lost, own, is_checked) in [(1..3, 1, true), (1..3, 2, true), (1..2, 1, false), (0..0, 1, false)] {
+        let mut votes = RootVotes::default();
         votes.note_lost_sites((1..3).map(Site).collect(), &topology);
         votes.note_lost_sites(lost.map(Site).collect(), &topology);
         let partitions = vec![[1; 32]; PARTITIONS.into()];
         let roots = ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog: [1; 32] };
-        votes.hear(topology.nodes[0], roots, BatchNumber(0));
-        assert_eq!(votes.decide(batch, log_hash, Time::ZERO, Time::ZERO).is_some(), counts);
+        votes.hear(topology.nodes[0], roots.clone(), BatchNumber(0));
+        assert!(votes.decide(batch, log_hash, Time::ZERO, Time::ZERO).is_none());
+        assert_eq!(votes.unconfirmed.is_some(), is_checked);
+        votes.hear_own(ShardRoots { catalog: [own; 32], ..roots });
+        assert_eq!(votes.decide(batch, log_hash, Time::ZERO, Time::ZERO).is_some(), is_checked && own == 1);
+        assert_eq!(votes.contested == batch, own != 1);
     }
 }

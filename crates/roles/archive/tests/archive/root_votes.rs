@@ -150,13 +150,15 @@ fn a_tie_is_not_won_by_the_false_root_when_the_archives_restart() {
 #[test]
 fn a_false_root_is_not_adopted_from_an_archive_that_never_heard_of_the_tie() {
     let (mut rig, next) = half_played();
-    let honest = node(Role::Executor, 7 % SHARDS);
+    let (only_copy, honest) = (7 % SHARDS, node(Role::Executor, HONEST));
     rig.world.set_filter(move |from, to, message| match message {
         Message::Archive(ArchiveMessage::Roots(_)) if (from, to) == (honest, archive(0)) => Delivery::Drop,
         Message::Archive(ArchiveMessage::Status(_)) if to == archive(0) => Delivery::Drop,
         _ => Delivery::Pass,
     });
-    vote(&mut rig, LIAR, &forged(next.clone()));
+    rig.world.kill(node(Role::Executor, only_copy));
+    vote(&mut rig, only_copy, &forged(next.clone()));
+    vote(&mut rig, HONEST, &next);
     rig.play(100);
     rig.world.run_for(Duration::from_secs(10));
     assert_eq!(
@@ -165,13 +167,54 @@ fn a_false_root_is_not_adopted_from_an_archive_that_never_heard_of_the_tie() {
     );
 }
 
+/// As `half_played`, but the topology has a second copy of each shard, which has never started.
+fn with_second_copies_down() -> (Rig, ShardRoots) {
+    let (mut rig, next) = half_played();
+    rig.topology.nodes.extend((SHARDS..2 * SHARDS).map(|index| node(Role::Executor, index)));
+    ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
+    (rig, next)
+}
+
 #[test]
-#[should_panic(expected = "one false vote finished the batch")]
-fn known_issue_a_false_root_does_not_count_while_the_other_copy_is_down() {
+fn a_false_root_does_not_count_while_the_other_copy_is_down() {
+    let (mut rig, next) = with_second_copies_down();
+    let (honest, liar) = (node(Role::Executor, 7 % SHARDS), SHARDS + 7 % SHARDS);
+    rig.world.kill(honest);
+    rig.play(100);
+    vote(&mut rig, liar, &forged(next.clone()));
+    rig.world.run_for(Duration::from_secs(10));
+    assert!(rig.metric(0, "rooted_batch") < next.batch.0, "one false vote finished the batch");
+    assert!(rig.world.report(archive(0)).unwrap().not_ready.unwrap().contains("disagree"));
+
+    // Its true vote is enough, though the other copy stays down and the archives forget their own hashes.
+    ARCHIVES.into_iter().for_each(|index| rig.start(archive(index)));
+    for roots in &rig.script.clone().roots[next.batch.0 as usize - 1..] {
+        vote(&mut rig, liar, roots);
+    }
+    assert_all_headers_are_true(&mut rig);
+}
+
+#[test]
+fn a_false_root_from_another_shards_executor_does_not_count_while_the_only_copy_is_down() {
     let (mut rig, next) = half_played();
     rig.world.kill(node(Role::Executor, 7 % SHARDS));
     rig.play(100);
     vote(&mut rig, LIAR, &forged(next.clone()));
     rig.world.run_for(Duration::from_secs(10));
     assert!(rig.metric(0, "rooted_batch") < next.batch.0, "one false vote finished the batch");
+}
+
+#[test]
+fn batches_are_finished_without_a_wait_while_one_copy_of_each_shard_stays_down() {
+    let (mut rig, next) = with_second_copies_down();
+    while rig.position().batch < next.batch {
+        rig.play(1);
+    }
+    rig.settle();
+    let before = rig.position().batch;
+    rig.play(100);
+    rig.world.run_for(Duration::from_millis(200));
+    assert!(rig.position().batch > before);
+    assert_eq!(rig.metric(0, "rooted_batch"), rig.position().batch.0);
+    assert_all_headers_are_true(&mut rig);
 }

@@ -1,0 +1,187 @@
+//! Hashing the part of the state for which only one executor has voted, from the archive's own checkpoint and writes.
+//!
+//! An archive has too little memory for a large state. So it takes one *slice* of a shard at a time, and hashes that at
+//! every seal that waits. It keeps as many slices as fit for the next batch, and loads the others again.
+
+use std::time::Duration;
+
+use keelhaul_clearing::{PARTITIONS, Shard};
+use keelhaul_disk::Task;
+use keelhaul_protocol::{
+    Time,
+    archive::{Delta, Position, ShardRoots},
+    settlement::BatchNumber,
+};
+use keelhaul_state::{Commitment, State};
+
+use crate::{files::Files, records::ReadError, scrub::PAUSE, server::DeltaCache, storage::Storage};
+
+/// A slice has at most about this much of a checkpoint's weight.
+const SLICE_WEIGHT: u64 = 256 << 20;
+/// The most state that is kept beside the slice at work.
+const KEPT_BYTES: u64 = 1536 << 20;
+/// The slices are dropped once none has been needed for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A slice is hashed for at most this many batches before the next has its turn.
+const RUN_BATCHES: u64 = 128;
+/// The writes for one job end once so much has been read, since that is done on the archive's own thread.
+const JOB_BYTES: u64 = 1 << 20;
+
+struct Slice {
+    state: State,
+    commitment: Commitment,
+    position: Position,
+}
+
+impl Slice {
+    /// Applies the next deltas, and gives the roots at each seal after the batch `rooted`.
+    fn apply(&mut self, deltas: Vec<Delta>, rooted: BatchNumber) -> Vec<ShardRoots> {
+        let mut roots = Vec::new();
+        for Delta { end, writes, .. } in deltas {
+            self.state.apply_all(writes.iter().inspect(|write| self.commitment.touch(write)));
+            if end.batch > self.position.batch.max(rooted) {
+                self.commitment.update(&self.state);
+                roots.push(ShardRoots {
+                    batch: end.batch,
+                    log_hash: end.hash,
+                    shard: self.state.shard(),
+                    partitions: self.commitment.partition_roots(),
+                    catalog: self.commitment.catalog_root(),
+                });
+            }
+            self.position = end;
+        }
+        roots
+    }
+}
+
+pub(crate) struct RootChecker {
+    task: Task<Result<(Slice, Vec<ShardRoots>), ReadError>>,
+    /// Those that the task does not have. The last was the latest at work.
+    slices: Vec<Slice>,
+    /// The batch at which that one's turn ends.
+    goal: BatchNumber,
+    worked_at: Time,
+    /// After damage, nothing is tried before this.
+    retry_at: Time,
+}
+
+impl RootChecker {
+    pub fn new(files: &Files) -> Self {
+        let (slices, goal, worked_at, retry_at) = Default::default();
+        Self { task: Task::new("root-checker", files.disk.is_simulated()), slices, goal, worked_at, retry_at }
+    }
+
+    /// Works towards the root that the oldest unfinished batch waits for, and gives those that it has found.
+    pub fn advance(
+        &mut self,
+        storage: &Storage,
+        files: &mut Files,
+        cache: &mut DeltaCache,
+        shard_count: u16,
+        now: Time,
+    ) -> Result<Vec<ShardRoots>, ReadError> {
+        self.step(storage, files, cache, shard_count, now).inspect_err(|_| self.retry_at = now + PAUSE)
+    }
+
+    /// When it should next be advanced.
+    pub fn due(&self, now: Time) -> Time {
+        self.task.due(now)
+    }
+
+    fn step(
+        &mut self,
+        storage: &Storage,
+        files: &mut Files,
+        cache: &mut DeltaCache,
+        shard_count: u16,
+        now: Time,
+    ) -> Result<Vec<ShardRoots>, ReadError> {
+        if let Some((slice, roots)) = self.task.poll(now).transpose()? {
+            self.slices.push(slice);
+            self.worked_at = now;
+            // What is wanted next is known only once these are counted.
+            if !roots.is_empty() {
+                return Ok(roots);
+            }
+        }
+        let is_idle = !self.task.is_busy() && now >= self.worked_at + IDLE_TIMEOUT;
+        self.slices.retain(|slice| !is_idle && slice.position.index >= storage.writes_floor);
+        if let Some((batch, part)) = storage.batches.unconfirmed()
+            && !self.task.is_busy()
+            && now >= self.retry_at
+        {
+            self.task.set_late(storage.position().batch.0 > batch.0 + 1);
+            let shard = slice_of(part, shard_count, storage.checkpoints.weight);
+            match self.take_slice(shard, batch, storage.position().batch) {
+                Some(slice) => self.hash(slice, storage, files, cache)?,
+                None => self.load(shard, storage, files),
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The slice whose turn is not over, or else the `wanted` one, if it is kept from before the batch.
+    fn take_slice(&mut self, wanted: Shard, batch: BatchNumber, sealed: BatchNumber) -> Option<Slice> {
+        self.slices.pop_if(|slice| slice.position.batch < self.goal && batch <= self.goal).or_else(|| {
+            self.goal = sealed.min(BatchNumber(batch.0 + RUN_BATCHES));
+            let place = self.slices.iter().position(|slice| slice.state.shard() == wanted)?;
+            Some(self.slices.remove(place)).filter(|slice| slice.position.batch < batch)
+        })
+    }
+
+    /// Nothing pins the checkpoint. It is replaced only after more batches were finished, and the next try takes the new one.
+    fn load(&mut self, shard: Shard, storage: &Storage, files: &Files) {
+        tracing::info!(shard.index, shard.count, "loading state to check a root that only one executor gave");
+        let mut kept_bytes = 0;
+        let evicted = Vec::from_iter(self.slices.extract_if(.., |slice| {
+            kept_bytes += slice.state.used_bytes();
+            kept_bytes > KEPT_BYTES
+        }));
+        let (manifest, mut files) = (storage.checkpoints.newest.clone(), files.share());
+        self.task.start(async move {
+            drop(evicted);
+            let state = manifest.read_state(shard, 0, &mut files)?;
+            Ok((Slice { state, commitment: Commitment::new(shard), position: manifest.position }, Vec::new()))
+        });
+    }
+
+    fn hash(
+        &mut self,
+        mut slice: Slice,
+        storage: &Storage,
+        files: &mut Files,
+        cache: &mut DeltaCache,
+    ) -> Result<(), ReadError> {
+        let (mut deltas, mut end, limit) = (Vec::new(), slice.position, files.read_bytes + JOB_BYTES);
+        while end.batch < self.goal && files.read_bytes < limit {
+            let next = cache.deltas(storage, files, slice.state.shard(), end.index)?;
+            end = next.last().expect("the goal is sealed").end;
+            deltas.extend(next);
+        }
+        let rooted = storage.batches.rooted();
+        self.task.start(async move {
+            let roots = slice.apply(deltas, rooted);
+            Ok((slice, roots))
+        });
+        Ok(())
+    }
+}
+
+/// The slice that has a part. It lies within one executor's shard.
+fn slice_of(part: u16, shard_count: u16, weight: u64) -> Shard {
+    let count = weight.div_ceil(SLICE_WEIGHT).max(1).next_multiple_of(shard_count.into());
+    let count = count.min(PARTITIONS.into()) as u16;
+    Shard { index: part % count, count }
+}
+
+#[test]
+fn a_slice_has_its_part_and_lies_within_that_parts_shard() {
+    for (shard_count, weight) in [(1, 0), (3, 1), (3, 10 * SLICE_WEIGHT), (7, u64::MAX / 2)] {
+        for part in 0..PARTITIONS {
+            let parts = Vec::from_iter(slice_of(part, shard_count, weight).partitions());
+            assert!(parts.contains(&part) && parts.iter().all(|it| it % shard_count == part % shard_count));
+        }
+    }
+    assert_eq!(slice_of(7, 3, 10 * SLICE_WEIGHT).count, 12);
+}
