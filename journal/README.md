@@ -57,6 +57,7 @@ If you read only a few, read these, in this order:
 - [The independent check of 0.5's redesign](independent-check-of-the-redesign.md)
 - [The independent check of the release](independent-check-of-the-release.md)
 - [An independent check of all 193 promises](independent-check-of-193-promises.md)
+- [The last check of the fixes of 0.5](the-last-check-of-the-fixes.md)
 - [One kind of keyed row, hashed beside the catalog](keyed-rows.md)
 - [Keys that end with a recovery](keys-that-end-with-a-recovery.md)
 - [Late calls in an overload](late-calls-in-an-overload.md)

@@ -36,7 +36,7 @@ An independent review by a model disputed two rows, and another model then went 
 | row | verdict |
 |---|---|
 | `ca` on other loopback addresses | **Wrong.** No promise needs `ca` to vouch for a gateway's neighbours. It is [fixed](bugs/ops-any-certificate-poses-as-gateway.md). |
-| A lone executor's hashes | **Wrong.** `RootVotes::decide` takes one vote after 2 s, so a false root is posted, against 7. It is now a known issue. Always to wait for a second vote would break 14, since a shard has two copies by default. Both hold only if another executor takes the shard up, which nothing does yet. |
+| A lone executor's hashes | **Wrong.** `RootVotes::decide` takes one vote after 2 s, so a false root is posted, against 7. It is now a known issue. Always to wait for a second vote would break 14, since a shard has two copies by default. Both hold only if another executor takes the shard up, which nothing does yet. [A later fix](bugs/settle-lone-false-root-is-posted.md) has the archives do it. |
 | A restarted referee, and the keys that `rotate` keeps | They break 87 and 69, and can be fixed, so they are now known issues with tests. Neither fix was tried. |
 | Clocks, `plan.json`, hints at balances, an unknown codec, the number of mirrors, the time before `activate 2`, keys with an expiry, a full queue | The arguments follow from the promises that they name. They were read against those, and not against the code. |
 | A dead generation's entry, a stolen node that crashes its peers, hidden failed transactions | Not examined. |

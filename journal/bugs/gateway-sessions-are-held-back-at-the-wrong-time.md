@@ -19,6 +19,7 @@ An independent check, by a model, accepted that change. It also ran the missing 
 
 **Test.** `a_session_may_send_300_000_submissions_before_it_reads` in [slow_reader.rs](../../crates/server/api-server/src/api/slow_reader.rs), and `memory_is_nearly_spent_once_under_16_mib_are_left`. Both failed before the fix.
 
-**Cost.** None. A session no longer waits for its transport after each 1,024 items.
+**Cost.** Slow readers now use their broker's memory, as the manual says. In an independent test of the fix, three or four of one broker's eight slow sessions then found no room, and ended with `overloaded`. None had ended before. The manual allows that end, and we did not trace why 16 MiB were too little.
+That test also saw sessions that ask for `legs` held back after 196,000 transactions.
 
 **Lesson.** A test that asks the code under test whether its own premise holds can pass with the opposite behaviour.
