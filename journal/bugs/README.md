@@ -395,6 +395,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`resume` took back final entries after a left-out ledger woke](log-hung-left-out-ledger-takes-back-final-entries.md)
 - [`resume` admitted a copy of a left-out ledger, despite its record](log-resume-admits-a-copy-of-a-left-out-ledger.md)
 - [`resume` refused whole ledgers after their folders were copied](log-resume-refuses-after-ledgers-were-copied.md)
+- [`resume` refuses a filled ledger that missed an earlier one (open)](log-resume-refuses-a-filled-ledger.md)
 - [A left-out ledger and an old disk take back final entries (open)](log-left-out-ledger-and-an-old-disk.md)
 - [`init` accepted mirrors that one site could stop](log-init-puts-two-mirrors-in-one-site.md)
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)

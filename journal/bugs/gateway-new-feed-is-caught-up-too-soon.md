@@ -14,4 +14,4 @@
 
 **Cost.** A new feed says `caught up` a second later.
 
-**What remains.** A gateway that is cut off says `caught up` for about a second more, or two under load. A barrier for each heartbeat would end that, but each quiet feed would then add an entry to the log every second, and to the backup. The feeds would have to share one beat, which we did not build. [Its script](../../tests/known-bugs/gateway-cut-off-feed-is-caught-up-for-seconds.py) is expected to fail.
+**What remains.** A gateway that is cut off, or has lost every archive, says `caught up` for about a second more, or two under load. A barrier for each heartbeat would end that, but each quiet feed would then add an entry to the log every second, and to the backup. The feeds would have to share one beat, which we did not build. [Its script](../../tests/known-bugs/gateway-cut-off-feed-is-caught-up-for-seconds.py) is expected to fail.

@@ -1,0 +1,11 @@
+# `resume` refuses a filled ledger that missed an earlier one (open)
+
+**Found by** an independent test of [the screening of filled disks](log-resume-admits-a-copy-of-a-left-out-ledger.md), by a model. That fix caused it.
+
+**How it showed.** C was excused. An emptied A filled from B, and stopped. A `resume` had B and C go on. Then C was lost and A returned. The next `resume` refused, though B had run throughout and held everything. The scene ran once, and passed before the fix.
+
+**Cause,** by reading. `Resumptions::rules_out` goes by where A was first filled, which is before the record.
+
+**No fix is built.** A first version of the screening went by A's later state, and could lose final entries. We kept the screening, since that loss is worse than this refusal, which names its way out.
+
+**Test.** [Its script](../../tests/known-bugs/ops-resume-refuses-a-filled-ledger-that-missed-one.py) is expected to fail.
