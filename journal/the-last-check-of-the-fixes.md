@@ -1,5 +1,25 @@
 # The last check of the fixes of 0.5
 
+## On the last build
+
+These ran on `0ce9cb5c`, after the last change to the product. They shared one machine, whose host was busy.
+
+| check | result |
+|---|---|
+| the record of calls under faults, by checker A below | 984,318 transactions and 102 rounds of faults, with no loss and no wrong result. All five runs failed on a stale `caught up` during a fault, which is a known issue. |
+| the 195 scripts of earlier bugs | 184 pass. The idle venue's writes still show, as do two scripts that we judged wrong. Eight did not set up: six lacked cores or a driver, and two predate `activate 3` and `--store-is-copy`. Our copy of their library also trusted `monitoring_ca`. |
+| `tests/upgrade/run`, from 0.4 | It passed on 16 cores. A first run, on six cores that it shared with CI, had refusals. It asks for eight. |
+| the main job through a disaster, `ruin` | 10,364,121 transactions were acknowledged. The loss of every disk took the last 0.34 s. Its checker's verdict is not recorded here. |
+| [the main job's cost](what-the-fixes-of-0.5-cost.md) | It was timed in turn with `2b2a973a`. |
+
+The model of strikes holds. That of the log gave the expected result in its first 24 checks, and was stopped after 40 minutes. We did not run the whole black box, all the operator's scenarios, the planted bugs, or fresh seeds beyond those of CI.
+
+Three leads are from reading or from one sight, and nobody has reproduced them:
+
+- A pipe that resumes a killed file's run, stalls, and is then abandoned may go on, and so pay twice.
+- If one copy of `resume`'s record cannot be written, the older may later pass for the newer.
+- `export` to `/proc/PID/fd/3` of the shell replaced that file.
+
 ## The promises
 
 A model that did not write the code checked `cb1de44c` against [the promises](../tests/black-box/promises.md), on real processes and six cores. It found no lost data and no wrong result, but two faults in a feed's `caught up`, and one in the stages after a false entry.

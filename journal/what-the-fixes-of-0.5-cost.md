@@ -39,4 +39,16 @@ A third covers the port's own use of `h2`, the logs' check of their files at eac
 
 Each run equalled serial execution. The latencies follow the wait for the host, so they show no cost either way. The median processor time is 2% higher, and the sequencers' rose from 12.5 to 14.2 µs a transaction.
 
+The last covers all the fixes together. No run had a refusal or an unknown outcome, and each equalled serial execution:
+
+| | `2b2a973a` | `0ce9cb5c` |
+|---|---|---|
+| median, ms | 4.4, 5.1, 4.9 | 4.5, 4.5, 4.5 |
+| p99, ms | 10.2, 27.9, 14.5 | 9.4, 10.1, 9.9 |
+| longest, ms | 24, 67, 38 | 35, 19, 25 |
+| the whole run's processor time, s | 434, 434, 445 | 441, 433, 445 |
+| the cores' wait for their host, s | 1, 39, 19 | 1, 3, 2 |
+
+The two slow runs waited for their host, so they show no gain. The median processor time is 2% higher. For each transaction, the sequencers' rose from 12.0 to 13.5 µs, and the gateways' from 33.5 to 34.8.
+
 The larger costs are in availability, and [each bug's page](bugs/README.md#the-bugs-of-05) has its own.
