@@ -1,6 +1,6 @@
 //! What the transactions of one request ask of the venue between them.
 
-use crate::{FeatureLevel, Packed, Transaction};
+use crate::{FeatureLevel, Operation, Packed, Transaction};
 
 /// The most items and accounts that one request's operations of level 2 may go through. A few bytes can name a thousand
 /// accounts, and all that they do must fit in one block.
@@ -16,6 +16,9 @@ pub struct Demands {
     /// The highest that they set.
     pub raised: FeatureLevel,
     steps: u32,
+    has_begun: bool,
+    /// Whether any but the first is a `set_date`.
+    has_late_date: bool,
 }
 
 impl Demands {
@@ -31,6 +34,14 @@ impl Demands {
             self.steps = self.steps.saturating_add(transaction.operation.steps());
         }
         self.raised = transaction.level_after(self.raised);
+        self.has_late_date |= self.has_begun && matches!(transaction.operation, Operation::SetDate { .. });
+        self.has_begun = true;
+    }
+
+    /// Whether they have a `set_date` where this level, or one that they set, allows none. A batch ends before each
+    /// `set_date`, and a recovery that kept only that batch would keep half of the request.
+    pub fn misplace_date(&self, level: FeatureLevel) -> bool {
+        self.has_late_date && level.max(self.raised) >= FeatureLevel(4)
     }
 
     /// Whether they keep to [`REQUEST_STEPS_MAX`].

@@ -259,6 +259,8 @@ pub enum Request {
     FileRun(RunChange),
     /// What a resolver puts in a block in place of a request that a [`Ruling`] has struck.
     Struck,
+    /// What a resolver puts in a block in place of a request whose `set_date` had to be first, and was not.
+    MisplacedDate,
 }
 
 impl Request {

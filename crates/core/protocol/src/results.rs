@@ -62,6 +62,8 @@ pub enum Disposition {
     TooManyRuns,
     /// Nothing was added, as its broker's calls or a rule that it calls held up the log.
     Struck,
+    /// Nothing was added, as a `set_date` was not its first transaction. Its reference was not looked at.
+    MisplacedDate,
 }
 
 /// Why a request's reference cannot be taken for a new one.

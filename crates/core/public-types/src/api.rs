@@ -210,6 +210,13 @@ pub struct Progress {
 }
 
 impl Failure {
+    /// The refusal of a request with a `set_date` that is not its first transaction.
+    pub fn misplaced_date() -> Self {
+        Code::Malformed.because(
+            "from feature level 4 on, a `set_date` must be the first transaction of its request: split the request there",
+        )
+    }
+
     /// Whether it speaks for every copy of the request, and not only for the one that it answers.
     pub fn holds_for_every_copy(&self) -> bool {
         match self.code {

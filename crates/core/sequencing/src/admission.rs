@@ -37,7 +37,7 @@ impl Examined {
 pub struct Credentials {
     examined: Vec<Examined>,
     proofs: Vec<KeyProof>,
-    /// The requests in whose places [`Request::Unauthorized`] stands for now.
+    /// The requests in whose places a refusal stands for now.
     refused: Vec<(usize, Request)>,
 }
 
@@ -53,9 +53,9 @@ impl Credentials {
         Self { examined, proofs: std::mem::take(&mut bundle.key_proofs), refused: Vec::new() }
     }
 
-    /// How many requests were refused when the entry was last admitted.
-    pub fn refused_count(&self) -> usize {
-        self.refused.len()
+    /// How many of the entry's requests were refused for their keys or their levels when it was last admitted.
+    pub fn unauthorized_count(&self, bundle: &Bundle) -> usize {
+        self.refused.iter().filter(|&&(place, _)| bundle.requests[place] != Request::MisplacedDate).count()
     }
 
     fn authorize(
@@ -71,6 +71,8 @@ impl Credentials {
             }
         }
         let now = registry.key_time().max(bundle.time);
+        // Whether an earlier request of the bundle does raise the level is known only once that is numbered.
+        let mut level_at_most = level;
         for (place, request) in bundle.requests.iter_mut().enumerate() {
             let Examined { submitter, demands } = self.examined[place];
             let is_allowed = demands.fit()
@@ -79,9 +81,16 @@ impl Credentials {
                     .proofs
                     .get(place)
                     .is_some_and(|it| keys.allows(it, request, submitter, registry, now));
-            if !is_allowed && !matches!(request, Request::Struck) {
-                self.refused.push((place, std::mem::replace(request, Request::Unauthorized)));
-            }
+            let refusal = match request {
+                Request::Struck => continue,
+                _ if !is_allowed => Request::Unauthorized,
+                _ if demands.misplace_date(level_at_most) => Request::MisplacedDate,
+                _ => {
+                    level_at_most = level_at_most.max(demands.raised);
+                    continue;
+                }
+            };
+            self.refused.push((place, std::mem::replace(request, refusal)));
         }
     }
 }
@@ -97,8 +106,8 @@ pub struct Admission<'a> {
 }
 
 impl Admission<'_> {
-    /// Takes in the next entry, and leaves its `command` as a block holds it: with [`Request::Unauthorized`] in place of
-    /// each request that its key or the level does not allow. One that comes from a block has no `credentials`.
+    /// Takes in the next entry, and leaves its `command` as a block holds it: with a refusal in place of each
+    /// request that its key or the level does not allow. One that comes from a block has no `credentials`.
     pub fn admit(
         &mut self,
         index: LogIndex,

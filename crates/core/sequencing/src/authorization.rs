@@ -41,7 +41,9 @@ impl Submitter {
             Request::FileRun(change) if change.stream().name.len() <= STREAM_NAME_BYTES_MAX => {
                 Self::Broker(change.stream().broker)
             }
-            Request::FileRun(_) | Request::Unauthorized | Request::Struck => Self::Nobody,
+            Request::FileRun(_) | Request::Unauthorized | Request::Struck | Request::MisplacedDate => {
+                Self::Nobody
+            }
         }
     }
 

@@ -214,6 +214,7 @@ impl Registry {
             }
             Request::Unauthorized => Disposition::Unauthorized,
             Request::Struck => Disposition::Struck,
+            Request::MisplacedDate => Disposition::MisplacedDate,
         }
     }
 

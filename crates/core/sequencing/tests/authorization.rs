@@ -1,6 +1,8 @@
 //! A request counts only if its key allows it where it stands in the log, whatever the gateway says.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Movement, Operation, Packed, Transaction,
+};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
     keys::{Access, KeyGrant, KeyProof},
@@ -189,4 +191,46 @@ fn a_read_only_key_changes_nothing() {
     assert!(venue.takes(set_key("venue", "auditor", Some(read_only)), "venue"));
     assert!(!venue.takes(transfers_by(&[0]), "auditor"));
     assert!(!venue.takes(set_key("auditor", "seven", None), "auditor"));
+}
+
+/// Which of the venue's requests in one bundle are refused for the place of a `set_date`.
+fn misplaced(level: u16, requests: &[&[Operation]]) -> Vec<bool> {
+    let request = |operations: &&[Operation]| Request::Submit {
+        reference: None,
+        transactions: operations
+            .iter()
+            .map(|it| Transaction { by: BrokerId::VENUE, operation: it.clone() })
+            .collect(),
+        recall: None,
+    };
+    let requests = Vec::from_iter(requests.iter().map(request));
+    let examined = requests.iter().map(|it| Examined::of(it, drop)).collect();
+    let channel =
+        Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
+    let key_proofs = vec![KeyProof::of("venue"); requests.len()];
+    let mut command = Command::Bundle(Bundle { requests, key_proofs, ..Bundle::new(channel, 0, []) });
+    let mut credentials = Credentials::take(&mut command, examined);
+    let keys = &Authorizer::new([(id("venue"), KeyGrant::full(BrokerId::VENUE))].into());
+    let mut admission =
+        Admission { keys, registry: &mut Registry::default(), level: &mut FeatureLevel(level) };
+    let admitted =
+        admission.admit(LogIndex(1), Default::default(), &mut command, Some(&mut credentials)).unwrap();
+    let from_the_block = Registry::default().admit(LogIndex(1), Default::default(), &command).unwrap();
+    assert_eq!(from_the_block, admitted, "an archive knows no level, and must find the same");
+    let Admitted::Bundle(dispositions, _) = admitted else { panic!("the bundle counts") };
+    assert!(dispositions.iter().all(|it| *it != Disposition::Unauthorized));
+    dispositions.iter().map(|it| *it == Disposition::MisplacedDate).collect()
+}
+
+#[test]
+fn from_level_4_on_a_set_date_must_be_first_even_if_its_own_request_or_bundle_raises_the_level() {
+    let (date, other) = (|| Operation::SetDate { date: Date(9) }, || transfer(0, 1).operation);
+    let raise = || Operation::SetFeatureLevel { level: FeatureLevel(4) };
+    let (first, late) = (&[date(), other()][..], &[other(), date()][..]);
+    assert_eq!(misplaced(3, &[first, late]), [false, false]);
+    assert_eq!(misplaced(4, &[first, late, &[date(), date()]]), [false, true, true]);
+    assert_eq!(
+        misplaced(1, &[&[raise(), date()], late, &[date(), raise()], late]),
+        [true, false, false, true]
+    );
 }

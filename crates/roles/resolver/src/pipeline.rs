@@ -295,7 +295,8 @@ impl Pipeline {
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return Some((block, None));
         };
-        let (refused, gateway) = (credentials.map_or(0, |it| it.refused_count()), bundle.channel.gateway);
+        let (refused, gateway) =
+            (credentials.map_or(0, |it| it.unauthorized_count(bundle)), bundle.channel.gateway);
         if refused > 0 {
             self.requests_unauthorized += refused as u64;
             log_limited!(warn, %gateway, refused, "left out requests that their keys did not allow, or that need a feature level which the venue has yet to activate: a key has just ended, or the gateway lies");

@@ -34,9 +34,9 @@ impl<Ticket> Gateway<Ticket> {
             return self.fail(job.ticket, without_lookup(failure));
         }
         let Some(permit) = self.duplicate_lookups.begin(submission) else {
-            // A refusal for a share would let the broker think that its reference is known to be unused.
-            let failure =
-                if failure.share.is_some() { job.unless_in_doubt(too_many_duplicates()) } else { failure };
+            // A refusal for a share or a form would let the broker think that its reference is known to be unused.
+            let is_misleading = failure.share.is_some() || failure.code == Code::Malformed;
+            let failure = if is_misleading { job.unless_in_doubt(too_many_duplicates()) } else { failure };
             return self.fail(job.ticket, failure);
         };
         let query = Query::Read {
@@ -173,10 +173,10 @@ impl<Ticket> Gateway<Ticket> {
     }
 }
 
-/// What becomes of a refusal if nobody can say whether the request is a duplicate. One for the backlog, its size
-/// or a share would let the broker think that its reference is known to be unused.
+/// What becomes of a refusal if nobody can say whether the request is a duplicate. One for the backlog, its size, its
+/// form or a share would let the broker think that its reference is known to be unused.
 pub(super) fn without_lookup(refusal: Failure) -> Failure {
-    if matches!(refusal.code, Code::SettlementBacklog | Code::StorageFull | Code::TooLarge)
+    if matches!(refusal.code, Code::SettlementBacklog | Code::StorageFull | Code::TooLarge | Code::Malformed)
         || refusal.share.is_some()
     {
         Code::Unavailable.because("this gateway cannot tell at the moment whether the request is a repeat")

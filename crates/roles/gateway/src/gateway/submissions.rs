@@ -239,6 +239,10 @@ impl<Ticket> Gateway<Ticket> {
                         self.await_backup(answer.index, job);
                         continue;
                     }
+                    if disposition == Disposition::MisplacedDate {
+                        self.refuse_unless_duplicate(job, Failure::misplaced_date(), io);
+                        continue;
+                    }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
                     self.finish_job(job, disposition, answer, timing, &mut outcomes);
                 }
@@ -283,7 +287,7 @@ impl<Ticket> Gateway<Ticket> {
             Disposition::LastVenueKey => {
                 Code::Forbidden.because("this is the venue's last key: add another first")
             }
-            Disposition::Repeat(_) | Disposition::Struck => unreachable!("each has its own way"),
+            Disposition::Repeat(_) | Disposition::Struck | Disposition::MisplacedDate => unreachable!("each has its own way"),
             Disposition::OutOfOrder { next } => {
                 Code::OutOfOrder.because(format_args!("the stream expects number {next}")).with_next(next)
             }

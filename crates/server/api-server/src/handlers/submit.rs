@@ -89,6 +89,14 @@ impl CheckedRequest {
                 format!("it needs feature level {needed}, which is in force: name that in `Keelhaul-Level`");
             return Err(Code::Malformed.because(message).with_next(needed.0.into()));
         }
+        // A resolver decides this for any other request, where it stands in the log.
+        if self.is_dry_run
+            && self.demands.misplace_date(FeatureLevel::SUPPORTED)
+            && (self.demands.misplace_date(FeatureLevel::FIRST)
+                || Box::pin(level::is_in_force(service, FeatureLevel(4))).await?)
+        {
+            return Err(Failure::misplaced_date());
+        }
         if raises {
             service.level().expect_a_rise();
         }
