@@ -18,7 +18,8 @@ type Operation interface {
 		*pb.InstallRule | *pb.SetRule | *pb.SetDateLimit | *pb.SetFeatureLevel |
 		*pb.SetAccount | *pb.SetAsset | *pb.SetOpenLimit | *pb.Reserve | *pb.Release | *pb.Capture |
 		*pb.Instruct | *pb.SetHold | *pb.Cancel | *pb.Settle | *pb.Announce | *pb.Declare | *pb.PayHolders |
-		*pb.Order | *pb.WithdrawOrder | *pb.CutOff | *pb.Strike | *pb.FillOrders
+		*pb.Order | *pb.WithdrawOrder | *pb.CutOff | *pb.Strike | *pb.FillOrders |
+		*pb.Coupon | *pb.Track | *pb.CloseDay | *pb.SetDecimals | *pb.SetTolerance
 }
 
 var operationFields = func() map[protoreflect.MessageDescriptor]protoreflect.FieldDescriptor {

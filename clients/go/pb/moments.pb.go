@@ -866,9 +866,9 @@ const file_moments_proto_rawDesc = "" +
 	"\x05_dateB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_limitB\r\n" +
-	"\v_generation\"\xe6\x02\n" +
-	"\x0ePositionsReply\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x04R\x02at\x123\n" +
+	"\v_generation\"\xea\x02\n" +
+	"\x0ePositionsReply\x12\x12\n" +
+	"\x02at\x18\x01 \x01(\x04B\x020\x01R\x02at\x123\n" +
 	"\tpositions\x18\x02 \x03(\v2\x15.keelhaul.v1.PositionR\tpositions\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x00R\x04next\x88\x01\x01\x12\x1f\n" +
 	"\vall_brokers\x18\x04 \x01(\bR\n" +
@@ -881,11 +881,11 @@ const file_moments_proto_rawDesc = "" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
-	"\x05_next\"R\n" +
+	"\x05_next\"V\n" +
 	"\bPosition\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x14\n" +
-	"\x05asset\x18\x02 \x01(\rR\x05asset\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\"\xcd\x01\n" +
+	"\x05asset\x18\x02 \x01(\rR\x05asset\x12\x1a\n" +
+	"\x06amount\x18\x03 \x01(\x04B\x020\x01R\x06amount\"\xcd\x01\n" +
 	"\x0fAccountsRequest\x12\x13\n" +
 	"\x02at\x18\x01 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x17\n" +
 	"\x04date\x18\x02 \x01(\tH\x01R\x04date\x88\x01\x01\x12\x19\n" +
@@ -898,9 +898,9 @@ const file_moments_proto_rawDesc = "" +
 	"\x05_dateB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_limitB\r\n" +
-	"\v_generation\"\x95\x01\n" +
-	"\rAccountsReply\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x04R\x02at\x127\n" +
+	"\v_generation\"\x99\x01\n" +
+	"\rAccountsReply\x12\x12\n" +
+	"\x02at\x18\x01 \x01(\x04B\x020\x01R\x02at\x127\n" +
 	"\baccounts\x18\x02 \x03(\v2\x1b.keelhaul.v1.CarriedAccountR\baccounts\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x00R\x04next\x88\x01\x01\x12\x19\n" +
 	"\bdone_bps\x18\x04 \x01(\rR\adoneBpsB\a\n" +
@@ -912,22 +912,22 @@ const file_moments_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x13\n" +
 	"\x02at\x18\x03 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
-	"\x03_at\"t\n" +
-	"\fCouponsReply\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x04R\x02at\x122\n" +
+	"\x03_at\"x\n" +
+	"\fCouponsReply\x12\x12\n" +
+	"\x02at\x18\x01 \x01(\x04B\x020\x01R\x02at\x122\n" +
 	"\x06assets\x18\x02 \x03(\v2\x1a.keelhaul.v1.CouponHistoryR\x06assets\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\rH\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"\xdc\x01\n" +
+	"\x05_next\"\xe0\x01\n" +
 	"\rCouponHistory\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12,\n" +
-	"\x0fsettled_through\x18\x02 \x01(\tH\x00R\x0esettledThrough\x88\x01\x01\x12\"\n" +
+	"\x0fsettled_through\x18\x02 \x01(\tH\x00R\x0esettledThrough\x88\x01\x01\x12&\n" +
 	"\n" +
-	"settled_by\x18\x03 \x01(\x04H\x01R\tsettledBy\x88\x01\x01\x12@\n" +
+	"settled_by\x18\x03 \x01(\x04B\x020\x01H\x01R\tsettledBy\x88\x01\x01\x12@\n" +
 	"\x0eother_declares\x18\x04 \x03(\v2\x19.keelhaul.v1.OtherDeclareR\rotherDeclaresB\x12\n" +
 	"\x10_settled_throughB\r\n" +
-	"\v_settled_by\" \n" +
-	"\fOtherDeclare\x12\x10\n" +
-	"\x03seq\x18\x01 \x01(\x04R\x03seqB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
+	"\v_settled_by\"$\n" +
+	"\fOtherDeclare\x12\x14\n" +
+	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seqB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
 
 var (
 	file_moments_proto_rawDescOnce sync.Once

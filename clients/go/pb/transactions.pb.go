@@ -65,6 +65,11 @@ type Transaction struct {
 	//	*Transaction_CutOff
 	//	*Transaction_Strike
 	//	*Transaction_FillOrders
+	//	*Transaction_Coupon
+	//	*Transaction_Track
+	//	*Transaction_CloseDay
+	//	*Transaction_SetDecimals
+	//	*Transaction_SetTolerance
 	Operation     isTransaction_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -438,6 +443,51 @@ func (x *Transaction) GetFillOrders() *FillOrders {
 	return nil
 }
 
+func (x *Transaction) GetCoupon() *Coupon {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Coupon); ok {
+			return x.Coupon
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetTrack() *Track {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_Track); ok {
+			return x.Track
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetCloseDay() *CloseDay {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_CloseDay); ok {
+			return x.CloseDay
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetSetDecimals() *SetDecimals {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_SetDecimals); ok {
+			return x.SetDecimals
+		}
+	}
+	return nil
+}
+
+func (x *Transaction) GetSetTolerance() *SetTolerance {
+	if x != nil {
+		if x, ok := x.Operation.(*Transaction_SetTolerance); ok {
+			return x.SetTolerance
+		}
+	}
+	return nil
+}
+
 type isTransaction_Operation interface {
 	isTransaction_Operation()
 }
@@ -515,7 +565,7 @@ type Transaction_SetFeatureLevel struct {
 }
 
 type Transaction_SetAccount struct {
-	// The rest need feature level 2.
+	// These need feature level 2.
 	SetAccount *SetAccount `protobuf:"bytes,20,opt,name=set_account,json=setAccount,proto3,oneof"`
 }
 
@@ -585,6 +635,27 @@ type Transaction_Strike struct {
 
 type Transaction_FillOrders struct {
 	FillOrders *FillOrders `protobuf:"bytes,37,opt,name=fill_orders,json=fillOrders,proto3,oneof"`
+}
+
+type Transaction_Coupon struct {
+	// These need feature level 4.
+	Coupon *Coupon `protobuf:"bytes,38,opt,name=coupon,proto3,oneof"`
+}
+
+type Transaction_Track struct {
+	Track *Track `protobuf:"bytes,39,opt,name=track,proto3,oneof"`
+}
+
+type Transaction_CloseDay struct {
+	CloseDay *CloseDay `protobuf:"bytes,40,opt,name=close_day,json=closeDay,proto3,oneof"`
+}
+
+type Transaction_SetDecimals struct {
+	SetDecimals *SetDecimals `protobuf:"bytes,41,opt,name=set_decimals,json=setDecimals,proto3,oneof"`
+}
+
+type Transaction_SetTolerance struct {
+	SetTolerance *SetTolerance `protobuf:"bytes,42,opt,name=set_tolerance,json=setTolerance,proto3,oneof"`
 }
 
 func (*Transaction_Transfer) isTransaction_Operation() {}
@@ -658,6 +729,16 @@ func (*Transaction_CutOff) isTransaction_Operation() {}
 func (*Transaction_Strike) isTransaction_Operation() {}
 
 func (*Transaction_FillOrders) isTransaction_Operation() {}
+
+func (*Transaction_Coupon) isTransaction_Operation() {}
+
+func (*Transaction_Track) isTransaction_Operation() {}
+
+func (*Transaction_CloseDay) isTransaction_Operation() {}
+
+func (*Transaction_SetDecimals) isTransaction_Operation() {}
+
+func (*Transaction_SetTolerance) isTransaction_Operation() {}
 
 // A member of an atomic group.
 type Movement struct {
@@ -1823,8 +1904,10 @@ type ListAsset struct {
 	// These two need feature level 2.
 	CouponHundredths *uint32 `protobuf:"varint,15,opt,name=coupon_hundredths,json=couponHundredths,proto3,oneof" json:"coupon_hundredths,omitempty"`
 	FirstCoupon      *string `protobuf:"bytes,16,opt,name=first_coupon,json=firstCoupon,proto3,oneof" json:"first_coupon,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For cash or a fund. It needs feature level 4.
+	Decimals      *uint32 `protobuf:"varint,17,opt,name=decimals,proto3,oneof" json:"decimals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAsset) Reset() {
@@ -1967,6 +2050,13 @@ func (x *ListAsset) GetFirstCoupon() string {
 		return *x.FirstCoupon
 	}
 	return ""
+}
+
+func (x *ListAsset) GetDecimals() uint32 {
+	if x != nil && x.Decimals != nil {
+		return *x.Decimals
+	}
+	return 0
 }
 
 type SetAccount struct {
@@ -2746,12 +2836,15 @@ func (x *Announce) GetRecordDate() string {
 }
 
 type Declare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
-	Rate          uint64                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
-	RetirePpm     *uint32                `protobuf:"varint,3,opt,name=retire_ppm,json=retirePpm,proto3,oneof" json:"retire_ppm,omitempty"`
-	Next          *string                `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
-	Per           *uint64                `protobuf:"varint,5,opt,name=per,proto3,oneof" json:"per,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Asset     uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Rate      uint64                 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	RetirePpm *uint32                `protobuf:"varint,3,opt,name=retire_ppm,json=retirePpm,proto3,oneof" json:"retire_ppm,omitempty"`
+	Next      *string                `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// It needs feature level 3.
+	Per *uint64 `protobuf:"varint,5,opt,name=per,proto3,oneof" json:"per,omitempty"`
+	// It needs feature level 4.
+	Extra         *bool `protobuf:"varint,6,opt,name=extra,proto3,oneof" json:"extra,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2819,6 +2912,13 @@ func (x *Declare) GetPer() uint64 {
 		return *x.Per
 	}
 	return 0
+}
+
+func (x *Declare) GetExtra() bool {
+	if x != nil && x.Extra != nil {
+		return *x.Extra
+	}
+	return false
 }
 
 type PayHolders struct {
@@ -3173,11 +3273,271 @@ func (x *FillOrders) GetCount() uint32 {
 	return 0
 }
 
+type Coupon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Date          string                 `protobuf:"bytes,2,opt,name=date,proto3" json:"date,omitempty"`
+	Outside       *bool                  `protobuf:"varint,3,opt,name=outside,proto3,oneof" json:"outside,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coupon) Reset() {
+	*x = Coupon{}
+	mi := &file_transactions_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coupon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coupon) ProtoMessage() {}
+
+func (x *Coupon) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coupon.ProtoReflect.Descriptor instead.
+func (*Coupon) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *Coupon) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Coupon) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *Coupon) GetOutside() bool {
+	if x != nil && x.Outside != nil {
+		return *x.Outside
+	}
+	return false
+}
+
+type Track struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Due           string                 `protobuf:"bytes,2,opt,name=due,proto3" json:"due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Track) Reset() {
+	*x = Track{}
+	mi := &file_transactions_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Track) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Track) ProtoMessage() {}
+
+func (x *Track) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Track.ProtoReflect.Descriptor instead.
+func (*Track) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Track) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *Track) GetDue() string {
+	if x != nil {
+		return x.Due
+	}
+	return ""
+}
+
+type CloseDay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Date          string                 `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseDay) Reset() {
+	*x = CloseDay{}
+	mi := &file_transactions_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseDay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseDay) ProtoMessage() {}
+
+func (x *CloseDay) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseDay.ProtoReflect.Descriptor instead.
+func (*CloseDay) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *CloseDay) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+type SetDecimals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Decimals      uint32                 `protobuf:"varint,2,opt,name=decimals,proto3" json:"decimals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDecimals) Reset() {
+	*x = SetDecimals{}
+	mi := &file_transactions_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDecimals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDecimals) ProtoMessage() {}
+
+func (x *SetDecimals) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDecimals.ProtoReflect.Descriptor instead.
+func (*SetDecimals) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *SetDecimals) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *SetDecimals) GetDecimals() uint32 {
+	if x != nil {
+		return x.Decimals
+	}
+	return 0
+}
+
+type SetTolerance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Asset         uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTolerance) Reset() {
+	*x = SetTolerance{}
+	mi := &file_transactions_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTolerance) ProtoMessage() {}
+
+func (x *SetTolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_transactions_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTolerance.ProtoReflect.Descriptor instead.
+func (*SetTolerance) Descriptor() ([]byte, []int) {
+	return file_transactions_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *SetTolerance) GetAsset() uint32 {
+	if x != nil {
+		return x.Asset
+	}
+	return 0
+}
+
+func (x *SetTolerance) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 var File_transactions_proto protoreflect.FileDescriptor
 
 const file_transactions_proto_rawDesc = "" +
 	"\n" +
-	"\x12transactions.proto\x12\vkeelhaul.v1\"\xd4\x0f\n" +
+	"\x12transactions.proto\x12\vkeelhaul.v1\"\xe6\x11\n" +
 	"\vTransaction\x12\x13\n" +
 	"\x02by\x18\x01 \x01(\rH\x01R\x02by\x88\x01\x01\x123\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.keelhaul.v1.TransferH\x00R\btransfer\x12*\n" +
@@ -3221,7 +3581,12 @@ const file_transactions_proto_rawDesc = "" +
 	"\acut_off\x18# \x01(\v2\x13.keelhaul.v1.CutOffH\x00R\x06cutOff\x12-\n" +
 	"\x06strike\x18$ \x01(\v2\x13.keelhaul.v1.StrikeH\x00R\x06strike\x12:\n" +
 	"\vfill_orders\x18% \x01(\v2\x17.keelhaul.v1.FillOrdersH\x00R\n" +
-	"fillOrdersB\v\n" +
+	"fillOrders\x12-\n" +
+	"\x06coupon\x18& \x01(\v2\x13.keelhaul.v1.CouponH\x00R\x06coupon\x12*\n" +
+	"\x05track\x18' \x01(\v2\x12.keelhaul.v1.TrackH\x00R\x05track\x124\n" +
+	"\tclose_day\x18( \x01(\v2\x15.keelhaul.v1.CloseDayH\x00R\bcloseDay\x12=\n" +
+	"\fset_decimals\x18) \x01(\v2\x18.keelhaul.v1.SetDecimalsH\x00R\vsetDecimals\x12@\n" +
+	"\rset_tolerance\x18* \x01(\v2\x19.keelhaul.v1.SetToleranceH\x00R\fsetToleranceB\v\n" +
 	"\toperationB\x05\n" +
 	"\x03_by\"\x8b\x02\n" +
 	"\bMovement\x123\n" +
@@ -3307,7 +3672,7 @@ const file_transactions_proto_rawDesc = "" +
 	"charge_max\x18\x05 \x01(\x04H\x02R\tchargeMax\x88\x01\x01B\b\n" +
 	"\x06_paramB\v\n" +
 	"\t_cost_maxB\r\n" +
-	"\v_charge_max\"\xb3\x05\n" +
+	"\v_charge_max\"\xe1\x05\n" +
 	"\tListAsset\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x12\n" +
@@ -3328,7 +3693,8 @@ const file_transactions_proto_rawDesc = "" +
 	"\tday_count\x18\x0e \x01(\tH\n" +
 	"R\bdayCount\x88\x01\x01\x120\n" +
 	"\x11coupon_hundredths\x18\x0f \x01(\rH\vR\x10couponHundredths\x88\x01\x01\x12&\n" +
-	"\ffirst_coupon\x18\x10 \x01(\tH\fR\vfirstCoupon\x88\x01\x01B\a\n" +
+	"\ffirst_coupon\x18\x10 \x01(\tH\fR\vfirstCoupon\x88\x01\x01\x12\x1f\n" +
+	"\bdecimals\x18\x11 \x01(\rH\rR\bdecimals\x88\x01\x01B\a\n" +
 	"\x05_cashB\t\n" +
 	"\a_issuerB\b\n" +
 	"\x06_priceB\v\n" +
@@ -3344,7 +3710,8 @@ const file_transactions_proto_rawDesc = "" +
 	"\n" +
 	"_day_countB\x14\n" +
 	"\x12_coupon_hundredthsB\x0f\n" +
-	"\r_first_coupon\"s\n" +
+	"\r_first_couponB\v\n" +
+	"\t_decimals\"s\n" +
 	"\n" +
 	"SetAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x1b\n" +
@@ -3419,17 +3786,19 @@ const file_transactions_proto_rawDesc = "" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12$\n" +
 	"\vrecord_date\x18\x02 \x01(\tH\x00R\n" +
 	"recordDate\x88\x01\x01B\x0e\n" +
-	"\f_record_date\"\xa7\x01\n" +
+	"\f_record_date\"\xcc\x01\n" +
 	"\aDeclare\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x04R\x04rate\x12\"\n" +
 	"\n" +
 	"retire_ppm\x18\x03 \x01(\rH\x00R\tretirePpm\x88\x01\x01\x12\x17\n" +
 	"\x04next\x18\x04 \x01(\tH\x01R\x04next\x88\x01\x01\x12\x15\n" +
-	"\x03per\x18\x05 \x01(\x04H\x02R\x03per\x88\x01\x01B\r\n" +
+	"\x03per\x18\x05 \x01(\x04H\x02R\x03per\x88\x01\x01\x12\x19\n" +
+	"\x05extra\x18\x06 \x01(\bH\x03R\x05extra\x88\x01\x01B\r\n" +
 	"\v_retire_ppmB\a\n" +
 	"\x05_nextB\x06\n" +
-	"\x04_per\"]\n" +
+	"\x04_perB\b\n" +
+	"\x06_extra\"]\n" +
 	"\n" +
 	"PayHolders\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x14\n" +
@@ -3461,7 +3830,24 @@ const file_transactions_proto_rawDesc = "" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x19\n" +
 	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01B\b\n" +
-	"\x06_countB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
+	"\x06_count\"]\n" +
+	"\x06Coupon\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x12\n" +
+	"\x04date\x18\x02 \x01(\tR\x04date\x12\x1d\n" +
+	"\aoutside\x18\x03 \x01(\bH\x00R\aoutside\x88\x01\x01B\n" +
+	"\n" +
+	"\b_outside\"/\n" +
+	"\x05Track\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x10\n" +
+	"\x03due\x18\x02 \x01(\tR\x03due\"\x1e\n" +
+	"\bCloseDay\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\"?\n" +
+	"\vSetDecimals\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x1a\n" +
+	"\bdecimals\x18\x02 \x01(\rR\bdecimals\"<\n" +
+	"\fSetTolerance\x12\x14\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amountB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
 
 var (
 	file_transactions_proto_rawDescOnce sync.Once
@@ -3475,7 +3861,7 @@ func file_transactions_proto_rawDescGZIP() []byte {
 	return file_transactions_proto_rawDescData
 }
 
-var file_transactions_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_transactions_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_transactions_proto_goTypes = []any{
 	(*Transaction)(nil),     // 0: keelhaul.v1.Transaction
 	(*Movement)(nil),        // 1: keelhaul.v1.Movement
@@ -3516,6 +3902,11 @@ var file_transactions_proto_goTypes = []any{
 	(*CutOff)(nil),          // 36: keelhaul.v1.CutOff
 	(*Strike)(nil),          // 37: keelhaul.v1.Strike
 	(*FillOrders)(nil),      // 38: keelhaul.v1.FillOrders
+	(*Coupon)(nil),          // 39: keelhaul.v1.Coupon
+	(*Track)(nil),           // 40: keelhaul.v1.Track
+	(*CloseDay)(nil),        // 41: keelhaul.v1.CloseDay
+	(*SetDecimals)(nil),     // 42: keelhaul.v1.SetDecimals
+	(*SetTolerance)(nil),    // 43: keelhaul.v1.SetTolerance
 }
 var file_transactions_proto_depIdxs = []int32{
 	2,  // 0: keelhaul.v1.Transaction.transfer:type_name -> keelhaul.v1.Transfer
@@ -3554,18 +3945,23 @@ var file_transactions_proto_depIdxs = []int32{
 	36, // 33: keelhaul.v1.Transaction.cut_off:type_name -> keelhaul.v1.CutOff
 	37, // 34: keelhaul.v1.Transaction.strike:type_name -> keelhaul.v1.Strike
 	38, // 35: keelhaul.v1.Transaction.fill_orders:type_name -> keelhaul.v1.FillOrders
-	2,  // 36: keelhaul.v1.Movement.transfer:type_name -> keelhaul.v1.Transfer
-	3,  // 37: keelhaul.v1.Movement.sweep:type_name -> keelhaul.v1.Sweep
-	4,  // 38: keelhaul.v1.Movement.trade:type_name -> keelhaul.v1.Trade
-	5,  // 39: keelhaul.v1.Movement.subscribe:type_name -> keelhaul.v1.Subscribe
-	6,  // 40: keelhaul.v1.Movement.redeem:type_name -> keelhaul.v1.Redeem
-	1,  // 41: keelhaul.v1.Atomic.txs:type_name -> keelhaul.v1.Movement
-	30, // 42: keelhaul.v1.Settle.items:type_name -> keelhaul.v1.SettleItem
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 36: keelhaul.v1.Transaction.coupon:type_name -> keelhaul.v1.Coupon
+	40, // 37: keelhaul.v1.Transaction.track:type_name -> keelhaul.v1.Track
+	41, // 38: keelhaul.v1.Transaction.close_day:type_name -> keelhaul.v1.CloseDay
+	42, // 39: keelhaul.v1.Transaction.set_decimals:type_name -> keelhaul.v1.SetDecimals
+	43, // 40: keelhaul.v1.Transaction.set_tolerance:type_name -> keelhaul.v1.SetTolerance
+	2,  // 41: keelhaul.v1.Movement.transfer:type_name -> keelhaul.v1.Transfer
+	3,  // 42: keelhaul.v1.Movement.sweep:type_name -> keelhaul.v1.Sweep
+	4,  // 43: keelhaul.v1.Movement.trade:type_name -> keelhaul.v1.Trade
+	5,  // 44: keelhaul.v1.Movement.subscribe:type_name -> keelhaul.v1.Subscribe
+	6,  // 45: keelhaul.v1.Movement.redeem:type_name -> keelhaul.v1.Redeem
+	1,  // 46: keelhaul.v1.Atomic.txs:type_name -> keelhaul.v1.Movement
+	30, // 47: keelhaul.v1.Settle.items:type_name -> keelhaul.v1.SettleItem
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_transactions_proto_init() }
@@ -3610,6 +4006,11 @@ func file_transactions_proto_init() {
 		(*Transaction_CutOff)(nil),
 		(*Transaction_Strike)(nil),
 		(*Transaction_FillOrders)(nil),
+		(*Transaction_Coupon)(nil),
+		(*Transaction_Track)(nil),
+		(*Transaction_CloseDay)(nil),
+		(*Transaction_SetDecimals)(nil),
+		(*Transaction_SetTolerance)(nil),
 	}
 	file_transactions_proto_msgTypes[1].OneofWrappers = []any{
 		(*Movement_Transfer)(nil),
@@ -3637,13 +4038,14 @@ func file_transactions_proto_init() {
 	file_transactions_proto_msgTypes[35].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[37].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[38].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transactions_proto_rawDesc), len(file_transactions_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,60 +1,35 @@
 //! Generates the messages and the gRPC stubs, and says how each message looks in JSON.
+//!
+//! That follows from the `.proto`: an `optional` field is left out when absent, one with `[jstype = JS_STRING]` is a
+//! string of digits, as are the values of a map of amounts, and bytes are base64. [`EXCEPTIONS`] has the rest.
 
 use std::{env, error::Error, fs, path::PathBuf};
 
 use heck::{ToSnakeCase, ToUpperCamelCase};
 use prost::Message;
-use protox::prost_reflect::prost_types::DescriptorProto;
+use protox::prost_reflect::prost_types::{
+    DescriptorProto, FieldDescriptorProto, field_descriptor_proto::Type, field_options::JsType,
+};
 
-/// Sequence numbers and amounts in answers are strings, as a JSON number cannot hold them all.
-const DECIMALS: &str = "TransactionResult.amount QueryReply.seq LogReply.next
-    LogEntry.seq LogEntry.amount StatusReply.sequenced StatusReply.executed
-    StatusReply.stored StatusReply.backed_up
-    Batch.first Batch.last ProofReply.amount
-    Leg.amount Statement.from Statement.to StatementLine.seq StatementLine.amount AccountRecord.seq
-    AuthorityRecord.used AssetRecord.supply AssetsReply.seq PositionsReply.at Position.amount AccountsReply.at
-    InstructionsReply.seq InstructionRecord.ref InstructionRecord.quantity InstructionRecord.cash_amount
-    ReservationsReply.seq ReservationRecord.ref ReservationRecord.amount
-    OrdersReply.seq OrderRecord.cash_amount OrderRecord.units CouponsReply.at OtherDeclare.seq";
+const IF_PRESENT: &str = r#"#[serde(skip_serializing_if = "Option::is_none")]"#;
 
-/// The same, for those that are left out when absent.
-const OPTIONAL_DECIMALS: &str =
-    "Statement.next AuthorityRecord.limit AssetRecord.price AssetRecord.param AssetRecord.charge_max
-    StatusReply.anchored StatusReply.published StatusReply.certified StatusReply.final StatusReply.checked
-    StatusReply.executed_at_least Error.kept_through CouponHistory.settled_by";
-
-/// What only gRPC carries.
-const BINARY: &str = "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed
-    LogEntry.transaction AddKeyRequest.seed FileRun.contents FileRun.first FileRun.last
-    PositionsReply.packed PositionsReply.packed_count AppliedFilesRequest.first";
-
-/// Left out when absent, as a transaction may not hold a null.
-const OPTIONAL: &str = "Transaction.by OpenAccounts.count OpenAccounts.class Issue.count SetRule.param
-    ListAsset.cash ListAsset.issuer ListAsset.price ListAsset.band_bps ListAsset.fee_bps ListAsset.coupon_bps
-    ListAsset.frequency ListAsset.maturity ListAsset.end_of_month ListAsset.dated ListAsset.day_count
-    ListAsset.coupon_hundredths ListAsset.first_coupon SetAccount.broker SetAccount.class SetAsset.suspended
-    SetAsset.forward Reserve.until Release.amount Capture.amount Instruct.cash_amount Instruct.partial
-    Instruct.held SettleItem.quantity Announce.record_date Declare.retire_ppm Declare.next Declare.per
-    PayHolders.count Order.cash_amount Order.units WithdrawOrder.closed Strike.fill_ppm FillOrders.count
-    SetRule.cost_max SetRule.charge_max SetAuthority.band_bps SetAuthority.limit
-    Leg.from Leg.to LogEntry.stream LogEntry.number LogEntry.member StatementLine.counterparty AssetsReply.next
-    AssetRecord.cash AssetRecord.issuer AssetRecord.band_bps AssetRecord.fee_bps AssetRecord.rule
-    AssetRecord.cost_max AssetRecord.coupon_bps AssetRecord.frequency AssetRecord.maturity
-    AssetRecord.end_of_month AssetRecord.dated AssetRecord.day_count AssetRecord.coupon_hundredths
-    AssetRecord.first_coupon AssetRecord.suspended AssetRecord.forward AssetRecord.record_date AssetRecord.paying
-    AssetRecord.cycle InstructionsReply.next InstructionRecord.waiting_for ReservationsReply.next
-    ReservationRecord.until OrdersReply.next PositionsReply.next AccountsReply.next AccountBalances.next
-    CouponsReply.next CouponHistory.settled_through
-    TransactionResult.reason LogEntry.reason SubmitReply.warning LogReply.caught_up Error.final
-    LogEntry.id Error.generation StatusReply.store_unknown SubmitOutcome.reply SubmitOutcome.error
-    Error.next Error.fits Error.share Error.retry_after_ms Key.key Key.expires NodeStatus.not_ready";
-
-const FIELDS: [(&str, &str); 13] = [
-    ("SubmitOutcome.reply SubmitOutcome.error", "#[schema(nullable = false)]"),
+/// Fields, and the attributes that they have in place of the usual ones.
+const EXCEPTIONS: [(&str, &str); 9] = [
+    // Only gRPC carries these.
     (
-        OPTIONAL_DECIMALS,
-        r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]
-           #[schema(value_type = Option<String>)]"#,
+        "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed LogEntry.transaction
+         AddKeyRequest.seed PositionsReply.packed PositionsReply.packed_count",
+        "#[serde(skip)]",
+    ),
+    // These are null when absent.
+    (
+        "StatusReply.backlog_seconds StatusReply.halted StatusReply.batch StatusReply.outage StatusReply.generation
+         TransactionReply.batch StateReply.seq Key.auditor",
+        "",
+    ),
+    (
+        "SubmitOutcome.reply SubmitOutcome.error",
+        r#"#[serde(skip_serializing_if = "Option::is_none")] #[schema(nullable = false)]"#,
     ),
     (
         "TransactionResult.legs",
@@ -66,7 +41,6 @@ const FIELDS: [(&str, &str); 13] = [
         r#"#[serde(serialize_with = "crate::json::amounts", skip_serializing_if = "Option::is_none")]
            #[schema(value_type = Option<std::collections::BTreeMap<String, String>>)]"#,
     ),
-    (DECIMALS, r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#),
     (
         "SubmitReply.replayed",
         r#"#[serde(skip_serializing_if = "std::ops::Not::not")] #[schema(required = false)]"#,
@@ -77,20 +51,51 @@ const FIELDS: [(&str, &str); 13] = [
            #[schema(value_type = String, required = false)]"#,
     ),
     ("QueryRequest.assets", "#[schema(required = false)]"),
-    (BINARY, "#[serde(skip)]"),
-    (OPTIONAL, r#"#[serde(skip_serializing_if = "Option::is_none")]"#),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
-    (
-        "InstallRule.wasm PackedResults.outcomes StateRequest.cursor StateReply.writes
-         StateReply.cursor",
-        r#"#[serde(serialize_with = "crate::json::base64")] #[schema(value_type = String, format = Byte)]"#,
-    ),
-    (
-        "AccountBalances.balances AccountRecord.balances Statement.opening Statement.closing PositionsReply.marks",
-        r#"#[serde(serialize_with = "crate::json::decimals")]
-           #[schema(value_type = std::collections::BTreeMap<String, String>)]"#,
-    ),
 ];
+
+/// How a field is written in JSON.
+fn writing(message: &DescriptorProto, field: &FieldDescriptorProto) -> &'static str {
+    let name = format!("{}.{}", message.name(), field.name());
+    if let Some((_, attributes)) = EXCEPTIONS.iter().find(|it| it.0.split_whitespace().any(|it| it == name)) {
+        return attributes;
+    }
+    let is_decimal = field.options.as_ref().is_some_and(|it| it.jstype() == JsType::JsString);
+    let is_map_of_amounts = message
+        .nested_type
+        .iter()
+        .any(|entry| field.type_name().ends_with(entry.name()) && entry.field[1].r#type() == Type::Uint64);
+    match field.proto3_optional() {
+        true if is_decimal => {
+            r#"#[serde(serialize_with = "crate::json::optional_decimal", skip_serializing_if = "Option::is_none")]
+               #[schema(value_type = Option<String>)]"#
+        }
+        true => IF_PRESENT,
+        _ if is_decimal => {
+            r#"#[serde(serialize_with = "crate::json::decimal")] #[schema(value_type = String)]"#
+        }
+        _ if is_map_of_amounts => {
+            r#"#[serde(serialize_with = "crate::json::decimals")]
+               #[schema(value_type = std::collections::BTreeMap<String, String>)]"#
+        }
+        _ if field.r#type() == Type::Bytes => {
+            r#"#[serde(serialize_with = "crate::json::base64")] #[schema(value_type = String, format = Byte)]"#
+        }
+        _ => "",
+    }
+}
+
+/// How `typed::transaction` reads a field of an operation.
+fn reading(field: &FieldDescriptorProto) -> &'static str {
+    match field.r#type() {
+        Type::Uint64 if field.proto3_optional() => {
+            r#"#[serde(default, deserialize_with = "crate::json::from_decimal")]"#
+        }
+        Type::Uint64 => r#"#[serde(deserialize_with = "crate::json::from_decimal")]"#,
+        Type::Bytes => r#"#[serde(deserialize_with = "crate::json::from_base64")]"#,
+        _ => "",
+    }
+}
 
 /// Implements `reading::Fields` for a message. Its operation, if it has one, is named by `op`, as in JSON.
 fn list_fields(message: &DescriptorProto) -> String {
@@ -119,19 +124,27 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=proto");
     let descriptors = protox::compile(["keelhaul.proto"], ["proto"])?;
     fs::write(PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    let transactions = descriptors.file.iter().filter(|file| file.name() == "transactions.proto");
-    let lists: String = transactions.flat_map(|file| &file.message_type).map(list_fields).collect();
-    fs::write(PathBuf::from(env::var("OUT_DIR")?).join("fields.rs"), lists)?;
 
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .btree_map(".")
         .type_attribute(".", "#[derive(serde::Serialize, utoipa::ToSchema)]");
-    for (fields, attribute) in FIELDS {
-        for field in fields.split_whitespace() {
-            builder = builder.field_attribute(format!(".keelhaul.v1.{field}"), attribute);
+    let mut lists = String::new();
+    for file in &descriptors.file {
+        let has_operations = file.name() == "transactions.proto";
+        for message in &file.message_type {
+            let path = format!(".keelhaul.v1.{}", message.name());
+            if has_operations {
+                lists += &list_fields(message);
+                builder = builder.type_attribute(&path, "#[derive(serde::Deserialize)]");
+            }
+            for field in &message.field {
+                let attributes = [writing(message, field), if has_operations { reading(field) } else { "" }];
+                builder = builder.field_attribute(format!("{path}.{}", field.name()), attributes.concat());
+            }
         }
     }
+    fs::write(PathBuf::from(env::var("OUT_DIR")?).join("fields.rs"), lists)?;
     for message in ["Transaction", "Movement"] {
         // A path without the leading dot matches by its end, and so spares the variants.
         let path = format!("{message}.operation");

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Display};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
-use serde::{Serialize, Serializer, ser::Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser::Error};
 use serde_json::value::RawValue;
 
 pub fn decimal<S: Serializer>(number: &impl Display, serializer: S) -> Result<S::Ok, S::Error> {
@@ -37,4 +37,12 @@ pub fn raw<S: Serializer>(text: &str, serializer: S) -> Result<S::Ok, S::Error> 
 
 pub fn is_zero(number: &u64) -> bool {
     *number == 0
+}
+
+pub fn from_decimal<'de, D: Deserializer<'de>, T: From<u64>>(text: D) -> Result<T, D::Error> {
+    <&str>::deserialize(text)?.parse::<u64>().map(T::from).map_err(de::Error::custom)
+}
+
+pub fn from_base64<'de, D: Deserializer<'de>>(text: D) -> Result<bytes::Bytes, D::Error> {
+    BASE64_STANDARD.decode(<&str>::deserialize(text)?).map(Into::into).map_err(de::Error::custom)
 }

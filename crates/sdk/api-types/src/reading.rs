@@ -143,6 +143,9 @@ mod tests {
                     let draft: Draft = serde_json::from_slice(&serde_json::to_vec(&typed).unwrap()).unwrap();
                     let read = typed.unchecked(BrokerId(3));
                     assert_eq!(read, draft.unchecked(Some(BrokerId(3))), "{typed:?}");
+                    if let Ok(read) = &read {
+                        assert_eq!(crate::typed::transaction(read).unchecked(BrokerId(4)).as_ref(), Ok(read));
+                    }
                     understood.extend(read.ok().map(|_| operation));
                 }
             }
