@@ -7,8 +7,8 @@
     pip install blake3
     tools/state_root.py tests/vectors/basic      # reads basic.jsonl, basic.results and basic.balances
 
-It executes nothing: the results say which transactions took effect, and the balances are given. At feature
-level 2 it needs the legs file too.
+It executes nothing: the results say which transactions took effect, and the balances are given. From feature
+level 2 on it needs the legs file too.
 """
 
 import base64
@@ -70,7 +70,7 @@ def read_legs(stem: str) -> dict[int, list[Leg]]:
     return legs
 
 
-def encode_asset(asset, supply):
+def encode_asset(asset, supply, dues):
     def fields(form, *names):
         return pack(form, *(int(asset[name]) for name in names))
 
@@ -84,6 +84,10 @@ def encode_asset(asset, supply):
         data += pack("<??", asset.get("end_of_month", False), asset.get("day_count") == "30_360")
         if "dated" in asset:
             data += pack("<I", days(asset["dated"]))
+    if "decimals" in asset or asset.get("tolerance") or dues:
+        data += pack("<?BQ", "decimals" in asset, int(asset.get("decimals", 0)), asset.get("tolerance", 0))
+    if dues:
+        data += pack("<I?I", dues[0], dues[-1] is not None, dues[-1] or 0)
     return data
 
 
@@ -97,10 +101,10 @@ def encode_authority(broker, terms):
 class State:
     def __init__(self):
         self.date, self.date_limit, self.assets, self.rules = 0, 0, {}, {}
-        self.raised_level = b""
+        self.raised_level, self.closed = b"", None
         self.accounts, self.frozen, self.authorities = {0: (0, 0)}, {}, defaultdict(dict)
         self.balances, self.supply = defaultdict(dict), Counter()
-        self.rows = Rows(lambda id: self.accounts[id][0], lambda id, name: int(self.assets[id][name]))
+        self.rows = Rows(lambda id: self.accounts[id][0], self.assets)
 
     def take_effect(self, tx, amount):
         def number(name, default=None):
@@ -138,6 +142,12 @@ class State:
                 self.rules[number("rule")] = digest(base64.b64decode(tx["wasm"]))
             case "set_date":
                 self.date = days(tx["date"])
+            case "close_day":
+                self.closed = self.date
+            case "set_decimals":
+                self.assets[number("asset")]["decimals"] = number("decimals")
+            case "set_tolerance":
+                self.assets[number("asset")]["tolerance"] = number("amount")
             case "set_date_limit":
                 self.date_limit = number("days")
             case "set_feature_level":
@@ -165,9 +175,11 @@ class State:
 
     def root(self):
         level = {(id >> 4) % 256 * 2**24 + (id >> 12) * 16 + id % 16: self.leaf(id) for id in self.accounts}
-        assets = {id: digest(encode_asset(asset, self.supply[id])) for id, asset in self.assets.items()}
+        dues = self.rows.dues
+        assets = {id: digest(encode_asset(it, self.supply[id], dues.get(id))) for id, it in self.assets.items()}
         dates = pack("<IH", self.date, self.date_limit)
-        catalog = digest(dates + digest(encode_list(assets)) + digest(encode_list(self.rules)) + self.raised_level)
+        ending = self.raised_level + (b"\1" if self.closed == self.date else b"")
+        catalog = digest(dates + digest(encode_list(assets)) + digest(encode_list(self.rules)) + ending)
         rows = hash_rows(self.rows)
         return digest(top(level, 16) + (digest(catalog + top(rows, 4)) if rows else catalog))
 

@@ -9,10 +9,13 @@ from collections.abc import Callable, Iterator
 from dataclasses import astuple, dataclass, field
 from typing import Any
 
+from state_coupons import coupons
+
 Tx = dict[str, Any]
 # Who gave, who received, the asset and the amount. Nobody gives what is issued, or receives what is retired.
 Leg = tuple[int | None, int | None, int, int]
 MILLION, SELLER, BUYER, BOTH = 1_000_000, 1, 2, 3
+DATE_FIELDS = {"until", "next", "first_coupon", "record_date", "settle_date", "date", "due"}
 
 
 def days(text: str) -> int:
@@ -48,6 +51,7 @@ class Instruction:
     held: int = 0
     cancelling: int = 0
     maker: int = 0
+    number: tuple[int, ...] = ()
 
 
 @dataclass
@@ -106,8 +110,11 @@ class Lifecycle:
 
 
 class Rows:
-    def __init__(self, carrier: Callable[[int], int], term: Callable[[int, str], int]) -> None:
-        self.carrier, self.term = carrier, term
+    def __init__(self, carrier: Callable[[int], int], assets: dict[int, Tx]) -> None:
+        self.carrier, self.assets = carrier, assets
+        self.level, self.date, self.matches = 1, 0, 0
+        # By tracked bond: each `due` that it has had, ending with None once it is redeemed.
+        self.dues: dict[int, list[int | None]] = {}
         self.balances: dict[int, Counter[int]] = defaultdict(Counter)
         self.instructions: dict[tuple[int, int, int], Instruction] = {}
         self.reservations: dict[tuple[int, int], Reservation] = {}
@@ -119,10 +126,11 @@ class Rows:
         self.garbage: dict[int, int] = {}
         self.limits: dict[int, int] = {}
 
+    def term(self, asset: int, name: str) -> int:
+        return int(self.assets[asset][name])
+
     def take_effect(self, tx: Tx, amount: int, legs: list[Leg]) -> None:
-        dates = {
-            name: days(tx[name]) for name in tx.keys() & {"until", "next", "first_coupon", "record_date", "settle_date"}
-        }
+        dates = {name: days(tx[name]) for name in tx.keys() & DATE_FIELDS}
         numbers = {name: int(value) for name, value in tx.items() if str(value).isdigit()}
         if effect := getattr(self, f"on_{tx['op']}", None):
             retired = [units for _, receiver, _, units in legs if receiver is None]
@@ -162,6 +170,29 @@ class Rows:
 
     def on_list_asset(self, tx: Tx, _: int) -> None:
         self.lifecycles[tx["asset"]] = Lifecycle(tx.get("coupon_hundredths", 0), tx.get("first_coupon"))
+        if self.level >= 4 and tx["kind"] == "bond":
+            self.dues[tx["asset"]] = [min(day for day in coupons(self.assets[tx["asset"]]) if day > self.date)]
+
+    def on_set_feature_level(self, tx: Tx, _: int) -> None:
+        self.level = tx["level"]
+
+    def on_set_date(self, tx: Tx, _: int) -> None:
+        self.date = tx["date"]
+
+    def on_track(self, tx: Tx, _: int) -> None:
+        self.dues[tx["asset"]] = [tx["due"]]
+        if self.lifecycles[tx["asset"]].record_date in coupons(self.assets[tx["asset"]]):
+            self.lifecycles[tx["asset"]].record_date = None
+
+    def on_coupon(self, tx: Tx, pot: int) -> None:
+        payments = coupons(self.assets[tx["asset"]])
+        due = min((day for day in payments if day > tx["date"]), default=None)
+        self.dues[tx["asset"]].append(due)
+        rate, per = (payments[tx["date"]] + (due is None)).as_integer_ratio()
+        terms = {"rate": 0} if tx.get("outside") else {"rate": rate, "per": per}
+        if due is None or not tx.get("outside"):
+            kept = {"asset": tx["asset"], "next": self.lifecycles[tx["asset"]].record_date}
+            self.on_declare(kept | terms | {"retire_ppm": MILLION if due is None else 0}, pot)
 
     def on_set_asset(self, tx: Tx, _: int) -> None:
         life = self.lifecycles[tx["asset"]]
@@ -182,12 +213,17 @@ class Rows:
 
     on_capture = on_release
 
-    def on_instruct(self, tx: Tx, _: int) -> None:
+    def on_instruct(self, tx: Tx, matched: int) -> None:
         new = Instruction(tx["asset"], tx["quantity"], tx.get("cash_amount", 0), tx["settle_date"], maker=tx["by"])
         instruction = self.instructions.setdefault((tx["seller"], tx["ref"], tx["buyer"]), new)
         instruction.partial &= tx.get("partial", False)
         instruction.held |= self.sides(tx) & ~instruction.agreed if tx.get("held") else 0
+        if self.sides(tx) & ~instruction.agreed & SELLER:
+            instruction.cash = new.cash
         instruction.agreed |= self.sides(tx)
+        if matched and self.level >= 4:
+            self.matches += 1
+            instruction.number = (self.matches,)
 
     def on_set_hold(self, tx: Tx, _: int) -> None:
         instruction = self.instructions[tx["seller"], tx["ref"], tx["buyer"]]
@@ -315,4 +351,5 @@ class Rows:
             {(0, asset, 0): next_event for asset, next_event in self.garbage.items()},
             {(broker, 0, 0): value for broker, value in brokers.items() if value != (MILLION, 0)},
             {(asset, 0, 0): per for asset, per in self.rate_units.items() if per != MILLION**2},
+            {(0, 0, 0): self.matches} if self.matches else {},
         ]

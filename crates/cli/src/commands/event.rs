@@ -67,7 +67,7 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
             })
         }
         Action::Declare { asset, rate, retire_ppm, next } => cluster
-            .submit_and_say(Operation::Declare { asset, rate, retire_ppm, next }, |pot| {
+            .submit_and_say(Operation::declare(asset, rate, retire_ppm, next), |pot| {
                 format!("declared, with {pot} reserved")
             }),
         Action::Pay { asset, first, count } => cluster

@@ -59,7 +59,8 @@ async fn submit_all(client: &Client, transactions: &[Transaction]) {
 
 async fn open_venue(venue: &Client, scale: &Scale) {
     let listing = Box::new(Listing { symbol: Symbol("X".repeat(32).into()), security: None });
-    let mut operations = vec![Operation::ListAsset { asset: AssetId(1), listing }];
+    let mut operations =
+        vec![Operation::ListAsset { asset: AssetId(1), listing, accrual: None, decimals: None }];
     for broker in 1..=BROKERS {
         let runs = if broker <= scale.greedy_brokers { ACCOUNTS_PER_BROKER / 1_000 } else { 1 };
         for first in (0..runs).map(|run| AccountId(first_account(broker).0 + run * 1_000)) {

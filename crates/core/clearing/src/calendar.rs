@@ -112,6 +112,12 @@ impl Coupon {
         self.period(date).map_or(0, |period| period.coupons_left)
     }
 
+    /// Whether this is one of its coupon dates.
+    pub(crate) fn falls_on(&self, date: Date) -> bool {
+        date == self.maturity
+            || self.period(date).is_some_and(|period| period.previous == date.0 + EPOCH_DAYS)
+    }
+
     /// The first coupon date after `date`, unless the bond has matured.
     pub fn next_after(&self, date: Date) -> Option<Date> {
         self.period(date).map(|period| Date(period.next - EPOCH_DAYS))
@@ -140,21 +146,24 @@ impl Coupon {
 
     /// For how long the coupon of a coupon date after the dated date pays. Only an odd first one depends on the day count.
     pub(crate) fn paid_on(&self, date: Date, first_coupon: Option<Date>) -> YearFraction {
+        let Some(dated) = self.dated else { return self.regular_period() };
         let Period { previous, next, .. } = self.period(Date(date.0 - 1)).expect("it is a coupon date");
-        let (frequency, dated) =
-            (self.frequency.into(), self.dated.map(|dated| (dated, dated.0 + EPOCH_DAYS)));
-        match dated {
-            Some((dated, start)) if start < previous && first_coupon == Some(date) => {
+        let start = dated.0 + EPOCH_DAYS;
+        match self.day_count {
+            _ if start < previous && first_coupon == Some(date) => {
                 self.long_accrual(dated, next, next).expect("it is dated before its maturity")
             }
-            Some((_, start)) if start > previous => match self.day_count {
-                DayCount::ActAct => {
-                    YearFraction { days: next - start, days_a_year: frequency * (next - previous) }
-                }
-                DayCount::Thirty360 => YearFraction { days: days_360(start, next), days_a_year: 360 },
+            _ if start <= previous => self.regular_period(),
+            DayCount::ActAct => YearFraction {
+                days: next - start,
+                days_a_year: u32::from(self.frequency) * (next - previous),
             },
-            _ => YearFraction { days: 1, days_a_year: frequency },
+            DayCount::Thirty360 => YearFraction { days: days_360(start, next), days_a_year: 360 },
         }
+    }
+
+    pub(crate) fn regular_period(&self) -> YearFraction {
+        YearFraction { days: 1, days_a_year: self.frequency.into() }
     }
 
     /// The accrual in the second period of a long first coupon, which still owes the interest of the first.

@@ -41,7 +41,7 @@ impl Demands {
     /// Whether they have a `set_date` where this level, or one that they set, allows none. A batch ends before each
     /// `set_date`, and a recovery that kept only that batch would keep half of the request.
     pub fn misplace_date(&self, level: FeatureLevel) -> bool {
-        self.has_late_date && level.max(self.raised) >= FeatureLevel(4)
+        self.has_late_date && level.max(self.raised) >= FeatureLevel::FOURTH
     }
 
     /// Whether they keep to [`REQUEST_STEPS_MAX`].

@@ -19,8 +19,10 @@ impl FeatureLevel {
     pub const SECOND: Self = Self(2);
     /// Brings the field `per` of a `declare`.
     pub const THIRD: Self = Self(3);
+    /// Brings tracked coupons, claims, tolerance, the order of matching, decimals and the closed day.
+    pub const FOURTH: Self = Self(4);
     /// The highest level that this release knows. It knows all below too.
-    pub const SUPPORTED: Self = Self::THIRD;
+    pub const SUPPORTED: Self = Self::FOURTH;
 
     /// Fails unless this release can work at this level.
     #[inline]

@@ -111,21 +111,11 @@ impl Transaction {
             Op::SetFrozen { account, .. } | Op::SetAccount { account, .. } | Op::Release { account, .. } => {
                 visit(records([account; 2]))
             }
-            Op::ListAsset { asset, .. }
-            | Op::ListBond { asset, .. }
-            | Op::SetPrice { asset, .. }
-            | Op::SetRule { asset, .. }
-            | Op::SetAsset { asset, .. }
-            | Op::Announce { asset, .. }
-            | Op::Declare { asset, .. }
-            | Op::DeclarePer { asset, .. }
-            | Op::CutOff { asset }
-            | Op::Strike { asset, .. } => visit(of([AccountId::FEES; 2], asset, Reach::Asset)),
-            Op::SetDate { .. }
-            | Op::SetDateLimit { .. }
-            | Op::SetFeatureLevel { .. }
-            | Op::SetOpenLimit { .. }
-            | Op::InstallRule { .. } => {}
+            ref other => {
+                if let Some(asset) = other.profile().subject {
+                    visit(of([AccountId::FEES; 2], asset, Reach::Asset));
+                }
+            }
         }
     }
 }

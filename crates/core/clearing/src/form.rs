@@ -21,6 +21,7 @@ pub const GROUP_MOVEMENTS_MAX: usize = 16;
 /// The most items in one `settle`.
 pub const SETTLE_ITEMS_MAX: usize = 256;
 const SYMBOL_BYTES_MAX: usize = 32;
+const DECIMALS_MAX: u64 = 18;
 
 /// Why a transaction gets no sequence number.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -67,14 +68,25 @@ impl Transaction {
             Operation::OpenAccounts { first, count, .. }
             | Operation::PayHolders { first, count, .. }
             | Operation::FillOrders { first, count, .. } => check_range(*first, *count),
-            Operation::ListAsset { listing, .. } => check_listing(listing),
+            Operation::ListAsset { listing, accrual, decimals, .. } => {
+                check_listing(listing)?;
+                accrual.map_or(Ok(()), |accrual| check_accrual(listing, accrual))?;
+                let Some(decimals) = *decimals else { return Ok(()) };
+                require(!listing.is_bond(), "decimals", "is not for a bond, which has those of its cash")?;
+                check_decimals(decimals)
+            }
+            Operation::SetDecimals { decimals, .. } => check_decimals(*decimals),
+            Operation::SetTolerance { amount, .. } => in_range("amount", amount.0),
+            Operation::Track { due, .. } => check_date("due", Some(*due)),
             Operation::Issue { first, count, amount, .. } => {
                 check_range(*first, *count)?;
                 positive("amount", amount.0)
             }
             Operation::Retire { amount, .. } => positive("amount", amount.0),
             Operation::SetPrice { price, .. } => positive("price", price.0),
-            Operation::SetDate { date } => require(*date <= Date::MAX, "date", DATE_FORM),
+            Operation::SetDate { date } | Operation::CloseDay { date } | Operation::Coupon { date, .. } => {
+                check_date("date", Some(*date))
+            }
             Operation::InstallRule { rule, module } => {
                 require(*rule != RuleId::NONE, "rule", "must be above 0")?;
                 keelhaul_rules::validate(module.wasm())
@@ -84,10 +96,6 @@ impl Transaction {
                 between("param", param.0, 0, Amount::MAX.0)?;
                 between("cost_max", (*cost_max).into(), 1, COST_MAX.into())?;
                 between("charge_max", charge_max.0, 0, Amount::MAX.0)
-            }
-            Operation::ListBond { listing, accrual, .. } => {
-                check_listing(listing)?;
-                check_accrual(listing, *accrual)
             }
             Operation::SetOpenLimit { limit, .. } => in_range("limit", limit.0),
             Operation::Reserve { account, reference, pledge } => {
@@ -109,11 +117,8 @@ impl Transaction {
             Operation::SetHold { id, .. } | Operation::Cancel { id } => check_instruction(*id),
             Operation::Settle { items } => check_items(items),
             Operation::Announce { record_date, .. } => check_date("record_date", *record_date),
-            Operation::Declare { rate, retire_ppm, next, .. }
-            | Operation::DeclarePer { rate, retire_ppm, next, .. } => {
-                if let Operation::DeclarePer { per, .. } = self.operation {
-                    positive("per", per.0)?;
-                }
+            Operation::Declare { rate, retire_ppm, next, per, .. } => {
+                per.map_or(Ok(()), |per| positive("per", per.get()))?;
                 in_range("rate", rate.0)?;
                 between("retire_ppm", (*retire_ppm).into(), 0, WHOLE_PPM.into())?;
                 check_date("next", *next)
@@ -142,13 +147,12 @@ impl Transaction {
 
     #[cold]
     fn too_early(&self, in_force: FeatureLevel) -> Malformed {
-        let (field, subject) = match self.operation {
-            Operation::ListBond { accrual: Accrual { first_coupon: Some(_), .. }, .. } => {
-                ("first_coupon", String::new())
+        let (field, subject) = match (self.operation.profile().newest_field, &self.operation) {
+            (Some("accrual"), Operation::ListAsset { accrual: Some(accrual), .. }) => {
+                (field_of(*accrual), String::new())
             }
-            Operation::DeclarePer { .. } => ("per", String::new()),
-            Operation::ListBond { .. } => ("coupon_hundredths", String::new()),
-            ref operation => ("op", format!("is `{}`, which ", operation.name())),
+            (Some(field), _) => (field, String::new()),
+            (None, operation) => ("op", format!("is `{}`, which ", operation.name())),
         };
         let needed = self.operation.level();
         let problem = format_args!(
@@ -176,10 +180,21 @@ fn check_items(items: &[Item]) -> Checked {
     require(ids.is_sorted_by(|one, next| one < next), "items", "must name different instructions")
 }
 
-fn check_accrual(listing: &Listing, Accrual { coupon_hundredths, first_coupon }: Accrual) -> Checked {
-    let field = if first_coupon.is_some() { "first_coupon" } else { "coupon_hundredths" };
+/// The field to blame for a bond's terms of level 2.
+fn field_of(accrual: Accrual) -> &'static str {
+    if accrual.first_coupon.is_some() { "first_coupon" } else { "coupon_hundredths" }
+}
+
+fn check_decimals(decimals: u8) -> Checked {
+    between("decimals", decimals.into(), 0, DECIMALS_MAX)
+}
+
+fn check_accrual(
+    listing: &Listing,
+    accrual @ Accrual { coupon_hundredths, first_coupon }: Accrual,
+) -> Checked {
     let coupon = listing.security.and_then(|security| security.coupon);
-    let coupon = coupon.ok_or_else(|| Malformed::new(field, "is only for a bond"))?;
+    let coupon = coupon.ok_or_else(|| Malformed::new(field_of(accrual), "is only for a bond"))?;
     between("coupon_hundredths", coupon_hundredths.into(), 0, 99)?;
     let mut allowed = std::iter::successors(coupon.dated, |&date| coupon.next_after(date)).skip(1).take(2);
     let is_allowed = first_coupon.is_none_or(|first| allowed.any(|date| date == first));

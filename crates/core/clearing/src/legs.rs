@@ -33,6 +33,8 @@ pub enum LegKind {
     Retire,
     /// An issuer paid a holder, as for a coupon.
     Payout,
+    /// The seller of a bond passed on the coupons that fell due while its delivery was late.
+    Claim,
 }
 
 impl LegKind {
@@ -247,48 +249,11 @@ pub fn for_each_leg(
             visit(SettledLeg { kind: LegKind::Retire, from: Some(account), to: None, asset, amount });
         }
         (
-            Operation::Capture { .. }
-            | Operation::Settle { .. }
-            | Operation::PayHolders { .. }
-            | Operation::Order { .. }
-            | Operation::FillOrders { .. },
-            _,
-        ) => {
-            if let Some(Detail::Recorded(recorded)) = detail {
-                recorded.legs.iter().copied().for_each(visit);
-            }
-        }
-        (
             Operation::Move(_) | Operation::Atomic(_) | Operation::Issue { .. } | Operation::Retire { .. },
             _,
         ) => panic!("a transaction comes with its own detail"),
-        (
-            Operation::SetAuthority { .. }
-            | Operation::OpenAccounts { .. }
-            | Operation::ListAsset { .. }
-            | Operation::ListBond { .. }
-            | Operation::SetPrice { .. }
-            | Operation::SetDate { .. }
-            | Operation::SetFrozen { .. }
-            | Operation::InstallRule { .. }
-            | Operation::SetRule { .. }
-            | Operation::SetDateLimit { .. }
-            | Operation::SetFeatureLevel { .. }
-            | Operation::SetAccount { .. }
-            | Operation::SetAsset { .. }
-            | Operation::SetOpenLimit { .. }
-            | Operation::Reserve { .. }
-            | Operation::Release { .. }
-            | Operation::Instruct { .. }
-            | Operation::SetHold { .. }
-            | Operation::Cancel { .. }
-            | Operation::Announce { .. }
-            | Operation::Declare { .. }
-            | Operation::DeclarePer { .. }
-            | Operation::WithdrawOrder { .. }
-            | Operation::CutOff { .. }
-            | Operation::Strike { .. },
-            _,
-        ) => {}
+        (_, Some(Detail::Recorded(recorded))) => recorded.legs.iter().copied().for_each(visit),
+        // Any other operation that moves something records its legs, so this one moved nothing.
+        _ => {}
     }
 }

@@ -2,8 +2,9 @@
 //!
 //! A transaction arrives as JSON ([`json::parse`]) or in binary ([`Transaction::check`]), and either way
 //! may be refused as [`Malformed`]. Every other one has an [`Outcome`], which [`execute`] gives.
-//! docs/reference/transactions.md and level-2.md are the contract that this crate implements.
+//! docs/reference/transactions.md, level-2.md and level-4.md are the contract that this crate implements.
 
+mod asset;
 mod calendar;
 mod demands;
 mod execute;
@@ -13,6 +14,7 @@ mod footprint;
 mod form;
 pub mod json;
 mod legs;
+mod operations;
 mod packed;
 mod pricing;
 mod profile;
@@ -27,6 +29,7 @@ mod units;
 mod unopened;
 mod view;
 
+pub use asset::{Asset, Tracking};
 pub use demands::{Demands, REQUEST_STEPS_MAX};
 pub use execute::{
     AllRules, Claim, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail,
@@ -36,17 +39,19 @@ pub use feature_level::{FeatureLevel, TooOld};
 pub use footprint::{Reach, Touch};
 pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX, SETTLE_ITEMS_MAX};
 pub use legs::{Detail, LegKind, Recorded, SettledLeg, Terms, charge_leg, for_each_leg};
+pub use operations::{Movement, Operation};
 pub use packed::{Packed, Packer};
+pub use profile::Scope;
 pub use reason::Reason;
-pub use records::{Account, Accrual, Asset, Authority, Coupon, DayCount, Listing, Security, Write};
+pub use records::{Account, Accrual, Authority, Coupon, DayCount, Listing, Security, Write};
 pub use row::{Row, RowKey, RowValue, Table};
-pub use schedule::{Payment, Schedule};
+pub use schedule::{Payment, Rate, Schedule};
 pub use shard::{PARTITIONS, Shard};
 pub use tables::{
     Cycle, Entitlement, Event, Instruction, Lifecycle, OpenItems, Order, Record, Reservation, Reserved,
     Sides, Strike,
 };
-pub use transaction::{Deal, InstructionId, Item, Movement, Operation, Outcome, Pledge, Status, Transaction};
+pub use transaction::{Deal, InstructionId, Item, Outcome, Pledge, Status, Transaction};
 pub use units::{
     AccountId, Amount, AssetId, BrokerId, Date, Price, Ref, RuleId, Seq, Symbol, WHOLE_BPS, WHOLE_PPM,
 };

@@ -123,7 +123,7 @@ fn payable(exact: u128) -> Result<Amount, Status> {
 
 /// `value * numerator / denominator`. Dividing in 128 bits is a library call, so it is avoided if it can be.
 #[inline]
-fn scale(value: u64, numerator: u64, denominator: u64) -> u128 {
+pub(crate) fn scale(value: u64, numerator: u64, denominator: u64) -> u128 {
     match value.checked_mul(numerator) {
         Some(small) => (small / denominator).into(),
         None => product(value, numerator) / u128::from(denominator),

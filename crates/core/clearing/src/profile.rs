@@ -1,105 +1,124 @@
-//! What the rest of the system must know of an operation without executing it, in one table.
+//! What the rest of the system must know of an operation without executing it. Each row of the
+//! [table](crate::operations) ends with its profile.
 
-use crate::{AccountId, FeatureLevel, Listing, Movement, Operation, Transaction};
+use crate::{AccountId, AssetId, FeatureLevel, Listing, Movement, Operation, Transaction};
 
-/// One operation's line of the table.
 #[derive(Clone, Copy)]
-struct Profile {
+pub(crate) struct Profile {
     level: FeatureLevel,
+    /// The tagged field that needs that level, unless the operation itself does.
+    pub newest_field: Option<&'static str>,
     is_venue_only: bool,
     is_public: bool,
-    may_call_rules: bool,
+    pub moves_balances: bool,
+    calls: Calls,
+    scope: Scope,
+    /// The asset, if it is about one and about no account's holding.
+    pub subject: Option<AssetId>,
     /// The accounts that its own fields name, as ranges.
     named: [Option<(AccountId, u32)>; 2],
     steps: u32,
 }
 
-const LEVEL_1: Profile = Profile {
+/// Whose rules an operation calls.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Calls {
+    Nobody,
+    AssetsOfMovements,
+    Asset(AssetId),
+    AssetsOfRows,
+}
+
+/// Whose business an operation is, which decides how much of it a broker that did not submit it may see.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// It is one deal, or about one account, the market or the venue. Whoever sees it sees all its terms.
+    Whole,
+    /// Each member or item has its own parties.
+    Members,
+    /// It does the same to each account of a range.
+    Range,
+    /// Its range is only where to look. It concerns the accounts that it turns out to touch.
+    Search,
+}
+
+pub(crate) const LEVEL_1: Profile = Profile {
     level: FeatureLevel::FIRST,
+    newest_field: None,
     is_venue_only: false,
     is_public: false,
-    may_call_rules: false,
+    moves_balances: false,
+    calls: Calls::Nobody,
+    scope: Scope::Whole,
+    subject: None,
     named: [None; 2],
     steps: 1,
 };
-const LEVEL_2: Profile = Profile { level: FeatureLevel::SECOND, ..LEVEL_1 };
-const LEVEL_3: Profile = Profile { level: FeatureLevel::THIRD, ..LEVEL_1 };
+pub(crate) const LEVEL_2: Profile = Profile { level: FeatureLevel::SECOND, ..LEVEL_1 };
+pub(crate) const LEVEL_4: Profile = Profile { level: FeatureLevel::FOURTH, ..LEVEL_1 };
+pub(crate) const MOVEMENT: Profile = Profile { calls: Calls::AssetsOfMovements, ..LEVEL_1.moving() };
 
 impl Profile {
-    const fn venue_only(self) -> Self {
-        Self { is_venue_only: true, ..self }
+    pub const fn with_field(self, name: &'static str, is_stated: bool, level: FeatureLevel) -> Self {
+        if is_stated && level.0 > self.level.0 {
+            Self { level, newest_field: Some(name), ..self }
+        } else {
+            self
+        }
     }
 
-    const fn public(self) -> Self {
+    pub const fn venue_only(self) -> Self {
+        self.venue_only_if(true)
+    }
+
+    pub const fn venue_only_if(self, is_venue_only: bool) -> Self {
+        Self { is_venue_only, ..self }
+    }
+
+    pub const fn public(self) -> Self {
         Self { is_public: true, ..self }
     }
 
-    const fn calling_rules(self) -> Self {
-        Self { may_call_rules: true, ..self }
+    pub const fn moving(self) -> Self {
+        Self { moves_balances: true, ..self }
     }
 
-    const fn naming(self, account: AccountId) -> Self {
-        self.naming_range(account, 1)
+    pub const fn calling_rule_of(self, asset: &AssetId) -> Self {
+        Self { calls: Calls::Asset(*asset), ..self }
     }
 
-    fn naming_issuer(self, listing: &Listing) -> Self {
-        listing.security.map_or(self, |security| self.naming(security.issuer))
+    pub const fn calling_rules_of_rows(self) -> Self {
+        Self { calls: Calls::AssetsOfRows, ..self }
     }
 
-    const fn naming_range(mut self, first: AccountId, count: u32) -> Self {
-        self.named[self.named[0].is_some() as usize] = Some((first, count));
+    pub const fn about(self, asset: &AssetId) -> Self {
+        Self { subject: Some(*asset), ..self }
+    }
+
+    pub const fn naming(mut self, account: &AccountId) -> Self {
+        self.named[self.named[0].is_some() as usize] = Some((*account, 1));
         self
     }
 
-    const fn steps(self, steps: u32) -> Self {
-        Self { steps, ..self }
+    pub fn naming_issuer(self, listing: &Listing) -> Self {
+        listing.security.map_or(self, |security| self.naming(&security.issuer))
+    }
+
+    pub const fn naming_range(self, first: &AccountId, count: &u32) -> Self {
+        Self { scope: Scope::Range, named: [Some((*first, *count)), None], ..self }
+    }
+
+    pub const fn searching(self, count: &u32) -> Self {
+        Self { scope: Scope::Search, steps: *count, ..self }
+    }
+
+    pub const fn of_members(self, count: usize) -> Self {
+        Self { scope: Scope::Members, steps: count as u32, ..self }
     }
 }
 
 impl Operation {
-    /// Inlining leaves each caller only the column that it reads.
-    #[inline(always)]
-    fn profile(&self) -> Profile {
-        match *self {
-            Self::Move(_) => LEVEL_1.calling_rules(),
-            Self::Atomic(ref members) => LEVEL_1.calling_rules().steps(members.len() as u32),
-            Self::SetAuthority { account, .. } => LEVEL_1.naming(account),
-            Self::OpenAccounts { first, count, .. } | Self::Issue { first, count, .. } => {
-                LEVEL_1.venue_only().naming_range(first, count)
-            }
-            Self::Retire { account, .. } | Self::SetFrozen { account, .. } => {
-                LEVEL_1.venue_only().naming(account)
-            }
-            Self::ListAsset { ref listing, .. } => LEVEL_1.venue_only().public().naming_issuer(listing),
-            Self::SetDate { .. } | Self::SetRule { .. } => LEVEL_1.venue_only().public(),
-            Self::SetPrice { .. }
-            | Self::InstallRule { .. }
-            | Self::SetDateLimit { .. }
-            | Self::SetFeatureLevel { .. } => LEVEL_1.venue_only(),
-
-            Self::ListBond { ref listing, .. } => LEVEL_2.venue_only().public().naming_issuer(listing),
-            Self::SetAsset { .. } => LEVEL_2.venue_only().public(),
-            Self::SetAccount { account, .. } => LEVEL_2.venue_only().naming(account),
-            Self::SetOpenLimit { .. } => LEVEL_2.venue_only(),
-            Self::Reserve { account, ref pledge, .. } => LEVEL_2.naming(account).naming(pledge.to),
-            Self::Capture { account, .. } | Self::Order { account, .. } => {
-                LEVEL_2.calling_rules().naming(account)
-            }
-            Self::Release { account, .. } | Self::WithdrawOrder { account, .. } => LEVEL_2.naming(account),
-            Self::Instruct { id, .. } | Self::SetHold { id, .. } | Self::Cancel { id } => {
-                LEVEL_2.naming(id.seller).naming(id.buyer)
-            }
-            Self::Settle { ref items } => LEVEL_2.calling_rules().steps(items.len() as u32),
-            Self::Announce { .. } | Self::Declare { .. } | Self::CutOff { .. } | Self::Strike { .. } => {
-                LEVEL_2.public()
-            }
-            Self::DeclarePer { .. } => LEVEL_3.venue_only().public(),
-            // Such a range is only where to look. It concerns the accounts that it turns out to touch.
-            Self::PayHolders { count, .. } | Self::FillOrders { count, .. } => LEVEL_2.steps(count),
-        }
-    }
-
-    /// The feature level that brought it.
+    /// The feature level that brought it, or the newest of the fields that it states.
     #[inline]
     pub fn level(&self) -> FeatureLevel {
         self.profile().level
@@ -117,16 +136,39 @@ impl Operation {
         self.profile().is_public
     }
 
+    /// Whose business it is.
+    #[inline]
+    pub fn scope(&self) -> Scope {
+        self.profile().scope
+    }
+
     /// Whether it calls the rules of the assets that it moves.
     #[inline]
     pub fn may_call_rules(&self) -> bool {
-        self.profile().may_call_rules
+        self.profile().calls != Calls::Nobody
+    }
+
+    /// Whether each of its [steps](Self::steps) may call the rule of an asset that only the state can name.
+    #[inline]
+    pub fn calls_unnamed_rules(&self) -> bool {
+        self.profile().calls == Calls::AssetsOfRows
     }
 
     /// How many members, items or accounts it goes through, each at up to about the cost of a movement.
     #[inline]
     pub fn steps(&self) -> u32 {
         self.profile().steps
+    }
+
+    /// Its `first` and `count`, if its scope is a [`Scope::Range`] or a [`Scope::Search`].
+    pub fn range_mut(&mut self) -> Option<(&mut AccountId, &mut u32)> {
+        match self {
+            Self::OpenAccounts { first, count, .. }
+            | Self::Issue { first, count, .. }
+            | Self::PayHolders { first, count, .. }
+            | Self::FillOrders { first, count, .. } => Some((first, count)),
+            _ => None,
+        }
     }
 }
 
@@ -139,6 +181,13 @@ impl Transaction {
             .chain(settled)
             .map(|account| (account, 1))
             .chain(self.operation.profile().named.into_iter().flatten())
+    }
+
+    /// The assets whose rules it would call, as far as it names them.
+    #[inline]
+    pub fn called_assets(&self) -> impl Iterator<Item = AssetId> {
+        let own = if let Calls::Asset(asset) = self.operation.profile().calls { Some(asset) } else { None };
+        self.movements().iter().map(Movement::asset).chain(own)
     }
 
     /// The feature level after it, if this is the one before. That does not depend on any other state.

@@ -1,11 +1,12 @@
 //! What the state holds, and the writes that change it.
 
-use keelhaul_rules::{Module, limits::COST_MAX};
+use keelhaul_rules::Module;
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr};
 
 use crate::{
-    AccountId, Amount, AssetId, BrokerId, Date, Price, RuleId, Status, Symbol, WHOLE_BPS, transaction::ensure,
+    AccountId, Amount, Asset, AssetId, BrokerId, Date, Price, RuleId, Status, Symbol, WHOLE_BPS,
+    transaction::ensure,
 };
 
 /// An account, without its balances.
@@ -29,6 +30,11 @@ pub struct Listing {
 }
 
 impl Listing {
+    /// Whether it is that of a bond.
+    pub fn is_bond(&self) -> bool {
+        self.security.is_some_and(|security| security.coupon.is_some())
+    }
+
     /// Its `kind` in JSON.
     pub fn kind(&self) -> &'static str {
         self.security.map_or("cash", |security| if security.coupon.is_some() { "bond" } else { "fund" })
@@ -133,37 +139,6 @@ impl Authority {
     }
 }
 
-/// A listed asset.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Asset {
-    /// Its listing, with the current mark as the price.
-    pub listing: Listing,
-    /// The sum of all its balances.
-    pub supply: Amount,
-    /// Its rule, or rule 0 for none.
-    pub rule: RuleId,
-    /// The rule's last argument.
-    pub param: Amount,
-    /// The most that one call to the rule may cost.
-    pub cost_max: u32,
-    /// The most that one call to the rule may charge.
-    pub charge_max: Amount,
-}
-
-impl Asset {
-    /// A newly listed asset, with no supply and no rule.
-    pub fn new(listing: Listing) -> Self {
-        Self {
-            listing,
-            supply: Amount(0),
-            rule: RuleId::NONE,
-            param: Amount(0),
-            cost_max: COST_MAX,
-            charge_max: Amount::MAX,
-        }
-    }
-}
-
 /// One change to the state. Applied once each and in order, writes rebuild the state without executing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are the state's own")]
@@ -188,6 +163,8 @@ pub enum Write {
     FeatureLevel(crate::FeatureLevel),
     /// Makes, replaces or removes a row of any table.
     Row(Box<crate::Row>),
+    /// Closes the business date, which is this one. It stays closed until the date moves.
+    DayClosed(Date),
 }
 
 const _: () = assert!(size_of::<Write>() == 24);

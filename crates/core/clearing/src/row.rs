@@ -25,6 +25,7 @@ pub enum Table {
     Garbage,
     OpenItems,
     RateUnits,
+    Matches,
 }
 
 impl Table {
@@ -36,7 +37,12 @@ impl Table {
     pub fn is_by_account(self) -> bool {
         match self {
             Self::Reserved | Self::Reservation | Self::Instruction | Self::Entitlement | Self::Order => true,
-            Self::Lifecycle | Self::PaidRange | Self::Garbage | Self::OpenItems | Self::RateUnits => false,
+            Self::Lifecycle
+            | Self::PaidRange
+            | Self::Garbage
+            | Self::OpenItems
+            | Self::RateUnits
+            | Self::Matches => false,
         }
     }
 }

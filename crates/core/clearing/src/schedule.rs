@@ -1,4 +1,4 @@
-//! What a bond's terms make due, as the fields of a `declare`. No transaction reads this.
+//! When a bond pays, and how much.
 
 use num_integer::Integer;
 
@@ -7,6 +7,22 @@ use crate::{Accrual, Amount, AssetId, Coupon, Date, Operation, WHOLE_PPM, calend
 /// All the terms that decide a bond's payments.
 #[derive(Clone, Copy, Debug)]
 pub struct Schedule(pub Coupon, pub Accrual);
+
+/// An exact fraction in its lowest terms: so much cash for so many units.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rate {
+    /// The numerator.
+    pub cash: Amount,
+    /// The denominator, which is above 0.
+    pub units: Amount,
+}
+
+impl Rate {
+    /// What it pays for a quantity, rounded down. That may be more than an amount can be.
+    pub fn of(self, quantity: Amount) -> u128 {
+        pricing::scale(quantity.0, self.cash.0, self.units.0)
+    }
+}
 
 /// The payments of a stretch of days, as one event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +44,32 @@ impl Schedule {
         let next = coupon.next_after(date.max(coupon.dated.unwrap_or_default()))?;
         let first = if self.yearly_ppm() == 0 { Some(coupon.maturity) } else { accrual.first_coupon };
         Some(next.max(first.unwrap_or_default()))
+    }
+
+    /// Whether this is one of its payment dates.
+    pub fn pays_on(&self, date: Date) -> bool {
+        let Self(coupon, accrual) = self;
+        coupon.falls_on(date)
+            && coupon.dated.is_none_or(|dated| date > dated)
+            && accrual.first_coupon.is_none_or(|first| date >= first)
+            && (self.yearly_ppm() > 0 || date == coupon.maturity)
+    }
+
+    /// The coupon of one of its payment dates, without any principal.
+    pub fn coupon(&self, date: Date) -> Rate {
+        self.rate_for(self.0.paid_on(date, self.1.first_coupon))
+    }
+
+    /// The coupon of every payment date but perhaps the first.
+    pub(crate) fn regular_coupon(&self) -> Rate {
+        self.rate_for(self.0.regular_period())
+    }
+
+    fn rate_for(&self, YearFraction { days, days_a_year }: YearFraction) -> Rate {
+        let (cash, units) =
+            (self.yearly_ppm() * u64::from(days), u64::from(WHOLE_PPM) * u64::from(days_a_year));
+        let factor = cash.gcd(&units);
+        Rate { cash: Amount(cash / factor), units: Amount(units / factor) }
     }
 
     /// The dates of its payments after one date, up to and including another.
@@ -103,8 +145,15 @@ impl Payment {
         // An exact share lies at least 1 / `units` below the next whole amount, and the rounding must add less than that.
         let excess = u128::from(rate.0) * u128::from(self.units.0) - self.scaled_cash();
         match excess * u128::from(supply.0) < pricing::RATE_UNITS.into() {
-            true => Operation::Declare { asset, rate, retire_ppm, next },
-            false => Operation::DeclarePer { asset, rate: self.cash, per: self.units, retire_ppm, next },
+            true => Operation::declare(asset, rate, retire_ppm, next),
+            false => Operation::Declare {
+                asset,
+                rate: self.cash,
+                retire_ppm,
+                next,
+                per: self.units.0.try_into().ok(),
+                extra: None,
+            },
         }
     }
 }
@@ -191,8 +240,7 @@ mod tests {
             let coupon = Coupon { dated: Some(Date(day.0 - days)), ..Coupon::new(bps, 2, date("2030-01-15")) };
             let payment = Schedule(coupon, Accrual::default()).due(Date(0), day).unwrap();
             let (rate, per) = match payment.declaration(AssetId(2), held) {
-                Operation::Declare { rate, .. } => (rate, Amount(pricing::RATE_UNITS)),
-                Operation::DeclarePer { rate, per, .. } => (rate, per),
+                Operation::Declare { rate, per, .. } => (rate, Amount(per.map_or(pricing::RATE_UNITS, u64::from))),
                 other => panic!("{other:?}"),
             };
             let owed = u128::from(held.0) * u128::from(bps) * u128::from(days) / (10_000 * 2 * 181);

@@ -1,13 +1,15 @@
 //! What the rows of each [`Table`] mean.
 //!
-//! A row's bytes are its record in postcard, and the state root hashes them. So these types never change: a later
-//! level adds a table instead. docs/reference/rows.md lists them for those who recompute the root.
+//! A row's bytes are its record in postcard, and the state root hashes them. So what is stored never changes: a later
+//! level adds a table, or a field that takes no bytes while it is absent. docs/reference/rows.md lists them for those who recompute the root.
+
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    AccountId, Accrual, Amount, AssetId, BrokerId, Date, Deal, InstructionId, Pledge, Price, Ref, Row,
-    RowKey, RowValue, Table, View, Write,
+    AccountId, Accrual, Amount, Asset, AssetId, BrokerId, Date, Deal, InstructionId, Pledge, Price, Ref, Row,
+    RowKey, RowValue, Status, Table, View, Write, transaction::ensure,
 };
 
 /// More than the longest record, a [`Lifecycle`], can take.
@@ -22,8 +24,21 @@ pub trait Record: Serialize + DeserializeOwned {
     fn key(id: Self::Id) -> RowKey;
 
     /// The record in a row of its table.
+    #[inline]
     fn decode(value: &[u8]) -> Self {
-        postcard::from_bytes(value).expect("a row holds a record of its table")
+        Self::try_decode(value).expect("a row holds a record of its table")
+    }
+
+    /// The same, unless the bytes are no such record.
+    #[inline]
+    fn try_decode(value: &[u8]) -> Option<Self> {
+        postcard::from_bytes(value).ok()
+    }
+
+    /// Its bytes, at the start of a buffer.
+    #[inline]
+    fn encode<'a>(&self, buffer: &'a mut [u8]) -> postcard::Result<&'a mut [u8]> {
+        postcard::to_slice(self, buffer)
     }
 
     /// The record of that name, if there is one.
@@ -35,7 +50,7 @@ pub trait Record: Serialize + DeserializeOwned {
     /// The row that holds it.
     fn to_row(&self, id: Self::Id) -> Row {
         let mut buffer = [0; RECORD_BYTES_MAX];
-        let bytes = postcard::to_slice(self, &mut buffer).expect("every record fits");
+        let bytes = self.encode(&mut buffer).expect("every record fits");
         Row { key: Self::key(id), value: RowValue::from(&*bytes) }
     }
 
@@ -57,7 +72,7 @@ pub trait Record: Serialize + DeserializeOwned {
 
 /// Gives each table its record, the type that names one, and the owner, major and minor part of its key.
 macro_rules! tables {
-    ($($record:ident: $id:ty = |$name:pat_param| ($owner:expr, $major:expr, $minor:expr);)*) => {
+    ($($record:ident: $id:ty = |$name:pat_param| ($owner:expr, $major:expr, $minor:expr) $({ $($own:item)* })?;)*) => {
         $(impl Record for $record {
             type Id = $id;
 
@@ -65,13 +80,15 @@ macro_rules! tables {
             fn key($name: $id) -> RowKey {
                 RowKey { table: Table::$record, owner: $owner, major: $major, minor: $minor }
             }
+
+            $($($own)*)?
         })*
 
         impl Row {
             /// Whether it holds a record of its table.
             pub fn is_well_formed(&self) -> bool {
                 self.value.len() <= RECORD_BYTES_MAX && match self.key.table {
-                    $(Table::$record => postcard::from_bytes::<$record>(&self.value).is_ok(),)*
+                    $(Table::$record => $record::try_decode(&self.value).is_some(),)*
                 }
             }
         }
@@ -86,7 +103,21 @@ macro_rules! tables {
 tables! {
     Reserved: (AccountId, AssetId) = |(account, asset)| (account.0, asset.0.into(), 0);
     Reservation: (AccountId, Ref) = |(account, reference)| (account.0, reference.0, 0);
-    Instruction: InstructionId = |id| (id.seller.0, id.reference.0, id.buyer.0);
+    Instruction: InstructionId = |id| (id.seller.0, id.reference.0, id.buyer.0) {
+        // Only a numbered one goes on after the fields of level 2.
+        fn try_decode(value: &[u8]) -> Option<Self> {
+            let (instruction, rest) = postcard::take_from_bytes(value).ok()?;
+            let number = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+            Some(Self { number, ..instruction })
+        }
+
+        fn encode<'a>(&self, buffer: &'a mut [u8]) -> postcard::Result<&'a mut [u8]> {
+            match self.number {
+                Some(number) => postcard::to_slice(&(self, number), buffer),
+                None => postcard::to_slice(self, buffer),
+            }
+        }
+    };
     Entitlement: (AccountId, AssetId) = |(account, asset)| (account.0, asset.0.into(), 0);
     Order: (AccountId, AssetId, bool) = |(account, asset, is_odd)| (account.0, asset.0.into(), is_odd.into());
     Lifecycle: AssetId = |asset| (asset.0, 0, 0);
@@ -94,6 +125,7 @@ tables! {
     Garbage: AssetId = |asset| (0, asset.0.into(), 0);
     OpenItems: BrokerId = |broker| (broker.0.into(), 0, 0);
     RateUnits: AssetId = |asset| (asset.0, 0, 0);
+    Matches: () = |()| (0, 0, 0);
 }
 
 /// The part of a balance that is not available: the sum of its reservations, orders and pots. It is above 0.
@@ -139,7 +171,14 @@ pub struct Instruction {
     pub cancelling: Sides,
     /// Whose open limit it counts against.
     pub maker: BrokerId,
+    /// Its place in the order of matching, if it was matched at level 4. Only its row holds that, and no answer.
+    #[serde(skip)]
+    pub number: Option<NonZeroU64>,
 }
+
+/// How many instructions have been matched at level 4. It has no row until the first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Matches(pub u64);
 
 /// Some of an instruction's two sides.
 #[derive(
@@ -239,11 +278,17 @@ impl Lifecycle {
         self.store_unless(*self == Self::default(), view, asset);
     }
 
-    /// Whether the asset may not move on this date, for any of the three reasons.
-    pub fn is_suspended(&self, date: Date) -> bool {
+    /// Whether the asset may not move on this date, for any of the four reasons.
+    pub fn is_suspended(&self, record: &Asset, date: Date) -> bool {
         self.suspended
+            || record.is_overdue(date)
             || self.record_date.is_some_and(|record_date| record_date <= date)
             || self.is_retiring()
+    }
+
+    /// Checks that it has no event and no struck cycle.
+    pub(crate) fn ensure_idle(&self) -> Result<(), Status> {
+        ensure(self.event.is_none() && self.strike.is_none(), Status::StillPaying)
     }
 
     pub(crate) fn is_retiring(&self) -> bool {

@@ -5,64 +5,16 @@
 
 #![expect(missing_docs, reason = "docs/reference/transactions.md defines every operation, field and status")]
 
-use keelhaul_rules::{Module, limits::COST_MAX};
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr, VariantArray};
 
-use crate::{
-    AccountId, Accrual, Amount, AssetId, BrokerId, Date, FeatureLevel, Listing, Price, Ref, RuleId, WHOLE_BPS,
-};
+use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Movement, Operation, Ref, RuleId};
 
 /// An operation and the broker that submitted it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
     pub by: BrokerId,
     pub operation: Operation,
-}
-
-/// What a transaction asks for.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-#[rustfmt::skip]
-pub enum Operation {
-    Move(Movement),
-    Atomic(Vec<Movement>),
-    SetAuthority { account: AccountId, broker: BrokerId, allowed: bool, band_bps: u16, limit: Option<Amount> },
-    OpenAccounts { first: AccountId, count: u32, broker: BrokerId, class: u8 },
-    ListAsset { asset: AssetId, listing: Box<Listing> },
-    Issue { asset: AssetId, first: AccountId, count: u32, amount: Amount },
-    Retire { asset: AssetId, account: AccountId, amount: Amount },
-    SetPrice { asset: AssetId, price: Price },
-    SetDate { date: Date },
-    SetFrozen { account: AccountId, frozen: bool },
-    InstallRule { rule: RuleId, module: Box<Module> },
-    SetRule { asset: AssetId, rule: RuleId, param: Amount, cost_max: u32, charge_max: Amount },
-    SetDateLimit { days: u16 },
-    SetFeatureLevel { level: FeatureLevel },
-    // A `list_asset` that states a field of level 2.
-    #[strum(serialize = "list_asset")]
-    ListBond { asset: AssetId, listing: Box<Listing>, accrual: Accrual },
-    SetAccount { account: AccountId, broker: Option<BrokerId>, class: Option<u8> },
-    SetAsset { asset: AssetId, suspended: Option<bool>, forward: Option<bool> },
-    SetOpenLimit { broker: BrokerId, limit: Amount },
-    Reserve { account: AccountId, reference: Ref, pledge: Box<Pledge> },
-    Release { account: AccountId, reference: Ref, amount: Option<Amount> },
-    Capture { account: AccountId, reference: Ref, amount: Option<Amount> },
-    Instruct { id: InstructionId, deal: Box<Deal>, held: bool },
-    SetHold { id: InstructionId, held: bool },
-    Cancel { id: InstructionId },
-    Settle { items: Vec<Item> },
-    Announce { asset: AssetId, record_date: Option<Date> },
-    Declare { asset: AssetId, rate: Amount, retire_ppm: u32, next: Option<Date> },
-    PayHolders { asset: AssetId, first: AccountId, count: u32 },
-    Order { account: AccountId, asset: AssetId, cash_amount: Amount, units: Amount },
-    WithdrawOrder { account: AccountId, asset: AssetId, closed: bool },
-    CutOff { asset: AssetId },
-    Strike { asset: AssetId, price: Price, fill_ppm: u32 },
-    FillOrders { asset: AssetId, first: AccountId, count: u32 },
-    // A `declare` that states `per`.
-    #[strum(serialize = "declare")]
-    DeclarePer { asset: AssetId, rate: Amount, per: Amount, retire_ppm: u32, next: Option<Date> },
 }
 
 // Resolvers queue transactions by the hundred thousand, so what is larger than a trade goes in a box.
@@ -100,17 +52,6 @@ pub struct Deal {
 pub struct Item {
     pub id: InstructionId,
     pub quantity: Option<Amount>,
-}
-
-/// The five operations that move assets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum Movement {
-    Transfer { from: AccountId, to: AccountId, asset: AssetId, amount: Amount },
-    Sweep { from: AccountId, to: AccountId, asset: AssetId, keep: Amount },
-    Trade { buyer: AccountId, seller: AccountId, asset: AssetId, quantity: Amount, price: Price },
-    Subscribe { account: AccountId, asset: AssetId, cash_amount: Amount },
-    Redeem { account: AccountId, asset: AssetId, units: Amount },
 }
 
 /// A transaction's result.
@@ -155,6 +96,8 @@ pub enum Status {
     OnHold,
     NoPartial,
     ShortOfSecurities,
+    AlreadyPaid,
+    DayClosed,
 }
 
 impl Status {
@@ -173,10 +116,7 @@ pub(crate) fn ensure(holds: bool, otherwise: Status) -> Result<(), Status> {
 impl Operation {
     /// The asset that it lists, if it is a `list_asset`.
     pub fn listing(&self) -> Option<(AssetId, &Listing)> {
-        let (Self::ListAsset { asset, listing } | Self::ListBond { asset, listing, .. }) = self else {
-            return None;
-        };
-        Some((*asset, listing))
+        if let Self::ListAsset { asset, listing, .. } = self { Some((*asset, listing)) } else { None }
     }
 
     /// What its sender should know, though it is allowed.
@@ -188,11 +128,6 @@ impl Operation {
                  empty the account that pays. Set it again with a charge_max, as any other like it."
             )
         })
-    }
-
-    /// Its `op` in JSON.
-    pub fn name(&self) -> &'static str {
-        if let Self::Move(movement) = self { movement.name() } else { self.into() }
     }
 }
 
@@ -219,24 +154,7 @@ impl Transaction {
     }
 }
 
-impl Operation {
-    /// A `set_authority` with no band and no limit of its own.
-    pub fn set_authority(account: AccountId, broker: BrokerId, allowed: bool) -> Self {
-        Self::SetAuthority { account, broker, allowed, band_bps: WHOLE_BPS, limit: None }
-    }
-
-    /// A `set_rule` that leaves `cost_max` and `charge_max` at their defaults, which are the highest allowed.
-    pub fn set_rule(asset: AssetId, rule: RuleId, param: Amount) -> Self {
-        Self::SetRule { asset, rule, param, cost_max: COST_MAX, charge_max: Amount::MAX }
-    }
-}
-
 impl Movement {
-    /// Its `op` in JSON.
-    pub fn name(&self) -> &'static str {
-        self.into()
-    }
-
     /// The asset that it names.
     #[inline]
     pub fn asset(&self) -> AssetId {

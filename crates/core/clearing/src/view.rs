@@ -36,12 +36,16 @@ impl Leg {
 pub trait View {
     /// The business date.
     fn date(&self) -> Date;
+    /// Whether the business date has been closed.
+    fn is_day_closed(&self) -> bool;
     /// How many days one `set_date` may move the date by, or 0 for any number.
     fn date_limit(&self) -> u16;
     /// Which behaviour is in force.
     fn feature_level(&self) -> FeatureLevel;
     /// An asset's record, if it is listed.
     fn asset(&self, asset: AssetId) -> Option<&Asset>;
+    /// Whether any asset has exactly this symbol.
+    fn has_symbol(&self, symbol: &str) -> bool;
     /// A rule's module, if it is installed.
     fn rule(&self, rule: RuleId) -> Option<&Module>;
     /// An account's record, if it is open.
@@ -78,6 +82,15 @@ macro_rules! read_records_from {
         #[inline]
         fn date(&self) -> $crate::Date {
             self.$field.date()
+        }
+
+        #[inline]
+        fn is_day_closed(&self) -> bool {
+            self.$field.is_day_closed()
+        }
+
+        fn has_symbol(&self, symbol: &str) -> bool {
+            self.$field.has_symbol(symbol)
         }
 
         fn date_limit(&self) -> u16 {

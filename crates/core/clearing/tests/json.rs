@@ -10,6 +10,8 @@ const MALFORMED: &str = include_str!("../../../../tests/vectors/malformed.jsonl"
 const LEVEL_2: &str = include_str!("../../../../tests/vectors/level-2.jsonl");
 const LONG_COUPON: &str = include_str!("../../../../tests/vectors/level-2-long-coupon.jsonl");
 const LEVEL_2_MALFORMED: &str = include_str!("../../../../tests/vectors/level-2.malformed.jsonl");
+const LEVEL_4: &str = include_str!("../../../../tests/vectors/level-4.jsonl");
+const LEVEL_4_MALFORMED: &str = include_str!("../../../../tests/vectors/level-4.malformed.jsonl");
 
 fn parse(text: &str) -> Result<Transaction, Malformed> {
     json::parse(text.as_bytes(), None)
@@ -38,7 +40,7 @@ fn assert_survives_writing(transaction: &Transaction) {
 
 #[test]
 fn every_malformed_vector_is_refused_for_its_own_fault() {
-    let expected = "- - op memo seller by param asset amount amount keep units account by allowed cash_amount \
+    let expected = "- - op purpose seller by param asset amount amount keep units account by allowed cash_amount \
                     seller count count date maturity frequency symbol fee_bps txs txs[1].op wasm wasm wasm wasm wasm wasm \
                     cost_max band_bps days end_of_month dated day_count wasm";
     let expected: Vec<_> = expected.split(' ').collect();
@@ -54,6 +56,33 @@ fn every_malformed_vector_of_level_2_is_refused_for_its_own_fault() {
         retire_ppm next first count count count cash_amount cash_amount cash_amount ref asset closed asset price price \
         fill_ppm count count txs[1].op txs[1].op txs[1].op items[0].ref";
     assert_eq!(Vec::from_iter(LEVEL_2_MALFORMED.lines().map(blamed)), Vec::from_iter(expected.split(' ')));
+}
+
+#[test]
+fn every_malformed_vector_of_level_4_is_refused_for_its_own_fault() {
+    let expected = "per per per extra extra outside date asset date date outside outside rate extra due due due date date \
+        decimals decimals amount amount tolerance decimals tolerance decimals decimals txs[1].op reference reference reference \
+        reference reference reference memo memo memo memo memo memo - memo txs[1].reference txs[0].memo items[0].reference";
+    assert_eq!(Vec::from_iter(LEVEL_4_MALFORMED.lines().map(blamed)), Vec::from_iter(expected.split(' ')));
+}
+
+#[test]
+fn level_3_refuses_each_operation_and_field_of_level_4_even_at_its_default() {
+    for (fields, named) in [
+        (r#""op":"declare","asset":1,"rate":1,"extra":false"#, "`extra`"),
+        (r#""op":"declare","asset":1,"rate":1,"per":2,"extra":true"#, "`extra`"),
+        (r#""op":"list_asset","asset":1,"symbol":"E","kind":"cash","decimals":0"#, "`decimals`"),
+        (r#""op":"coupon","asset":1,"date":"2027-01-01""#, "`coupon`"),
+        (r#""op":"track","asset":1,"due":"2027-01-01""#, "`track`"),
+        (r#""op":"close_day","date":"2027-01-01""#, "`close_day`"),
+        (r#""op":"set_decimals","asset":1,"decimals":2"#, "`set_decimals`"),
+        (r#""op":"set_tolerance","asset":1,"amount":0"#, "`set_tolerance`"),
+    ] {
+        let transaction = parse(&format!(r#"{{"by":0,{fields}}}"#)).unwrap();
+        let message = transaction.check_level(FeatureLevel::THIRD).unwrap_err().to_string();
+        assert!(message.contains(named) && message.contains("`keelhaul activate 4`"), "{message}");
+        assert_eq!(transaction.check_level(FeatureLevel::FOURTH), Ok(()));
+    }
 }
 
 fn bond(more: &str) -> String {
@@ -107,7 +136,7 @@ fn level_1_refuses_a_new_operation_and_a_new_field_even_at_its_default() {
 
 #[test]
 fn what_is_written_is_read_back_the_same() {
-    [BASIC, TERMS, EXTREMES, LEVEL_2, LONG_COUPON]
+    [BASIC, TERMS, EXTREMES, LEVEL_2, LONG_COUPON, LEVEL_4]
         .into_iter()
         .flat_map(str::lines)
         .for_each(|line| assert_survives_writing(&parse(line).unwrap()));
@@ -238,7 +267,7 @@ proptest! {
         line in any::<Index>(),
         edits in prop::collection::vec((any::<Index>(), 0..3usize, prop::sample::select(TOKENS), any::<u8>()), 1..4),
     ) {
-        let lines: Vec<_> = [BASIC, MALFORMED, LEVEL_2].into_iter().flat_map(str::lines).collect();
+        let lines: Vec<_> = [BASIC, MALFORMED, LEVEL_2, LEVEL_4].into_iter().flat_map(str::lines).collect();
         let mut text = line.get(&lines).as_bytes().to_vec();
         for (place, removed, token, byte) in edits {
             let start = place.index(text.len());

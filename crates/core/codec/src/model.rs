@@ -156,9 +156,7 @@ impl Model {
         let operation = modelled.or_else(|| self.verbatim.code(coder, &mut self.predictor, &bytes))?;
         match operation {
             _ if by != BrokerId::VENUE => {}
-            Operation::ListAsset { asset, ref listing } | Operation::ListBond { asset, ref listing, .. } => {
-                self.assets.note_listing(asset, listing)
-            }
+            Operation::ListAsset { asset, ref listing, .. } => self.assets.note_listing(asset, listing),
             Operation::Issue { asset, first, count, .. } => self.assets.note_issue(asset, first, count),
             _ => {}
         }

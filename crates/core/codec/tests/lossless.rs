@@ -69,7 +69,7 @@ fn other_operation() -> impl Strategy<Value = Operation> {
                 limit: (id % 2 == 0).then_some(Amount(amount)),
             },
             1 => Operation::OpenAccounts { first: account, count, broker, class: amount as u8 },
-            2 => Operation::ListAsset { asset, listing: Box::new(listing) },
+            2 => Operation::list_asset(asset, listing),
             3 => Operation::Issue { asset, first: account, count, amount: Amount(amount) },
             4 => Operation::Retire { asset, account, amount: Amount(amount) },
             5 => Operation::SetPrice { asset, price: Price(amount) },

@@ -23,6 +23,7 @@ impl Replaced {
             | Write::Credit { .. }
             | Write::Rule { .. }
             | Write::Date(_)
+            | Write::DayClosed(_)
             | Write::DateLimit(_)
             | Write::FeatureLevel(_) => return None,
         })

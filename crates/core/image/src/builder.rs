@@ -204,7 +204,11 @@ fn is_sound(write: &Write, state: &State) -> bool {
             row.is_well_formed()
                 && (!row.key.table.is_by_account() || state.account(row.key.home()).is_some())
         }
-        Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => true,
+        Write::Rule { .. }
+        | Write::Date(_)
+        | Write::DayClosed(_)
+        | Write::DateLimit(_)
+        | Write::FeatureLevel(_) => true,
         Write::Credit { .. } | Write::Authority { record: None, .. } => false,
     }
 }

@@ -134,6 +134,7 @@ impl Changes {
             Write::Asset { .. }
             | Write::Rule { .. }
             | Write::Date(_)
+            | Write::DayClosed(_)
             | Write::DateLimit(_)
             | Write::FeatureLevel(_) => unreachable!("the catalog is a section of its own"),
         }

@@ -90,6 +90,7 @@ impl<'a> Splitter<'a> {
             Write::Asset { .. }
             | Write::Rule { .. }
             | Write::Date(_)
+            | Write::DayClosed(_)
             | Write::DateLimit(_)
             | Write::FeatureLevel(_) => self.catalog.push(&write),
         }

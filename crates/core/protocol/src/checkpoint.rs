@@ -47,6 +47,7 @@ impl Section {
             Write::Asset { .. }
             | Write::Rule { .. }
             | Write::Date(_)
+            | Write::DayClosed(_)
             | Write::DateLimit(_)
             | Write::FeatureLevel(_) => Self::Catalog,
         }

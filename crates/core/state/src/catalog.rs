@@ -1,5 +1,7 @@
 //! The part of the state that belongs to no account.
 
+use std::{collections::BTreeSet, hash::BuildHasher};
+
 use indexmap::IndexMap;
 use itertools::Itertools;
 use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
@@ -12,9 +14,12 @@ use crate::memory::Directory;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     date: Date,
+    is_day_closed: bool,
     date_limit: u16,
     feature_level: FeatureLevel,
     assets: Directory<Asset>,
+    /// Each asset after its symbol's hash. Only the venue chooses symbols, and none ever changes.
+    symbols: BTreeSet<(u32, AssetId)>,
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     rules: IndexMap<RuleId, Module, FxBuildHasher>,
     rules_digest: u64,
@@ -25,6 +30,17 @@ impl Catalog {
     #[inline]
     pub fn date(&self) -> Date {
         self.date
+    }
+
+    /// Whether the business date has been closed.
+    #[inline]
+    pub fn is_day_closed(&self) -> bool {
+        self.is_day_closed
+    }
+
+    /// The business date, if it has been closed.
+    pub fn closed_day(&self) -> Option<Date> {
+        self.is_day_closed.then_some(self.date)
     }
 
     /// How many days one `set_date` may move the date by, or 0 for any number.
@@ -69,6 +85,14 @@ impl Catalog {
         self.assets.iter_from(first.0).map(|(id, record)| (AssetId(id), record))
     }
 
+    /// The assets with a symbol, in order from one on. Only those from before level 4 can share one.
+    pub fn assets_named(&self, symbol: &str, first: AssetId) -> impl Iterator<Item = (AssetId, &Asset)> {
+        let hash = symbol_hash(symbol);
+        let alike = self.symbols.range((hash, first)..=(hash, AssetId(u32::MAX)));
+        let records = alike.filter_map(|&(_, asset)| Some((asset, self.asset(asset)?)));
+        records.filter(move |(_, record)| *record.listing.symbol.0 == *symbol)
+    }
+
     /// How many assets are listed.
     pub fn asset_count(&self) -> usize {
         self.assets.len()
@@ -76,7 +100,7 @@ impl Catalog {
 
     /// About how many bytes of memory so many assets take.
     pub fn memory_for(assets: u64) -> u64 {
-        assets * 180
+        assets * 220
     }
 
     /// Every rule, in order of id.
@@ -97,11 +121,15 @@ impl Catalog {
     /// Makes a change, unless it is one to accounts or rows.
     pub fn apply(&mut self, write: &Write) {
         match write {
-            Write::Date(date) => self.date = *date,
+            Write::Date(date) => (self.is_day_closed, self.date) = (self.closed_day() == Some(*date), *date),
+            Write::DayClosed(date) => self.is_day_closed = *date == self.date,
             Write::DateLimit(days) => self.date_limit = *days,
             Write::FeatureLevel(level) => self.feature_level = *level,
             Write::Asset { asset, record } => {
                 let before = self.assets.insert(asset.0, Asset::clone(record));
+                if before.is_none() {
+                    self.symbols.insert((symbol_hash(&record.listing.symbol.0), *asset));
+                }
                 if before.as_ref().is_none_or(|it| (it.rule, it.cost_max) != (record.rule, record.cost_max)) {
                     self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, &before));
                     self.rules_digest ^= rule_digest(*asset, record);
@@ -115,6 +143,10 @@ impl Catalog {
             | Write::Row(_) => {}
         }
     }
+}
+
+fn symbol_hash(symbol: &str) -> u32 {
+    FxBuildHasher.hash_one(symbol) as u32
 }
 
 fn rule_digest(asset: AssetId, record: &Asset) -> u64 {

@@ -160,7 +160,11 @@ impl<'a> Batch<'a> {
                     batch.want(of(row.key.home(), AssetId(0), Reach::Accounts));
                     batch.rows.push(row.key);
                 }
-                Write::Rule { .. } | Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
+                Write::Rule { .. }
+                | Write::Date(_)
+                | Write::DayClosed(_)
+                | Write::DateLimit(_)
+                | Write::FeatureLevel(_) => {}
             }
         }
         state.prefetch_assets(assets.into_iter());

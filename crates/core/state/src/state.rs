@@ -227,6 +227,7 @@ impl State {
         level
             .into_iter()
             .chain([Write::Date(self.catalog.date()), Write::DateLimit(self.catalog.date_limit())])
+            .chain(self.catalog.closed_day().map(Write::DayClosed))
             .chain(rules)
             .chain(assets)
     }
@@ -408,6 +409,15 @@ impl View for State {
     #[inline]
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
         self.catalog.asset(asset)
+    }
+
+    #[inline]
+    fn is_day_closed(&self) -> bool {
+        self.catalog.is_day_closed()
+    }
+
+    fn has_symbol(&self, symbol: &str) -> bool {
+        self.catalog.assets_named(symbol, AssetId(0)).next().is_some()
     }
 
     fn date_limit(&self) -> u16 {

@@ -49,6 +49,8 @@ pub(crate) struct Change {
 #[derive(Default)]
 pub(crate) struct Facts {
     pub date: Option<Date>,
+    /// The last date that is known to have been closed.
+    closed_day: Option<Date>,
     pub accounts: HashMap<AccountId, Option<Account>>,
     balances: HashMap<Cell, Funds>,
     /// Each with the row of its lifecycle.
@@ -75,6 +77,10 @@ impl Facts {
 
     pub fn count(&self) -> usize {
         self.clock.len() + self.assets.len() + self.rules.len()
+    }
+
+    pub fn is_day_closed(&self) -> bool {
+        self.date.is_some() && self.closed_day == self.date
     }
 
     pub fn asset(&self, asset: AssetId) -> Option<&Asset> {
@@ -152,6 +158,7 @@ impl Facts {
                 self.date = Some(date);
                 note(Fact::Date);
             }
+            Write::DayClosed(date) => (self.date, self.closed_day) = (Some(date), Some(date)),
             Write::Row(ref row) => match row.key.table {
                 Table::Reserved => {
                     let (account, asset, amount) = Reserved::in_row((row.key, &row.value));

@@ -86,6 +86,14 @@ impl View for Probe<'_> {
         self.read(Fact::Date).date.unwrap_or(Date(0))
     }
 
+    fn is_day_closed(&self) -> bool {
+        self.read(Fact::Date).is_day_closed()
+    }
+
+    fn has_symbol(&self, _: &str) -> bool {
+        unreachable!("a clerk lists no asset")
+    }
+
     fn date_limit(&self) -> u16 {
         unreachable!("a clerk sets no date")
     }

@@ -138,6 +138,14 @@ impl View for SpeculativeView<'_> {
         changed.or_else(|| self.catalog.asset(asset))
     }
 
+    fn is_day_closed(&self) -> bool {
+        self.catalog.closed_day().is_some_and(|date| date == self.date())
+    }
+
+    fn has_symbol(&self, _: &str) -> bool {
+        false
+    }
+
     fn date_limit(&self) -> u16 {
         self.catalog.date_limit()
     }

@@ -41,7 +41,6 @@ mod rule_list;
 mod settings;
 mod strikes;
 mod subscription;
-mod symbols;
 mod transaction_queue;
 mod turn;
 mod usage_meter;

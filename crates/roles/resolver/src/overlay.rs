@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
 use keelhaul_clearing::{
@@ -12,7 +13,7 @@ use keelhaul_clearing::{
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::Module;
 use keelhaul_state::State;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Default)]
 pub(crate) struct Changes {
@@ -20,6 +21,7 @@ pub(crate) struct Changes {
     accounts: FxHashMap<AccountId, Account>,
     authorities: BTreeMap<(AccountId, BrokerId), Option<Authority>>,
     assets: FxHashMap<AssetId, Asset>,
+    symbols: FxHashSet<Arc<str>>,
     rules: FxHashMap<RuleId, Module>,
     /// An empty value hides the exact state's row.
     rows: BTreeMap<RowKey, RowValue>,
@@ -28,6 +30,7 @@ pub(crate) struct Changes {
     /// How far each search got in the exact state's rows. A search for one row after another to remove would be quadratic.
     searched: RefCell<BTreeMap<RowKey, RowKey>>,
     date: Option<Date>,
+    closed_day: Option<Date>,
     date_limit: Option<u16>,
     feature_level: Option<FeatureLevel>,
 }
@@ -55,6 +58,14 @@ impl View for Overlay<'_> {
 
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
         self.changes.assets.get(&asset).or_else(|| self.exact.asset(asset))
+    }
+
+    fn is_day_closed(&self) -> bool {
+        self.changes.closed_day.or(self.exact.catalog().closed_day()) == Some(self.date())
+    }
+
+    fn has_symbol(&self, symbol: &str) -> bool {
+        self.changes.symbols.contains(symbol) || self.exact.has_symbol(symbol)
     }
 
     fn date_limit(&self) -> u16 {
@@ -131,7 +142,10 @@ impl View for Overlay<'_> {
             Write::Authority { account, broker, record } => {
                 changes.authorities.insert((account, broker), record.as_deref().copied());
             }
-            Write::Asset { asset, record } => drop(changes.assets.insert(asset, *record)),
+            Write::Asset { asset, record } => {
+                changes.symbols.insert(record.listing.symbol.0.clone());
+                changes.assets.insert(asset, *record);
+            }
             Write::Rule { rule, module } => drop(changes.rules.insert(rule, *module)),
             Write::Row(row) => {
                 if row.value.is_empty() {
@@ -142,6 +156,7 @@ impl View for Overlay<'_> {
                 changes.rows.insert(row.key, row.value);
             }
             Write::Date(date) => changes.date = Some(date),
+            Write::DayClosed(date) => changes.closed_day = Some(date),
             Write::DateLimit(days) => changes.date_limit = Some(days),
             Write::FeatureLevel(level) => changes.feature_level = Some(level),
         }

@@ -32,7 +32,6 @@ use crate::{
     intake::{Intake, Taken},
     recent_requests::RecentRequests,
     rule_list::RuleList,
-    symbols::Symbols,
     transaction_queue::TransactionQueue,
     validator::Validator,
 };
@@ -56,7 +55,6 @@ pub(crate) struct Pipeline {
     date: Date,
     pub recent_requests: RecentRequests,
     pub rule_list: RuleList,
-    pub symbols: Symbols,
     past: Past,
     /// The rulings that were taken in and are yet to be obeyed, which must be done before the next step.
     pub rulings: Vec<(LogIndex, Ruling)>,
@@ -70,7 +68,6 @@ impl Pipeline {
         let position = registry.position();
         Self {
             date: state.date(),
-            symbols: Symbols::new(&state),
             rule_list: RuleList::new(&state, position.seq),
             level: state.feature_level(),
             past: Past::new(registry.clone()),
@@ -243,7 +240,6 @@ impl Pipeline {
 
     /// Moves on past the next transactions, whose effects the state now has.
     fn pass(&mut self, count: usize) {
-        self.symbols.note(self.transactions.iter().take(count), &self.state);
         self.rule_list.note(self.executed, self.transactions.iter().take(count), &self.state);
         self.transactions.drop_first(count);
         self.executed.0 += count as u64;

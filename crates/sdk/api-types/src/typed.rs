@@ -42,7 +42,7 @@ pub fn asset_record(
         day_count: coupon.map(|it| <&str>::from(it.day_count).to_owned()),
         coupon_hundredths: accrual.map(|it| it.coupon_hundredths.into()),
         first_coupon: accrual.and_then(|it| it.first_coupon).map(|date| date.to_string()),
-        suspended: lifecycle.zip(date).map(|(it, date)| it.is_suspended(date)),
+        suspended: lifecycle.zip(date).map(|(it, date)| it.is_suspended(&record, date)),
         forward: lifecycle.map(|it| it.forward),
         record_date: lifecycle.and_then(|it| it.record_date).map(|date| date.to_string()),
         paying: lifecycle.map(|it| it.event.is_some()),

@@ -58,7 +58,7 @@ pub(crate) fn by_venue(operation: Operation) -> Transaction {
 pub(crate) fn list(asset: AssetId, security: Option<Security>) -> Operation {
     let kind = security.map_or("CASH", |security| if security.coupon.is_some() { "BOND" } else { "FUND" });
     let symbol = Symbol(format!("{kind}-{asset}").into());
-    Operation::ListAsset { asset, listing: Box::new(Listing { symbol, security }) }
+    Operation::list_asset(asset, Listing { symbol, security })
 }
 
 pub(crate) fn issue(asset: AssetId, first: AccountId, count: u32, amount: u64) -> Operation {

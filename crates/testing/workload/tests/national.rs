@@ -81,7 +81,7 @@ fn the_full_book_has_a_countrys_sizes() {
     let mut sizes = BTreeMap::<&str, u64>::new();
     for Transaction { operation, .. } in Workload::new(Params::named("national", 200_000_000, 1)).setup() {
         *sizes.entry("all").or_default() += 1;
-        *sizes.entry((&operation).into()).or_default() += match operation {
+        *sizes.entry(operation.name()).or_default() += match operation {
             Operation::OpenAccounts { count, .. } | Operation::Issue { count, .. } => count.into(),
             _ => 1,
         };

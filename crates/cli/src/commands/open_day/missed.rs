@@ -192,9 +192,9 @@ pub async fn declares(client: &Client, seqs: Vec<Seq>) -> anyhow::Result<Vec<Dec
         let (date, transaction) =
             (entry.date.parse().map_err(anyhow::Error::msg)?, json::parse(entry.tx.as_bytes(), None)?);
         let (rate, retire_ppm) = match transaction.operation {
-            Operation::Declare { rate, retire_ppm, .. } => (rate, retire_ppm),
-            Operation::DeclarePer { rate, per, retire_ppm, next, .. } => {
-                (Payment { due: date, cash: rate, units: per, next }.rate(), retire_ppm)
+            Operation::Declare { rate, retire_ppm, per: None, .. } => (rate, retire_ppm),
+            Operation::Declare { rate, per: Some(per), retire_ppm, next, .. } => {
+                (Payment { due: date, cash: rate, units: Amount(per.get()), next }.rate(), retire_ppm)
             }
             _ => bail!("transaction {seq} is no declare"),
         };

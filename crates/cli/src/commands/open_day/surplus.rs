@@ -33,8 +33,7 @@ pub async fn routine_bonds(
         while from <= last {
             let page = client.log(Seq(from), last + 1 - from).await?;
             for entry in &page.entries {
-                if let Operation::Declare { asset, .. } | Operation::DeclarePer { asset, .. } =
-                    entry.transaction.operation
+                if let Operation::Declare { asset, .. } = entry.transaction.operation
                     && declared.insert(asset)
                     && group.binary_search(&(entry.seq.0, asset)).is_ok()
                 {

@@ -172,11 +172,14 @@ fn has_paid(entry: &Entry) -> bool {
         | Instruct { .. }
         | Order { .. }
         | Declare { .. }
-        | DeclarePer { .. } => true,
+        | Coupon { .. } => true,
         SetAuthority { .. }
         | OpenAccounts { .. }
         | ListAsset { .. }
-        | ListBond { .. }
+        | Track { .. }
+        | CloseDay { .. }
+        | SetDecimals { .. }
+        | SetTolerance { .. }
         | SetPrice { .. }
         | SetDate { .. }
         | SetFrozen { .. }

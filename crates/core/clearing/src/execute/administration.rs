@@ -4,13 +4,13 @@ use keelhaul_rules::Module;
 
 use super::{
     Done,
-    books::{ensure_available, opened, security, update_asset},
+    books::{ensure_available, listed, opened, security, update_asset},
     entitlements,
 };
 use crate::{
     Account, AccountId, Accrual, Amount, Asset, AssetId, Authority, BrokerId, Date, Detail, Event,
-    FeatureLevel, Lifecycle, Listing, Price, RuleId, Security, Status, View, Write, pricing,
-    transaction::ensure,
+    FeatureLevel, Lifecycle, Listing, Price, RuleId, Schedule, Security, Status, Tracking, View, Write,
+    pricing, transaction::ensure,
 };
 
 /// From level 2 on, what a date limit of 0 counts as once the date has been set.
@@ -69,17 +69,40 @@ pub(super) fn list_asset(
     asset: AssetId,
     listing: &Listing,
     accrual: Accrual,
+    decimals: Option<u8>,
 ) -> Checked {
+    let is_level_4 = view.feature_level() >= FeatureLevel::FOURTH;
     ensure(view.asset(asset).is_none(), Status::AlreadyExists)?;
+    ensure(!(is_level_4 && view.has_symbol(&listing.symbol.0)), Status::AlreadyExists)?;
+    let mut record = Box::new(Asset { decimals, ..Asset::new(listing.clone()) });
     if let Some(security) = listing.security {
-        let cash = view.asset(security.cash).ok_or(Status::UnknownAsset)?;
+        let cash = listed(view, security.cash)?;
         ensure(cash.listing.security.is_none(), Status::WrongKind)?;
         opened(view, security.issuer)?;
+        if let Some(coupon) = security.coupon.filter(|_| is_level_4) {
+            ensure(view.date() != Date(0), Status::NotDue)?;
+            let due = Schedule(coupon, accrual).next_after(view.date()).ok_or(Status::Matured)?;
+            record.tracking = Some(Tracking::starting_at(due));
+        }
     }
-    view.write(Write::Asset { asset, record: Box::new(Asset::new(listing.clone())) });
+    view.write(Write::Asset { asset, record });
     if accrual != Accrual::default() {
         Lifecycle { accrual, ..Lifecycle::default() }.save(view, asset);
     }
+    Ok(())
+}
+
+pub(super) fn set_decimals(view: &mut impl View, asset: AssetId, decimals: u8) -> Checked {
+    let record = listed(view, asset)?;
+    ensure(!record.listing.is_bond(), Status::WrongKind)?;
+    ensure(record.decimals.is_none(), Status::AlreadyExists)?;
+    update_asset(view, asset, |record| record.decimals = Some(decimals));
+    Ok(())
+}
+
+pub(super) fn set_tolerance(view: &mut impl View, asset: AssetId, amount: Amount) -> Checked {
+    ensure(listed(view, asset)?.listing.security.is_none(), Status::WrongKind)?;
+    update_asset(view, asset, |record| record.tolerance = amount);
     Ok(())
 }
 
@@ -130,8 +153,9 @@ pub(super) fn retire(view: &mut impl View, asset: AssetId, account: AccountId, a
 
 /// The supply of an asset that may be issued and retired now, and its event.
 fn adjustable_supply(view: &impl View, asset: AssetId) -> Result<(Amount, Option<Event>), Status> {
-    let (record, lifecycle) = (view.asset(asset).ok_or(Status::UnknownAsset)?, Lifecycle::of(view, asset));
+    let (record, lifecycle) = (listed(view, asset)?, Lifecycle::of(view, asset));
     ensure(!lifecycle.is_retiring() && lifecycle.strike.is_none(), Status::StillPaying)?;
+    ensure(!record.is_overdue(view.date()), Status::Suspended)?;
     Ok((record.supply, lifecycle.event))
 }
 
@@ -149,6 +173,13 @@ pub(super) fn set_date(view: &mut impl View, date: Date) -> Checked {
     };
     ensure(limit == 0 || date.0 - view.date().0 <= limit.into(), Status::DateTooFar)?;
     view.write(Write::Date(date));
+    Ok(())
+}
+
+pub(super) fn close_day(view: &mut impl View, date: Date) -> Checked {
+    ensure(date == view.date(), Status::Mismatch)?;
+    ensure(!view.is_day_closed(), Status::AlreadyExists)?;
+    view.write(Write::DayClosed(date));
     Ok(())
 }
 

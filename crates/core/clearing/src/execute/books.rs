@@ -10,9 +10,14 @@ pub(super) fn opened(view: &impl View, account: AccountId) -> Result<Account, St
     view.account(account).ok_or(Status::UnknownAccount)
 }
 
+#[inline]
+pub(super) fn listed(view: &impl View, asset: AssetId) -> Result<&Asset, Status> {
+    view.asset(asset).ok_or(Status::UnknownAsset)
+}
+
 /// The record and the terms of a bond or a fund.
 pub(super) fn security(view: &impl View, asset: AssetId) -> Result<(&Asset, Security), Status> {
-    let record = view.asset(asset).ok_or(Status::UnknownAsset)?;
+    let record = listed(view, asset)?;
     Ok((record, record.listing.security.ok_or(Status::WrongKind)?))
 }
 
@@ -36,7 +41,7 @@ pub(super) fn ensure_movable(
 ) -> Result<Lifecycle, Status> {
     ensure(named.iter().all(|account| !account.frozen), Status::Frozen)?;
     let lifecycle = Lifecycle::of(view, asset);
-    ensure(!lifecycle.is_suspended(view.date()), Status::Suspended)?;
+    ensure(!lifecycle.is_suspended(listed(view, asset)?, view.date()), Status::Suspended)?;
     Ok(lifecycle)
 }
 

@@ -2,12 +2,12 @@
 
 use super::{
     Done,
-    books::{Postings, as_agent, available, ensure_available, reserve, security, unreserve},
+    books::{Postings, as_agent, available, ensure_available, listed, reserve, security, unreserve},
     entitlements,
 };
 use crate::{
-    AccountId, Amount, AssetId, BrokerId, Date, Entitlement, Event, Leg, LegKind, Record, Security, Status,
-    View, pricing, tables::RateUnits, transaction::ensure,
+    AccountId, Amount, AssetId, BrokerId, Date, Entitlement, Event, Leg, LegKind, Lifecycle, Record,
+    Security, Status, View, pricing, tables::RateUnits, transaction::ensure,
 };
 
 impl Event {
@@ -71,25 +71,39 @@ pub(super) fn declare(
     view: &mut impl View,
     by: BrokerId,
     asset: AssetId,
-    rate: Amount,
-    per: Option<Amount>,
+    (rate, per): (Amount, RateUnits),
     retire_ppm: u32,
     next: Option<Date>,
+    extra: bool,
 ) -> Result<Amount, Status> {
-    let (Security { issuer, cash, .. }, mut lifecycle) = as_agent(view, asset, by)?;
+    let ((_, lifecycle), record) = (as_agent(view, asset, by)?, listed(view, asset)?);
+    ensure(!record.is_overdue(view.date()), Status::Suspended)?;
+    ensure(record.tracking.is_none() || retire_ppm > 0 || extra, Status::WrongKind)?;
     ensure(retire_ppm == 0 || by == BrokerId::VENUE, Status::NotPermitted)?;
-    ensure(lifecycle.event.is_none() && lifecycle.strike.is_none(), Status::StillPaying)?;
+    lifecycle.ensure_idle()?;
     ensure(lifecycle.record_date.is_some_and(|date| date <= view.date()), Status::NotDue)?;
     ensure(next.is_none_or(|date| date > view.date()), Status::DateInPast)?;
-    let entitled = security(view, asset)?.0.supply - view.balance(issuer, asset);
+    open(view, asset, Lifecycle { record_date: next, ..lifecycle }, rate, per, retire_ppm)
+}
+
+/// The last checks and the effect of a `declare` or a `coupon`, which saves `lifecycle` with the event. It gives the pot.
+pub(super) fn open(
+    view: &mut impl View,
+    asset: AssetId,
+    mut lifecycle: Lifecycle,
+    rate: Amount,
+    per: RateUnits,
+    retire_ppm: u32,
+) -> Result<Amount, Status> {
+    let (record, Security { issuer, cash, .. }) = security(view, asset)?;
+    let entitled = record.supply - view.balance(issuer, asset);
     let number = entitlements::next_event(view, asset);
     let mut event = Event { number, rate, retire_ppm, entitled, pot: Amount(0) };
-    let per = per.map(RateUnits).unwrap_or_default();
     event.pot = event.pay(entitled, per)?;
     ensure_available(view, issuer, cash, event.pot)?;
 
     reserve(view, issuer, cash, event.pot);
-    (lifecycle.event, lifecycle.record_date) = ((entitled.0 > 0).then_some(event), next);
+    lifecycle.event = (entitled.0 > 0).then_some(event);
     lifecycle.save(view, asset);
     if lifecycle.event.is_some() && per != RateUnits::default() {
         per.store(view, asset);

@@ -2,6 +2,8 @@
 //!
 //! A movement says all that its rule will be told. A `settle`, a `capture` and an `order` do not: that is in rows.
 
+use std::num::NonZeroU64;
+
 use super::{AllRules, gross, orders, reservations, settlement};
 use crate::{
     Amount, AssetId, Instruction, Lifecycle, Movement, Operation, Order, Price, Record, Reservation, Row,
@@ -95,8 +97,11 @@ impl Transaction {
     #[inline]
     pub fn expected_row(&self, is_wanted: impl FnOnce(AssetId) -> bool) -> Option<Row> {
         match self.operation {
-            Operation::Instruct { id, ref deal, .. } => is_wanted(deal.asset)
-                .then(|| Instruction { agreed: Sides::BOTH, ..Instruction::new(**deal, self.by) }.to_row(id)),
+            Operation::Instruct { id, ref deal, .. } => is_wanted(deal.asset).then(|| {
+                // Any number will do for its claim. Below level 4 no bond is tracked, so there it has no effect.
+                let number = Some(NonZeroU64::MIN);
+                Instruction { agreed: Sides::BOTH, number, ..Instruction::new(**deal, self.by) }.to_row(id)
+            }),
             Operation::Reserve { account, reference, ref pledge } => is_wanted(pledge.asset)
                 .then(|| Reservation { pledge: **pledge, maker: self.by }.to_row((account, reference))),
             _ => None,

@@ -1,9 +1,11 @@
 //! Instructions until they settle: `instruct`, `set_hold` and `cancel`.
 
+use std::num::NonZeroU64;
+
 use super::books::{count_open, ensure_room, opened, security};
 use crate::{
-    Account, Amount, BrokerId, Deal, Instruction, InstructionId, Record, Sides, Status, View,
-    transaction::ensure,
+    Account, Amount, AssetId, BrokerId, Deal, FeatureLevel, Instruction, InstructionId, Record, Sides,
+    Status, View, tables::Matches, transaction::ensure,
 };
 
 /// The sides for which `by` acts, of which there must be one, and both sides' accounts.
@@ -31,8 +33,15 @@ pub(super) fn instruct(
     let mut instruction = match Instruction::read(view, id) {
         Some(known) => {
             ensure(!known.agreed.contains(sides), Status::AlreadyExists)?;
-            ensure(Deal { partial: deal.partial, ..known.deal } == deal, Status::Mismatch)?;
-            known
+            let (first, second) = (known.deal.cash_amount, deal.cash_amount);
+            ensure(
+                Deal { partial: deal.partial, cash_amount: second, ..known.deal } == deal,
+                Status::Mismatch,
+            )?;
+            ensure(first == second || is_tolerated(view, terms.cash, first, second), Status::Mismatch)?;
+            let cash_amount =
+                if sides.without(known.agreed).contains(Sides::SELLER) { second } else { first };
+            Instruction { deal: Deal { cash_amount, ..known.deal }, ..known }
         }
         None => {
             ensure_room(view, by)?;
@@ -43,8 +52,23 @@ pub(super) fn instruct(
     instruction.deal.partial &= deal.partial;
     instruction.held = instruction.held | sides.without(instruction.agreed).only_if(held);
     instruction.agreed = instruction.agreed | sides;
+    if instruction.is_matched() && view.feature_level() >= FeatureLevel::FOURTH {
+        instruction.number = Some(count_match(view));
+    }
     instruction.store(view, id);
     Ok(Amount(instruction.is_matched().into()))
+}
+
+/// Whether two different amounts of cash count as the same.
+fn is_tolerated(view: &impl View, cash: AssetId, Amount(one): Amount, Amount(other): Amount) -> bool {
+    one.min(other) > 0 && view.asset(cash).is_some_and(|record| one.abs_diff(other) <= record.tolerance.0)
+}
+
+/// The next number in the order of matching. No check and no result may depend on its value, so that matches stay independent.
+fn count_match(view: &mut impl View) -> NonZeroU64 {
+    let number = NonZeroU64::MIN.saturating_add(Matches::read(view, ()).unwrap_or_default().0);
+    Matches(number.get()).store(view, ());
+    number
 }
 
 pub(super) fn set_hold(
@@ -74,7 +98,14 @@ pub(super) fn cancel(view: &mut impl View, by: BrokerId, id: InstructionId) -> R
 
 impl Instruction {
     pub(super) fn new(deal: Deal, maker: BrokerId) -> Self {
-        Self { deal, agreed: Sides::NEITHER, held: Sides::NEITHER, cancelling: Sides::NEITHER, maker }
+        Self {
+            deal,
+            agreed: Sides::NEITHER,
+            held: Sides::NEITHER,
+            cancelling: Sides::NEITHER,
+            maker,
+            number: None,
+        }
     }
 
     /// Whether both sides have agreed.

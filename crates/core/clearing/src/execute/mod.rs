@@ -7,6 +7,7 @@
 mod administration;
 mod authorities;
 mod books;
+mod coupons;
 mod entitlements;
 mod events;
 mod foresight;
@@ -27,8 +28,8 @@ pub use netting::Netting;
 pub use settlement::{SETTLE_COST_MAX, settlement_legs};
 
 use crate::{
-    Account, Accrual, Amount, Authority, BrokerId, Detail, Operation, Order, Outcome, Reason, Rules,
-    SettledLeg, Status, Transaction, View, Write, transaction::ensure,
+    Account, Amount, Authority, BrokerId, Detail, Operation, Order, Outcome, Reason, Rules, SettledLeg,
+    Status, Transaction, View, Write, tables::RateUnits, transaction::ensure,
 };
 
 /// What a transaction that ends `ok` comes to.
@@ -100,7 +101,9 @@ pub fn execute_in_detail<V: View>(
 ) -> (Outcome, Option<Detail>) {
     // Nearly all traffic is single movements, which are spared the large frame of `dispatch`.
     let result = match &transaction.operation {
-        Operation::Move(movement) => gross::settle_one(movement, transaction.by, view, rules),
+        Operation::Move(movement) if !view.is_day_closed() => {
+            gross::settle_one(movement, transaction.by, view, rules)
+        }
         operation => dispatch(operation, transaction.by, view, rules),
     };
     match result {
@@ -122,6 +125,7 @@ fn dispatch<V: View>(
     use Operation as Op;
     use administration as admin;
 
+    ensure(!(view.is_day_closed() && operation.profile().moves_balances), Status::DayClosed)?;
     ensure(by == BrokerId::VENUE || !operation.is_venue_only(), Status::NotPermitted)?;
     Ok(match *operation {
         Op::Move(ref movement) => gross::settle_one(movement, by, view, rules)?,
@@ -136,12 +140,11 @@ fn dispatch<V: View>(
         }
         Op::SetFrozen { account, frozen } => admin::set_frozen(view, account, frozen)?.into(),
         Op::SetAccount { account, broker, class } => admin::set_account(view, account, broker, class)?,
-        Op::ListAsset { asset, ref listing } => {
-            admin::list_asset(view, asset, listing, Accrual::default())?.into()
+        Op::ListAsset { asset, ref listing, accrual, decimals } => {
+            admin::list_asset(view, asset, listing, accrual.unwrap_or_default(), decimals)?.into()
         }
-        Op::ListBond { asset, ref listing, accrual } => {
-            admin::list_asset(view, asset, listing, accrual)?.into()
-        }
+        Op::SetDecimals { asset, decimals } => admin::set_decimals(view, asset, decimals)?.into(),
+        Op::SetTolerance { asset, amount } => admin::set_tolerance(view, asset, amount)?.into(),
         Op::SetAsset { asset, suspended, forward } => {
             admin::set_asset(view, asset, suspended, forward)?.into()
         }
@@ -149,6 +152,7 @@ fn dispatch<V: View>(
         Op::Retire { asset, account, amount } => admin::retire(view, asset, account, amount)?.into(),
         Op::SetPrice { asset, price } => admin::set_price(view, asset, price)?.into(),
         Op::SetDate { date } => admin::set_date(view, date)?.into(),
+        Op::CloseDay { date } => admin::close_day(view, date)?.into(),
         Op::SetDateLimit { days } => {
             view.write(Write::DateLimit(days));
             Done::default()
@@ -179,12 +183,12 @@ fn dispatch<V: View>(
         Op::Settle { ref items } => settlement::settle(view, by, items, rules)?,
 
         Op::Announce { asset, record_date } => events::announce(view, by, asset, record_date)?.into(),
-        Op::Declare { asset, rate, retire_ppm, next } => {
-            events::declare(view, by, asset, rate, None, retire_ppm, next)?.into()
+        Op::Declare { asset, rate, retire_ppm, next, per, extra } => {
+            let per = per.map(|per| RateUnits(Amount(per.get()))).unwrap_or_default();
+            events::declare(view, by, asset, (rate, per), retire_ppm, next, extra.unwrap_or(false))?.into()
         }
-        Op::DeclarePer { asset, rate, per, retire_ppm, next } => {
-            events::declare(view, by, asset, rate, Some(per), retire_ppm, next)?.into()
-        }
+        Op::Coupon { asset, date, outside } => coupons::coupon(view, by, asset, date, outside)?.into(),
+        Op::Track { asset, due } => coupons::track(view, asset, due)?.into(),
         Op::PayHolders { asset, first, count } => events::pay_holders(view, by, asset, first, count)?,
 
         Op::Order { account, asset, cash_amount, units } => {

@@ -7,8 +7,8 @@ use super::{
     rule_call::{self, Op},
 };
 use crate::{
-    AccountId, Accrual, Amount, AssetId, BrokerId, Date, Leg, Lifecycle, Movement, Price, Record, RuleId,
-    Rules, Security, Status, View,
+    AccountId, Accrual, Amount, Asset, AssetId, BrokerId, Date, Leg, Lifecycle, Movement, Price, Record,
+    RuleId, Rules, Security, Status, View,
     legs::{charge_leg, lay_out},
     pricing,
     transaction::ensure,
@@ -25,12 +25,12 @@ struct Standing {
 
 impl Standing {
     #[cold]
-    fn decode(row: &[u8], date: Date) -> Self {
+    fn decode(row: &[u8], record: &Asset, date: Date) -> Self {
         let lifecycle @ Lifecycle { accrual, forward, event, .. } = Lifecycle::decode(row);
         Self {
             accrual,
             is_forward: forward,
-            is_suspended: lifecycle.is_suspended(date),
+            is_suspended: lifecycle.is_suspended(record, date),
             has_event: event.is_some(),
         }
     }
@@ -91,7 +91,10 @@ pub(super) fn plan<V: View>(
     let record = view.asset(movement.asset()).ok_or(Status::UnknownAsset)?;
     let security = record.listing.security.as_ref();
     let row = security.and_then(|_| view.row(Lifecycle::key(movement.asset())));
-    let standing = row.map_or_else(Standing::default, |row| Standing::decode(row, view.date()));
+    let standing = match row {
+        Some(row) => Standing::decode(row, record, view.date()),
+        None => Standing { is_suspended: record.is_overdue(view.date()), ..Standing::default() },
+    };
     let right_kind = match movement {
         Movement::Transfer { .. } | Movement::Sweep { .. } => true,
         Movement::Trade { .. } => security.is_some(),

@@ -3,8 +3,8 @@
 use super::{
     Done, Netting, Stop,
     books::{
-        Postings, as_agent, count_open, ensure_available, ensure_movable, ensure_room, opened, reserve,
-        security, unreserve, update_asset,
+        Postings, as_agent, count_open, ensure_available, ensure_movable, ensure_room, listed, opened,
+        reserve, security, unreserve, update_asset,
     },
     entitlements,
     rule_call::{self, Op},
@@ -127,7 +127,7 @@ pub(super) fn strike(
 ) -> Result<Amount, Status> {
     let (terms, mut lifecycle) = as_agent(view, asset, by)?;
     let cycle = lifecycle.closed.filter(|_| lifecycle.strike.is_none()).ok_or(Status::NotDue)?;
-    ensure(!lifecycle.is_suspended(view.date()), Status::Suspended)?;
+    ensure(!lifecycle.is_suspended(listed(view, asset)?, view.date()), Status::Suspended)?;
     terms.ensure_unmatured(view.date())?;
     let is_venue = by == BrokerId::VENUE;
     ensure(is_venue || pricing::is_in_band(price, terms.price, terms.band_bps), Status::OffMarket)?;

@@ -3,7 +3,7 @@
 use super::{
     Done, Netting, Stop,
     books::{count_open, ensure_movable, security},
-    entitlements,
+    coupons, entitlements,
     instructions::acting,
     netting::Nets,
     rule_call::{self, Op},
@@ -100,7 +100,8 @@ impl<'a> Settlement<'a> {
         ensure(deal.settle_date <= view.date(), Status::NotDue)?;
         ensure(instruction.held == Sides::NEITHER, Status::OnHold)?;
 
-        self.has_event |= ensure_movable(view, deal.asset, &accounts)?.event.is_some();
+        let Lifecycle { event, accrual, .. } = ensure_movable(view, deal.asset, &accounts)?;
+        self.has_event |= event.is_some();
         let (record, terms) = security(view, deal.asset)?;
         terms.ensure_unmatured(view.date())?;
         let quantity = quantity.unwrap_or(deal.quantity);
@@ -111,6 +112,10 @@ impl<'a> Settlement<'a> {
         )?;
 
         let due = pricing::share(deal.cash_amount, quantity.0, deal.quantity.0);
+        let claim = match instruction.number {
+            Some(_) => coupons::claim(record, accrual, &deal, quantity, view.date())?,
+            None => Amount(0),
+        };
         self.cost_max += if record.rule == RuleId::NONE { 0 } else { record.cost_max.into() };
         ensure(self.cost_max <= SETTLE_COST_MAX, Status::OverLimit)?;
 
@@ -127,6 +132,7 @@ impl<'a> Settlement<'a> {
             (LegKind::Cash, cash(id.buyer, id.seller, due)),
             (LegKind::Fee, cash(id.seller, AccountId::FEES, pricing::fee_on(due, terms.fee_bps))),
             (LegKind::Charge, cash(id.seller, terms.issuer, charge)),
+            (LegKind::Claim, cash(id.seller, id.buyer, claim)),
         ] {
             if let Some(settled) = leg.settled(kind) {
                 self.netting.try_leg(leg);

@@ -20,14 +20,14 @@ const NAMES: &str =
     broker allowed first count class symbol kind cash issuer band_bps fee_bps coupon_bps frequency maturity
     date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level
     coupon_hundredths first_coupon suspended forward ref until settle_date partial held items record_date rate
-    per retire_ppm next closed fill_ppm";
+    per retire_ppm next closed fill_ppm extra outside due decimals";
 /// The most fields that an operation has: those of a bond's `list_asset`.
 const FIELDS_MAX: usize = 18;
 /// An error repeats no more than this of a name that the sender made up.
 const ECHO_CHARACTERS_MAX: usize = 40;
 
 /// A field's value.
-pub(super) enum Value<'de> {
+pub(crate) enum Value<'de> {
     Number(u64),
     Text(Cow<'de, str>),
     Flag(bool),
@@ -38,7 +38,7 @@ pub(super) enum Value<'de> {
 }
 
 /// The fields of one object that have not been taken yet. There are so few that a search is quicker than a map.
-pub(super) struct Fields<'de>(SmallVec<[(Cow<'de, str>, Value<'de>); 8]>);
+pub(crate) struct Fields<'de>(SmallVec<[(Cow<'de, str>, Value<'de>); 8]>);
 
 impl<'de> Fields<'de> {
     pub fn has(&self, name: &str) -> bool {

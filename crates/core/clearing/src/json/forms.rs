@@ -1,6 +1,6 @@
 //! How a value of each type looks in JSON.
 
-use std::convert::identity;
+use std::{convert::identity, num::NonZeroU64};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use keelhaul_rules::Module;
@@ -11,9 +11,15 @@ use crate::{
 };
 
 /// A type that a field can have.
-pub(super) trait Form: Sized {
+pub(crate) trait Form: Sized {
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed>;
     fn put(&self, name: &str, out: &mut Writer<'_>);
+
+    /// Whether an object gives the field, where it is optional.
+    #[inline]
+    fn is_stated(name: &str, fields: &Fields<'_>) -> bool {
+        fields.has(name)
+    }
 }
 
 /// The value of a string of digits.
@@ -56,11 +62,23 @@ integers! {
 impl<T: Form> Form for Option<T> {
     #[inline]
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
-        fields.has(name).then(|| fields.get(name)).transpose()
+        T::is_stated(name, fields).then(|| fields.get(name)).transpose()
     }
 
     fn put(&self, name: &str, out: &mut Writer<'_>) {
         self.iter().for_each(|value| value.put(name, out));
+    }
+}
+
+/// An amount above 0.
+impl Form for NonZeroU64 {
+    fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
+        let fault = || Malformed::new(name, format_args!("must be 1 to {}", Amount::MAX));
+        Self::new(fields.get::<Amount>(name)?.0).ok_or_else(fault)
+    }
+
+    fn put(&self, name: &str, out: &mut Writer<'_>) {
+        out.put(name, &Amount(self.get()));
     }
 }
 
@@ -122,7 +140,7 @@ impl Form for Box<Module> {
     }
 }
 
-pub(super) struct Writer<'a> {
+pub(crate) struct Writer<'a> {
     pub out: &'a mut Vec<u8>,
     /// The least amount or price that is written as a string.
     pub quoted_from: u64,

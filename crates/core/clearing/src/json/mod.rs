@@ -8,10 +8,11 @@ mod fields;
 mod forms;
 mod operations;
 
-pub(crate) use forms::digits;
+pub(crate) use fields::Fields;
+pub(crate) use forms::{Writer, digits};
+pub(crate) use operations::take;
 use serde::{Deserialize, Deserializer};
 
-use self::forms::Writer;
 use crate::{BrokerId, Malformed, Operation, Transaction};
 
 /// The first integer that a reader which takes every number as a double may confuse with another.

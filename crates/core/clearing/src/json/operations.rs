@@ -1,6 +1,4 @@
-//! Which fields each operation has. A field's name in JSON is its name in Rust, and its type gives its [`Form`].
-
-use keelhaul_rules::limits::COST_MAX;
+//! Whole transactions, and the types whose fields stand among an operation's own.
 
 use super::{
     fields::{Fields, Value},
@@ -8,7 +6,7 @@ use super::{
 };
 use crate::{
     Accrual, Amount, BrokerId, Coupon, DayCount, Deal, InstructionId, Item, Listing, Malformed, Movement,
-    Operation, Pledge, Security, Symbol, Transaction, WHOLE_BPS, WHOLE_PPM,
+    Operation, Pledge, Security, Symbol, Transaction, WHOLE_BPS,
 };
 
 /// Takes one field. What follows `=` is its default.
@@ -21,33 +19,7 @@ macro_rules! take {
     };
 }
 
-/// Defines `take_fields` and `put_fields` from a row for each variant. Those after `else` are read by [`read`].
-macro_rules! operations {
-    (
-        $type:ident { $($op:literal => $variant:ident { $($field:ident $(= $default:expr)?),* },)* }
-        $(else |$out:ident, $other:pat_param| $put:expr;)*
-    ) => {
-        impl $type {
-            #[inline]
-            fn take_fields(op: &str, fields: &mut Fields<'_>) -> Result<Option<Self>, Malformed> {
-                Ok(Some(match op {
-                    $($op => Self::$variant { $($field: take!(fields, $field $(= $default)?),)* },)*
-                    _ => return Ok(None),
-                }))
-            }
-
-            fn put_fields(&self, out: &mut Writer<'_>) {
-                match self {
-                    $(Self::$variant { $($field),* } => _ = out$(.put(stringify!($field), $field))*,)*
-                    $($other => {
-                        let $out = out;
-                        $put;
-                    })*
-                }
-            }
-        }
-    };
-}
+pub(crate) use take;
 
 /// Gives a [`Form`] to structs whose fields stand among the operation's own.
 macro_rules! flattened {
@@ -55,6 +27,10 @@ macro_rules! flattened {
         impl Form for $type {
             fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
                 Ok($name { $($field: take!(fields, $field $(= $default)?),)* }.into())
+            }
+
+            fn is_stated(_: &str, fields: &Fields<'_>) -> bool {
+                $(fields.has(stringify!($field)))||*
             }
 
             fn put(&self, _: &str, out: &mut Writer<'_>) {
@@ -72,73 +48,11 @@ flattened! {
     Item: Item { id, quantity };
 }
 
-operations!(Movement {
-    "transfer" => Transfer { from, to, asset, amount },
-    "sweep" => Sweep { from, to, asset, keep },
-    "trade" => Trade { buyer, seller, asset, quantity, price },
-    "subscribe" => Subscribe { account, asset, cash_amount },
-    "redeem" => Redeem { account, asset, units },
-});
-
-operations!(Operation {
-    "set_authority" => SetAuthority { account, broker, allowed, band_bps = WHOLE_BPS, limit },
-    "open_accounts" => OpenAccounts { first, count = 1, broker, class = 0 },
-    "list_asset" => ListAsset { asset, listing },
-    "issue" => Issue { asset, first, count = 1, amount },
-    "retire" => Retire { asset, account, amount },
-    "set_price" => SetPrice { asset, price },
-    "set_date" => SetDate { date },
-    "set_date_limit" => SetDateLimit { days },
-    "set_feature_level" => SetFeatureLevel { level },
-    "set_frozen" => SetFrozen { account, frozen },
-    "install_rule" => InstallRule { rule, module },
-    "set_rule" => SetRule { asset, rule, param = Amount(0), cost_max = COST_MAX, charge_max = Amount::MAX },
-    "set_account" => SetAccount { account, broker, class },
-    "set_asset" => SetAsset { asset, suspended, forward },
-    "set_open_limit" => SetOpenLimit { broker, limit },
-    "reserve" => Reserve { account, reference, pledge },
-    "release" => Release { account, reference, amount },
-    "capture" => Capture { account, reference, amount },
-    "instruct" => Instruct { id, deal, held = false },
-    "set_hold" => SetHold { id, held },
-    "cancel" => Cancel { id },
-    "settle" => Settle { items },
-    "announce" => Announce { asset, record_date },
-    "declare" => Declare { asset, rate, retire_ppm = 0, next },
-    "pay_holders" => PayHolders { asset, first, count = 1 },
-    "order" => Order { account, asset, cash_amount = Amount(0), units = Amount(0) },
-    "withdraw_order" => WithdrawOrder { account, asset, closed = false },
-    "cut_off" => CutOff { asset },
-    "strike" => Strike { asset, price, fill_ppm = WHOLE_PPM },
-    "fill_orders" => FillOrders { asset, first, count = 1 },
-}
-    else |out, Self::Move(movement)| movement.put_fields(out);
-    else |out, Self::Atomic(members)| out.put("txs", members);
-    else |out, Self::ListBond { asset, listing, accrual }| out.put("asset", asset).put("", listing).put("", accrual);
-    else |out, Self::DeclarePer { asset, rate, per, retire_ppm, next }|
-        out.put("asset", asset).put("rate", rate).put("per", per).put("retire_ppm", retire_ppm).put("next", next);
-);
-
 /// A transaction's operation, and its `by` if that is stated.
 pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerId>), Malformed> {
     let op = fields.text("op")?;
     let operation = match Movement::take_fields(&op, fields)? {
         Some(movement) => Operation::Move(movement),
-        None if op == "atomic" => Operation::Atomic(fields.get("txs")?),
-        None if op == "list_asset" && (fields.has("coupon_hundredths") || fields.has("first_coupon")) => {
-            Operation::ListBond {
-                asset: take!(fields, asset),
-                listing: take!(fields, listing),
-                accrual: take!(fields, accrual),
-            }
-        }
-        None if op == "declare" && fields.has("per") => Operation::DeclarePer {
-            asset: take!(fields, asset),
-            rate: take!(fields, rate),
-            per: take!(fields, per),
-            retire_ppm: take!(fields, retire_ppm = 0),
-            next: take!(fields, next),
-        },
         None => Operation::take_fields(&op, fields)?
             .ok_or_else(|| Malformed::new("op", "is not a known operation"))?,
     };

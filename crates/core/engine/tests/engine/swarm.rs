@@ -162,7 +162,7 @@ impl Market {
             coupon: self.pick(&[None, Some(coupon)]),
         };
         let listing = Listing { symbol: Symbol("X".into()), security: (asset.0 != 0).then_some(security) };
-        Operation::ListAsset { asset, listing: Box::new(listing) }
+        Operation::list_asset(asset, listing)
     }
 
     fn set_rule(&mut self, asset: AssetId) -> Operation {

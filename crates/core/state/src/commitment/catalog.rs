@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{Asset, AssetId, RuleId};
+use keelhaul_clearing::{Asset, AssetId, RuleId, Tracking};
 
 use super::{
     Hash,
@@ -59,6 +59,7 @@ impl CatalogTree {
         if let Some(level) = catalog.raised_feature_level() {
             bytes.extend(level.0.to_le_bytes());
         }
+        bytes.extend(catalog.is_day_closed().then_some(1));
         self.root = hash(&bytes);
         self.preimage = bytes;
     }
@@ -99,7 +100,7 @@ impl RecordTree {
     }
 }
 
-/// The length of a record's terms tells its kind.
+/// The length of a record's terms tells its kind, and whether the fields of level 4 follow.
 fn encode_asset(asset: &Asset, bytes: &mut Vec<u8>) {
     bytes.clear();
     bytes.extend(asset.supply.0.to_le_bytes());
@@ -123,6 +124,15 @@ fn encode_asset(asset: &Asset, bytes: &mut Vec<u8>) {
             if let Some(dated) = coupon.dated {
                 bytes.extend(dated.0.to_le_bytes());
             }
+        }
+    }
+    if asset.has_level_4_fields() {
+        bytes.extend([asset.decimals.is_some().into(), asset.decimals.unwrap_or(0)]);
+        bytes.extend(asset.tolerance.0.to_le_bytes());
+        if let Some(Tracking { first_due, due }) = asset.tracking {
+            bytes.extend(first_due.0.to_le_bytes());
+            bytes.push(due.is_some().into());
+            bytes.extend(due.unwrap_or_default().0.to_le_bytes());
         }
     }
 }

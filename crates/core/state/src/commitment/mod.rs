@@ -81,7 +81,7 @@ impl Commitment {
             Write::Rule { rule, .. } => self.catalog.touch_rule(rule),
             Write::Row(ref row) => self.at(row.key.home(), |it| it.rows.touch(row.key)),
             // These are read anew at every update.
-            Write::Date(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
+            Write::Date(_) | Write::DayClosed(_) | Write::DateLimit(_) | Write::FeatureLevel(_) => {}
         }
     }
 

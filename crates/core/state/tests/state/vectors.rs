@@ -14,7 +14,7 @@ fn assert_documented(state: &str, root: Hash) {
 
 #[test]
 fn every_vector_gives_its_results_its_balances_and_its_root() {
-    for name in ["basic", "limits", "stress-charge", "terms", "extremes", "level-2"] {
+    for name in ["basic", "limits", "stress-charge", "terms", "extremes", "level-2", "level-4"] {
         let [transactions, results, balances] = ["jsonl", "results", "balances"]
             .map(|extension| read(&format!("tests/vectors/{name}.{extension}")));
         let transactions: Vec<Transaction> =
@@ -38,7 +38,7 @@ fn every_vector_gives_its_results_its_balances_and_its_root() {
 
 #[test]
 fn every_vector_gives_its_legs() {
-    for name in ["basic", "limits", "stress-charge", "terms", "level-2"] {
+    for name in ["basic", "limits", "stress-charge", "terms", "level-2", "level-4"] {
         let (mut serial, mut written) = (Serial::new(), Vec::new());
         let transactions = read(&format!("tests/vectors/{name}.jsonl"));
         for (seq, transaction) in (1..).map(Seq).zip(files::read_transactions(transactions.as_bytes())) {
@@ -65,12 +65,14 @@ fn run(name: &str) -> (Serial, String) {
 }
 
 #[test]
-fn the_vector_of_level_2_ends_with_its_reserved_amounts() {
-    let mut written = Vec::new();
-    for (account, asset, amount) in run("level-2").0.state().reserved() {
-        files::write_balance(&mut written, account, asset, amount).unwrap();
+fn the_vectors_of_the_later_levels_end_with_their_reserved_amounts() {
+    for name in ["level-2", "level-4"] {
+        let mut written = Vec::new();
+        for (account, asset, amount) in run(name).0.state().reserved() {
+            files::write_balance(&mut written, account, asset, amount).unwrap();
+        }
+        assert_eq!(String::from_utf8(written).unwrap(), read(&format!("tests/vectors/{name}.reserved")));
     }
-    assert_eq!(String::from_utf8(written).unwrap(), read("tests/vectors/level-2.reserved"));
 }
 
 #[test]

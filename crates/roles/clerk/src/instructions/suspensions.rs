@@ -72,7 +72,12 @@ impl Instructions {
             }
         }
         let lifecycle = Lifecycle::of(&Probe::new(facts), asset);
-        if waits_for_rule || facts.date.is_some_and(|date| lifecycle.is_suspended(date)) {
+        if waits_for_rule
+            || facts
+                .asset(asset)
+                .zip(facts.date)
+                .is_some_and(|(record, date)| lifecycle.is_suspended(record, date))
+        {
             return true;
         }
         if let Some(suspension) = facts.asset(asset).and_then(|it| self.suspensions.get_mut(&it.rule)) {

@@ -19,6 +19,7 @@ fn one_parked(nets: crate::facts::Nets, cause: Fact) -> (Instructions, Facts) {
         partial: false,
     };
     let row = Instruction {
+        number: None,
         deal,
         agreed: Sides::BOTH,
         held: Sides::NEITHER,

@@ -207,10 +207,10 @@ impl AssetRules {
         size.movements += transaction.operation.steps();
         size.moves +=
             u32::from(matches!(transaction.operation, Operation::SetAccount { broker: Some(_), .. }));
-        if matches!(transaction.operation, Operation::Settle { .. } | Operation::Capture { .. }) {
+        if transaction.operation.calls_unnamed_rules() {
             size += self.calls_of_unknown_assets(transaction.operation.steps());
         }
-        called_assets(transaction).for_each(|asset| size += self.call_of(asset));
+        transaction.called_assets().for_each(|asset| size += self.call_of(asset));
         size
     }
 
@@ -226,12 +226,6 @@ impl AssetRules {
             Size { calls: 1, worst: size.worst.max(worst), risk, ..size }
         })
     }
-}
-
-/// The assets whose rules a transaction would call, as far as it names them.
-pub(super) fn called_assets(transaction: &Transaction) -> impl Iterator<Item = AssetId> {
-    let ordered = if let Operation::Order { asset, .. } = transaction.operation { Some(asset) } else { None };
-    transaction.movements().iter().map(|movement| movement.asset()).chain(ordered)
 }
 
 /// What one broker's latest calls took, as the resolvers measured it. Both sums fade as it makes more calls.

@@ -15,11 +15,7 @@ use keelhaul_protocol::{
 };
 use tracing::warn;
 
-use super::{
-    Admission, Reservation, THROTTLE_TIME,
-    price::{Size, called_assets},
-    submission_of,
-};
+use super::{Admission, Reservation, THROTTLE_TIME, price::Size, submission_of};
 use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
 
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
@@ -100,7 +96,7 @@ impl<Ticket> Admission<Ticket> {
                 return Err(Code::TooLarge.because(message).with_fits(fits));
             }
             if let Some((_, wait)) =
-                called_assets(&transaction).find_map(|asset| self.rules.suspension_of(asset, now))
+                transaction.called_assets().find_map(|asset| self.rules.suspension_of(asset, now))
             {
                 return Err(too_slow(
                     "it calls a rule that is suspended, as its calls have held up the log",

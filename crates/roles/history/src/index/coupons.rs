@@ -33,10 +33,7 @@ impl Table<4> for Coupons {
 
 #[inline]
 pub(crate) fn may_have_row(transaction: &Transaction) -> bool {
-    matches!(
-        transaction.operation,
-        Operation::Announce { .. } | Operation::Declare { .. } | Operation::DeclarePer { .. }
-    )
+    matches!(transaction.operation, Operation::Announce { .. } | Operation::Declare { .. })
 }
 
 #[inline]
@@ -47,9 +44,7 @@ pub(crate) fn row_of(entry: &Entry) -> Option<Row> {
     };
     let (asset, step) = match entry.transaction.operation {
         _ if entry.outcome.status != Status::Ok => return None,
-        Operation::Declare { asset, .. } | Operation::DeclarePer { asset, .. } => {
-            (asset, if is_open_days() { SETTLED } else { OTHER })
-        }
+        Operation::Declare { asset, .. } => (asset, if is_open_days() { SETTLED } else { OTHER }),
         Operation::Announce { asset, record_date } if is_open_days() => {
             (asset, if record_date.is_some() { ANNOUNCED } else { SETTLED })
         }

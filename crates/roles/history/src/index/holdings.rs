@@ -38,8 +38,10 @@ impl UnsortedHoldings {
             && to.0 > 0
         {
             *count += 1;
-        } else if !matches!(leg.kind, LegKind::Cash | LegKind::Fee | LegKind::Charge | LegKind::Payout)
-            && is_security(leg.asset)
+        } else if !matches!(
+            leg.kind,
+            LegKind::Cash | LegKind::Fee | LegKind::Charge | LegKind::Payout | LegKind::Claim
+        ) && is_security(leg.asset)
         {
             self.0.extend(leg.from.map(|from| (key(from), 1, -amount)));
             self.0.extend(leg.to.map(|to| (key(to), 1, amount)));

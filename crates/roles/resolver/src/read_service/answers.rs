@@ -108,7 +108,7 @@ pub(super) fn find(
             costing(2 * found.len(), 0, with_lifecycles(found, state))
         }
         Read::AssetsNamed { symbol, first, limit } => {
-            let named = pipeline.symbols.find(&symbol, first, state).take(limit as usize);
+            let named = state.catalog().assets_named(&symbol, first).take(limit as usize);
             let found = Vec::from_iter(named.map(|(asset, record)| (asset, record.clone())));
             costing(4 + 2 * found.len(), 0, with_lifecycles(found, state))
         }

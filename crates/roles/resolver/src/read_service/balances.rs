@@ -108,6 +108,7 @@ impl Copying {
                 | Write::Asset { .. }
                 | Write::Rule { .. }
                 | Write::Date(_)
+                | Write::DayClosed(_)
                 | Write::DateLimit(_)
                 | Write::FeatureLevel(_) => continue,
             };

@@ -41,7 +41,10 @@ fn copy_facts(facts: &[Fact], state: &State, writes: &mut Packer<Write>) {
     }));
     for &fact in facts {
         let (write, beside) = match fact {
-            Fact::Date => (Some(Write::Date(state.date())), None),
+            Fact::Date => {
+                writes.push(&Write::Date(state.date()));
+                (state.catalog().closed_day().map(Write::DayClosed), None)
+            }
             Fact::Account(first) => {
                 (state.account(first).map(|record| Write::Accounts { first, count: 1, record }), None)
             }

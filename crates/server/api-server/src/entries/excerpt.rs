@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 
 use keelhaul_clearing::{
-    AccountId, Amount, BrokerId, Detail, Movement, Operation, Outcome, Reason, SettledLeg, Transaction,
-    for_each_leg,
+    AccountId, Amount, BrokerId, Detail, Movement, Operation, Outcome, Reason, Scope, SettledLeg,
+    Transaction, for_each_leg,
 };
 use keelhaul_protocol::history::Entry;
 
@@ -39,76 +39,30 @@ impl<'a> Excerpt<'a> {
         }
     }
 
-    /// There is no wildcard here, so that a new operation must say what its parties may see of it.
-    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn of(reader: Reader<'a>) -> Self {
-        use Operation::*;
-        let mut excerpt = Self::whole(reader.entry);
-        if reader.sees_all() {
+        let (mut excerpt, scope) = (Self::whole(reader.entry), reader.entry.transaction.operation.scope());
+        if reader.sees_all() || scope == Scope::Whole {
             return excerpt;
         }
-        let operation = match reader.entry.transaction.operation {
-            Atomic(ref members) => {
-                Atomic(excerpt.keep_members(members, |place, member| reader.is_party_to(place, member)))
+        let mut shown = reader.entry.transaction.clone();
+        excerpt.outcome.amount = Amount(0);
+        match &mut shown.operation {
+            Operation::Atomic(members) => {
+                *members = excerpt.keep_members(members, |place, member| reader.is_party_to(place, member));
             }
-            Settle { ref items } => {
-                excerpt.outcome.amount = Amount(0);
-                let items = excerpt.keep_members(items, |_, item| {
+            Operation::Settle { items } => {
+                *items = excerpt.keep_members(items, |_, item| {
                     reader.carries(item.id.seller) || reader.carries(item.id.buyer)
                 });
-                Settle { items }
             }
-            Issue { asset, first, count, amount } => {
-                let (first, count) = reader.own_part(first, count);
-                Issue { asset, first, count, amount }
+            other => {
+                let (first, count) =
+                    other.range_mut().expect("only groups, settlements and ranges have parts");
+                (*first, *count) =
+                    if scope == Scope::Range { reader.own_part(*first, *count) } else { (AccountId(0), 0) };
             }
-            OpenAccounts { first, count, broker, class } => {
-                let (first, count) = reader.own_part(first, count);
-                OpenAccounts { first, count, broker, class }
-            }
-            PayHolders { asset, .. } => {
-                excerpt.outcome.amount = Amount(0);
-                PayHolders { asset, first: AccountId(0), count: 0 }
-            }
-            FillOrders { asset, .. } => {
-                excerpt.outcome.amount = Amount(0);
-                FillOrders { asset, first: AccountId(0), count: 0 }
-            }
-            // Each of these is one deal, or about one account, and its parties see all its terms.
-            Move(_)
-            | SetAuthority { .. }
-            | Retire { .. }
-            | SetFrozen { .. }
-            | SetAccount { .. }
-            | Reserve { .. }
-            | Release { .. }
-            | Capture { .. }
-            | Instruct { .. }
-            | SetHold { .. }
-            | Cancel { .. }
-            | Order { .. }
-            | WithdrawOrder { .. } => return excerpt,
-            // These are about the market or the venue, and have no part that is one account's.
-            ListAsset { .. }
-            | ListBond { .. }
-            | SetPrice { .. }
-            | SetDate { .. }
-            | InstallRule { .. }
-            | SetRule { .. }
-            | SetDateLimit { .. }
-            | SetFeatureLevel { .. }
-            | SetAsset { .. }
-            | SetOpenLimit { .. }
-            | Announce { .. }
-            | Declare { .. }
-            | DeclarePer { .. }
-            | CutOff { .. }
-            | Strike { .. } => return excerpt,
-        };
-        Self {
-            transaction: Cow::Owned(Transaction { by: reader.entry.transaction.by, operation }),
-            ..excerpt
         }
+        Self { transaction: Cow::Owned(shown), ..excerpt }
     }
 
     /// Gives the members that are shown, and hides why any other failed.

@@ -27,10 +27,10 @@ impl Run {
         let first = request("raise", &transactions);
         transactions.push(by_venue(Operation::SetFeatureLevel { level: FeatureLevel::THIRD }));
         let raise = request("raise", &transactions);
-        let (asset, rate, per) = (AssetId(1), Amount(1), Amount(3));
+        let (asset, rate, per) = (AssetId(1), Amount(1), 3.try_into().ok());
         let usage = request(
             "usage",
-            &[by_venue(Operation::DeclarePer { asset, rate, per, retire_ppm: 0, next: None })],
+            &[by_venue(Operation::Declare { asset, rate, retire_ppm: 0, next: None, per, extra: None })],
         );
 
         let struck_before = self.fork_detector.borrow().struck_count();

@@ -42,13 +42,14 @@ pub fn level_2(seed: u64, count: usize) -> Vec<Transaction> {
 
 /// Gives a bond a fraction of a basis point, and a long first coupon if it can have one.
 fn with_accrual(operation: Operation) -> Operation {
-    let Operation::ListAsset { asset, listing } = &operation else { return operation };
+    let Operation::ListAsset { asset, listing, .. } = &operation else { return operation };
     let Some(coupon) = listing.security.and_then(|security| security.coupon) else { return operation };
     let first_coupon = coupon.dated.and_then(|dated| coupon.next_after(coupon.next_after(dated)?));
-    Operation::ListBond {
+    Operation::ListAsset {
         asset: *asset,
         listing: listing.clone(),
-        accrual: Accrual { coupon_hundredths: 25, first_coupon },
+        accrual: Some(Accrual { coupon_hundredths: 25, first_coupon }),
+        decimals: None,
     }
 }
 
@@ -132,7 +133,7 @@ impl Generator {
             Operation::Announce { asset, record_date: Some(self.today) },
             Operation::SetDate { date: self.today },
             issue(CASH, ISSUER, 1, 1_000),
-            Operation::Declare { asset, rate, retire_ppm, next: self.pick(&[None, Some(Date::MAX)]) },
+            Operation::declare(asset, rate, retire_ppm, self.pick(&[None, Some(Date::MAX)])),
         ];
         operations.extend(self.ranges().map(|(first, count)| Operation::PayHolders { asset, first, count }));
         operations.push(Operation::Announce { asset, record_date: None });

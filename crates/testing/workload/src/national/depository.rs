@@ -120,7 +120,7 @@ impl Depository {
                 .map_or(0, |it| u64::from(it.rate_bps) * 100_000_000 / u64::from(it.frequency));
             [
                 Operation::Announce { asset, record_date: Some(TODAY) },
-                Operation::Declare { asset, rate: Amount(rate), retire_ppm: 0, next: None },
+                Operation::declare(asset, Amount(rate), 0, None),
             ]
         });
         let cycles = forward_funds(params).flat_map(|asset| {

@@ -75,7 +75,7 @@ impl Ids {
             | Operation::SetRule { asset, .. }
             | Operation::Announce { asset, .. }
             | Operation::Declare { asset, .. }
-            | Operation::DeclarePer { asset, .. }
+            | Operation::Coupon { asset, .. }
             | Operation::CutOff { asset }
             | Operation::Strike { asset, .. } => *asset = self.asset(*asset),
             Operation::Instruct { id, deal, .. } => {
