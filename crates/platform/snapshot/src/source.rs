@@ -78,31 +78,36 @@ pub fn read_state(source: &dyn SnapshotSource, manifest: &Manifest) -> io::Resul
     builder.finish().map_err(invalid)
 }
 
-/// Deletes the snapshot after a batch.
+/// Deletes the snapshot after a batch. The manifest goes first, so that an interruption leaves none that lacks parts.
 pub fn delete(store: &VenueStore, batch: BatchNumber) -> io::Result<()> {
-    remove(store, batch, |key| store.delete(key))
+    store.delete(&manifest_key(batch))?;
+    store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.delete(&part.key))
 }
 
-/// The manifest goes first, so that an interruption leaves no snapshot that lacks parts.
-fn remove(store: &VenueStore, batch: BatchNumber, remove: impl Fn(&str) -> io::Result<()>) -> io::Result<()> {
-    remove(&manifest_key(batch))?;
-    store.list(&parts_folder(batch))?.iter().try_for_each(|part| remove(&part.key))
-}
-
-/// Sets aside the snapshots whose manifests are damaged, or whose headers are not wanted.
+/// Sets aside the manifests that are damaged, and the snapshots whose headers are not wanted.
 ///
 /// What cannot be read stays. It can mislead nobody, as whoever uses a snapshot holds it against the base ledger.
 pub fn retain(store: &VenueStore, is_wanted: impl Fn(&Header) -> bool) -> io::Result<()> {
-    let sift = |key: &str| {
-        let manifest = if_intact(store.get(key).and_then(|json| Manifest::decode(&json)))?;
-        let is_kept = manifest.is_some_and(|manifest| is_wanted(&manifest.header));
-        let Some(batch) = batch_of(key).filter(|_| !is_kept) else { return Ok(()) };
-        remove(store, batch, |key| store.set_aside(key))
-    };
-    store.list(MANIFESTS_FOLDER)?.iter().try_for_each(|Object { key, .. }| match sift(key) {
-        Err(error) if matches!(Fault::of(&error), Some(Fault::Refused | Fault::BadSector)) => Ok(()),
-        other => other,
-    })
+    let is_withheld = |error: &io::Error| matches!(Fault::of(error), Some(Fault::Refused | Fault::BadSector));
+    for Object { key, .. } in store.list(MANIFESTS_FOLDER)? {
+        let Some(batch) = batch_of(&key) else { continue };
+        let parts = match if_intact(store.get(&key).and_then(|json| Manifest::decode(&json))) {
+            Err(error) if is_withheld(&error) => continue,
+            Err(error) => return Err(error),
+            Ok(Some(manifest)) if is_wanted(&manifest.header) => continue,
+            Ok(Some(manifest)) => manifest.state,
+            // The backup may name the parts of this batch, and needs no manifest.
+            Ok(None) => Vec::new(),
+        };
+        store.set_aside(&key)?;
+        // Without a manifest nobody finds them.
+        for part in parts {
+            store
+                .set_aside(&part_key(batch, &part))
+                .or_else(|it| is_withheld(&it).then_some(()).ok_or(it))?;
+        }
+    }
+    Ok(())
 }
 
 #[test]

@@ -6,7 +6,7 @@ use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Seq, Shard,
 use keelhaul_protocol::settlement::{BatchNumber, Header};
 use keelhaul_snapshot::{Chunk, Manifest, SnapshotSource, Writer, read_state, retain};
 use keelhaul_state::{Serial, State};
-use keelhaul_store::{MemoryStore, SharedStore, VenueStore};
+use keelhaul_store::{Call, Fault, MemoryStore, SharedStore, VenueStore};
 use proptest::prelude::*;
 
 fn write(store: &SharedStore, batch: u64, chunks: &[Chunk]) -> Manifest {
@@ -58,6 +58,39 @@ fn the_newest_snapshot_through_a_batch_is_found_across_folders() {
     );
     retain(&venue, |header| header.number <= BatchNumber(5)).unwrap();
     assert_eq!((found(9_000_000), store.list("snapshots").unwrap().len()), (Some(5), 2));
+}
+
+/// A venue's store with the snapshot of batch 5, and what lies beneath it.
+fn store_with_a_snapshot() -> (MemoryStore, VenueStore, SharedStore) {
+    let memory = MemoryStore::default();
+    let venue = VenueStore::simulated(&memory);
+    let store: SharedStore = Arc::new(venue.clone());
+    write(&store, 5, &[Chunk::Catalog(Packed::default())]);
+    (memory, venue, store)
+}
+
+#[test]
+fn an_unwanted_snapshot_that_cannot_be_removed_is_an_error_and_what_cannot_be_read_is_not() {
+    for (refused, folder, is_error, left) in [
+        (Call::Change, "snapshots/manifests", true, 2),
+        (Call::Read, "snapshots/manifests", false, 2),
+        (Call::Read, "snapshots/parts", false, 1),
+    ] {
+        let (memory, venue, store) = store_with_a_snapshot();
+        memory.fail_when(move |call, key| {
+            (call == refused && key.starts_with(folder)).then_some(Fault::Refused)
+        });
+        assert_eq!(retain(&venue, |_| false).is_err(), is_error, "{refused:?} in {folder}");
+        assert_eq!(store.list("snapshots").unwrap().len(), left);
+    }
+}
+
+#[test]
+fn a_damaged_manifest_is_set_aside_without_the_parts_which_the_backup_may_name() {
+    let (_, venue, store) = store_with_a_snapshot();
+    store.put(&store.list("snapshots/manifests").unwrap()[0].key, "rubbish".into()).unwrap();
+    retain(&venue, |_| true).unwrap();
+    assert_eq!(["snapshots/manifests", "snapshots/parts"].map(|it| store.list(it).unwrap().len()), [0, 1]);
 }
 
 #[test]

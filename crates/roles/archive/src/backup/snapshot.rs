@@ -16,6 +16,7 @@ use keelhaul_image::{Piece, Section};
 use keelhaul_protocol::{
     archive::{ArchiveFile, Position},
     log::LogIndex,
+    settlement::BatchNumber,
 };
 use keelhaul_snapshot::{self as public, PART_BYTES, SnapshotSource};
 use keelhaul_store::{SharedStore, Store, VenueStore, if_intact, in_parallel};
@@ -87,7 +88,8 @@ impl Snapshot {
         old.try_for_each(|object| backup.delete(&object.key))
     }
 
-    /// Deletes both its halves. Each description goes before its parts, so that an interruption leaves no damage.
+    /// Deletes its private half, and its state unless another snapshot names that. Each description goes before its parts, so
+    /// that an interruption leaves no damage.
     pub fn delete(&self, store: &VenueStore) -> io::Result<()> {
         store.backup().delete(&key(self.position.index))?;
         for part in &self.parts {
@@ -95,7 +97,18 @@ impl Snapshot {
                 store.backup().delete(key)?;
             }
         }
-        public::delete(store, self.batch.header.number)
+        let batch = self.batch.header.number;
+        if Self::any_is_of(&*store.backup(), batch)? { Ok(()) } else { public::delete(store, batch) }
+    }
+
+    /// The log also grows without transactions, so several snapshots may be of one batch. They share its state.
+    fn any_is_of(backup: &dyn Store, batch: BatchNumber) -> io::Result<bool> {
+        for index in Self::list(backup)? {
+            if let Some(found) = Self::get(backup, index)?.filter(|it| it.batch.header.number <= batch) {
+                return Ok(found.batch.header.number == batch);
+            }
+        }
+        Ok(false)
     }
 
     /// Reads all of it.

@@ -27,41 +27,64 @@ pub(super) fn thin_out(store: &VenueStore, spacing: u64) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use keelhaul_clearing::Seq;
     use keelhaul_image::{Piece, Section};
     use keelhaul_protocol::{archive::Position, log::LogIndex};
     use keelhaul_store::Store;
 
     use super::*;
-    use crate::OpenBatch;
+    use crate::{Batch, OpenBatch};
+
+    /// Stores the snapshot of a batch that ends at `10 * batch`, as taken at an entry.
+    fn put(store: &VenueStore, index: u64, batch: u64) {
+        let seal = |last: Option<Batch>, number| {
+            Some(OpenBatch::after(last.as_ref()).seal(Seq(10 * number), &[]).finished(last.as_ref(), [0; 32]))
+        };
+        let batch = (1..=batch).fold(None, seal).unwrap();
+        let (seq, number) = (batch.header.last, batch.header.number);
+        let position = Position { index: LogIndex(index), seq, batch: number, ..Position::default() };
+        let image = (Section::Catalog, vec![Piece::Writes(Default::default())]);
+        Snapshot::put(store, (position, batch), [Ok(image)].into_iter(), [Ok("page".into())].into_iter())
+            .unwrap();
+    }
 
     /// Stores a snapshot after every ten transactions, and gives the batches of those that are left.
     fn left_of_ten(spacing: u64, damaged: u64) -> Vec<u64> {
-        let (store, mut last) = (VenueStore::simulated(&Default::default()), None);
+        let store = VenueStore::simulated(&Default::default());
         for number in 1..=10 {
-            let seq = Seq(10 * number);
-            let batch = OpenBatch::after(last.as_ref()).seal(seq, &[]).finished(last.as_ref(), [0; 32]);
-            let position =
-                Position { index: LogIndex(number), seq, batch: batch.header.number, ..Position::default() };
-            let image = (Section::Catalog, vec![Piece::Writes(Default::default())]);
-            Snapshot::put(
-                &store,
-                (position, batch),
-                [Ok(image)].into_iter(),
-                [Ok("page".into())].into_iter(),
-            )
-            .unwrap();
+            put(&store, number, number);
             if number == damaged {
                 store.delete(&store.list("snapshots/parts").unwrap().pop().unwrap().key).unwrap();
             }
             thin_out(&store, spacing).unwrap();
-            last = Some(batch);
         }
         let left =
             Vec::from_iter(Snapshot::list(&*store.backup()).unwrap().iter().rev().map(|index| index.0));
         let objects = [store.list("snapshots"), store.backup().list("")].map(|it| it.unwrap().len());
         assert_eq!(objects, [2 * left.len() - usize::from(left.contains(&damaged)), 2 * left.len()]);
         left
+    }
+
+    #[test]
+    fn a_state_stays_just_as_long_as_a_snapshot_of_its_batch_does() {
+        // Each bit says whether a batch was sealed since the snapshot before.
+        for (seals, spacing) in (0..1 << 6).flat_map(|seals| [(seals, 20), (seals, 1000)]) {
+            let (store, mut batch) = (VenueStore::simulated(&Default::default()), 1);
+            for index in 1..=7 {
+                put(&store, index, batch);
+                thin_out(&store, spacing).unwrap();
+                let mut batches = BTreeSet::new();
+                for left in Snapshot::list(&*store.backup()).unwrap() {
+                    let left = Snapshot::get(&*store.backup(), left).unwrap().unwrap();
+                    assert!(left.is_intact(&store).unwrap(), "{seals:06b}, after entry {index}");
+                    batches.insert(left.position.batch);
+                }
+                assert_eq!(store.list("snapshots").unwrap().len(), 2 * batches.len());
+                batch += seals >> (index - 1) & 1;
+            }
+        }
     }
 
     #[test]
