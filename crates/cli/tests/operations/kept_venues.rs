@@ -8,7 +8,7 @@ use std::{
 };
 
 use keelhaul_audit::{Audit, Error, LedgerSource};
-use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction, json};
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{
     Role,
@@ -36,7 +36,7 @@ fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
 
 pub fn unpack(archive: &Path) -> TempDir {
     let dir = TempDir::new().unwrap();
-    tar(&dir, "-xzf", archive, &[]);
+    tar(&dir, "-xf", archive, &[]);
     ports::move_to_next_block(dir.path());
     dir
 }
@@ -89,19 +89,27 @@ fn assert_resumes(dir: &TempDir) -> LocalCluster {
             "{what}"
         );
     }
+    let log = fs::read_to_string(dir.path().join("log")).unwrap();
+    let count = log.lines().count() as u64;
     let connection = Connection::new(&cluster.manifest());
     let Connection { client, threads } = &connection;
     threads.block_on(async {
+        let first = json::parse(log.lines().next().unwrap().as_bytes(), None).unwrap();
+        let repeated = client.stream("kept", 1).submit([first].iter().collect()).await.unwrap();
+        assert_eq!(repeated[0].0, Seq(1));
         let listed = client.key_list().await.unwrap();
         let originals = if listed.renewable.is_empty() { listed.keys } else { listed.renewable };
         let brokers: Vec<_> = originals.iter().map(|key| key.broker).collect();
         assert!(brokers.contains(&777) && !brokers.contains(&5));
         let next = Transaction { by: BrokerId::VENUE, operation: Operation::SetDateLimit { days: 9 } };
-        let results = client.stream("kept", 1_001).submit([next].iter().collect()).await.unwrap();
-        assert_eq!(results[0].0, Seq(1_001));
+        let stream = client.resume_stream("kept").await.unwrap();
+        assert_eq!(stream.submit([next].iter().collect()).await.unwrap()[0].0, Seq(count + 1));
     });
     await_settlement(&connection);
-    assert!(keelhaul(dir, "audit --json --cluster cluster.json").contains(r#""transactions":1001"#));
+    assert_eq!(connection.metric("", "stream_diverged") + connection.metric("", "body_mismatches_total"), 0);
+    let audit: serde_json::Value =
+        serde_json::from_str(&keelhaul(dir, "audit --json --cluster cluster.json")).unwrap();
+    assert_eq!(audit["transactions"], count + 1);
     cluster
 }
 
@@ -136,24 +144,66 @@ fn a_repeated_recovery_asks_for_the_first_ones_approval_until_that_is_given() {
     assert!(!asks());
 }
 
+/// Broker 1's request with an id is still known, in a venue that tests/golden/make-venue made.
+fn assert_knows_the_request(dir: &TempDir, cluster: &LocalCluster) {
+    let Ok(request) = fs::read(dir.path().join("request")) else { return };
+    let request: serde_json::Value = serde_json::from_slice(&request).unwrap();
+    let (manifest, id) = (cluster.manifest(), request["id"].as_str().unwrap().parse().unwrap());
+    let Connection { client, threads } = &Connection::new(&manifest);
+    assert_eq!(threads.block_on(client.with_key(&manifest.keys[&1]).request_entries(id)).unwrap().len(), 1);
+}
+
+fn assert_opens_from_its_disks(archive: &str) {
+    let dir = unpack(&keelhaul_golden::folder().join(archive));
+    let mut cluster = assert_resumes(&dir);
+    assert_knows_the_request(&dir, &cluster);
+    assert_eq!(cluster.ended(), []);
+    assert_eq!(Connection::new(&cluster.manifest()).metric("", "damaged_files_total"), 0);
+}
+
+fn assert_opens_from_its_store(archive: &str) {
+    let dir = unpack(&keelhaul_golden::folder().join(archive));
+    recover_from_store(&dir);
+    assert_resumes(&dir);
+}
+
+macro_rules! kept {
+    ($($name:ident: $archive:literal,)*) => {
+        const KEPT: &[&str] = &[$($archive),*];
+        $(mod $name {
+            #[test]
+            fn opens_from_its_disks() {
+                super::assert_opens_from_its_disks($archive);
+            }
+
+            #[test]
+            fn opens_from_its_store() {
+                super::assert_opens_from_its_store($archive);
+            }
+        })*
+    };
+}
+
+kept! {
+    of_0_4: "venue-0.4.0.tar.gz",
+    of_0_4_with_a_backlog: "venue-48b8ed49-backlog.tar.xz",
+    of_0_4_run_by_998d44d5: "venue-48b8ed49-run-by-998d44d5.tar.xz",
+    of_0_4_activated_behind_a_backlog: "venue-48b8ed49-activated-backlog.tar.xz",
+    of_2b2a973a: "venue-2b2a973a.tar.gz",
+    of_0_5: "venue-0.5.0.tar.gz",
+    of_998d44d5: "venue-998d44d5.tar.xz",
+    of_998d44d5_with_a_backlog: "venue-998d44d5-backlog.tar.xz",
+}
+
 #[test]
-fn every_kept_venue_resumes_from_its_disks_and_is_recovered_from_its_store() {
+fn every_kept_venue_is_tested() {
     let folder = keelhaul_golden::folder();
     if keelhaul_golden::is_blessing() {
         make(&folder.join(concat!("venue-", env!("CARGO_PKG_VERSION"), ".tar.gz")));
     }
-    let files = fs::read_dir(&folder).unwrap().map(|file| file.unwrap().path());
-    let archives: Vec<_> = files.filter(|path| path.extension().is_some_and(|end| end == "gz")).collect();
-    assert!(!archives.is_empty(), "no venue is kept: run tools/bless-formats --venue");
-    for archive in archives {
-        let [whole, ruined] = [(); 2].map(|()| unpack(&archive));
-        let mut cluster = assert_resumes(&whole);
-        assert_eq!(cluster.ended(), []);
-        assert_eq!(Connection::new(&cluster.manifest()).metric("", "damaged_files_total"), 0);
-        drop(cluster);
-
-        recover_from_store(&ruined);
-        assert_resumes(&ruined);
+    for file in fs::read_dir(&folder).unwrap() {
+        let name = file.unwrap().file_name().into_string().unwrap();
+        assert!(!name.contains(".tar.") || KEPT.contains(&name.as_str()), "add {name} to the list");
     }
 }
 
