@@ -1,14 +1,17 @@
 //! The one rule for which of the ledger's entries are the venue's. Every reader goes through it.
 //!
-//! It has two steps. [`Claim::of`] checks an entry by itself, and [`ChainState::step`] holds the claim to those before it.
-//! Whether an entry that counts is also *true* is the audit's business.
+//! It has two steps. [`Digest::of`] checks an entry by itself, and [`ChainState::step`] holds it to those before it.
+//! Whether its bodies and its roots are also *true* is the audit's business.
 
 use keelhaul_protocol::{
+    Hash,
     ledger::{Author, LedgerEntry},
-    settlement::GenerationName,
+    settlement::{GenerationName, Header},
 };
 
-use crate::{DecodeError, Payload, PublishedKey, Signed, Watermarks, payload};
+use crate::{
+    DecodeError, Flaw, Kind, Payload, PublishedKey, Signed, Watermarks, continuity::Advance, payload,
+};
 
 /// What one entry says, and on whose word.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,22 +53,6 @@ impl Claim {
         }
     }
 
-    /// The state after the entry, if that needs no entry before it. So a reader may begin here, and not at height 1.
-    ///
-    /// Whoever signs an entry has folded the chain up to its parent. An unsigned one counts unless a signed one precedes
-    /// it, and none precedes the key.
-    pub fn implied_state(&self, entry: &LedgerEntry, key: Option<&PublishedKey>) -> Option<ChainState> {
-        match *self {
-            Self::Signed(Signed { generation, payload: Payload { watermarks, .. }, .. }) => {
-                Some(ChainState { generation, is_signed: true, watermarks, skipped_count: 0 })
-            }
-            Self::Unsigned(Payload { watermarks, .. }) if key.is_none_or(|key| entry.slot <= key.slot) => {
-                Some(ChainState { watermarks, ..ChainState::default() })
-            }
-            _ => None,
-        }
-    }
-
     /// Its contents, whether or not they count.
     pub fn into_payload(self) -> Option<Payload> {
         match self {
@@ -73,14 +60,56 @@ impl Claim {
             Self::Filler | Self::Void(_) | Self::Foreign | Self::Unreadable(_) => None,
         }
     }
+}
 
-    /// Lets go of the body, which the fold does not need.
-    #[must_use]
-    pub fn without_body(mut self) -> Self {
-        if let Self::Unsigned(payload) | Self::Signed(Signed { payload, .. }) = &mut self {
-            payload.body = bytes::Bytes::new();
+/// All that the fold needs of an entry. It has no body, so many can be kept.
+#[derive(Clone, Debug)]
+pub struct Digest {
+    claim: Claim,
+    advance: Option<Advance>,
+    /// Whether it counts, whatever precedes it. Whoever signs an entry has folded the chain up to its parent. An unsigned
+    /// one counts unless a signed one precedes it, and none precedes the key.
+    stands_alone: bool,
+}
+
+impl Digest {
+    /// Checks an entry against the key that the notice board gives, if it gives any.
+    pub fn of(entry: &LedgerEntry, key: Option<&PublishedKey>) -> Self {
+        let mut claim = Claim::of(entry, key);
+        let (advance, stands_alone) = match &claim {
+            Claim::Signed(it) => (Some(Advance::of(&it.payload, it.certificate.as_ref())), true),
+            Claim::Unsigned(it) => {
+                (Some(Advance::of(it, None)), key.is_none_or(|key| entry.slot <= key.slot))
+            }
+            _ => (None, false),
+        };
+        if let Claim::Unsigned(payload) | Claim::Signed(Signed { payload, .. }) = &mut claim {
+            (payload.headers, payload.body) = Default::default();
         }
-        self
+        Self { claim, advance, stands_alone }
+    }
+
+    /// Its headers, whether or not they count.
+    pub fn headers(&self) -> &[Header] {
+        self.advance.as_ref().map_or(&[], |advance| &advance.headers)
+    }
+
+    /// The state after the entry, if a reader may begin here, and not at height 1.
+    ///
+    /// Its watermarks are held to nothing before it, so one of the entries that come `later` must continue them. A succession
+    /// needs none, as it only repeats what a recovery has folded.
+    pub fn starting_state<'a>(&self, mut later: impl Iterator<Item = &'a Self>) -> Option<ChainState> {
+        let advance = self.advance.as_ref().filter(|_| self.stands_alone)?;
+        let root = advance.headers.last().map(|header| header.root);
+        let mut state = ChainState { watermarks: advance.claimed, root, ..ChainState::default() };
+        if let Claim::Signed(signed) = &self.claim {
+            (state.generation, state.is_signed) = (signed.generation, true);
+            if matches!(signed.kind, Kind::Succession { .. }) {
+                return Some(state);
+            }
+        }
+        let mut ahead = state;
+        later.any(|digest| ahead.step(digest) == Ruling::Counts).then_some(state)
     }
 }
 
@@ -93,6 +122,10 @@ pub struct ChainState {
     pub is_signed: bool,
     /// Those of the last entry that counted.
     pub watermarks: Watermarks,
+    /// The state root of the last header, if this fold has met one.
+    pub root: Option<Hash>,
+    /// The first [flaw](Ruling::Flawed) since this fold began. Nothing more should be posted until it is corrected.
+    pub flaw: Option<Flaw>,
     /// How many entries were appended in the venue's name and did not count, since this fold began.
     pub skipped_count: u64,
 }
@@ -106,11 +139,29 @@ pub enum Ruling {
     Skipped,
     /// It changes nothing, but an audit holds it against the venue.
     Unreadable(DecodeError),
+    /// It is the venue's, but does not continue the chain. It moves no watermark, and an audit holds it against the venue.
+    Flawed(Flaw),
 }
 
 impl ChainState {
     /// Takes the next entry.
-    pub fn step(&mut self, claim: &Claim) -> Ruling {
+    pub fn step(&mut self, Digest { claim, advance, .. }: &Digest) -> Ruling {
+        let ruling = self.attribute(claim);
+        let Some(advance) = advance.as_ref().filter(|_| ruling == Ruling::Counts) else { return ruling };
+        match advance.follow(&self.watermarks, self.root) {
+            Ok(root) => {
+                (self.watermarks, self.root) = (advance.claimed, root);
+                Ruling::Counts
+            }
+            Err(flaw) => {
+                self.flaw.get_or_insert(flaw);
+                Ruling::Flawed(flaw)
+            }
+        }
+    }
+
+    /// Says only whose the next entry is, and moves no watermark. It is for a reader that works them out from the bodies.
+    pub fn attribute(&mut self, claim: &Claim) -> Ruling {
         match claim {
             Claim::Filler => return Ruling::Skipped,
             &Claim::Void(generation) => {
@@ -118,10 +169,9 @@ impl ChainState {
                 return Ruling::Skipped;
             }
             &Claim::Unreadable(error) => return Ruling::Unreadable(error),
-            Claim::Unsigned(payload) if !self.is_signed => self.watermarks = payload.watermarks,
+            Claim::Unsigned(_) if !self.is_signed => {}
             Claim::Signed(signed) if signed.generation_before() == self.generation => {
                 (self.generation, self.is_signed) = (signed.generation, true);
-                self.watermarks = signed.payload.watermarks;
             }
             Claim::Foreign | Claim::Unsigned(_) | Claim::Signed(_) => {
                 self.skipped_count += 1;

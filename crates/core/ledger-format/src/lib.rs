@@ -15,6 +15,7 @@
 mod body_encoder;
 mod certificate;
 mod compose;
+mod continuity;
 mod fold;
 mod frame;
 mod frame_checker;
@@ -27,7 +28,8 @@ mod tail;
 pub use body_encoder::{BodyEncoder, BodyMismatch};
 pub use certificate::{Certificate, Certified};
 pub use compose::{anchor, compose};
-pub use fold::{ChainState, Claim, Ruling};
+pub use continuity::{Flaw, Mismatch};
+pub use fold::{ChainState, Claim, Digest, Ruling};
 pub use frame::Frame;
 pub use notice::{Correction, Notice, Verdict};
 pub use payload::{

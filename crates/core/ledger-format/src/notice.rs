@@ -23,6 +23,10 @@ pub struct Verdict {
     /// If the challenge is upheld, what the sequencers need to see before they halt the venue.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub halt: Option<HaltOrder>,
+    /// If an entry misstates what the ledger holds, or cannot be decoded: the height before the first such. No watermark
+    /// above it is believed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_good: Option<Height>,
 }
 
 /// The venue takes back the end of its chain, as far as that is included by now. A new generation posts it again.

@@ -64,6 +64,13 @@ impl Cursor {
         hasher.update(bytes);
         Self { offset: self.offset.saturating_add(bytes.len() as u64), checksum: hasher.finalize() }
     }
+
+    /// The point after the bytes of a stream that ends at `further`.
+    pub(crate) fn then(self, further: Self) -> Self {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        hasher.combine(&crc32fast::Hasher::new_with_initial_len(further.checksum, further.offset));
+        Self { offset: self.offset.saturating_add(further.offset), checksum: hasher.finalize() }
+    }
 }
 
 /// Where the codec began afresh, so that the stream from there on can be made without what came before.

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     },
 };
 
-use crate::{ChainState, Claim, PublishedKey};
+use crate::{ChainState, Digest, Notice, PublishedKey, Watermarks};
 
 /// A head, and where the venue's chain stands at each of its three ends.
 #[derive(Clone, Debug)]
@@ -27,14 +27,30 @@ pub struct Standing {
     pub tip: ChainState,
     /// Whether the last entry is pending and does not count.
     pub is_tip_skipped: bool,
+    /// While a verdict stands that names a last good height, the watermarks there. Those of the three ends may be false.
+    pub last_good: Option<Watermarks>,
 }
 
 #[derive(Debug)]
 struct KnownEntry {
     parent: Hash,
-    claim: Claim,
-    /// The state after it, if the entry implies that.
-    implied: Option<ChainState>,
+    digest: Digest,
+}
+
+/// The last good height of the verdicts that stand, and what has been read of it.
+#[derive(Clone, Copy, Debug)]
+enum LastGood {
+    Height(Height),
+    Entry(EntryRef),
+    Folded(Height, Watermarks),
+}
+
+impl LastGood {
+    fn height(self) -> Height {
+        match self {
+            Self::Height(height) | Self::Entry(EntryRef { height, .. }) | Self::Folded(height, _) => height,
+        }
+    }
 }
 
 /// Follows the end of the chain. It does no I/O: ask the ledger its [`Self::next_request`], and give it every answer.
@@ -49,6 +65,7 @@ pub struct ChainTail {
     base: Option<(Hash, ChainState)>,
     /// The entry that the fold needs next, and whether it lies below the last final one.
     wanted: Option<(Height, bool)>,
+    last_good: Option<LastGood>,
     standing: Option<Standing>,
 }
 
@@ -61,7 +78,7 @@ impl ChainTail {
     /// Takes in any answer, however late.
     pub fn receive(&mut self, Response { head, reply }: &Response) {
         match reply {
-            Reply::Entries(entries) => entries.iter().for_each(|entry| self.remember(entry)),
+            Reply::Entries(entries) => entries.iter().for_each(|entry| self.remember(entry, head)),
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
             _ => {}
         }
@@ -111,18 +128,48 @@ impl ChainTail {
             if PublishedKey::learn(&mut self.key, note) {
                 (self.entries, self.base) = Default::default();
             }
+            match Notice::read(note) {
+                Some(Notice::Verdict(verdict)) => {
+                    let heights = self.last_good.map(LastGood::height).into_iter().chain(verdict.last_good);
+                    self.last_good = heights.min().map(LastGood::Height);
+                }
+                Some(notice) if notice.lifting().is_some() => self.last_good = None,
+                _ => {}
+            }
         }
     }
 
-    fn remember(&mut self, entry: &LedgerEntry) {
+    fn remember(&mut self, entry: &LedgerEntry, head: &Head) {
         let key = self.key.clone().or(self.awaits_key.then(PublishedKey::awaited));
-        self.entries.entry((entry.height, entry.hash())).or_insert_with(|| {
-            let claim = Claim::of(entry, key.as_ref()).without_body();
-            KnownEntry { parent: entry.parent, implied: claim.implied_state(entry, key.as_ref()), claim }
-        });
+        let link = entry.link();
+        self.entries
+            .entry((link.height, link.hash))
+            .or_insert_with(|| KnownEntry { parent: entry.parent, digest: Digest::of(entry, key.as_ref()) });
+        if let Some(LastGood::Height(height)) = self.last_good
+            && link.height == height
+            && height <= head.finalized.height
+        {
+            self.last_good = Some(LastGood::Entry(link));
+        }
+    }
+
+    fn fold_last_good(&mut self, head: &Head) -> Result<Option<Watermarks>, Height> {
+        // A referee goes by final entries only, so a later height is of another ledger.
+        let Some(good) = self.last_good.filter(|it| it.height() <= head.finalized.height) else {
+            return Ok(None);
+        };
+        let watermarks = match good {
+            LastGood::Height(Height(0)) => Watermarks::default(),
+            LastGood::Height(height) => return Err(height),
+            LastGood::Entry(link) => self.state_at(link)?.watermarks,
+            LastGood::Folded(_, watermarks) => watermarks,
+        };
+        self.last_good = Some(LastGood::Folded(good.height(), watermarks));
+        Ok(Some(watermarks))
     }
 
     fn fold(&mut self, head: Head) -> Result<Standing, Height> {
+        let last_good = self.fold_last_good(&head)?;
         let finalized = self.state_at(head.finalized)?;
         self.base = Some((head.finalized.hash, finalized));
         self.entries.retain(|&(height, _), _| height > head.finalized.height);
@@ -134,6 +181,7 @@ impl ChainTail {
             included,
             tip,
             is_tip_skipped: tip.skipped_count > before_tip.skipped_count,
+            last_good,
         })
     }
 
@@ -143,15 +191,19 @@ impl ChainTail {
         while let Some(known) = self.entries.get(&(height, hash))
             && self.base.is_none_or(|(base, _)| base != hash)
         {
-            path.push(known);
+            path.push(&known.digest);
             (height, hash) = (Height(height.0.saturating_sub(1)), known.parent);
         }
         let mut state = match self.base {
             Some((base, state)) if base == hash => state,
             _ if height == Height(0) => ChainState::default(),
-            _ => std::iter::from_fn(|| path.pop()).find_map(|known| known.implied).ok_or(height)?,
+            _ => loop {
+                if let Some(state) = path.pop().ok_or(height)?.starting_state(path.iter().rev().copied()) {
+                    break state;
+                }
+            },
         };
-        path.iter().rev().for_each(|known| _ = state.step(&known.claim));
+        path.iter().rev().for_each(|digest| _ = state.step(digest));
         Ok(state)
     }
 }

@@ -1,6 +1,7 @@
 //! The ways in which a chain can be wrong, and in which a check can fail to happen.
 
 use keelhaul_clearing::{Seq, TooOld};
+use keelhaul_ledger_format::{DecodeError, Flaw, Mismatch, Ruling};
 use keelhaul_protocol::{ledger::Height, settlement::BatchNumber};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +77,31 @@ pub enum Defect {
     LaterCodec(u8),
 }
 
+impl From<Mismatch> for Defect {
+    fn from(mismatch: Mismatch) -> Self {
+        match mismatch {
+            Mismatch::Gap(batch) => Self::Gap(batch),
+            Mismatch::Duplicate(batch) => Self::Duplicate(batch),
+            Mismatch::Range => Self::Range,
+            Mismatch::Parent => Self::Parent,
+            Mismatch::PreviousRoot => Self::PreviousRoot,
+        }
+    }
+}
+
 impl Defect {
+    /// What the fold's ruling on the entry at a height holds against the venue.
+    pub(crate) fn of(ruling: Ruling, height: Height) -> Option<Self> {
+        Some(match ruling {
+            Ruling::Counts | Ruling::Skipped => return None,
+            Ruling::Unreadable(DecodeError::Version(version)) => Self::OtherVersion(height, version),
+            Ruling::Unreadable(DecodeError::Foreign) => Self::UnreadableEntry(height),
+            Ruling::Flawed(Flaw::Header(_, mismatch)) => mismatch.into(),
+            Ruling::Flawed(Flaw::Certificate) => Self::FalseCertificate(height),
+            Ruling::Flawed(Flaw::Watermarks) => Self::FalseWatermarks(height),
+        })
+    }
+
     /// Whether it shows only that this release cannot read the ledger, and not that the venue is wrong.
     pub fn is_unknown_format(self) -> bool {
         matches!(self, Self::OtherVersion(..) | Self::LaterCodec(_))

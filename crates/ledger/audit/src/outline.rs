@@ -4,14 +4,16 @@
 //! to a second one. Only the entries before it show that a header is the first of its number. So all of those are
 //! read, and held to each other. No body is decoded for that, and nothing is executed.
 
-use keelhaul_ledger_format::{ChainState, Claim, CodecSegment, Payload, PublishedKey, Watermarks};
+use keelhaul_ledger_format::{
+    ChainState, Claim, CodecSegment, Digest, Flaw, Payload, PublishedKey, Ruling, Watermarks,
+};
 use keelhaul_protocol::{
     ledger::{self, EntryRef, Height, PAGE_ENTRIES_MAX},
     settlement::{BatchNumber, GenerationName, Header},
 };
 
 use crate::{
-    Error, InvalidBatch, LedgerSource,
+    Defect, Error, InvalidBatch, LedgerSource,
     reader::ReaderState,
     source::{VenueEntry, not_served},
 };
@@ -46,6 +48,7 @@ pub(crate) struct Milestone {
 
 /// The one chain of headers that starts at the first entry, as far as it has been read.
 pub struct Outline {
+    /// Only its link, its size, its key and its fold are kept up.
     state: ReaderState,
     milestones: Vec<Milestone>,
     /// With it, the height of the entry before.
@@ -54,7 +57,9 @@ pub struct Outline {
 
 impl Default for Outline {
     fn default() -> Self {
-        Self { state: ReaderState::genesis(None), milestones: Vec::new(), flaw: None }
+        let mut state = ReaderState::genesis(None);
+        state.chain.root = Some(state.root);
+        Self { state, milestones: Vec::new(), flaw: None }
     }
 }
 
@@ -140,34 +145,37 @@ impl Outline {
     }
 
     fn take(&mut self, entry: &ledger::LedgerEntry) {
-        match self.state.skim(entry) {
-            Ok(true) => {
-                let Watermarks { anchored, published, segment, cursor, .. } = self.state.watermarks;
-                let ChainState { generation, is_signed, skipped_count, .. } = self.state.chain;
-                self.milestones.push(Milestone {
-                    entry: self.state.link,
-                    anchored: anchored.batch,
-                    published: published.batch,
-                    certified: self.state.watermarks.origin().after.batch,
-                    offset: cursor.offset,
-                    segment,
-                    generation,
-                    is_signed,
-                    skipped_count,
-                });
-            }
-            Ok(false) => {}
-            Err(flaw) => _ = self.flaw.get_or_insert((Height(entry.height.0 - 1), flaw)),
+        let ruling = self.state.chain.step(&Digest::of(entry, self.state.key.as_ref()));
+        self.state.pass(entry, ruling);
+        let ChainState { generation, is_signed, skipped_count, watermarks, .. } = self.state.chain;
+        if let Some(defect) = Defect::of(ruling, entry.height) {
+            let batch = match ruling {
+                Ruling::Flawed(Flaw::Header(batch, _)) => batch,
+                _ => watermarks.published.next_batch(),
+            };
+            self.flaw.get_or_insert((Height(entry.height.0 - 1), InvalidBatch { batch, defect }));
+        } else if ruling == Ruling::Counts {
+            self.milestones.push(Milestone {
+                entry: self.state.link,
+                anchored: watermarks.anchored.batch,
+                published: watermarks.published.batch,
+                certified: watermarks.origin().after.batch,
+                offset: watermarks.cursor.offset,
+                segment: watermarks.segment,
+                generation,
+                is_signed,
+                skipped_count,
+            });
         }
     }
 
     /// Those of the last entry that continued the chain.
     pub(crate) fn watermarks(&self) -> Watermarks {
-        self.state.watermarks
+        self.state.chain.watermarks
     }
 
     pub(crate) fn has_published(&self, batch: BatchNumber) -> bool {
-        self.state.watermarks.published.batch >= batch
+        self.watermarks().published.batch >= batch
     }
 
     /// Where to begin decoding, to come to the end of a batch: at the segment that the entries before its own name.
@@ -205,10 +213,10 @@ impl Outline {
         self.milestone_of(entry).and_then(|_| Claim::of(entry, self.state.key.as_ref()).into_payload())
     }
 
-    /// The fold after an entry that continued the chain.
-    pub(crate) fn state_after(&self, (entry, payload): &VenueEntry) -> Option<ChainState> {
+    /// Whose the chain is after an entry that continued it.
+    pub(crate) fn state_after(&self, (entry, _): &VenueEntry) -> Option<ChainState> {
         let &Milestone { generation, is_signed, skipped_count, .. } = self.milestone_of(entry)?;
-        Some(ChainState { generation, is_signed, watermarks: payload.watermarks, skipped_count })
+        Some(ChainState { generation, is_signed, skipped_count, ..ChainState::default() })
     }
 
     /// Every header, and the height of its entry.

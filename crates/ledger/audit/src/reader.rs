@@ -11,12 +11,12 @@ use bytes::{Buf, Bytes};
 use keelhaul_clearing::{Packed, Seq, Transaction};
 use keelhaul_codec::{Decoder, LATER_VERSIONS};
 use keelhaul_ledger_format::{
-    BatchEnd, Certificate, ChainState, Claim, CodecSegment, Cursor, DecodeError, Frame, Payload, PublicKey,
-    PublishedKey, Ruling, Signed, Watermarks,
+    BatchEnd, Certificate, ChainState, Claim, CodecSegment, Cursor, Frame, Payload, PublicKey, PublishedKey,
+    Ruling, Signed, Watermarks,
 };
 use keelhaul_protocol::{
     Hash,
-    ledger::{self, EntryRef},
+    ledger::{self, EntryRef, Height},
     settlement::{BatchNumber, Header},
 };
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,9 @@ pub(crate) struct ReaderState {
     pub read: Cursor,
     pub segment: Option<CodecSegment>,
     pub invalid: Option<InvalidBatch>,
+    /// The height before the entry at which it first found a fault.
+    #[serde(skip)]
+    pub last_good: Option<Height>,
     /// The fold that says which entries count. A state file has it apart, as those of 0.4 lack it.
     #[serde(skip)]
     pub chain: ChainState,
@@ -116,26 +119,26 @@ impl ReaderState {
         (entry.height, entry.parent) == (self.link.height.next(), self.link.hash)
     }
 
+    /// Goes past the next entry, on which the fold has ruled.
+    pub fn pass(&mut self, entry: &ledger::LedgerEntry, ruling: Ruling) {
+        self.link = entry.link();
+        self.bytes += if ruling == Ruling::Skipped { 0 } else { entry.payload.len() as u64 };
+    }
+
     /// Puts the next entry through the fold, and gives its payload if it counts.
     pub fn admit(
         &mut self,
         entry: &ledger::LedgerEntry,
     ) -> Result<Option<(Payload, Option<Certificate>)>, Defect> {
-        self.link = entry.link();
         let claim = Claim::of(entry, self.key.as_ref());
-        let ruling = self.chain.step(&claim);
-        self.bytes += if ruling == Ruling::Skipped { 0 } else { entry.payload.len() as u64 };
-        match ruling {
-            Ruling::Counts => Ok(match claim {
-                Claim::Signed(Signed { payload, certificate, .. }) => Some((payload, certificate)),
-                claim => claim.into_payload().map(|payload| (payload, None)),
-            }),
-            Ruling::Skipped => Ok(None),
-            Ruling::Unreadable(DecodeError::Version(version)) => {
-                Err(Defect::OtherVersion(entry.height, version))
-            }
-            Ruling::Unreadable(DecodeError::Foreign) => Err(Defect::UnreadableEntry(entry.height)),
-        }
+        let ruling = self.chain.attribute(&claim);
+        self.pass(entry, ruling);
+        Defect::of(ruling, entry.height).map_or(Ok(()), Err)?;
+        Ok(match claim {
+            _ if ruling == Ruling::Skipped => None,
+            Claim::Signed(Signed { payload, certificate, .. }) => Some((payload, certificate)),
+            claim => claim.into_payload().map(|payload| (payload, None)),
+        })
     }
 
     /// The state at the start of a segment, which begins in this entry. The headers after `before` are yet to be anchored.
@@ -163,6 +166,7 @@ impl ReaderState {
 
     /// Records a fault, unless one is known in an earlier batch or the same.
     pub fn reject(&mut self, batch: BatchNumber, defect: Defect) {
+        self.last_good.get_or_insert(Height(self.link.height.0.saturating_sub(1)));
         if self.invalid.is_none_or(|known| batch < known.batch) {
             self.invalid = Some(InvalidBatch { batch, defect });
         }
@@ -181,50 +185,9 @@ impl ReaderState {
         }
     }
 
-    /// Goes past the next entry, and says whether it counts. It moves the watermarks only if it passes every check that
-    /// takes no decoding. Which bodies have ended is then only its claim.
-    pub fn skim(&mut self, entry: &ledger::LedgerEntry) -> Result<bool, InvalidBatch> {
-        let batch = self.watermarks.published.next_batch();
-        let wrong = |defect| InvalidBatch { batch, defect };
-        let Some((Payload { headers, watermarks: claimed, body }, certificate)) =
-            self.admit(entry).map_err(wrong)?
-        else {
-            return Ok(false);
-        };
-        let mut next = self.clone();
-        next.anchor_all(headers);
-        next.headers.clear();
-        next.invalid.map_or(Ok(()), Err)?;
-        if let Some(certificate) = certificate {
-            next.watermarks = next.check_certificate(&certificate, &claimed, &body).map_err(wrong)?;
-        }
-        let Watermarks { published, segment, .. } = claimed;
-        let cursor = self.watermarks.cursor.past(&body);
-        next.watermarks = Watermarks { published, segment, cursor, ..next.watermarks };
-        let may_be_published = self.watermarks.published.batch..=next.watermarks.anchored.batch;
-        if claimed != next.watermarks || !may_be_published.contains(&published.batch) {
-            return Err(wrong(Defect::FalseWatermarks(entry.height)));
-        }
-        *self = next;
-        Ok(true)
-    }
-
     fn anchor(&mut self, header: Header) -> Result<(), Defect> {
-        let expected = self.watermarks.anchored.next_batch();
-        if header.number > expected {
-            return Err(Defect::Gap(header.number));
-        } else if header.number < expected {
-            return Err(Defect::Duplicate(header.number));
-        } else if header.first.0.checked_sub(1) != Some(self.watermarks.anchored.seq.0)
-            || header.last < header.first
-        {
-            return Err(Defect::Range);
-        } else if header.parent != self.watermarks.header_hash {
-            return Err(Defect::Parent);
-        } else if header.previous_root != self.root {
-            return Err(Defect::PreviousRoot);
-        }
-        self.set_last_header(&header);
+        self.watermarks.anchor(&header, Some(self.root))?;
+        self.root = header.root;
         self.headers.push_back(header);
         Ok(())
     }

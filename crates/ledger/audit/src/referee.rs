@@ -415,7 +415,7 @@ impl Referee {
         let mut checked = self.open.range(..=self.auditor.verified.batch.min(self.auditor.final_through()));
         let &batch = checked.rfind(|&&batch| doubted.is_none_or(|doubted| batch < doubted))?;
         let reason = "re-execution gives the results and the state root in its header".to_owned();
-        Some(Verdict { batch, wrong: None, reason, halt: None })
+        Some(Verdict { batch, wrong: None, reason, halt: None, last_good: None })
     }
 
     /// A verdict against the venue that the board lacks. Once the chain is signed, and so can be corrected, it waits for
@@ -435,7 +435,8 @@ impl Referee {
         } else {
             invalid.to_string()
         };
-        Some(Verdict { batch, wrong: Some(invalid.batch), reason, halt: Some(halt) })
+        let last_good = self.first_of(None).and(self.auditor.reader.state.last_good);
+        Some(Verdict { batch, wrong: Some(invalid.batch), reason, halt: Some(halt), last_good })
     }
 
     fn next_request(&self, is_executing: bool) -> Request {

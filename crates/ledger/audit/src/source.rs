@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use keelhaul_base_ledger::{Chain, http::Client};
 use keelhaul_ledger_format::{
-    ChainState, ChainTail, Claim, Notice, Payload, PublishedKey, Ruling, Signed, SigningKey, Standing,
+    ChainState, ChainTail, Digest, Notice, Payload, PublishedKey, Ruling, Signed, SigningKey, Standing,
     Succession, Verdict, Watermarks,
 };
 use keelhaul_protocol::{
@@ -223,7 +223,7 @@ pub(crate) fn watermarks_at(
     Ok(fold_up_to(source, key, height, |_| true)?.0.watermarks)
 }
 
-/// Folds the entries up to `top`, from the last whose state is implied and `is_early` enough. It also gives the headers
+/// Folds the entries up to `top`, from the last at which a fold may begin and that `is_early` enough. It also gives the headers
 /// that counted after that one.
 fn fold_up_to(
     source: &mut (impl LedgerSource + ?Sized),
@@ -231,7 +231,7 @@ fn fold_up_to(
     top: Height,
     is_early: impl Fn(&ChainState) -> bool,
 ) -> Result<(ChainState, Vec<Header>), Error> {
-    let (mut state, mut claims) = (ChainState::default(), Vec::new());
+    let (mut state, mut digests) = (ChainState::default(), Vec::new());
     for from in (1..=top.0).rev().map(Height) {
         let Reply::Entries(entries) = source.ask(Request::Entries { from, limit: 1, pending: true })?.reply
         else {
@@ -239,15 +239,15 @@ fn fold_up_to(
         };
         // A rewrite may have taken it.
         let Some(entry) = entries.first() else { continue };
-        let claim = Claim::of(entry, key);
-        if let Some(implied) = claim.implied_state(entry, key).filter(&is_early) {
-            state = implied;
+        let digest = Digest::of(entry, key);
+        if let Some(start) = digest.starting_state(digests.iter().rev()).filter(&is_early) {
+            state = start;
             break;
         }
-        claims.push(claim.without_body());
+        digests.push(digest);
     }
-    let counted = claims.into_iter().rev().filter(|claim| state.step(claim) == Ruling::Counts);
-    let headers = counted.filter_map(Claim::into_payload).flat_map(|payload| payload.headers).collect();
+    let counted = digests.iter().rev().filter(|digest| state.step(digest) == Ruling::Counts);
+    let headers = counted.flat_map(Digest::headers).copied().collect();
     Ok((state, headers))
 }
 

@@ -124,7 +124,8 @@ impl Composer {
         if publishes {
             self.review_stream(tip);
         }
-        if watcher.upheld.is_none() && watcher.next_request().is_none() && fork_checker.is_safe_to_post(now) {
+        let is_sound = watcher.upheld.is_none() && view.standing.tip.flaw.is_none();
+        if is_sound && watcher.next_request().is_none() && fork_checker.is_safe_to_post(now) {
             match self.next_action(view, now) {
                 Action::Post => payload = self.compose(view, now),
                 Action::Wait(early) => wake = wake.min(now + early),

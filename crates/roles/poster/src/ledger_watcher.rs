@@ -74,7 +74,12 @@ impl LedgerWatcher {
             (self.revision, self.notes) = (head.revision, head.notes);
             self.slot_end = now + Duration::from_millis(head.slot_left_ms);
         }
-        if let Some(standing) = self.tail.standing().cloned() {
+        if let Some(mut standing) = self.tail.standing().cloned() {
+            if let Some(last_good) = standing.last_good {
+                for end in [&mut standing.finalized, &mut standing.included, &mut standing.tip] {
+                    end.watermarks = last_good;
+                }
+            }
             if let Some(reason) = self.unlogged_reason.take() {
                 error!(reason, "a challenge was upheld: posting no more, and halting the venue");
             }
@@ -127,6 +132,12 @@ impl LedgerWatcher {
                 count,
                 tip = now.head.tip().height.0,
                 "skipping entries on the base ledger that this venue's archives did not sign: a poster's file or the ledger token may be stolen"
+            );
+        }
+        if let Some(flaw) = now.tip.flaw.filter(|_| before.is_none_or(|it| it.tip.flaw.is_none())) {
+            error!(
+                ?flaw,
+                "an entry of the venue's on the base ledger does not continue the chain: posting no more"
             );
         }
         if let Some(before) = before.filter(|before| now.head.rewrites > before.head.rewrites) {

@@ -19,8 +19,8 @@ pub(crate) fn check(record: &Record, ledger: &mut dyn LedgerSource) -> Result<()
         next.0 += entries.len() as u64;
         for entry in entries.iter().filter(|entry| entry.height <= top) {
             let claim = Claim::of(entry, key.as_ref());
-            match state.step(&claim) {
-                Ruling::Counts => {}
+            match state.attribute(&claim) {
+                Ruling::Counts | Ruling::Flawed(_) => {}
                 Ruling::Skipped => {
                     let is_excused = match &claim {
                         Claim::Signed(Signed { kind: Kind::Succession { previous, .. }, .. }) => {

@@ -10,7 +10,7 @@ use crate::Defect;
 
 impl ReaderState {
     /// Checks all of a certificate's entry that needs no header, and gives the watermarks after it.
-    pub(super) fn check_certificate(
+    fn check_certificate(
         &mut self,
         certificate: &Certificate,
         claimed: &Watermarks,

@@ -506,8 +506,13 @@ fn a_false_challenge_waits_for_its_batch_and_changes_nothing() {
         Delivery::Pass
     });
     stage.start_poster(0);
-    let forged =
-        Verdict { batch: BatchNumber(1), wrong: Some(BatchNumber(1)), reason: "I say so".into(), halt: None };
+    let forged = Verdict {
+        batch: BatchNumber(1),
+        wrong: Some(BatchNumber(1)),
+        reason: "I say so".into(),
+        halt: None,
+        last_good: None,
+    };
     stage.chain().post(Author::Public, Notice::Verdict(forged).encode(), 0).unwrap();
     assert_eq!(challenge(&mut stage, 8).wrong, None);
     assert!(stage.chain().anchored_header(BatchNumber(8)).unwrap().unwrap().is_final);

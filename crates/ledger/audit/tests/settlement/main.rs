@@ -13,6 +13,7 @@ mod signed;
 mod snapshots;
 mod stage;
 mod thieves;
+mod watermarks;
 
 use keelhaul_audit::{Audit, Error, LedgerSource, Summary};
 use keelhaul_clearing::Transaction;

@@ -318,7 +318,7 @@ fn a_mistaken_verdict_is_withdrawn_and_neither_its_order_nor_its_annex_halts_the
     run.give_cause();
     run.post(
         Author::Referee,
-        Notice::Verdict(Verdict { batch, wrong: Some(batch), reason, halt: Some(order) }),
+        Notice::Verdict(Verdict { batch, wrong: Some(batch), reason, halt: Some(order), last_good: None }),
     );
     run.await_halt()?;
     assert!(run.correct(true)?.wrong.is_none());
