@@ -14,4 +14,16 @@
 
 **Cost.** A new feed says `caught up` a second later.
 
-**What remains.** A gateway that is cut off, or has lost every archive, says `caught up` for about a second more, or two under load. A barrier for each heartbeat would end that, but each quiet feed would then add an entry to the log every second, and to the backup. The feeds would have to share one beat, which we did not build. [Its script](../../tests/known-bugs/gateway-cut-off-feed-is-caught-up-for-seconds.py) is expected to fail.
+## A cut-off gateway said it for seconds
+
+**How it showed.** A gateway that was cut off, or had lost every archive, said `caught up` for about a second more, or two under load, while another acknowledged payments.
+
+**Cause.** The mark rested on silence: the archives had given nothing new, and no resolver had told of more, for less than a failover.
+
+**Fix.** It now rests on answers. The gateway already pings every sequencer each 20 ms. If the leader and most voters answered pings sent after some moment in one term, no later leader had committed anything by then, so the leader's commit covers all that was acknowledged before it.
+Once a resolver has finished that commit, the gateway knows the log's last transaction, and that counts for 250 ms and a round trip. A heartbeat asks for it. The feeds' own copy of the overview went.
+
+**Not chosen.** A barrier for each heartbeat, even a shared one, adds an entry every second and is refused on full disks. A follower's copy of the commit is a heartbeat old, and may be older still, so a gateway that reaches the leader only through a relay gives no mark.
+Waiting for a ping sent after the heartbeat began would be no more exact for the listener, since the mark still travels to it afterwards.
+
+**Test.** [log_end.rs](../../crates/roles/gateway/tests/gateway/log_end.rs).

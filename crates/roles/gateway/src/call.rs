@@ -114,5 +114,7 @@ pub enum Reply {
         log_round_trip: std::time::Duration,
         /// How long the oldest request that it has proposed has awaited its results.
         oldest_wait: std::time::Duration,
+        /// The log's last transaction, if most sequencers have just confirmed that.
+        log_end: Option<Seq>,
     },
 }

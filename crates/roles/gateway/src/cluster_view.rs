@@ -21,6 +21,7 @@ use crate::{
     admission::Backlog,
     disk_brake::{DiskBrake, Growth},
     fork_guard::ForkGuard,
+    log_end::LogEnd,
     overview::{NodeView, Overview},
     sequencers::Sequencers,
 };
@@ -36,6 +37,7 @@ pub(crate) struct ClusterView {
     pub topology: Topology,
     pub sequencers: Sequencers,
     pub progress: Progress,
+    pub log_end: LogEnd,
     resolver_heard_at: Option<Time>,
     /// Nothing is sent until a resolver has finished this entry.
     catch_up_to: Option<LogIndex>,
@@ -85,6 +87,29 @@ impl ClusterView {
         is_new
     }
 
+    /// Takes a sequencer's answer to the ping that was `sent` then.
+    pub fn on_pong(&mut self, from: NodeId, sent: Time, status: SequencerStatus, now: Time) {
+        self.sequencers.on_pong(from, sent, status, now);
+        if let Some((commit, asked_at)) =
+            self.sequencers.confirmed_commit(self.log_voters(), |id| self.votes(id))
+        {
+            self.log_end.confirm(commit, asked_at, self.sequencers.round_trip(now).unwrap_or_default(), now);
+            self.log_end.resolve(&self.progress);
+        }
+    }
+
+    fn votes(&self, sequencer: NodeId) -> bool {
+        self.reports
+            .get(&sequencer)
+            .is_none_or(|(report, _)| report.find_metric("log_is_non_voter") != Some(1.0))
+    }
+
+    /// How many sequencers vote, once the leader has reported that.
+    fn log_voters(&self) -> Option<usize> {
+        let (report, _) = self.reports.get(&self.sequencers.leader?.id)?;
+        Some(report.find_metric("log_voters")? as usize).filter(|&voters| voters > 0)
+    }
+
     /// Pings the sequencers if it is time, and says when it next will be.
     pub fn ping(&mut self, io: &mut dyn Io) -> Time {
         self.sequencers.ping(self.progress.executed, self.fork_guard.verdict(), io)
@@ -118,6 +143,7 @@ impl ClusterView {
         self.progress.hottest = hottest;
         self.progress.sequenced = sequenced;
         self.progress.executed = executed;
+        self.log_end.resolve(&self.progress);
     }
 
     /// An answer may tell of this before any resolver's progress does.
@@ -219,19 +245,10 @@ impl ClusterView {
     /// Why the disks have no room for a job, if they have none.
     pub fn lack_of_room(&self, growth: Growth, now: Time) -> Option<Failure> {
         let archive = |id| self.archives.get(&id).filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        let votes = |id| {
-            self.reports
-                .get(&id)
-                .is_none_or(|(report, _)| report.find_metric("log_is_non_voter") != Some(1.0))
-        };
-        let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now) && votes(id);
+        let is_up = |id| archive(id).is_some() || self.sequencers.is_up(id, now) && self.votes(id);
         let is_store_away =
             || self.topology.of(Role::Archive).filter_map(archive).all(|(status, _)| status.backup.is_none());
-        let log_voters = || {
-            let (report, _) = self.reports.get(&self.sequencers.leader?.id)?;
-            Some(report.find_metric("log_voters")? as usize).filter(|&voters| voters > 0)
-        };
-        self.disk_brake.refusal(growth, &self.topology, log_voters, is_up, is_store_away, now)
+        self.disk_brake.refusal(growth, &self.topology, || self.log_voters(), is_up, is_store_away, now)
     }
 
     pub fn has_archive(&self, now: Time) -> bool {

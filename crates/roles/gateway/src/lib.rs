@@ -26,6 +26,7 @@ mod gateway;
 mod hedged_requests;
 mod job;
 mod keys;
+mod log_end;
 mod overview;
 mod proposer;
 mod sequencers;

@@ -34,7 +34,9 @@ struct Link {
     sequencer: NodeId,
     /// Its last answer.
     status: Option<SequencerStatus>,
-    /// When the first ping since that answer was sent. A gateway that was itself stalled has sent none, and so
+    /// When the ping was sent that it last answered, the term in that answer, and its commit if it led.
+    answer: Option<(Time, u64, Option<LogIndex>)>,
+    /// When the first ping since then was sent. A gateway that was itself stalled has sent none, and so
     /// blames nobody.
     unanswered_since: Option<Time>,
     /// Newest first.
@@ -90,6 +92,7 @@ impl Sequencers {
             known.unwrap_or(Link {
                 sequencer,
                 status: None,
+                answer: None,
                 unanswered_since: None,
                 round_trips,
                 receipt: None,
@@ -124,6 +127,8 @@ impl Sequencers {
                 self.leased_at.max(Some((sent + self.pinged_at.1).saturating_sub(self.pinged_at.0)));
         }
         let Some(link) = self.links.iter_mut().find(|link| link.sequencer == from) else { return };
+        let commit = status.head.filter(|_| status.leader == Some(from));
+        link.answer = link.answer.max(Some((sent, status.term, commit)));
         link.status = Some(status);
         link.unanswered_since = None;
         link.round_trips.rotate_right(1);
@@ -208,6 +213,21 @@ impl Sequencers {
     /// How far the log is committed, by those who are in touch with a leader now. This goes back if the log is restored.
     pub fn present_head(&self, now: Time) -> Option<LogIndex> {
         self.routes(now, SEQUENCER_PING_TIMEOUT).filter_map(|link| link.status.as_ref()?.head).max()
+    }
+
+    /// The leader's commit, and the latest moment since which it and most of the `voter_count` have answered in its term.
+    pub fn confirmed_commit(
+        &self,
+        voter_count: Option<usize>,
+        votes: impl Fn(NodeId) -> bool,
+    ) -> Option<(LogIndex, Time)> {
+        let leader = self.leader?.id;
+        let (asked_at, term, commit) = self.links.iter().find(|link| link.sequencer == leader)?.answer?;
+        let answers = self.links.iter().filter(|link| votes(link.sequencer)).filter_map(|link| link.answer);
+        let mut moments = Vec::from_iter(answers.filter(|answer| answer.1 == term).map(|answer| answer.0));
+        moments.sort_unstable();
+        let &of_most = moments.iter().nth_back(voter_count.unwrap_or(self.links.len()) / 2)?;
+        Some((commit?, asked_at.min(of_most)))
     }
 
     /// A follower that can relay to the leader. Each `attempt` gets another, the nearest first.

@@ -40,8 +40,6 @@ const NEAR_ENTRIES: u64 = 1_000_000;
 const STRETCH_PERIOD: Duration = Duration::from_millis(4);
 /// A stretch takes several questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
 const BEHIND_ENTRIES: u64 = 1_024;
-/// An overview copies every node's report, so it is not taken for each stretch.
-const OVERVIEW_PERIOD: Duration = Duration::from_millis(50);
 const STRETCHES_AT_ONCE: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A failure is passed on to followers only once it has lasted this long, so that a failover ends no feed.
@@ -58,14 +56,8 @@ pub async fn run(service: Service) {
         let next = log.shared().next.max(Seq(executed.0 + 1));
         log.shared().next = next;
         _ = log.news.send_replace(Ok(()));
-        let mut overview_due = Instant::now();
         while log.news.receiver_count() > 0 {
             let began = Instant::now();
-            if began >= overview_due
-                && let Ok(overview) = service.overview().await
-            {
-                (log.shared().heard_of, overview_due) = (overview.progress.executed, began + OVERVIEW_PERIOD);
-            }
             let outcome = with_retries(|| read_on(&service)).await;
             let pause = if outcome.is_ok() { STRETCH_PERIOD } else { RETRY_PAUSE };
             if outcome.is_err() {

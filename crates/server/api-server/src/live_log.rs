@@ -43,8 +43,6 @@ pub struct Shared {
     pub fetched: Stretches,
     /// The first transaction that the task which follows the log has not come to. All before it are executed.
     pub next: Seq,
-    /// The last transaction that this gateway has heard to be executed. The archives may be behind that.
-    pub heard_of: Seq,
     /// When it last got an answer.
     pub read_at: Option<Instant>,
 }
@@ -70,11 +68,6 @@ impl LiveLog {
     pub fn ends_before(&self, seq: Seq) -> bool {
         let shared = self.shared();
         seq >= shared.next && shared.read_at.is_some_and(|read_at| read_at.elapsed() < FAILOVER_MAX)
-    }
-
-    /// The same, if nothing else shows that the log goes on.
-    pub fn is_caught_up(&self, next: Seq) -> bool {
-        self.ends_before(next) && next > self.shared().heard_of
     }
 
     /// A stretch that holds a transaction, if one is at hand.

@@ -291,7 +291,7 @@ fn gather(
             Ok(Outcome::Reply(Reply::Results(results, provenance), packed)) => {
                 answer::Result::Reply(submit::acknowledge(&results, &provenance, packed))
             }
-            Ok(Outcome::Reply(Reply::Pong { is_connected, log_round_trip, oldest_wait }, _)) => {
+            Ok(Outcome::Reply(Reply::Pong { is_connected, log_round_trip, oldest_wait, .. }, _)) => {
                 message.connected = Some(is_connected);
                 message.log_round_trip_us = log_round_trip.as_micros() as u64;
                 message.oldest_wait_us = Some(oldest_wait.as_micros() as u64);

@@ -174,10 +174,9 @@ impl<Ticket> Gateway<Ticket> {
             Call::Ping => {
                 let log_round_trip = self.cluster.sequencers.round_trip(now).unwrap_or_default();
                 let oldest_wait = now.saturating_sub(self.proposer.oldest_arrival().unwrap_or(now));
-                return self.reply(
-                    ticket,
-                    Reply::Pong { is_connected: self.is_connected(now), log_round_trip, oldest_wait },
-                );
+                let (is_connected, log_end) = (self.is_connected(now), self.cluster.log_end.get(now));
+                return self
+                    .reply(ticket, Reply::Pong { is_connected, log_round_trip, oldest_wait, log_end });
             }
         };
         let arrived_after = self.cluster.progress.executed;
@@ -292,7 +291,7 @@ impl<Ticket> Gateway<Ticket> {
             }
             LogMessage::Pong(sent, status, attestation) => {
                 attestation.into_iter().for_each(|it| self.cluster.on_attestation(*it, now));
-                self.cluster.sequencers.on_pong(from, sent, status.clone(), now);
+                self.cluster.on_pong(from, sent, status.clone(), now);
                 status
             }
             LogMessage::Status(status) => status,

@@ -7,6 +7,7 @@ mod forgotten;
 mod ids;
 mod keys;
 mod load;
+mod log_end;
 mod model;
 mod moves;
 mod overload;

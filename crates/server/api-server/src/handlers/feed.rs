@@ -5,6 +5,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::Seq;
+use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::Traffic;
 use keelhaul_protocol::api::Failure;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -32,7 +33,7 @@ struct Feed {
     form: Form,
     with_marks: bool,
     next: Seq,
-    /// The first batch comes at once, when the live log may not yet show what was acknowledged just before the call.
+    /// The first batch comes at once, when the log's known end may be before what was acknowledged just before the call.
     is_first_batch: bool,
     heartbeat_due: Instant,
     /// Until then it gathers entries.
@@ -68,8 +69,7 @@ pub async fn open(
         let batch = loop {
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
-                let is_at_end = feed.caller.service.live_log().is_caught_up(feed.next);
-                let caught_up = (is_at_end && !feed.is_first_batch).then_some(true);
+                let caught_up = (!feed.is_first_batch && feed.is_at_end().await).then_some(true);
                 break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0, caught_up });
             };
             let batch = stretch.map(|stretch| feed.take_batch(stretch));
@@ -105,6 +105,12 @@ async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretc
 }
 
 impl Feed {
+    /// Whether it has passed the end of the log, as most sequencers have just confirmed that.
+    async fn is_at_end(&self) -> bool {
+        let pong = self.caller.service.call(Call::Ping).await;
+        matches!(pong, Ok(Reply::Pong { log_end: Some(end), .. }) if end < self.next)
+    }
+
     /// Takes entries from this stretch, and from those that follow it and are at hand.
     fn take_batch(&mut self, mut stretch: Arc<Stretch>) -> rpc::LogReply {
         let (broker, known) = (self.caller.broker, self.caller.service.directory().known());
