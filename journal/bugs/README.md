@@ -496,7 +496,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [An auditor was told to renew its key, and then refused](settle-auditors-key-cannot-be-renewed.md)
 - [The backlog's budget lapsed for 5 s](settle-budget-lapses-after-a-restart.md)
 - [A mirror with a full disk hung at a new key](settle-full-mirror-hangs-at-a-new-key.md)
-- [Gateways believe the watermarks of a refuted entry (open)](settle-gateway-believes-a-wrong-entrys-watermarks.md)
+- [Gateways believed the watermarks of a refuted entry](settle-gateway-believes-a-wrong-entrys-watermarks.md)
 - [One faulty executor got a false root posted](settle-lone-false-root-is-posted.md)
 - [Every node is healthy while settlement stands still](settle-healthy-while-nothing-moves.md)
 - [A recovery that was interrupted and repeated voided every key](settle-interrupted-correction-voids-keys.md)
