@@ -38,7 +38,7 @@ def submit(venue: Venue, lines: Iterable[Line]) -> None:
     while text := "".join(json.dumps({"by": 0} | line) + "\n" for line in islice(rest, FILE_LINES)):
         path.write_text(text)
         command = [venue.driver, "submit", "--cluster", venue.manifest, path, "--results", results]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        subprocess.run([*command, "--stream", str(time.time_ns()), "--for", "0"], check=True, stdout=subprocess.DEVNULL)
         if results.read_text().count("ok") != text.count("\n"):
             raise RuntimeError(f"some lines failed, of those from {text[:200]}")
 

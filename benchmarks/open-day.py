@@ -51,7 +51,7 @@ def main() -> None:
         venue.bench("--rate", 1, "--seconds", 1)
         with open(file := venue.dir / "bonds.jsonl", "w") as lines:
             lines.writelines(json.dumps(line | {"by": 0}) + "\n" for line in book(args.bonds))
-        run("submit", file)
+        run("submit", file, "--stream", "bonds")
         run("open-day", TODAY + timedelta(1))
         for days_on, days_due in [(1, 1), (1, 0), (4, 3)]:
             load = venue.start_bench("--rate", args.rate, "--seconds", 15, "--skip-setup")

@@ -37,7 +37,7 @@ With runs exact after a recovery, `submit` no longer compares a file with a gap'
 ## Skipping ahead
 
 On `already_applied`, `submit` goes on only if the stream's name vouches for the applied lines. We tried to provoke that answer by deleting the store's tables under archives that had pruned.
-A resend then got `outcome_unknown` until the timeout, so [the test](../crates/cli/tests/clients/submit_skips.rs) has a stand-in for the gateway say it.
+A resend then got `outcome_unknown` until the timeout, so the test has a stand-in for the gateway say it.
 
 ## What it still cannot tell
 

@@ -27,7 +27,8 @@ def fund(venue: Venue) -> None:
         txs.append({"op": "issue", "asset": 1, "first": 10 * broker, "amount": 10**12})
     setup = venue.dir / "setup.jsonl"
     setup.write_text("".join(json.dumps({**tx, "by": 0}) + "\n" for tx in txs))
-    subprocess.run([venue.program, "submit", "--cluster", venue.manifest, setup], check=True, capture_output=True)
+    command = [venue.program, "submit", "--cluster", venue.manifest, setup, "--stream", "set-up"]
+    subprocess.run(command, check=True, capture_output=True)
     (venue.dir / "keys.txt").write_text("\n".join(venue.cluster["keys"][str(it)] for it in range(BROKERS + 1)))
     (venue.dir / "ca.pem").write_text(venue.cluster["gateway_ca"])
 

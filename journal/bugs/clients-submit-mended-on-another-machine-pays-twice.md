@@ -4,7 +4,7 @@
 
 **Cause.** That a run was unfinished was known only from a note on the sender's disk, which was written just before the first new line.
 
-**Fix.** A run tells the venue through the log when it begins and ends, the registry [remembers that](../../crates/core/sequencing/src/file_runs.rs), and every run asks first. A broker is told only of its own runs, and that the venue has a file under way that begins with the broker's own line.
+**Fix.** A run tells the venue through the log when it begins and ends, the registry remembers that, and every run asks first. A broker is told only of its own runs, and that the venue has a file under way that begins with the broker's own line.
 
 We first looked for a way with streams alone, named after a file's first line. But a stream cannot say that its run has finished: one whose last answer was lost looks just the same. So either every file that begins like an older one is refused, or some are paid twice. Nor could such a name tell the same file from a longer one.
 

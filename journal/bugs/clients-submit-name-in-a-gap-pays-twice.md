@@ -12,7 +12,7 @@ A third way was to send a new line under the name first, and then to add the old
 
 It ends with the `--abandon` of the key that sends the file, after which the user's word holds.
 
-**Test.** The two that end in `a_named_file_with_a_new_first_line_is_not_paid_again_with_the_other_key` and the two that end in `a_named_file_does_not_grow_by_the_other_keys_lines` in [`files.rs`](../../crates/cli/tests/operations/recovery/files.rs), and `only_the_other_key_is_told_of_a_name_that_was_used_in_a_gap_and_only_until_it_gives_those_runs_up` and the two after it in [`file_runs.rs`](../../crates/core/sequencing/src/file_runs.rs).
+**Test.** The two that end in `a_named_file_with_a_new_first_line_is_not_paid_again_with_the_other_key` and the two that end in `a_named_file_does_not_grow_by_the_other_keys_lines` in [`files.rs`](../../crates/cli/tests/operations/recovery/files.rs), and `only_the_other_key_is_told_of_a_name_that_was_used_in_a_gap_and_only_until_it_gives_those_runs_up` and the two after it in `file_runs.rs`.
 
 **Cost.** Under a name that the other key used in a gap, an honest pipe needs another name, even one of the venue's that has no line of that broker's. So does a file with a recurring payment, or any if the stretch has over a million transactions. That can stop a stream midway, even one that began before the gap. It goes on after the `--abandon`, or its rest does under a new name. After a gap from the base ledger that holds for every name, until the `--abandon`, if the other key has ever opened over 65,536 streams. And after such a gap a broker that had lines in it can test a guess at the name of a stream of the venue's, and learns nothing else of it. `ListFileRuns` may begin with stand-ins for those keys. No format changes.
 

@@ -6,6 +6,6 @@
 
 **Cause,** from reading the code. The file finishes between the two questions of `record_reach`. The pipe has just opened its run again, and stops.
 
-**Test.** [The script](../../tests/known-bugs/clients-submit-overtaken-pipe-stays-unfinished.py), which is expected to fail.
+**Test.** The script, which is expected to fail.
 
 **Still open.** No fix was tried. To undo the earlier fix would bring back a double payment. The pipe might instead go on if the stream has passed its request, as it does at the first question.

@@ -14,7 +14,7 @@
 
 After the `--abandon`, the user's word holds: a version that has no mark counts as new. That is one with another first line, one that was followed by a later version within the gap, and one whose own run is given up too.
 
-**Test.** All of [`files.rs`](../../crates/cli/tests/operations/recovery/files.rs), and the tests with `gap` in their names in [`file_runs.rs`](../../crates/core/sequencing/src/file_runs.rs).
+**Test.** All of [`files.rs`](../../crates/cli/tests/operations/recovery/files.rs), and the tests with `gap` in their names in `file_runs.rs`.
 
 **Cost.** After a gap an honest file with a recurring payment is refused until it is named or the lost runs are given up, and so is every file if the stretch has over a million transactions. Until then each new file costs a reading of the stretch. A file that is just the applied part of a run that stopped in the gap needs a name. A new kind of page in the registry's checkpoints, and a filter of at most 1 MiB for each broker's names. `recover` holds 2 KB for each of a broker's last 1,024 files. The note costs a small hidden folder beside each file while its run is unfinished, and one sync.
 

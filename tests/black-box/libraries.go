@@ -100,7 +100,7 @@ func (r *run) submitFile() {
 	began := r.now()
 	file, results := r.path+".file", r.path+".file-results"
 	must(os.WriteFile(file, text, 0o600))
-	output, err := exec.Command(r.program, "submit", file, "--results", results, "--cluster", r.path).CombinedOutput()
+	output, err := exec.Command(r.program, "submit", file, "--stream", fmt.Sprint("file-", began), "--for", "0", "--results", results, "--cluster", r.path).CombinedOutput()
 	if r.observe("`keelhaul submit` rides out faults and refusals", err == nil, "%s", output) {
 		r.keepAttempt(Attempt{Call: libraryCall(Span{began, r.now()}, "ok", "from `submit`"), Chunks: chunks, Results: readResults(results)})
 	}

@@ -82,7 +82,8 @@ def interrupted_submit(venue, brokers, chance):
     txs = [{**brokers.transaction(2), "by": 2} for _ in range(150_000)]
     file, results = venue.work / "payments.jsonl", venue.work / "payments.results"
     file.write_text("".join(json.dumps(tx) + "\n" for tx in txs))
-    submit = [venue.program, "submit", file, "--results", results, "--cluster", venue.dir / "cluster.json"]
+    words = ["submit", file, "--stream", "payments", "--for", 2, "--results", results]
+    submit = [venue.program, *words, "--cluster", venue.dir / "cluster.json"]
     for turn in range(6):
         start = venue.stage("sequenced")
         twins = [venue.spawn(submit) for _ in range(1 + turn % 2)]
@@ -96,7 +97,7 @@ def interrupted_submit(venue, brokers, chance):
         venue.start()
         if turn == 2:
             lose_every_disk(venue, brokers)
-    venue.client("submit", file, "--results", results)
+    venue.client(*words)
     wanted = {mark_of(tx) for tx in txs}
     entries = [entry for entry in read_log(venue, venue.gateways[0]) if mark_of(entry["tx"]) in wanted]
     require([mark_of(e["tx"]) for e in entries] == list(map(mark_of, txs)), f"{len(entries)} lines were applied")
@@ -108,7 +109,7 @@ def interrupted_submit(venue, brokers, chance):
                                     (named[:5] + named[30:] + named[6:30], False, 0)]:
         file.write_text("".join(lines))
         before = venue.stage("sequenced")
-        done = venue.run("submit", file, "--stream", "payroll", "--cluster", venue.dir / "cluster.json")
+        done = venue.run("submit", file, "--stream", "payroll", "--for", 0, "--cluster", venue.dir / "cluster.json")
         found = done.returncode == 0, venue.stage("sequenced") - before
         require(found == (is_taken, growth), f"a file under one name gave {found}, not {is_taken, growth}")
     judge(venue, brokers)
@@ -123,7 +124,7 @@ def file_mended_or_grown(venue, brokers, chance):
         return [json.dumps({**brokers.transaction(2), "by": 2}) + "\n" for _ in range(count)]
 
     def submit(file):
-        return ["submit", file, "--as", 2, "--cluster", venue.dir / "cluster.json"]
+        return ["submit", file, "--stream", file.name, "--as", 2, "--cluster", venue.dir / "cluster.json"]
 
     mended, good = venue.work / "mended.jsonl", lines(30_000)
     mended.write_text("".join([*good[:20_000], good[20_000].replace('"by": 2', '"by": 3'), *good[20_001:]]))
@@ -224,31 +225,31 @@ def part_of_a_group(venue, brokers, chance):
     judge(venue, brokers)
 
 
-def file_that_needs_a_name(venue, brokers, chance):
-    """A finished file grows, and then comes again on a later date. `submit` must ask, and do as it is then told."""
+def file_that_is_closed(venue, brokers, chance):
+    """A finished file grows, is closed, and comes again on a later date. Only its name says what is paid."""
     begin(venue, brokers, count=100)
     expect(venue, 0, {"id": new_id(), "txs": [{"op": "set_date", "date": "2027-01-04"}]}, 200)
     file = venue.work / "daily.jsonl"
     lines = [json.dumps({"op": "transfer", "by": 2, "from": 20, "to": 21, "asset": 9, "amount": n}) for n in (1, 2, 3)]
 
-    def submit(count, is_taken, growth, *flags):
+    def submit(name, count, is_taken, growth):
         file.write_text("\n".join(lines[:count]) + "\n")
         before = venue.stage("sequenced")
-        done = venue.run("submit", file, "--as", 2, *flags, "--cluster", venue.dir / "cluster.json")
+        done = venue.run("submit", file, "--as", 2, "--stream", name, "--cluster", venue.dir / "cluster.json")
         found, said = (done.returncode == 0, venue.stage("sequenced") - before), done.stdout + done.stderr
-        require(found == (is_taken, growth), f"{count} lines with {flags} gave {found}: {said}")
+        require(found == (is_taken, growth), f"{count} lines as {name} gave {found}: {said}")
         require(growth or "Confirmed" not in said, f"nothing was paid, yet: {said}")
-        require(is_taken or "--stream" in said, f"it did not ask for a name: {said}")
 
-    submit(2, True, 2)
-    submit(2, True, 0)
-    submit(3, False, 0)
+    submit("monday", 1, True, 1)
+    submit("monday", 1, True, 0)
+    submit("monday", 2, True, 1)
+    venue.client("submit", "--close", "monday", "--as", 2)
+    submit("monday", 3, False, 0)
     expect(venue, 0, {"id": new_id(), "txs": [{"op": "set_date", "date": "2027-01-05"}]}, 200)
-    submit(2, False, 0)
     lose_every_disk(venue, brokers)
-    submit(2, False, 0)
-    submit(3, False, 0)
-    submit(2, True, 2, "--stream", "daily-2027-01-05")
+    submit("monday", 2, True, 0)
+    submit("monday", 3, False, 0)
+    submit("tuesday", 2, True, 2)
     judge(venue, brokers)
 
 
@@ -370,5 +371,5 @@ def keys_at_a_gateway_that_is_cut_off(venue, brokers, chance):
 
 SCENARIOS = [
     ids, interrupted_submit, what_a_broker_sees, answers_never_read, feeds_never_read, flood_of_dry_runs,
-    keys_at_a_gateway_that_is_cut_off, file_mended_or_grown, part_of_a_group, file_that_needs_a_name,
+    keys_at_a_gateway_that_is_cut_off, file_mended_or_grown, part_of_a_group, file_that_is_closed,
 ]

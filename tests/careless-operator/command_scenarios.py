@@ -125,12 +125,13 @@ def commands_that_cannot_finish(venue, brokers, chance):
         if done.returncode not in (1, 2) or "panicked" in done.stderr or not done.stderr.strip() or is_misuse(done):
             faults.append(said)
 
+    submit = ["submit", "--stream", "payment", "--for", 0]
     for file in ("/dev/full", venue.work / "no/such/folder"):
         for what in ("log", "results", "balances", "legs"):
             must_fail("export", what, file, *cluster)
         for what in ("results", "balances", "legs"):
             must_fail("replay", log, f"--{what}", file)
-        for words in (["submit", payment, "--results"], ["audit", "--transactions"], [*prove, "--out"]):
+        for words in ([*submit, payment, "--results"], ["audit", "--transactions"], [*prove, "--out"]):
             must_fail(*words, file, *cluster)
     reads = [["status"], ["status", "--json"], ["balance", 10], ["statement", 10], ["statement", 10, "--json"],
              ["feed", "--from", 1, "--to", 100], ["show", "account", 10], ["keys", "list"], ["keys", "add", 1]]
@@ -148,10 +149,10 @@ def commands_that_cannot_finish(venue, brokers, chance):
                   ["show", "account", 20], ["keys", "list"]):
         must_fail(*words, *cluster, "--as", 1)
     must_fail("prove", "--account", 20, "--asset", 1, *cluster, "--key", venue.keys["1"])
-    for words in (["submit", proof, *cluster], ["replay", proof], ["verify", log, *cluster], ["node", "--config", log]):
+    for words in ([*submit, proof, *cluster], ["replay", proof], ["verify", log, *cluster], ["node", "--config", log]):
         must_fail(*words)
     venue.stop()
-    for words in [*reads, ["submit", payment], ["export", "log", venue.work / "late"]]:
+    for words in [*reads, [*submit, payment], ["export", "log", venue.work / "late"]]:
         must_fail(*words, *cluster, "--timeout", 1)
     require(not faults, f"{len(faults)} commands did not fail with a message of their own: " + "\n".join(faults))
 

@@ -266,12 +266,13 @@ def submit_again_after_a_gap(venue, brokers, chance):
     venue.up()
     file = venue.work / "payments.jsonl"
     file.write_text("".join(json.dumps({**brokers.transaction(2), "by": 2}) + "\n" for _ in range(1000)))
-    venue.client("submit", file)
+    submit = ["submit", file, "--stream", "payments", "--for", 2]
+    venue.client(*submit)
     last = venue.wait_settled()
     venue.stop()
     venue.put_back("old", "store", *venue.named("sequencer", "archive"))
     recover(venue, brokers, last, "--take-over")
-    venue.run("submit", file, "--timeout", 20, "--cluster", venue.dir / "cluster.json")
+    venue.run(*submit, "--timeout", 20, "--cluster", venue.dir / "cluster.json")
     again = venue.stage("sequenced") - last
     require(again == 0, f"{again} lines of a file were applied a second time")
 

@@ -185,7 +185,7 @@ def trade_through_faults(venue: Venue, brokers: Brokers, chance: random.Random, 
     (venue.work / "set-up").write_bytes(b"".join(set_up))
     venue.executors = 64
     venue.up(PRUNING)
-    venue.client("submit", venue.work / "set-up")
+    venue.client("submit", venue.work / "set-up", "--stream", "register")
     with (
         moved_to_disks(venue, "sequencer", "archive", "ledger", "referee") as disks,
         subprocess.Popen([*command, "--txs=100000000"], stdout=subprocess.PIPE) as source,

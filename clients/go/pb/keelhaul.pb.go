@@ -162,7 +162,10 @@ type SubmitRequest struct {
 	// For a later piece of a request that was `too_large`: how many transactions the whole has. It needs an `id`.
 	PieceOf *uint32 `protobuf:"varint,18,opt,name=piece_of,json=pieceOf,proto3,oneof" json:"piece_of,omitempty"`
 	// For the first piece, which holds all the transactions: how many of them to apply. Its `id` then stands for all.
-	Take          *uint32 `protobuf:"varint,19,opt,name=take,proto3,oneof" json:"take,omitempty"`
+	Take *uint32 `protobuf:"varint,19,opt,name=take,proto3,oneof" json:"take,omitempty"`
+	// With the venue's key, the broker whose `stream` is meant. The request may then hold only what that broker may
+	// submit, and `by` defaults to it.
+	Owner         *uint32 `protobuf:"varint,20,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +259,13 @@ func (x *SubmitRequest) GetPieceOf() uint32 {
 func (x *SubmitRequest) GetTake() uint32 {
 	if x != nil && x.Take != nil {
 		return *x.Take
+	}
+	return 0
+}
+
+func (x *SubmitRequest) GetOwner() uint32 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
 	}
 	return 0
 }
@@ -1286,9 +1296,11 @@ func (x *Amounts) GetAmounts() map[uint32]uint64 {
 	return nil
 }
 
+// With the venue's key, `owner` is the broker whose stream is meant.
 type StreamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Owner         *uint32                `protobuf:"varint,2,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,9 +1342,18 @@ func (x *StreamRequest) GetName() string {
 	return ""
 }
 
+func (x *StreamRequest) GetOwner() uint32 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
+	}
+	return 0
+}
+
 type StreamReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Next          uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Next  uint64                 `protobuf:"varint,1,opt,name=next,proto3" json:"next,omitempty"`
+	// Set if the stream takes no more numbers. Its last one is the transaction that closed it.
+	Closed        *bool `protobuf:"varint,2,opt,name=closed,proto3,oneof" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1374,10 +1395,18 @@ func (x *StreamReply) GetNext() uint64 {
 	return 0
 }
 
+func (x *StreamReply) GetClosed() bool {
+	if x != nil && x.Closed != nil {
+		return *x.Closed
+	}
+	return false
+}
+
 type ReferenceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Owner         *uint32                `protobuf:"varint,3,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1451,13 @@ func (x *ReferenceRequest) GetStream() string {
 func (x *ReferenceRequest) GetNumber() uint64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *ReferenceRequest) GetOwner() uint32 {
+	if x != nil && x.Owner != nil {
+		return *x.Owner
 	}
 	return 0
 }
@@ -2862,615 +2898,6 @@ func (x *StateReply) GetCursor() []byte {
 	return nil
 }
 
-// One version of a file, and the stream on which it is sent.
-type FileRun struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Stream string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
-	// Digests of 16 bytes: of all its transactions, of its first, and of its last if that is known.
-	Contents []byte `protobuf:"bytes,2,opt,name=contents,proto3" json:"contents,omitempty"`
-	First    []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
-	Last     []byte `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
-	// The `by` of its first transaction.
-	FirstBy       uint32 `protobuf:"varint,5,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileRun) Reset() {
-	*x = FileRun{}
-	mi := &file_keelhaul_proto_msgTypes[38]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileRun) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileRun) ProtoMessage() {}
-
-func (x *FileRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[38]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileRun.ProtoReflect.Descriptor instead.
-func (*FileRun) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{38}
-}
-
-func (x *FileRun) GetStream() string {
-	if x != nil {
-		return x.Stream
-	}
-	return ""
-}
-
-func (x *FileRun) GetContents() []byte {
-	if x != nil {
-		return x.Contents
-	}
-	return nil
-}
-
-func (x *FileRun) GetFirst() []byte {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
-func (x *FileRun) GetLast() []byte {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
-func (x *FileRun) GetFirstBy() uint32 {
-	if x != nil {
-		return x.FirstBy
-	}
-	return 0
-}
-
-type FileRunChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Change:
-	//
-	//	*FileRunChange_Begin
-	//	*FileRunChange_Finish
-	//	*FileRunChange_Abandon
-	Change        isFileRunChange_Change `protobuf_oneof:"change"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileRunChange) Reset() {
-	*x = FileRunChange{}
-	mi := &file_keelhaul_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileRunChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileRunChange) ProtoMessage() {}
-
-func (x *FileRunChange) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileRunChange.ProtoReflect.Descriptor instead.
-func (*FileRunChange) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{39}
-}
-
-func (x *FileRunChange) GetChange() isFileRunChange_Change {
-	if x != nil {
-		return x.Change
-	}
-	return nil
-}
-
-func (x *FileRunChange) GetBegin() *FileRun {
-	if x != nil {
-		if x, ok := x.Change.(*FileRunChange_Begin); ok {
-			return x.Begin
-		}
-	}
-	return nil
-}
-
-func (x *FileRunChange) GetFinish() *FileRun {
-	if x != nil {
-		if x, ok := x.Change.(*FileRunChange_Finish); ok {
-			return x.Finish
-		}
-	}
-	return nil
-}
-
-func (x *FileRunChange) GetAbandon() string {
-	if x != nil {
-		if x, ok := x.Change.(*FileRunChange_Abandon); ok {
-			return x.Abandon
-		}
-	}
-	return ""
-}
-
-type isFileRunChange_Change interface {
-	isFileRunChange_Change()
-}
-
-type FileRunChange_Begin struct {
-	Begin *FileRun `protobuf:"bytes,1,opt,name=begin,proto3,oneof"`
-}
-
-type FileRunChange_Finish struct {
-	// This also ends the versions that began before it on its stream.
-	Finish *FileRun `protobuf:"bytes,2,opt,name=finish,proto3,oneof"`
-}
-
-type FileRunChange_Abandon struct {
-	// Ends all the versions on this stream.
-	Abandon string `protobuf:"bytes,3,opt,name=abandon,proto3,oneof"`
-}
-
-func (*FileRunChange_Begin) isFileRunChange_Change() {}
-
-func (*FileRunChange_Finish) isFileRunChange_Change() {}
-
-func (*FileRunChange_Abandon) isFileRunChange_Change() {}
-
-type FileRunRecorded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileRunRecorded) Reset() {
-	*x = FileRunRecorded{}
-	mi := &file_keelhaul_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileRunRecorded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileRunRecorded) ProtoMessage() {}
-
-func (x *FileRunRecorded) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileRunRecorded.ProtoReflect.Descriptor instead.
-func (*FileRunRecorded) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{40}
-}
-
-// A run of the same file, an unfinished one with its first or its last transaction, or a finished one with its first
-// transaction and its stream's name. Any on its own stream counts too. A broker's forgotten runs go by one name, of zeros.
-type EarlierRun struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whose stream it used.
-	Broker uint32 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
-	// Empty if it is the venue's, and the caller is a broker that asked about another name.
-	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	// Among `doubts`, it says only that its file began or ended with the transaction that was asked about.
-	SameFile bool `protobuf:"varint,3,opt,name=same_file,json=sameFile,proto3" json:"same_file,omitempty"`
-	Finished bool `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
-	// Only among `doubts`: the sequence number of its last applied line, which shows whether it is still sending.
-	LastSeq       uint64 `protobuf:"varint,5,opt,name=last_seq,json=lastSeq,proto3" json:"last_seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EarlierRun) Reset() {
-	*x = EarlierRun{}
-	mi := &file_keelhaul_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EarlierRun) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EarlierRun) ProtoMessage() {}
-
-func (x *EarlierRun) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EarlierRun.ProtoReflect.Descriptor instead.
-func (*EarlierRun) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *EarlierRun) GetBroker() uint32 {
-	if x != nil {
-		return x.Broker
-	}
-	return 0
-}
-
-func (x *EarlierRun) GetStream() string {
-	if x != nil {
-		return x.Stream
-	}
-	return ""
-}
-
-func (x *EarlierRun) GetSameFile() bool {
-	if x != nil {
-		return x.SameFile
-	}
-	return false
-}
-
-func (x *EarlierRun) GetFinished() bool {
-	if x != nil {
-		return x.Finished
-	}
-	return false
-}
-
-func (x *EarlierRun) GetLastSeq() uint64 {
-	if x != nil {
-		return x.LastSeq
-	}
-	return 0
-}
-
-type EarlierRuns struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*EarlierRun          `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EarlierRuns) Reset() {
-	*x = EarlierRuns{}
-	mi := &file_keelhaul_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EarlierRuns) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EarlierRuns) ProtoMessage() {}
-
-func (x *EarlierRuns) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EarlierRuns.ProtoReflect.Descriptor instead.
-func (*EarlierRuns) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *EarlierRuns) GetRuns() []*EarlierRun {
-	if x != nil {
-		return x.Runs
-	}
-	return nil
-}
-
-// A file or its beginning: the name that its contents give it, and how many transactions it has.
-type FileVersion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Count         uint64                 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileVersion) Reset() {
-	*x = FileVersion{}
-	mi := &file_keelhaul_proto_msgTypes[43]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileVersion) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileVersion) ProtoMessage() {}
-
-func (x *FileVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[43]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileVersion.ProtoReflect.Descriptor instead.
-func (*FileVersion) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{43}
-}
-
-func (x *FileVersion) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *FileVersion) GetCount() uint64 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-type AppliedFilesRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The `by` of their first transaction.
-	FirstBy uint32 `protobuf:"varint,1,opt,name=first_by,json=firstBy,proto3" json:"first_by,omitempty"`
-	// At most 1,024.
-	Files []*FileVersion `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
-	// The digest of their first transaction. For the `doubts` it may be their last, with its own `first_by`.
-	First []byte `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`
-	// The brokers whose runs are wanted among the `doubts`.
-	DoubtedBrokers []uint32 `protobuf:"varint,4,rep,packed,name=doubted_brokers,json=doubtedBrokers,proto3" json:"doubted_brokers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *AppliedFilesRequest) Reset() {
-	*x = AppliedFilesRequest{}
-	mi := &file_keelhaul_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppliedFilesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppliedFilesRequest) ProtoMessage() {}
-
-func (x *AppliedFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppliedFilesRequest.ProtoReflect.Descriptor instead.
-func (*AppliedFilesRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{44}
-}
-
-func (x *AppliedFilesRequest) GetFirstBy() uint32 {
-	if x != nil {
-		return x.FirstBy
-	}
-	return 0
-}
-
-func (x *AppliedFilesRequest) GetFiles() []*FileVersion {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-func (x *AppliedFilesRequest) GetFirst() []byte {
-	if x != nil {
-		return x.First
-	}
-	return nil
-}
-
-func (x *AppliedFilesRequest) GetDoubtedBrokers() []uint32 {
-	if x != nil {
-		return x.DoubtedBrokers
-	}
-	return nil
-}
-
-type AppliedFile struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whose stream applied it.
-	Broker uint32 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
-	// Empty if it is the venue's, and the caller is a broker.
-	Stream string `protobuf:"bytes,2,opt,name=stream,proto3" json:"stream,omitempty"`
-	// How many transactions the file has.
-	Count uint64 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
-	// Whether the stream has applied more.
-	HasGrown      bool `protobuf:"varint,4,opt,name=has_grown,json=hasGrown,proto3" json:"has_grown,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AppliedFile) Reset() {
-	*x = AppliedFile{}
-	mi := &file_keelhaul_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppliedFile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppliedFile) ProtoMessage() {}
-
-func (x *AppliedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppliedFile.ProtoReflect.Descriptor instead.
-func (*AppliedFile) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{45}
-}
-
-func (x *AppliedFile) GetBroker() uint32 {
-	if x != nil {
-		return x.Broker
-	}
-	return 0
-}
-
-func (x *AppliedFile) GetStream() string {
-	if x != nil {
-		return x.Stream
-	}
-	return ""
-}
-
-func (x *AppliedFile) GetCount() uint64 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-func (x *AppliedFile) GetHasGrown() bool {
-	if x != nil {
-		return x.HasGrown
-	}
-	return false
-}
-
-type AppliedFiles struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Files []*AppliedFile         `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	// How long any other applied file that begins with that broker's line can be, in order.
-	StreamLengths []uint64 `protobuf:"varint,2,rep,packed,name=stream_lengths,json=streamLengths,proto3" json:"stream_lengths,omitempty"`
-	// The business date.
-	Date string `protobuf:"bytes,3,opt,name=date,proto3" json:"date,omitempty"`
-	// Runs that the names of contents cannot rule out: all unfinished ones, and finished ones that began or ended so.
-	Doubts        []*EarlierRun `protobuf:"bytes,4,rep,name=doubts,proto3" json:"doubts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AppliedFiles) Reset() {
-	*x = AppliedFiles{}
-	mi := &file_keelhaul_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AppliedFiles) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AppliedFiles) ProtoMessage() {}
-
-func (x *AppliedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AppliedFiles.ProtoReflect.Descriptor instead.
-func (*AppliedFiles) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *AppliedFiles) GetFiles() []*AppliedFile {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-func (x *AppliedFiles) GetStreamLengths() []uint64 {
-	if x != nil {
-		return x.StreamLengths
-	}
-	return nil
-}
-
-func (x *AppliedFiles) GetDate() string {
-	if x != nil {
-		return x.Date
-	}
-	return ""
-}
-
-func (x *AppliedFiles) GetDoubts() []*EarlierRun {
-	if x != nil {
-		return x.Doubts
-	}
-	return nil
-}
-
 type AddKeyRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Broker uint32                 `protobuf:"varint,1,opt,name=broker,proto3" json:"broker,omitempty"`
@@ -3488,7 +2915,7 @@ type AddKeyRequest struct {
 
 func (x *AddKeyRequest) Reset() {
 	*x = AddKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[47]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +2927,7 @@ func (x *AddKeyRequest) String() string {
 func (*AddKeyRequest) ProtoMessage() {}
 
 func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[47]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +2940,7 @@ func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKeyRequest.ProtoReflect.Descriptor instead.
 func (*AddKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{47}
+	return file_keelhaul_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddKeyRequest) GetBroker() uint32 {
@@ -3560,7 +2987,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[48]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3572,7 +2999,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[48]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3585,7 +3012,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{48}
+	return file_keelhaul_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -3603,7 +3030,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[49]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3615,7 +3042,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[49]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3628,7 +3055,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{49}
+	return file_keelhaul_proto_rawDescGZIP(), []int{40}
 }
 
 type ListKeysReply struct {
@@ -3645,7 +3072,7 @@ type ListKeysReply struct {
 
 func (x *ListKeysReply) Reset() {
 	*x = ListKeysReply{}
-	mi := &file_keelhaul_proto_msgTypes[50]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3084,7 @@ func (x *ListKeysReply) String() string {
 func (*ListKeysReply) ProtoMessage() {}
 
 func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[50]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3097,7 @@ func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysReply.ProtoReflect.Descriptor instead.
 func (*ListKeysReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{50}
+	return file_keelhaul_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListKeysReply) GetKeys() []*Key {
@@ -3704,7 +3131,7 @@ type RenewKeyRequest struct {
 
 func (x *RenewKeyRequest) Reset() {
 	*x = RenewKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[51]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3143,7 @@ func (x *RenewKeyRequest) String() string {
 func (*RenewKeyRequest) ProtoMessage() {}
 
 func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[51]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3156,7 @@ func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeyRequest.ProtoReflect.Descriptor instead.
 func (*RenewKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{51}
+	return file_keelhaul_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RenewKeyRequest) GetGeneration() string {
@@ -3749,7 +3176,7 @@ type ApproveKeysRequest struct {
 
 func (x *ApproveKeysRequest) Reset() {
 	*x = ApproveKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[52]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3188,7 @@ func (x *ApproveKeysRequest) String() string {
 func (*ApproveKeysRequest) ProtoMessage() {}
 
 func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[52]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3201,7 @@ func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveKeysRequest.ProtoReflect.Descriptor instead.
 func (*ApproveKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{52}
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ApproveKeysRequest) GetGeneration() string {
@@ -3802,7 +3229,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[53]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3814,7 +3241,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[53]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3254,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{53}
+	return file_keelhaul_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Key) GetId() string {
@@ -3895,7 +3322,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x0f_retry_after_msB\b\n" +
 	"\x06_finalB\r\n" +
 	"\v_generationB\x0f\n" +
-	"\r_kept_through\"\xd7\x02\n" +
+	"\r_kept_through\"\xfc\x02\n" +
 	"\rSubmitRequest\x12\x1b\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x19\n" +
 	"\x05first\x18\x02 \x01(\x04H\x01R\x05first\x88\x01\x01\x12*\n" +
@@ -3905,7 +3332,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x02id\x18\x10 \x01(\tH\x03R\x02id\x88\x01\x01\x12\x1c\n" +
 	"\adry_run\x18\x11 \x01(\bH\x04R\x06dryRun\x88\x01\x01\x12\x1e\n" +
 	"\bpiece_of\x18\x12 \x01(\rH\x05R\apieceOf\x88\x01\x01\x12\x17\n" +
-	"\x04take\x18\x13 \x01(\rH\x06R\x04take\x88\x01\x01B\t\n" +
+	"\x04take\x18\x13 \x01(\rH\x06R\x04take\x88\x01\x01\x12\x19\n" +
+	"\x05owner\x18\x14 \x01(\rH\aR\x05owner\x88\x01\x01B\t\n" +
 	"\a_streamB\b\n" +
 	"\x06_firstB\a\n" +
 	"\x05_legsB\x05\n" +
@@ -3913,7 +3341,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"\b_dry_runB\v\n" +
 	"\t_piece_ofB\a\n" +
-	"\x05_take\"\xf6\x01\n" +
+	"\x05_takeB\b\n" +
+	"\x06_owner\"\xf6\x01\n" +
 	"\vSubmitReply\x128\n" +
 	"\aresults\x18\x01 \x03(\v2\x1e.keelhaul.v1.TransactionResultR\aresults\x122\n" +
 	"\x06packed\x18\x02 \x03(\v2\x1a.keelhaul.v1.PackedResultsR\x06packed\x122\n" +
@@ -4011,14 +3440,20 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\aamounts\x18\x01 \x03(\v2!.keelhaul.v1.Amounts.AmountsEntryR\aamounts\x1a:\n" +
 	"\fAmountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"#\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"H\n" +
 	"\rStreamRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"!\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\x05owner\x18\x02 \x01(\rH\x00R\x05owner\x88\x01\x01B\b\n" +
+	"\x06_owner\"I\n" +
 	"\vStreamReply\x12\x12\n" +
-	"\x04next\x18\x01 \x01(\x04R\x04next\"B\n" +
+	"\x04next\x18\x01 \x01(\x04R\x04next\x12\x1b\n" +
+	"\x06closed\x18\x02 \x01(\bH\x00R\x06closed\x88\x01\x01B\t\n" +
+	"\a_closed\"g\n" +
 	"\x10ReferenceRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"\x1f\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x19\n" +
+	"\x05owner\x18\x03 \x01(\rH\x00R\x05owner\x88\x01\x01B\b\n" +
+	"\x06_owner\"\x1f\n" +
 	"\rRequestLookup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"A\n" +
 	"\x0eRequestEntries\x12/\n" +
@@ -4174,46 +3609,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x15\n" +
 	"\x03seq\x18\x04 \x01(\x04H\x00R\x03seq\x88\x01\x01\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\fR\x06cursorB\x06\n" +
-	"\x04_seq\"\x82\x01\n" +
-	"\aFileRun\x12\x16\n" +
-	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1a\n" +
-	"\bcontents\x18\x02 \x01(\fR\bcontents\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\fR\x05first\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\fR\x04last\x12\x19\n" +
-	"\bfirst_by\x18\x05 \x01(\rR\afirstBy\"\x93\x01\n" +
-	"\rFileRunChange\x12,\n" +
-	"\x05begin\x18\x01 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x05begin\x12.\n" +
-	"\x06finish\x18\x02 \x01(\v2\x14.keelhaul.v1.FileRunH\x00R\x06finish\x12\x1a\n" +
-	"\aabandon\x18\x03 \x01(\tH\x00R\aabandonB\b\n" +
-	"\x06change\"\x11\n" +
-	"\x0fFileRunRecorded\"\x90\x01\n" +
-	"\n" +
-	"EarlierRun\x12\x16\n" +
-	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x1b\n" +
-	"\tsame_file\x18\x03 \x01(\bR\bsameFile\x12\x1a\n" +
-	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x19\n" +
-	"\blast_seq\x18\x05 \x01(\x04R\alastSeq\":\n" +
-	"\vEarlierRuns\x12+\n" +
-	"\x04runs\x18\x01 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x04runs\"7\n" +
-	"\vFileVersion\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x9f\x01\n" +
-	"\x13AppliedFilesRequest\x12\x19\n" +
-	"\bfirst_by\x18\x01 \x01(\rR\afirstBy\x12.\n" +
-	"\x05files\x18\x02 \x03(\v2\x18.keelhaul.v1.FileVersionR\x05files\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\fR\x05first\x12'\n" +
-	"\x0fdoubted_brokers\x18\x04 \x03(\rR\x0edoubtedBrokers\"p\n" +
-	"\vAppliedFile\x12\x16\n" +
-	"\x06broker\x18\x01 \x01(\rR\x06broker\x12\x16\n" +
-	"\x06stream\x18\x02 \x01(\tR\x06stream\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\x12\x1b\n" +
-	"\thas_grown\x18\x04 \x01(\bR\bhasGrown\"\xaa\x01\n" +
-	"\fAppliedFiles\x12.\n" +
-	"\x05files\x18\x01 \x03(\v2\x18.keelhaul.v1.AppliedFileR\x05files\x12%\n" +
-	"\x0estream_lengths\x18\x02 \x03(\x04R\rstreamLengths\x12\x12\n" +
-	"\x04date\x18\x03 \x01(\tR\x04date\x12/\n" +
-	"\x06doubts\x18\x04 \x03(\v2\x17.keelhaul.v1.EarlierRunR\x06doubts\"\xdd\x01\n" +
+	"\x04_seq\"\xdd\x01\n" +
 	"\rAddKeyRequest\x12\x16\n" +
 	"\x06broker\x18\x01 \x01(\rR\x06broker\x12 \n" +
 	"\tread_only\x18\x02 \x01(\bH\x00R\breadOnly\x88\x01\x01\x12/\n" +
@@ -4251,7 +3647,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"\b_expiresB\n" +
 	"\n" +
-	"\b_auditor2\xcc\x12\n" +
+	"\b_auditor2\xf0\x10\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +
@@ -4283,10 +3679,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x0eGetTransaction\x12\x1f.keelhaul.v1.TransactionRequest\x1a\x1d.keelhaul.v1.TransactionReply\x129\n" +
 	"\bGetBatch\x12\x19.keelhaul.v1.BatchRequest\x1a\x12.keelhaul.v1.Batch\x12>\n" +
 	"\bGetProof\x12\x19.keelhaul.v1.ProofRequest\x1a\x17.keelhaul.v1.ProofReply\x12>\n" +
-	"\bGetState\x12\x19.keelhaul.v1.StateRequest\x1a\x17.keelhaul.v1.StateReply\x12>\n" +
-	"\fListFileRuns\x12\x14.keelhaul.v1.FileRun\x1a\x18.keelhaul.v1.EarlierRuns\x12I\n" +
-	"\rRecordFileRun\x12\x1a.keelhaul.v1.FileRunChange\x1a\x1c.keelhaul.v1.FileRunRecorded\x12O\n" +
-	"\x10FindAppliedFiles\x12 .keelhaul.v1.AppliedFilesRequest\x1a\x19.keelhaul.v1.AppliedFiles\x126\n" +
+	"\bGetState\x12\x19.keelhaul.v1.StateRequest\x1a\x17.keelhaul.v1.StateReply\x126\n" +
 	"\x06AddKey\x12\x1a.keelhaul.v1.AddKeyRequest\x1a\x10.keelhaul.v1.Key\x12<\n" +
 	"\tRevokeKey\x12\x1d.keelhaul.v1.RevokeKeyRequest\x1a\x10.keelhaul.v1.Key\x12D\n" +
 	"\bListKeys\x12\x1c.keelhaul.v1.ListKeysRequest\x1a\x1a.keelhaul.v1.ListKeysReply\x12:\n" +
@@ -4305,7 +3698,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),               // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),       // 1: keelhaul.v1.SubmitRequest
@@ -4345,59 +3738,50 @@ var file_keelhaul_proto_goTypes = []any{
 	(*ProofReply)(nil),          // 35: keelhaul.v1.ProofReply
 	(*StateRequest)(nil),        // 36: keelhaul.v1.StateRequest
 	(*StateReply)(nil),          // 37: keelhaul.v1.StateReply
-	(*FileRun)(nil),             // 38: keelhaul.v1.FileRun
-	(*FileRunChange)(nil),       // 39: keelhaul.v1.FileRunChange
-	(*FileRunRecorded)(nil),     // 40: keelhaul.v1.FileRunRecorded
-	(*EarlierRun)(nil),          // 41: keelhaul.v1.EarlierRun
-	(*EarlierRuns)(nil),         // 42: keelhaul.v1.EarlierRuns
-	(*FileVersion)(nil),         // 43: keelhaul.v1.FileVersion
-	(*AppliedFilesRequest)(nil), // 44: keelhaul.v1.AppliedFilesRequest
-	(*AppliedFile)(nil),         // 45: keelhaul.v1.AppliedFile
-	(*AppliedFiles)(nil),        // 46: keelhaul.v1.AppliedFiles
-	(*AddKeyRequest)(nil),       // 47: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),    // 48: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),     // 49: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),       // 50: keelhaul.v1.ListKeysReply
-	(*RenewKeyRequest)(nil),     // 51: keelhaul.v1.RenewKeyRequest
-	(*ApproveKeysRequest)(nil),  // 52: keelhaul.v1.ApproveKeysRequest
-	(*Key)(nil),                 // 53: keelhaul.v1.Key
-	nil,                         // 54: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                         // 55: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                         // 56: keelhaul.v1.Amounts.AmountsEntry
-	nil,                         // 57: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),         // 58: keelhaul.v1.Transaction
-	(*Legs)(nil),                // 59: keelhaul.v1.Legs
-	(*Leg)(nil),                 // 60: keelhaul.v1.Leg
-	(*StatementRequest)(nil),    // 61: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),      // 62: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),        // 63: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),       // 64: keelhaul.v1.AssetsRequest
-	(*PositionsRequest)(nil),    // 65: keelhaul.v1.PositionsRequest
-	(*HoldersRequest)(nil),      // 66: keelhaul.v1.HoldersRequest
-	(*AccountsRequest)(nil),     // 67: keelhaul.v1.AccountsRequest
-	(*CouponsRequest)(nil),      // 68: keelhaul.v1.CouponsRequest
-	(*InstructionsRequest)(nil), // 69: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 70: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 71: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 72: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 73: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 74: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 75: keelhaul.v1.AssetsReply
-	(*PositionsReply)(nil),      // 76: keelhaul.v1.PositionsReply
-	(*AccountsReply)(nil),       // 77: keelhaul.v1.AccountsReply
-	(*CouponsReply)(nil),        // 78: keelhaul.v1.CouponsReply
-	(*InstructionsReply)(nil),   // 79: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 80: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 81: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 82: keelhaul.v1.OrdersReply
+	(*AddKeyRequest)(nil),       // 38: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),    // 39: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),     // 40: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),       // 41: keelhaul.v1.ListKeysReply
+	(*RenewKeyRequest)(nil),     // 42: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil),  // 43: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                 // 44: keelhaul.v1.Key
+	nil,                         // 45: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                         // 46: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                         // 47: keelhaul.v1.Amounts.AmountsEntry
+	nil,                         // 48: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),         // 49: keelhaul.v1.Transaction
+	(*Legs)(nil),                // 50: keelhaul.v1.Legs
+	(*Leg)(nil),                 // 51: keelhaul.v1.Leg
+	(*StatementRequest)(nil),    // 52: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),      // 53: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),        // 54: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),       // 55: keelhaul.v1.AssetsRequest
+	(*PositionsRequest)(nil),    // 56: keelhaul.v1.PositionsRequest
+	(*HoldersRequest)(nil),      // 57: keelhaul.v1.HoldersRequest
+	(*AccountsRequest)(nil),     // 58: keelhaul.v1.AccountsRequest
+	(*CouponsRequest)(nil),      // 59: keelhaul.v1.CouponsRequest
+	(*InstructionsRequest)(nil), // 60: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 61: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 62: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 63: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 64: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 65: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 66: keelhaul.v1.AssetsReply
+	(*PositionsReply)(nil),      // 67: keelhaul.v1.PositionsReply
+	(*AccountsReply)(nil),       // 68: keelhaul.v1.AccountsReply
+	(*CouponsReply)(nil),        // 69: keelhaul.v1.CouponsReply
+	(*InstructionsReply)(nil),   // 70: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 71: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 72: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 73: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	58, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	49, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	59, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	54, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	50, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	45, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	1,  // 6: keelhaul.v1.SubmitEachRequest.requests:type_name -> keelhaul.v1.SubmitRequest
 	8,  // 7: keelhaul.v1.SubmitEachReply.answers:type_name -> keelhaul.v1.SubmitOutcome
 	2,  // 8: keelhaul.v1.SubmitOutcome.reply:type_name -> keelhaul.v1.SubmitReply
@@ -4408,100 +3792,88 @@ var file_keelhaul_proto_depIdxs = []int32{
 	2,  // 13: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 14: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	15, // 15: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	55, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	46, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
 	16, // 17: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
-	56, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
+	47, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
 	25, // 19: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
 	25, // 20: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	58, // 21: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	60, // 22: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	49, // 21: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	51, // 22: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
 	28, // 23: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
 	33, // 24: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
 	29, // 25: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	57, // 26: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	48, // 26: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
 	25, // 27: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
 	33, // 28: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
-	38, // 29: keelhaul.v1.FileRunChange.begin:type_name -> keelhaul.v1.FileRun
-	38, // 30: keelhaul.v1.FileRunChange.finish:type_name -> keelhaul.v1.FileRun
-	41, // 31: keelhaul.v1.EarlierRuns.runs:type_name -> keelhaul.v1.EarlierRun
-	43, // 32: keelhaul.v1.AppliedFilesRequest.files:type_name -> keelhaul.v1.FileVersion
-	45, // 33: keelhaul.v1.AppliedFiles.files:type_name -> keelhaul.v1.AppliedFile
-	41, // 34: keelhaul.v1.AppliedFiles.doubts:type_name -> keelhaul.v1.EarlierRun
-	53, // 35: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	53, // 36: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 37: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 38: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
-	9,  // 39: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	13, // 40: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	17, // 41: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	22, // 42: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	19, // 43: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	20, // 44: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	23, // 45: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	61, // 46: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	62, // 47: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	63, // 48: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	64, // 49: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	65, // 50: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
-	66, // 51: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
-	67, // 52: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
-	68, // 53: keelhaul.v1.Keelhaul.ListCoupons:input_type -> keelhaul.v1.CouponsRequest
-	69, // 54: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	70, // 55: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	71, // 56: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	71, // 57: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	26, // 58: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	30, // 59: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	32, // 60: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	34, // 61: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	36, // 62: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	38, // 63: keelhaul.v1.Keelhaul.ListFileRuns:input_type -> keelhaul.v1.FileRun
-	39, // 64: keelhaul.v1.Keelhaul.RecordFileRun:input_type -> keelhaul.v1.FileRunChange
-	44, // 65: keelhaul.v1.Keelhaul.FindAppliedFiles:input_type -> keelhaul.v1.AppliedFilesRequest
-	47, // 66: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	48, // 67: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	49, // 68: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	51, // 69: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	52, // 70: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 71: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 72: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 73: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 74: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 75: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	24, // 76: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	25, // 77: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 78: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	24, // 79: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	72, // 80: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	73, // 81: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	74, // 82: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	75, // 83: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	76, // 84: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
-	76, // 85: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
-	77, // 86: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
-	78, // 87: keelhaul.v1.Keelhaul.ListCoupons:output_type -> keelhaul.v1.CouponsReply
-	79, // 88: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	80, // 89: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	81, // 90: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	82, // 91: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	27, // 92: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	31, // 93: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	33, // 94: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	35, // 95: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	37, // 96: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	42, // 97: keelhaul.v1.Keelhaul.ListFileRuns:output_type -> keelhaul.v1.EarlierRuns
-	40, // 98: keelhaul.v1.Keelhaul.RecordFileRun:output_type -> keelhaul.v1.FileRunRecorded
-	46, // 99: keelhaul.v1.Keelhaul.FindAppliedFiles:output_type -> keelhaul.v1.AppliedFiles
-	53, // 100: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	53, // 101: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	50, // 102: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	53, // 103: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	50, // 104: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	71, // [71:105] is the sub-list for method output_type
-	37, // [37:71] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	44, // 29: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	44, // 30: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 31: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 32: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
+	9,  // 33: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	13, // 34: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	17, // 35: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	22, // 36: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	19, // 37: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	20, // 38: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	23, // 39: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	52, // 40: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	53, // 41: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	54, // 42: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	55, // 43: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	56, // 44: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
+	57, // 45: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
+	58, // 46: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
+	59, // 47: keelhaul.v1.Keelhaul.ListCoupons:input_type -> keelhaul.v1.CouponsRequest
+	60, // 48: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	61, // 49: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	62, // 50: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	62, // 51: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	26, // 52: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	30, // 53: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	32, // 54: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	34, // 55: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	36, // 56: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	38, // 57: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	39, // 58: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	40, // 59: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	42, // 60: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	43, // 61: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 62: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 63: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 64: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 65: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 66: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	24, // 67: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	25, // 68: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 69: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	24, // 70: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	63, // 71: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	64, // 72: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	65, // 73: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	66, // 74: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	67, // 75: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
+	67, // 76: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
+	68, // 77: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
+	69, // 78: keelhaul.v1.Keelhaul.ListCoupons:output_type -> keelhaul.v1.CouponsReply
+	70, // 79: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	71, // 80: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	72, // 81: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	73, // 82: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	27, // 83: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	31, // 84: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	33, // 85: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	35, // 86: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	37, // 87: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	44, // 88: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	44, // 89: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	41, // 90: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	44, // 91: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	41, // 92: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	62, // [62:93] is the sub-list for method output_type
+	31, // [31:62] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -4524,6 +3896,9 @@ func file_keelhaul_proto_init() {
 	}
 	file_keelhaul_proto_msgTypes[13].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[15].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[17].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[18].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[19].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[22].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[23].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[24].OneofWrappers = []any{}
@@ -4532,20 +3907,15 @@ func file_keelhaul_proto_init() {
 	file_keelhaul_proto_msgTypes[28].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[31].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[37].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{
-		(*FileRunChange_Begin)(nil),
-		(*FileRunChange_Finish)(nil),
-		(*FileRunChange_Abandon)(nil),
-	}
-	file_keelhaul_proto_msgTypes[47].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[53].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[38].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   58,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

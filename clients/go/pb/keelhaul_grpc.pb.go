@@ -47,9 +47,6 @@ const (
 	Keelhaul_GetBatch_FullMethodName         = "/keelhaul.v1.Keelhaul/GetBatch"
 	Keelhaul_GetProof_FullMethodName         = "/keelhaul.v1.Keelhaul/GetProof"
 	Keelhaul_GetState_FullMethodName         = "/keelhaul.v1.Keelhaul/GetState"
-	Keelhaul_ListFileRuns_FullMethodName     = "/keelhaul.v1.Keelhaul/ListFileRuns"
-	Keelhaul_RecordFileRun_FullMethodName    = "/keelhaul.v1.Keelhaul/RecordFileRun"
-	Keelhaul_FindAppliedFiles_FullMethodName = "/keelhaul.v1.Keelhaul/FindAppliedFiles"
 	Keelhaul_AddKey_FullMethodName           = "/keelhaul.v1.Keelhaul/AddKey"
 	Keelhaul_RevokeKey_FullMethodName        = "/keelhaul.v1.Keelhaul/RevokeKey"
 	Keelhaul_ListKeys_FullMethodName         = "/keelhaul.v1.Keelhaul/ListKeys"
@@ -119,12 +116,6 @@ type KeelhaulClient interface {
 	GetProof(ctx context.Context, in *ProofRequest, opts ...grpc.CallOption) (*ProofReply, error)
 	// For the venue: the whole state, page by page.
 	GetState(ctx context.Context, in *StateRequest, opts ...grpc.CallOption) (*StateReply, error)
-	// For `keelhaul submit`: the runs that may have sent some of a file's lines.
-	ListFileRuns(ctx context.Context, in *FileRun, opts ...grpc.CallOption) (*EarlierRuns, error)
-	// For `keelhaul submit`: says that a run begins or ends. It sequences nothing, and may be repeated.
-	RecordFileRun(ctx context.Context, in *FileRunChange, opts ...grpc.CallOption) (*FileRunRecorded, error)
-	// For `keelhaul submit`: which of some files have been applied in full.
-	FindAppliedFiles(ctx context.Context, in *AppliedFilesRequest, opts ...grpc.CallOption) (*AppliedFiles, error)
 	// For the venue: makes a key for a broker.
 	AddKey(ctx context.Context, in *AddKeyRequest, opts ...grpc.CallOption) (*Key, error)
 	// For the venue: revokes a key.
@@ -417,36 +408,6 @@ func (c *keelhaulClient) GetState(ctx context.Context, in *StateRequest, opts ..
 	return out, nil
 }
 
-func (c *keelhaulClient) ListFileRuns(ctx context.Context, in *FileRun, opts ...grpc.CallOption) (*EarlierRuns, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(EarlierRuns)
-	err := c.cc.Invoke(ctx, Keelhaul_ListFileRuns_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *keelhaulClient) RecordFileRun(ctx context.Context, in *FileRunChange, opts ...grpc.CallOption) (*FileRunRecorded, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FileRunRecorded)
-	err := c.cc.Invoke(ctx, Keelhaul_RecordFileRun_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *keelhaulClient) FindAppliedFiles(ctx context.Context, in *AppliedFilesRequest, opts ...grpc.CallOption) (*AppliedFiles, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(AppliedFiles)
-	err := c.cc.Invoke(ctx, Keelhaul_FindAppliedFiles_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *keelhaulClient) AddKey(ctx context.Context, in *AddKeyRequest, opts ...grpc.CallOption) (*Key, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Key)
@@ -559,12 +520,6 @@ type KeelhaulServer interface {
 	GetProof(context.Context, *ProofRequest) (*ProofReply, error)
 	// For the venue: the whole state, page by page.
 	GetState(context.Context, *StateRequest) (*StateReply, error)
-	// For `keelhaul submit`: the runs that may have sent some of a file's lines.
-	ListFileRuns(context.Context, *FileRun) (*EarlierRuns, error)
-	// For `keelhaul submit`: says that a run begins or ends. It sequences nothing, and may be repeated.
-	RecordFileRun(context.Context, *FileRunChange) (*FileRunRecorded, error)
-	// For `keelhaul submit`: which of some files have been applied in full.
-	FindAppliedFiles(context.Context, *AppliedFilesRequest) (*AppliedFiles, error)
 	// For the venue: makes a key for a broker.
 	AddKey(context.Context, *AddKeyRequest) (*Key, error)
 	// For the venue: revokes a key.
@@ -662,15 +617,6 @@ func (UnimplementedKeelhaulServer) GetProof(context.Context, *ProofRequest) (*Pr
 }
 func (UnimplementedKeelhaulServer) GetState(context.Context, *StateRequest) (*StateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetState not implemented")
-}
-func (UnimplementedKeelhaulServer) ListFileRuns(context.Context, *FileRun) (*EarlierRuns, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListFileRuns not implemented")
-}
-func (UnimplementedKeelhaulServer) RecordFileRun(context.Context, *FileRunChange) (*FileRunRecorded, error) {
-	return nil, status.Error(codes.Unimplemented, "method RecordFileRun not implemented")
-}
-func (UnimplementedKeelhaulServer) FindAppliedFiles(context.Context, *AppliedFilesRequest) (*AppliedFiles, error) {
-	return nil, status.Error(codes.Unimplemented, "method FindAppliedFiles not implemented")
 }
 func (UnimplementedKeelhaulServer) AddKey(context.Context, *AddKeyRequest) (*Key, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddKey not implemented")
@@ -1158,60 +1104,6 @@ func _Keelhaul_GetState_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Keelhaul_ListFileRuns_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FileRun)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(KeelhaulServer).ListFileRuns(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Keelhaul_ListFileRuns_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(KeelhaulServer).ListFileRuns(ctx, req.(*FileRun))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Keelhaul_RecordFileRun_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FileRunChange)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(KeelhaulServer).RecordFileRun(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Keelhaul_RecordFileRun_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(KeelhaulServer).RecordFileRun(ctx, req.(*FileRunChange))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Keelhaul_FindAppliedFiles_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(AppliedFilesRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(KeelhaulServer).FindAppliedFiles(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Keelhaul_FindAppliedFiles_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(KeelhaulServer).FindAppliedFiles(ctx, req.(*AppliedFilesRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Keelhaul_AddKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddKeyRequest)
 	if err := dec(in); err != nil {
@@ -1404,18 +1296,6 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetState",
 			Handler:    _Keelhaul_GetState_Handler,
-		},
-		{
-			MethodName: "ListFileRuns",
-			Handler:    _Keelhaul_ListFileRuns_Handler,
-		},
-		{
-			MethodName: "RecordFileRun",
-			Handler:    _Keelhaul_RecordFileRun_Handler,
-		},
-		{
-			MethodName: "FindAppliedFiles",
-			Handler:    _Keelhaul_FindAppliedFiles_Handler,
 		},
 		{
 			MethodName: "AddKey",

@@ -112,7 +112,7 @@ fn open_items_are_proven_as_they_stood_and_a_file_that_says_otherwise_is_false()
         {"op":"set_date","by":0,"date":"2027-01-06"}
         {"op":"release","by":0,"account":7,"ref":3}"#;
     std::fs::write(dir.path().join("file"), lines).unwrap();
-    assert!(run("submit file").1.contains("14 were ok"));
+    assert!(run("submit file --stream day").1.contains("14 were ok"));
     for (item, wanted) in [
         ("reservation/7/3", "account 7 had no reservation 3 after transaction 14"),
         (

@@ -109,7 +109,8 @@ class Venue:
         return self.folder / name
 
     def as_venue(self, *txs):
-        done = self.run("submit", self.write("set-up.jsonl", [{**tx, "by": 0} for tx in txs]))
+        file = self.write("set-up.jsonl", [{**tx, "by": 0} for tx in txs])
+        done = self.run("submit", file, "--stream", f"set-up-{time.time_ns()}")
         if done.returncode != 0:
             raise SetUp(done.stderr)
 

@@ -17,7 +17,7 @@ const ASSET: u32 = 3;
 const DAY: &str = "2027-01-04";
 const SECRET_AMOUNT: u64 = 777_777_777;
 /// These calls change something.
-const NOT_WALKED: &str = "Submit SubmitEach Session AddKey RevokeKey RenewKey ApproveKeys RecordFileRun";
+const NOT_WALKED: &str = "Submit SubmitEach Session AddKey RevokeKey RenewKey ApproveKeys";
 
 #[derive(Debug, PartialEq)]
 enum Answer {
@@ -185,8 +185,6 @@ async fn walk(caller: &Caller, news: &News) -> BTreeMap<String, Answer> {
         get_proof ProofRequest { account: ACCOUNT, asset: ASSET }
         get_state StateRequest {}
         list_keys ListKeysRequest {}
-        list_file_runs FileRun { stream: "desk".into(), contents: vec![0; 16].into(), first: vec![0; 16].into(), first_by: 1 }
-        find_applied_files AppliedFilesRequest { first: vec![0; 16].into(), first_by: 1 }
     }
     let (names, calls): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
     let lines = include_str!("../../../sdk/api-types/proto/keelhaul.proto").lines();

@@ -105,7 +105,7 @@ async fn a_payment_or_a_key_with_an_id_and_a_file_that_was_saved_anew_are_each_a
     for bytes in as_saved("{\"op\":\"transfer\",\"by\":1,\"from\":10,\"to\":11,\"asset\":1,\"amount\":20}\n")
     {
         fs::write(venue.dir.path().join("file"), bytes).unwrap();
-        run("submit file").unwrap();
+        run("submit file --stream day").unwrap();
     }
     let held = venue.broker(1, 0).post("/v1/query", json!({"accounts": [11]})).await.unwrap();
     assert_eq!(held["accounts"][0]["balances"]["1"], "1027");

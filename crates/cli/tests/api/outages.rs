@@ -16,7 +16,7 @@ async fn submit_and_export_ride_out_an_outage_in_which_they_begin() {
     std::fs::write(venue.dir.path().join("file"), payment).unwrap();
     let gateways = Vec::from_iter(venue.cluster.topology().of(Role::Gateway));
     gateways.iter().for_each(|&id| venue.cluster.kill(id).unwrap());
-    let mut commands = ["submit file", "export balances out"].map(|line| {
+    let mut commands = ["submit file --stream day --as 1", "export balances out"].map(|line| {
         venue.command(&format!("{line} --cluster cluster.json")).stderr(Stdio::piped()).spawn().unwrap()
     });
     for command in &mut commands {

@@ -17,7 +17,6 @@ mod rust_driver;
 mod scripted;
 mod silence;
 mod submit_races;
-mod submit_skips;
 mod venue;
 mod verdicts;
 

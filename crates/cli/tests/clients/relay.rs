@@ -57,26 +57,6 @@ impl Relay {
 
     /// A gateway of 0.4 names no generation.
     pub async fn of_release(real: &Manifest, count: usize, is_0_4: bool) -> Self {
-        Self::serve(real, count, is_0_4, Duration::ZERO, None).await
-    }
-
-    /// Every call but a submission takes this much longer.
-    pub async fn distant(real: &Manifest, delay: Duration) -> Self {
-        Self::serve(real, 1, false, delay, None).await
-    }
-
-    /// The calls of this method are handed to the test too.
-    pub async fn holding(real: &Manifest, method: &'static str) -> Self {
-        Self::serve(real, 1, false, Duration::ZERO, Some(method)).await
-    }
-
-    async fn serve(
-        real: &Manifest,
-        count: usize,
-        is_0_4: bool,
-        delay: Duration,
-        held_method: Option<&'static str>,
-    ) -> Self {
         let (held, copies) = mpsc::unbounded_channel();
         let gateway = real.gateways[0].clone();
         let router = Router::new().fallback(async move |request: Request| {
@@ -88,10 +68,7 @@ impl Relay {
                 return StatusCode::BAD_REQUEST.into_response();
             };
             let call = Call { gateway, head, body };
-            if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path())
-                && !held_method.is_some_and(|it| call.is_to(it))
-            {
-                tokio::time::sleep(delay).await;
+            if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path()) {
                 let mut response = call.deliver().await;
                 if is_0_4 {
                     response.headers_mut().remove("keelhaul-generation");
@@ -180,10 +157,6 @@ fn broken() -> Response {
 }
 
 impl Call {
-    pub fn is_to(&self, method: &str) -> bool {
-        self.head.uri.path().ends_with(method)
-    }
-
     fn is_grpc(&self) -> bool {
         self.head.uri.path().starts_with("/keelhaul.")
     }

@@ -1,16 +1,13 @@
 //! `keelhaul submit`, when its requests are held up, or another run takes its stream's first numbers just before it.
 
-use std::{fs, io, process::Output, time::Duration};
+use std::{fs, io, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Operation, Transaction, files};
-use keelhaul_client::{Client, OnRefusal, Options, rpc};
+use keelhaul_clearing::{BrokerId, Date, Operation, Transaction, files};
+use keelhaul_client::{Client, Code, OnRefusal, Options};
 use tempfile::TempDir;
 use tokio::process::Command;
 
-use crate::{
-    relay::{Relay, frame, take_frame},
-    venue::Venue,
-};
+use crate::{relay::Relay, venue::Venue};
 
 /// The size of the command's first request.
 const RIVALS_LINES: usize = 64;
@@ -20,17 +17,11 @@ fn line(days: u16) -> Transaction {
 }
 
 fn submit_through(relay: &Relay, dir: &TempDir, lines: &[Transaction]) -> Command {
-    let mut command = submit_unnamed(relay, dir, lines);
-    command.args(["--stream", "day"]);
-    command
-}
-
-fn submit_unnamed(relay: &Relay, dir: &TempDir, lines: &[Transaction]) -> Command {
     fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
     let mut file = fs::File::create(dir.path().join("file")).unwrap();
     lines.iter().try_for_each(|line| files::write_transaction(&mut file, line)).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
-    command.args(["submit", "file", "--cluster", "cluster.json"]).current_dir(dir);
+    command.args(["submit", "file", "--stream", "day", "--cluster", "cluster.json"]).current_dir(dir);
     command
 }
 
@@ -94,22 +85,6 @@ async fn a_distant_senders_requests_grow() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_distant_sender_compares_a_file_with_eight_earlier_ones() {
-    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
-    let submit = async |relay: &mut Relay, days: Vec<u16>| {
-        let mut command = submit_unnamed(relay, &dir, &Vec::from_iter(days.into_iter().map(line)));
-        tokio::select! { output = command.output() => output.unwrap(), _ = relay.pass_all() => unreachable!() }
-    };
-    let mut near = Relay::start(&venue.manifest, 1).await;
-    for first in (1..160).step_by(20) {
-        assert!(submit(&mut near, Vec::from_iter(first..first + 20)).await.status.success());
-    }
-    let mut far = Relay::distant(&venue.manifest, Duration::from_millis(320)).await;
-    let output = submit(&mut far, Vec::from_iter(2..20)).await;
-    assert!(String::from_utf8_lossy(&output.stderr).contains("this file repeats"), "{output:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_rerun_sends_few_of_the_applied_lines_again_and_still_finds_any_change() {
     let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
     let mut relay = Relay::start(&venue.manifest, 1).await;
@@ -154,138 +129,6 @@ async fn a_run_whose_own_copy_went_unanswered_does_not_call_anothers_work_confir
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_run_that_was_held_up_does_not_go_on_once_its_file_has_been_sent_in_two_halves() {
-    let (venue, dirs) = (Venue::start(1, false), [(); 2].map(|()| TempDir::new().unwrap()));
-    let client =
-        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
-    let lines = Vec::from_iter((1..=300).map(line));
-    let (mut slow, mut quick) =
-        (Relay::start(&venue.manifest, 1).await, Relay::start(&venue.manifest, 1).await);
-    let mut whole = submit_through(&slow, &dirs[0], &lines);
-    let split = async {
-        let held = slow.next().await;
-        for (half, flags) in [(&lines[..100], &["--stream", "day"][..]), (&lines[100..299], &[])] {
-            let mut command = submit_unnamed(&quick, &dirs[1], half);
-            let output = command.args(flags).output();
-            let output =
-                tokio::select! { it = output => it.unwrap(), _ = quick.pass_all() => unreachable!() };
-            assert!(output.status.success(), "{output:?}");
-        }
-        held.pass().await;
-        slow.pass_all().await
-    };
-    let output = tokio::select! { output = whole.output() => output.unwrap(), _ = split => unreachable!() };
-    assert_eq!((output.status.success(), client.stream_next("day").await), (false, Ok(101)), "{output:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_run_that_skips_applied_lines_does_not_go_on_once_a_shorter_version_has_ended_it() {
-    use keelhaul_protocol::file_runs::{digest, stream_name};
-    let (venue, dirs) = (Venue::start(1, false), [(); 2].map(|()| TempDir::new().unwrap()));
-    let client =
-        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
-    let lines = Vec::from_iter((1..=300).map(line));
-    let packed = keelhaul_clearing::Packed::<Transaction>::from_iter(&lines);
-    let name = stream_name(BrokerId::VENUE, &digest(blake3::hash(packed.bytes())));
-    let (mut slow, mut quick) =
-        (Relay::start(&venue.manifest, 1).await, Relay::start(&venue.manifest, 1).await);
-    let mut whole = submit_unnamed(&slow, &dirs[0], &lines);
-    let shorten = async {
-        let held = slow.next().await;
-        let mut command = submit_unnamed(&quick, &dirs[1], &lines[..100]);
-        let output = command.args(["--stream", &name]).output();
-        let output = tokio::select! { it = output => it.unwrap(), _ = quick.pass_all() => unreachable!() };
-        assert!(output.status.success(), "{output:?}");
-        held.refuse(keelhaul_client::Code::AlreadyApplied.because("the store cannot say").with_next(101));
-        slow.pass_all().await
-    };
-    let output = tokio::select! { output = whole.output() => output.unwrap(), _ = shorten => unreachable!() };
-    assert_eq!((output.status.success(), client.stream_next(&name).await), (false, Ok(101)), "{output:?}");
-}
-
-async fn apply_file(relay: &mut Relay, days: impl Iterator<Item = u16>, flags: &[&str]) {
-    let dir = TempDir::new().unwrap();
-    let mut command = submit_unnamed(relay, &dir, &Vec::from_iter(days.map(line)));
-    let output = command.args(flags).output();
-    let output = tokio::select! { it = output => it.unwrap(), _ = relay.pass_all() => unreachable!() };
-    assert!(output.status.success(), "{output:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_new_file_is_applied_though_the_earlier_ones_take_longer_than_the_timeout_to_read() {
-    let venue = Venue::start(1, false);
-    let mut near = Relay::start(&venue.manifest, 1).await;
-    for days in 1..=54 {
-        apply_file(&mut near, days..=days, &["--stream", &days.to_string()]).await;
-    }
-    let mut far = Relay::distant(&venue.manifest, Duration::from_millis(300)).await;
-    apply_file(&mut far, 100..110, &["--timeout", "15"]).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_file_is_compared_though_a_resolver_that_lists_no_streams_has_taken_over() {
-    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
-    let mut relay = Relay::holding(&venue.manifest, "FindAppliedFiles").await;
-    apply_file(&mut relay, 10..20, &[]).await;
-    let mut command = submit_unnamed(&relay, &dir, &Vec::from_iter((5..25).map(line)));
-    let answer_as_0_5_0 = async {
-        loop {
-            let mut copy = relay.next().await;
-            if copy.call.is_to("FindAppliedFiles") {
-                // To that release, the digest of no line is like that of any line which no file has.
-                let question = take_frame(&mut copy.call.body.to_vec()).unwrap();
-                copy.call.body = frame(&rpc::AppliedFilesRequest { first: vec![0; 16].into(), ..question });
-            }
-            copy.pass().await;
-        }
-    };
-    let output =
-        tokio::select! { it = command.output() => it.unwrap(), _ = answer_as_0_5_0 => unreachable!() };
-    assert!(String::from_utf8_lossy(&output.stderr).contains("this file repeats 10"), "{output:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_pipe_does_not_go_on_once_its_file_has_been_sent_in_two_halves() {
-    for is_held_at_its_record in [true, false] {
-        let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
-        let client =
-            Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
-        let (mut slow, mut quick) =
-            (Relay::holding(&venue.manifest, "RecordFileRun").await, Relay::start(&venue.manifest, 1).await);
-        let (mut piped, mut writer) = submit_piped(&slow, &dir);
-        let split = async {
-            files::write_transaction(&mut writer, &line(1)).unwrap();
-            let mut held = slow.next().await;
-            let mut records = Vec::new();
-            while held.call.is_to("RecordFileRun") {
-                records.push(held.call.body.clone());
-                held.pass().await;
-                held = slow.next().await;
-            }
-            held.call.deliver().await;
-            (2..=200).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
-            drop(writer);
-            while is_held_at_its_record
-                && (!held.call.is_to("RecordFileRun") || records.contains(&held.call.body))
-            {
-                held.pass().await;
-                held = slow.next().await;
-            }
-            apply_file(&mut quick, 1..=100, &["--stream", "day"]).await;
-            apply_file(&mut quick, 101..=200, &[]).await;
-            held.pass().await;
-            slow.pass_all().await
-        };
-        let output = tokio::select! { it = piped.output() => it.unwrap(), _ = split => unreachable!() };
-        assert_eq!(
-            (output.status.success(), client.stream_next("day").await),
-            (false, Ok(101)),
-            "{output:?}"
-        );
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_pipe_with_a_malformed_line_reports_every_line_that_it_has_sent() {
     let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
     let client =
@@ -298,60 +141,79 @@ async fn a_pipe_with_a_malformed_line_reports_every_line_that_it_has_sent() {
     let output =
         tokio::select! { it = piped.output() => it.unwrap(), _ = relay.pass_all() => unreachable!() };
     let told = fs::read_to_string(dir.path().join("told")).unwrap().lines().count() as u64;
-    assert!(!output.status.success() && told > 0, "{output:?}");
+    assert!(!output.status.success() && told == 70, "{output:?}");
     assert_eq!(client.stream_next("day").await, Ok(told + 1));
 }
 
-/// Gives a pipe its first 100 lines, and 100 more once those have their results and `meanwhile` has run.
-async fn stall_pipe(venue: &Venue, meanwhile: impl Future<Output = ()>) -> Output {
-    let (mut relay, dir) = (Relay::start(&venue.manifest, 1).await, TempDir::new().unwrap());
-    let (mut piped, mut writer) = submit_piped(&relay, &dir);
-    let feed = async {
-        (1..=100).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
-        while fs::read_to_string(dir.path().join("told")).unwrap_or_default().lines().count() < 100 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        meanwhile.await;
-        // The command may stop before it has read them all.
-        _ = (101..=200).try_for_each(|days| files::write_transaction(&mut writer, &line(days)));
-        drop(writer);
-        std::future::pending::<()>().await
-    };
-    tokio::select! { it = piped.output() => it.unwrap(), _ = feed => unreachable!(), _ = relay.pass_all() => unreachable!() }
+fn close_through(relay: &Relay, dir: &TempDir) -> Command {
+    fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
+    command.args(["submit", "--close", "day", "--cluster", "cluster.json"]).current_dir(dir);
+    command
 }
 
-async fn assert_stopped_at(venue: &Venue, output: &Output, applied: u64) {
+#[tokio::test(flavor = "multi_thread")]
+async fn closing_counts_a_request_that_overtakes_it_and_shuts_out_one_that_is_held_up() {
+    let (venue, dirs) = (Venue::start(1, false), [(); 2].map(|()| TempDir::new().unwrap()));
+    let (mut sending, mut closing) =
+        (Relay::start(&venue.manifest, 1).await, Relay::start(&venue.manifest, 1).await);
+    let (mut whole, mut close) =
+        (submit_through(&sending, &dirs[0], &vec![line(1); 300]), close_through(&closing, &dirs[1]));
+    let race = async {
+        let first = sending.next().await;
+        let overtake = async {
+            let late = closing.next().await;
+            first.call.deliver().await;
+            late.pass().await;
+            closing.pass_all().await
+        };
+        let output = tokio::select! { it = close.output() => it.unwrap(), _ = overtake => unreachable!() };
+        assert_eq!(String::from_utf8_lossy(&output.stdout), "Closed, with 64 lines applied.\n", "{output:?}");
+        first.pass().await;
+        sending.pass_all().await
+    };
+    let output = tokio::select! { output = whole.output() => output.unwrap(), _ = race => unreachable!() };
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("closed after 64"),
+        "{output:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_new_line_is_sent_if_the_venue_cannot_compare_the_applied_ones() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
     let client =
         Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("has ended this one"), "{output:?}");
-    assert_eq!((output.status.success(), client.stream_next("day").await), (false, Ok(applied + 1)));
+    client.fresh_stream("day", 1).submit([line(1)].iter().collect()).await.unwrap();
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let mut command = submit_through(&relay, &dir, &[line(1), line(2)]);
+    let refuse = async {
+        relay.next().await.refuse(Code::AlreadyApplied.because("the store cannot say").with_next(2));
+        relay.pass_all().await
+    };
+    let output =
+        tokio::select! { output = command.output() => output.unwrap(), _ = refuse => unreachable!() };
+    assert!(String::from_utf8_lossy(&output.stderr).contains("already_applied"), "{output:?}");
+    assert_eq!((output.status.success(), client.stream_next("day").await), (false, Ok(2)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_stalled_pipe_stops_once_a_pipe_of_its_applied_lines_has_ended_its_run() {
+async fn each_set_date_begins_a_request() {
     let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    let date = |day| Transaction { by: BrokerId::VENUE, operation: Operation::SetDate { date: Date(day) } };
     let mut relay = Relay::start(&venue.manifest, 1).await;
-    let split = async {
-        let (mut piped, mut writer) = submit_piped(&relay, &dir);
-        (1..=100).try_for_each(|days| files::write_transaction(&mut writer, &line(days))).unwrap();
-        drop(writer);
-        let output =
-            tokio::select! { it = piped.output() => it.unwrap(), _ = relay.pass_all() => unreachable!() };
-        assert!(output.status.success(), "{output:?}");
+    let lines = [date(1), line(1), line(2), date(2), date(3), line(3)];
+    let (mut command, mut firsts) = (submit_through(&relay, &dir, &lines), std::collections::BTreeSet::new());
+    let watch = async {
+        loop {
+            let copy = relay.next().await;
+            firsts.insert(client.stream_next("day").await.unwrap());
+            copy.pass().await;
+        }
     };
-    assert_stopped_at(&venue, &stall_pipe(&venue, split).await, 100).await;
-    let rerun = stall_pipe(&venue, async {}).await;
-    assert!(rerun.status.success(), "{rerun:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stalled_pipe_stops_if_its_file_was_split_before_its_first_new_line() {
-    let venue = Venue::start(1, false);
-    let mut relay = Relay::start(&venue.manifest, 1).await;
-    apply_file(&mut relay, 1..=100, &["--stream", "day"]).await;
-    let split = async {
-        apply_file(&mut relay, 1..=190, &["--stream", "day"]).await;
-        apply_file(&mut relay, 191..=200, &[]).await;
-    };
-    assert_stopped_at(&venue, &stall_pipe(&venue, split).await, 190).await;
+    let output = tokio::select! { output = command.output() => output.unwrap(), _ = watch => unreachable!() };
+    firsts.remove(&7);
+    assert_eq!((output.status.success(), Vec::from_iter(firsts)), (true, vec![1, 4, 5]));
 }

@@ -52,6 +52,7 @@ impl Venue {
         let output = submit
             .arg("submit")
             .arg(file)
+            .args(["--for", "0", "--stream", &keelhaul_client::new_id().to_string()])
             .arg("--cluster")
             .arg(self.cluster.manifest_path())
             .output()

@@ -20,10 +20,10 @@ pub fn stream() -> StreamId {
     StreamId { broker: BrokerId::VENUE, name: STREAM_NAME.to_owned() }
 }
 
-impl StreamId {
+impl<Name: AsRef<str>> StreamId<Name> {
     /// Whether it is the clerks' [`stream`].
     pub fn is_clerks(&self) -> bool {
-        self.broker == BrokerId::VENUE && self.name == STREAM_NAME
+        self.broker == BrokerId::VENUE && self.name.as_ref() == STREAM_NAME
     }
 }
 

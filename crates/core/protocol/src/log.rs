@@ -11,9 +11,10 @@ use crate::{
     archive::Position,
     chain::{ChainHash, Link},
     clocks::{ClockDoubt, ClockReading, Skew},
-    file_runs::RunChange,
     keys::{HaltOrder, KeyGrant, KeyProof},
+    old_runs::RunChange,
     settlement::BatchNumber,
+    streams::NextNumber,
 };
 
 pub mod receipts;
@@ -145,7 +146,7 @@ pub struct Recall {
     /// The history was read at least up to this transaction.
     pub through: Seq,
     /// The number after the last that it shows, or 1.
-    pub next: u64,
+    pub next: NextNumber,
     /// The transaction that has that last number, or 0.
     pub last_used: Seq,
 }
@@ -153,7 +154,7 @@ pub struct Recall {
 impl Recall {
     /// Whether it can be the whole truth about a stream that was not used after this transaction.
     pub fn holds_for(self, idle_after: Seq) -> bool {
-        let is_possible = self.next.checked_sub(1).is_some_and(|used| used <= self.last_used.0);
+        let is_possible = self.next.number().checked_sub(1).is_some_and(|used| used <= self.last_used.0);
         is_possible && self.last_used <= idle_after && idle_after <= self.through
     }
 }
@@ -255,7 +256,7 @@ pub enum Request {
     SetKey(KeyChange),
     /// What a resolver puts in a block in place of a request that its key did not allow.
     Unauthorized,
-    /// Says that a run of `keelhaul submit` begins or ends.
+    /// Only a stored log has this.
     FileRun(RunChange),
     /// What a resolver puts in a block in place of a request that a [`Ruling`] has struck.
     Struck,

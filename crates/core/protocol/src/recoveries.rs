@@ -21,8 +21,8 @@ pub enum Closure {
     Key(Hash),
     /// A broker's ids are too old if they were made from the first of these milliseconds to the second.
     Ids(BrokerId, u64, u64),
-    /// The file with these contents has finished on the stream that is named after them, which then expected this number.
-    File(BrokerId, crate::file_runs::Digest, u64),
+    /// Only an old postscript has this, and it means nothing now.
+    File(BrokerId, crate::old_runs::Digest, u64),
 }
 
 /// What a recovery may have lost.

@@ -12,10 +12,10 @@ use crate::{
     Hash, Timestamp,
     api::REQUEST_BYTES_MAX,
     clerical::{Extract, Inquiry},
-    file_runs::{AppliedFile, Digest, EarlierRun, FILE_VERSIONS_MAX, FileRun, FileVersion},
     keys::KeyGrant,
     log::{Channel, LogIndex, Recall, Reference, STREAM_NAME_BYTES_MAX, StreamId},
     settlement::BatchNumber,
+    streams::NextNumber,
 };
 
 pub mod balances;
@@ -56,10 +56,10 @@ pub enum Disposition {
     Unauthorized,
     /// Nothing was added, as its numbers may have been used in a stretch that was recovered without its streams.
     MayRepeat,
-    /// The run was recorded.
+    /// It was an [old run](crate::old_runs)'s record, for which nobody waits.
     RunRecorded,
-    /// The run was not recorded, as its broker has filled its room in the open batch's annex.
-    TooManyRuns,
+    /// Nothing was added, as its stream is closed, and ends before `next`.
+    StreamClosed { next: u64 },
     /// Nothing was added, as its broker's calls or a rule that it calls held up the log.
     Struck,
     /// Nothing was added, as a `set_date` was not its first transaction. Its reference was not looked at.
@@ -86,7 +86,7 @@ pub enum Precedent {
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum Standing {
     /// It expects `next`, or perhaps more if it `is_in_doubt` after a stretch that was recovered without its streams.
-    Known { next: u64, is_in_doubt: bool },
+    Known { next: NextNumber, is_in_doubt: bool },
     /// It is new or forgotten, and only the history `through` this transaction says which.
     Forgotten { through: Seq },
 }
@@ -193,12 +193,8 @@ pub enum Read {
         /// The most.
         limit: u32,
     },
-    /// The runs that may have sent some of this file's lines.
-    FileRuns(FileRun),
     /// The reader's instructions, reservations or orders.
     OpenItems(ItemScan),
-    /// Which of these files were applied in full. All begin with this line of this broker's.
-    AppliedFiles(BrokerId, Digest, Vec<FileVersion>),
     /// A page of each of some accounts. Before the switch of formats, [`Self::Accounts`] stands in for it.
     Balances(BalanceQuery),
     /// The next assets that have a rule, or whose rule has changed. Before the switch, [`Self::Rules`] stands in for it.
@@ -232,19 +228,15 @@ impl Read {
                 (ranges.iter().map(|range| range.1.max(1) as usize).sum(), READ_RECORDS_MAX)
             }
             Self::DryRun(transactions, _) => (transactions.bytes().len() / 4, REQUEST_BYTES_MAX / 4),
-            // It goes through all of a broker's streams, however few files it names.
-            Self::AppliedFiles(.., files) => {
-                (READ_RECORDS_MAX + files.len(), READ_RECORDS_MAX + FILE_VERSIONS_MAX)
-            }
             Self::Assets(assets) => (assets.len(), READ_RECORDS_MAX),
             Self::AssetsNamed { symbol, .. } if symbol.len() > SYMBOL_BYTES_MAX => return None,
             Self::AssetsFrom { limit, .. } | Self::AssetsNamed { limit, .. } => {
                 (*limit as usize, READ_RECORDS_MAX + 1)
             }
             Self::Precedent(Reference::Id(..) | Reference::Piece(..)) => (1, 1),
-            Self::Stream(stream, _)
-            | Self::FileRuns(FileRun { stream, .. })
-            | Self::Precedent(Reference::Stream(stream, _)) => (stream.name.len(), STREAM_NAME_BYTES_MAX),
+            Self::Stream(stream, _) | Self::Precedent(Reference::Stream(stream, _)) => {
+                (stream.name.len(), STREAM_NAME_BYTES_MAX)
+            }
             Self::Extract(Inquiry::Facts(facts)) => (facts.len(), READ_RECORDS_MAX),
             Self::Extract(Inquiry::Rows(..)) => (READ_RECORDS_MAX, READ_RECORDS_MAX),
             Self::OpenItems(scan) => (scan.limit as usize, READ_RECORDS_MAX),
@@ -310,16 +302,12 @@ pub enum ReadResult {
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
-    /// Each broker's from the oldest.
-    FileRuns(Vec<EarlierRun>),
     /// What the scan found.
     OpenItems(ItemPage),
     /// From feature level 2 on, this answers [`Read::Accounts`]. It adds what is reserved, in the same order.
     AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
     /// And this stands for [`Self::Assets`]. It adds the lifecycle of each, and the business date.
     AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
-    /// Those files, the lengths that any other may have, the runs that neither rules out with their last transactions, and the business date.
-    AppliedFiles(Vec<AppliedFile>, Vec<u64>, Vec<(EarlierRun, u64)>, Date),
     /// One page for each account, and whether the venue's level has reservations.
     Balances(Vec<AccountPage>, bool),
     /// Those assets.

@@ -6,17 +6,14 @@
 
 mod admission;
 mod annex;
-mod applied_files;
 mod authorization;
 mod batch_ends;
 mod by_broker;
 mod channels;
 mod closed;
-mod doubtful_runs;
-mod file_runs;
-mod forgotten_runs;
 mod ids;
 mod keys;
+mod old_runs;
 mod paged_map;
 mod pages;
 mod recovery;
@@ -33,11 +30,11 @@ use keelhaul_protocol::{
     archive::Position,
     chain::{Fork, Link},
     clocks::Skew,
-    file_runs::{EarlierRun, FileRun, RunChange},
     keys::KeyGrant,
     log::{Bundle, Command, LogIndex, Recall, Reference, Request, StreamId},
     results::{Disposition, Precedent, Standing},
     settlement::BatchNumber,
+    streams::NextNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,15 +42,14 @@ pub use crate::admission::{Admission, Credentials, Examined};
 pub use crate::annex::{Annex, AnnexKey, BROKER_CHANGES_MAX};
 pub use crate::authorization::Authorizer;
 pub use crate::batch_ends::Sealed;
-pub use crate::file_runs::FILE_RUNS_MAX;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
 pub use crate::recovery::Bridge;
 pub use crate::streams::{STREAMS_KEPT, StreamKey, simulate_streams_kept};
 use crate::{
     annex::{Change, Draft},
     channels::Channels,
-    file_runs::FileRuns,
     ids::{Ids, Now},
+    old_runs::OldRuns,
     paged_map::PagedMap,
     streams::{Kept, Streams},
 };
@@ -132,7 +128,7 @@ pub struct Registry {
     revocation_count: u64,
     /// In pages too.
     #[serde(skip)]
-    file_runs: FileRuns,
+    old_runs: OldRuns,
     #[serde(skip)]
     formats: Formats,
     /// The last transaction before the switch.
@@ -204,23 +200,14 @@ impl Registry {
                 Disposition::Sequenced { first, count }
             }
             Request::SetKey(change) => self.set_key(change),
-            Request::FileRun(change) if self.file_runs.is_unchanged_by(change) => Disposition::RunRecorded,
             Request::FileRun(change) => {
-                if !self.reserve_change(change.stream().broker) {
-                    return Disposition::TooManyRuns;
-                }
-                self.change_run(change);
+                self.admit_old_run(change);
                 Disposition::RunRecorded
             }
             Request::Unauthorized => Disposition::Unauthorized,
             Request::Struck => Disposition::Struck,
             Request::MisplacedDate => Disposition::MisplacedDate,
         }
-    }
-
-    fn change_run(&mut self, change: &RunChange) {
-        self.file_runs.change(change, self.formats);
-        self.note_change(Change::Run(change.clone()));
     }
 
     /// A repeat comes before the halt, so that a broker can still learn what it was told before. It gives any
@@ -262,18 +249,22 @@ impl Registry {
                 if is_recalled && self.reserve_change(stream.broker) {
                     self.keep_recalled(key, kept);
                 }
-                if number < kept.next {
-                    return Err(Disposition::Repeat(Precedent::Stream { next: kept.next }));
+                let next = kept.next.number();
+                if number < next {
+                    return Err(Disposition::Repeat(Precedent::Stream { next }));
+                }
+                if kept.next.is_closed() {
+                    return Err(Disposition::StreamClosed { next });
                 }
                 unless_halted?;
-                let may_repeat = self.streams.is_closed(stream, key, kept, self.position.seq)
+                let may_repeat = self.streams.is_in_doubt(stream, key, kept, self.position.seq)
                     || self.streams.orphans.may_repeat(key, number, transactions);
                 // A clerk's work does no harm if it is repeated.
                 if may_repeat && !stream.is_clerks() {
                     return Err(Disposition::MayRepeat);
                 }
-                if number > kept.next {
-                    return Err(Disposition::OutOfOrder { next: kept.next });
+                if number > next {
+                    return Err(Disposition::OutOfOrder { next });
                 }
                 Ok(Some(key))
             }
@@ -293,7 +284,7 @@ impl Registry {
     fn keep_recalled(&mut self, key: StreamKey, kept: Kept) {
         self.streams.keep(key, kept, self.formats);
         if self.streams.orphans.are_before(key.broker(), kept.last_used) {
-            self.streams.orphans.note_used(key, kept.next);
+            self.streams.orphans.note_used(key, kept.next.number());
         }
         self.note_change(Change::Recalled(key, kept));
     }
@@ -307,7 +298,11 @@ impl Registry {
         transactions: &Packed<Transaction>,
     ) {
         let (before, count) = (self.position.seq, transactions.len() as u64);
-        self.streams.keep(key, Kept { next: number + count, last_used: Seq(before.0 + count) }, self.formats);
+        self.streams.keep(
+            key,
+            Kept { next: stream.next_after(number, transactions), last_used: Seq(before.0 + count) },
+            self.formats,
+        );
         self.streams.orphans.note_used(key, number);
         self.draft()
             .into_iter()
@@ -324,7 +319,9 @@ impl Registry {
                 }
             }
             Reference::Stream(ref stream, number) => match self.streams.find(StreamKey::of(stream), None) {
-                Ok((Kept { next, .. }, _)) => (number < next).then_some(Precedent::Stream { next }),
+                Ok((Kept { next, .. }, _)) => {
+                    (number < next.number()).then_some(Precedent::Stream { next: next.number() })
+                }
                 Err(through) => Some(Precedent::Forgotten { through }),
             },
         }
@@ -356,22 +353,13 @@ impl Registry {
         match self.streams.find(key, recall) {
             Err(through) => Standing::Forgotten { through },
             Ok((kept, _)) => {
-                let is_in_doubt =
-                    !stream.is_clerks() && self.streams.is_closed(stream, key, kept, self.position.seq);
-                Standing::Known { next: kept.next.max(1 + u64::from(is_in_doubt)), is_in_doubt }
+                let is_in_doubt = !stream.is_clerks()
+                    && !kept.next.is_closed()
+                    && self.streams.is_in_doubt(stream, key, kept, self.position.seq);
+                let next = if is_in_doubt && kept.next == NextNumber::FIRST { 2.into() } else { kept.next };
+                Standing::Known { next, is_in_doubt }
             }
         }
-    }
-
-    /// The runs of `keelhaul submit` that may have sent some of a file's lines, as far as `reader` may know of them. If
-    /// its stream is closed, that counts as an unfinished one.
-    pub fn earlier_runs(&self, reader: BrokerId, file: &FileRun) -> Vec<EarlierRun> {
-        let mut runs = self.file_runs.earlier(reader, file);
-        runs.extend(self.unrecorded_namesake(reader, file));
-        if matches!(self.stream(&file.stream, None), Standing::Known { is_in_doubt: true, .. }) {
-            runs.push(EarlierRun { stream: file.stream.clone(), is_same_file: false, is_finished: false });
-        }
-        runs
     }
 
     /// The batch whose challenge was upheld.

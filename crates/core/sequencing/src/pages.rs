@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Registry, StreamKey,
     annex::{Change, Draft, Recent},
-    file_runs::Remembered,
-    forgotten_runs::Place,
     ids::{Bucket, BucketKey, Suffix},
+    old_runs::{Filter, Remembered},
     streams::{Holes, Kept},
     v0_4::Use,
 };
@@ -35,7 +34,8 @@ enum Page {
     Orphans(Vec<(u32, u32)>),
     UsesAfterOrphans(Vec<(StreamKey, Use)>),
     OpenedByOrphans(Vec<(u64, ())>),
-    ForgottenRuns(Vec<(Place, u64)>),
+    /// This and the next are read and dropped.
+    ForgottenRuns(Vec<((BrokerId, Filter, u16), u64)>),
     LostRuns(Vec<(BrokerId, RangeInclusive<Seq>)>),
     /// The switch is on. No later page is written without it.
     Switched {
@@ -53,9 +53,7 @@ impl Registry {
     /// Encodes it, a page at a time.
     pub fn into_pages(mut self) -> impl Iterator<Item = Bytes> + Send {
         let keys = in_pages(std::mem::take(&mut self.keys).into_entries());
-        let runs = std::mem::take(&mut self.file_runs.lists).into_iter();
-        let forgotten = in_pages(std::mem::take(&mut self.file_runs.forgotten.0).into_entries());
-        let lost = in_pages(std::mem::take(&mut self.file_runs.lost).into_iter());
+        let runs = std::mem::take(&mut self.old_runs).into_iter();
         let streams = in_pages(std::mem::take(&mut self.streams.kept).into_entries());
         let ids = self.ids.take_buckets().flat_map(|(key, bucket @ Bucket { base, .. })| {
             in_pages(bucket.into_entries()).map(move |offsets| Page::Ids(key, base, offsets))
@@ -76,8 +74,6 @@ impl Registry {
             .chain(orphans.map(Page::Orphans))
             .chain(uses.map(Page::UsesAfterOrphans))
             .chain(opened.map(Page::OpenedByOrphans))
-            .chain(forgotten.map(Page::ForgottenRuns))
-            .chain(lost.map(Page::LostRuns))
             .chain(switched)
             .chain(changes.map(Page::Changes))
             .chain(recent.map(|(broker, list)| Page::RecentStreams(broker, Arc::unwrap_or_clone(list))))
@@ -97,11 +93,11 @@ impl Registry {
             Page::RecentStreams(broker, list) => _ = self.draft.recent.lists.insert(broker, list.into()),
             Page::Holes(holes) => self.streams.holes.extend(holes),
             Page::Keys(keys) => keys.into_iter().for_each(|(id, grant)| self.keys.insert(id, grant)),
-            Page::FileRuns(broker, runs) => _ = self.file_runs.lists.insert(broker, runs.into()),
-            Page::ForgottenRuns(words) => {
-                words.into_iter().for_each(|(place, word)| self.file_runs.forgotten.0.insert(place, word))
+            Page::FileRuns(broker, mut runs) => {
+                runs.retain(|it| !it.is_finished);
+                self.old_runs.insert(broker, runs.into());
             }
-            Page::LostRuns(stretches) => self.file_runs.lost.extend(stretches),
+            Page::ForgottenRuns(_) | Page::LostRuns(_) => {}
             Page::Streams(streams) => {
                 streams.into_iter().for_each(|(key, kept)| self.streams.kept.insert(key, kept))
             }

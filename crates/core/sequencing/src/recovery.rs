@@ -79,7 +79,7 @@ impl<'a> Bridge<'a> {
                     _ = reference.id().map(|id| self.registry.judge_id(reference.broker(), id, now));
                 }
                 Request::SetKey(change) if !has_annex => _ = self.registry.set_key(change),
-                Request::FileRun(change) if !has_annex => self.registry.change_run(change),
+                Request::FileRun(change) if !has_annex => self.registry.change_old_run(change),
                 _ => {}
             }
             taken.push((request, is_sequenced));
@@ -121,7 +121,7 @@ impl<'a> Bridge<'a> {
             match *change {
                 Change::Key(id, grant) => registry.change_key(id, grant),
                 Change::SetBack { from, to } => registry.set_keys_back(from, to),
-                Change::Run(ref change) => registry.change_run(change),
+                Change::Run(ref change) => registry.change_old_run(change),
                 Change::Recalled(key, kept) => registry.keep_recalled(key, kept),
                 Change::Halt(batch) => registry.halt(batch),
                 Change::IdsLost(made_by) => registry.lose_ids_made_by(made_by),
@@ -170,17 +170,11 @@ impl Registry {
         self.ids.are_all_lost
     }
 
-    /// Closes each of a broker's streams that may have been last used in a stretch whose streams the history lacks. A
+    /// Puts in doubt each of a broker's streams that may have been last used in a stretch whose streams the history lacks. A
     /// registry that `has_seen` that stretch still knows those that it has not forgotten.
     pub fn lose_streams(&mut self, broker: BrokerId, hole: RangeInclusive<Seq>, has_seen: bool) {
         let hides_names = !has_seen || self.streams.forgotten_through(broker) >= *hole.start();
         self.streams.add_hole(broker, *hole.end(), hides_names, |_| !has_seen);
-    }
-
-    /// Notes that a broker's key may have sent these transactions in runs of `submit` that are not known.
-    pub fn lose_runs(&mut self, broker: BrokerId, lines: RangeInclusive<Seq>) {
-        let known = self.file_runs.lost.entry(broker).or_insert(lines.clone());
-        *known = *known.start()..=*lines.end();
     }
 
     /// Takes transactions again, after a correction.

@@ -6,7 +6,7 @@
 //! covers the last use of every stream that was forgotten. So no copy that comes late can open a stream again.
 //!
 //! A batch that was recovered from the base ledger without an annex leaves a *hole*: the history does not say which streams
-//! it used. Each stream that may have been last used there is *closed*, and takes no new number.
+//! it used. Each stream that may have been last used there is *in doubt*, and takes no new number.
 
 use std::{cell::Cell, collections::BTreeMap, ops::RangeInclusive};
 
@@ -14,6 +14,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Formats,
     log::{Recall, StreamId},
+    streams::NextNumber,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,20 +63,20 @@ impl StreamKey {
 /// What is kept of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Kept {
-    pub next: u64,
-    /// Its last transaction, [`NOT_IN_HISTORY`] or [`CLOSED`].
+    pub next: NextNumber,
+    /// Its last transaction, [`NOT_IN_HISTORY`] or [`IN_DOUBT`].
     pub last_used: Seq,
 }
 
 /// Marks a stream whose last use is known, but may be in a hole.
 const NOT_IN_HISTORY: Seq = Seq(0);
 /// Marks one that may have gone further in a hole.
-const CLOSED: Seq = Seq(u64::MAX);
+const IN_DOUBT: Seq = Seq(u64::MAX);
 
 impl Kept {
     /// One that is not is never forgotten, and takes none of its broker's room.
     pub fn is_in_history(self) -> bool {
-        !matches!(self.last_used, NOT_IN_HISTORY | CLOSED)
+        !matches!(self.last_used, NOT_IN_HISTORY | IN_DOUBT)
     }
 }
 
@@ -90,7 +91,7 @@ pub(crate) struct Holes {
 
 impl Holes {
     fn may_have_used(self, kept: Kept) -> bool {
-        kept.last_used == CLOSED || kept.is_in_history() && kept.last_used <= self.last
+        kept.last_used == IN_DOUBT || kept.is_in_history() && kept.last_used <= self.last
     }
 }
 
@@ -117,7 +118,7 @@ pub(crate) struct Streams {
 }
 
 /// A name that begins with `after-N-` says that the stream is younger than transaction N.
-pub(crate) fn is_named_after(stream: &StreamId, any_of: RangeInclusive<Seq>) -> bool {
+fn is_named_after(stream: &StreamId, any_of: RangeInclusive<Seq>) -> bool {
     let after = || stream.name.strip_prefix("after-")?.split_once('-')?.0.parse().ok().map(Seq);
     after().is_some_and(|after| any_of.contains(&after))
 }
@@ -131,31 +132,29 @@ impl Streams {
         }
         let through = self.forgotten_through(key.broker());
         match recall.filter(|recall| recall.holds_for(through)) {
-            _ if through == Seq(0) => Ok((Kept { next: 1, last_used: NOT_IN_HISTORY }, false)),
-            Some(Recall { next, last_used, .. }) => Ok((Kept { next, last_used }, next > 1)),
+            _ if through == Seq(0) => {
+                Ok((Kept { next: NextNumber::FIRST, last_used: NOT_IN_HISTORY }, false))
+            }
+            Some(Recall { next, last_used, .. }) => Ok((Kept { next, last_used }, next.number() > 1)),
             None => Err(through),
         }
-    }
-
-    pub fn owners(&self) -> impl Iterator<Item = BrokerId> {
-        self.owners.keys().copied()
     }
 
     pub fn forgotten_through(&self, broker: BrokerId) -> Seq {
         self.owners.get(&broker).map_or(Seq(0), |owner| owner.forgotten_through)
     }
 
-    /// Whether a stream that was [found](Self::find) so is closed, when the last transaction is `now`.
-    pub fn is_closed(&self, stream: &StreamId, key: StreamKey, kept: Kept, now: Seq) -> bool {
+    /// Whether a stream that was [found](Self::find) so is in doubt, when the last transaction is `now`.
+    pub fn is_in_doubt(&self, stream: &StreamId, key: StreamKey, kept: Kept, now: Seq) -> bool {
         if self.orphans.is_in_doubt(key) {
             let is_any_opened = || self.was_opened_in_a_hole(&StreamId::any_of(stream.broker));
-            return match kept.next {
+            return match kept.next.number() {
                 1 => self.was_opened_in_a_hole(stream) || is_any_opened(),
                 _ => !self.orphans.are_before(stream.broker, kept.last_used),
             };
         }
         let Some(holes) = self.holes.get(&stream.broker) else { return false };
-        if kept.next > 1 {
+        if kept.next.number() > 1 {
             return holes.may_have_used(kept);
         }
         let hides = |end| !is_named_after(stream, end..=now);
@@ -178,7 +177,7 @@ impl Streams {
         let (owner, holes) = (self.owners.entry(broker).or_default(), self.holes.entry(broker).or_default());
         for (key, kept) in streams.into_iter().filter(|(_, kept)| kept.last_used <= last) {
             owner.count -= u32::from(kept.is_in_history());
-            let last_used = if closes(key) || holes.may_have_used(kept) { CLOSED } else { NOT_IN_HISTORY };
+            let last_used = if closes(key) || holes.may_have_used(kept) { IN_DOUBT } else { NOT_IN_HISTORY };
             self.kept.insert(key, Kept { last_used, ..kept });
         }
         holes.last = holes.last.max(last);

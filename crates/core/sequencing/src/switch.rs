@@ -22,7 +22,6 @@ impl Registry {
             (self.formats, self.switched_at) = (Formats::V0_5, self.position.seq);
             self.draft.annex.after = self.sealed;
             self.migrate_doubts();
-            self.flag_unmarked_runs();
         }
     }
 

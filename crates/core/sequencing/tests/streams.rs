@@ -105,7 +105,7 @@ fn no_batch_is_empty() {
 
 /// Opens a stream with what the history says of a new name.
 fn open(registry: &mut Registry, name: &str) {
-    let recall = Recall { through: registry.position().seq, next: 1, last_used: Seq(0) };
+    let recall = Recall { through: registry.position().seq, next: 1.into(), last_used: Seq(0) };
     assert!(matches!(recall_on(registry, name, 1, recall), Sequenced { .. }));
 }
 
@@ -139,19 +139,19 @@ fn a_forgotten_stream_goes_on_where_the_history_says_and_no_late_copy_opens_it_a
     simulate_streams_kept(2);
     let mut registry = Registry::default();
     ["a", "b", "c"].into_iter().for_each(|name| open(&mut registry, name));
-    let of_a = Recall { through: Seq(3), next: 2, last_used: Seq(1) };
+    let of_a = Recall { through: Seq(3), next: 2.into(), last_used: Seq(1) };
     let id = StreamId { broker: BrokerId(1), name: "a".into() };
     let standings = [None, Some(of_a)].map(|recall| registry.stream(&id, recall));
-    let known = Standing::Known { next: 2, is_in_doubt: false };
+    let known = Standing::Known { next: 2.into(), is_in_doubt: false };
     assert_eq!(standings, [Standing::Forgotten { through: Seq(1) }, known]);
-    for false_word in [Recall { next: 0, ..of_a }, Recall { next: u64::MAX, ..of_a }] {
-        let answer = recall_on(&mut registry, "a", false_word.next, false_word);
+    for false_word in [Recall { next: 0.into(), ..of_a }, Recall { next: u64::MAX.into(), ..of_a }] {
+        let answer = recall_on(&mut registry, "a", false_word.next.number(), false_word);
         assert!(matches!(answer, Repeat(Precedent::Forgotten { .. })));
     }
     assert_eq!(recall_on(&mut registry, "a", 1, of_a), Repeat(Precedent::Stream { next: 2 }));
     assert_eq!(recall_on(&mut registry, "a", 2, of_a), Sequenced { first: Seq(4), count: 1 });
 
-    let of_d = Recall { through: Seq(4), next: 1, last_used: Seq(0) };
+    let of_d = Recall { through: Seq(4), next: 1.into(), last_used: Seq(0) };
     for name in ["d", "e", "f", "g"] {
         open(&mut registry, name);
         assert!(matches!(recall_on(&mut registry, "a", 2, of_a), Repeat(_)));

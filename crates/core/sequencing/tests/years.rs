@@ -119,7 +119,7 @@ fn submit_file(registry: &mut Registry, history: &[Seq], number: usize) -> Dispo
     match submit(None) {
         Repeat(Precedent::Forgotten { through }) => {
             let (next, last_used) = history.get(number).map_or((1, Seq(0)), |&seq| (2, seq));
-            submit(Some(Recall { through, next, last_used }))
+            submit(Some(Recall { through, next: next.into(), last_used }))
         }
         answer => answer,
     }

@@ -47,8 +47,6 @@ pub(crate) fn fits_read(read: &Read, found: &ReadResult) -> bool {
         ReadResult::Assets(_) | ReadResult::AssetsWithLifecycles(..) => {
             matches!(read, Read::Assets(_) | Read::AssetsFrom { .. } | Read::AssetsNamed { .. })
         }
-        ReadResult::FileRuns(_) => matches!(read, Read::FileRuns(_)),
-        ReadResult::AppliedFiles(..) => matches!(read, Read::AppliedFiles(..)),
         ReadResult::OpenItems(page) => {
             matches!(read, Read::OpenItems(scan) if page.items.iter().all(|(_, item)| table_of(item) == scan.table))
         }

@@ -5,7 +5,6 @@ use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Tran
 use keelhaul_protocol::{
     Hash,
     archive::{Lookup, LookupResult},
-    file_runs::RunChange,
     keys::{KeyGrant, KeyProof},
     log::{LogIndex, Reference, StreamId},
     results::{Read, ReadResult, Reasons},
@@ -70,8 +69,6 @@ pub enum Call {
     Submit(Submission),
     /// Grants a key or revokes it, as asked by `author`, which is the venue's key or the one to renew: `Reached`.
     SetKey { key: Hash, grant: Option<KeyGrant>, author: KeyProof },
-    /// Records that a run begins or ends, as asked with this key: `Reached`.
-    FileRun(RunChange, KeyProof),
     /// `Reached`, with a sequence number that covers all that was acknowledged before.
     Barrier,
     /// `Found`. Without `min_seq` it comes after a barrier.

@@ -28,7 +28,6 @@ impl Growth {
     pub fn of(task: &Task) -> Self {
         match task {
             Task::Submit { submission, .. } if !is_urgent(submission) => Self::Transactions,
-            Task::FileRun(..) => Self::Transactions,
             Task::Submit { .. } | Task::SetKey(..) => Self::Urgent,
             Task::Barrier(_) | Task::Expiry(_) => Self::Barrier,
         }

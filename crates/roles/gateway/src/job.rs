@@ -6,7 +6,6 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure},
-    file_runs::RunChange,
     keys::KeyProof,
     log::{KeyChange, Recall, Request, StreamId},
     results::Read,
@@ -64,7 +63,7 @@ impl<Ticket> Job<Ticket> {
         match &self.task {
             Task::Submit { submission, .. } => is_urgent(submission),
             Task::SetKey(..) => true,
-            Task::FileRun(..) | Task::Barrier(_) | Task::Expiry(_) => false,
+            Task::Barrier(_) | Task::Expiry(_) => false,
         }
     }
 
@@ -96,7 +95,6 @@ pub(crate) enum Task {
         recall: Option<Recall>,
     },
     SetKey(KeyChange, KeyProof),
-    FileRun(RunChange, KeyProof),
     /// It adds no request to its bundle. The read, if any, follows the bundle's answer.
     Barrier(Option<(BrokerId, Read)>),
     /// Nor does this, which was a submission. It ends in this failure, once the store has the bundle.
@@ -108,7 +106,6 @@ impl Task {
     pub fn bytes(&self) -> usize {
         match self {
             Self::Submit { submission, .. } => submission.transactions.bytes().len() + 128,
-            Self::FileRun(..) => 256,
             Self::SetKey(change, _) => 128 + size_of_val(&change.initial_venue_keys[..]),
             Self::Barrier(_) | Self::Expiry(_) => 0,
         }
@@ -128,7 +125,6 @@ impl Task {
                 ))
             }
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
-            Self::FileRun(change, key) => Some((Request::FileRun(change.clone()), *key)),
             Self::Barrier(_) | Self::Expiry(_) => None,
         }
     }

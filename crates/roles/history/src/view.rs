@@ -8,6 +8,7 @@ use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     history::{Entry, ExecutedBundle, Move},
     log::{Recall, Reference, StreamId},
+    streams::NextNumber,
 };
 use keelhaul_store::if_intact;
 
@@ -119,17 +120,18 @@ impl HistoryView {
         let end_in = |bundle: &ExecutedBundle| {
             let ends = bundle.requests().filter_map(|(first, count, reference)| {
                 let (_, number) = reference.as_ref()?.stream().filter(|&(its, _)| *its == stream)?;
-                let count = u64::from(count);
-                Some(Recall { through, next: number + count, last_used: Seq(first.0 + count - 1) })
+                Some((number + u64::from(count), Seq(first.0 + u64::from(count) - 1)))
             });
-            ends.last()
+            let (next, last_used) = ends.last()?;
+            let last = bundle.entries().find(|entry| entry.seq == last_used)?.transaction;
+            Some(Recall { through, next: NextNumber::new(next, stream.is_closed_by(&last)), last_used })
         };
         if let Some(end) = self.tail.iter().rev().find_map(|unstored| end_in(&unstored.bundle)) {
             return Ok(Some(end));
         }
         // No stream has more numbers than there are transactions, and a higher key could be an id's.
         let Some(near) = self.indexed_before(Reference::Stream(stream, self.catalog.stored().0))? else {
-            return Ok(Some(Recall { through, next: 1, last_used: Seq(0) }));
+            return Ok(Some(Recall { through, next: NextNumber::FIRST, last_used: Seq(0) }));
         };
         let mut end = None;
         let is_lost = self.read_group_from(near, |bundle| {

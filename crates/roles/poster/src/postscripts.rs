@@ -28,9 +28,8 @@ pub(crate) struct Postscripts<N> {
     /// The revocations that the board has yet to show, the latest last. A start finds them among all the registry's.
     owed_keys: Vec<Closure>,
     posted_keys: BTreeSet<Closure>,
-    posted_others: BTreeSet<Closure>,
     review_at: Time,
-    /// Any broker can finish files, so those get only one note a slot. It also has the ids that a restart has left unposted.
+    /// The ids that a restart has left unposted get only one note a slot.
     others_due_at: Time,
     slot: Duration,
     pub expiries: Expiries,
@@ -42,15 +41,13 @@ pub(crate) struct Postscripts<N> {
 
 impl<N> Postscripts<N> {
     pub fn new(key: AnnexKey, registry_of: fn(&N) -> &Registry, slot: Duration) -> Self {
-        let (keys_version, owed_keys, posted_keys, posted_others, review_at, others_due_at, next) =
-            Default::default();
+        let (keys_version, owed_keys, posted_keys, review_at, others_due_at, next) = Default::default();
         Self {
             key,
             registry_of,
             keys_version,
             owed_keys,
             posted_keys,
-            posted_others,
             review_at,
             others_due_at,
             slot,
@@ -66,13 +63,7 @@ impl<N> Postscripts<N> {
         for sealed in notes.iter().filter_map(Notice::postscript) {
             let closures = self.key.open_postscript(&sealed);
             self.expiries.on_posted(&closures, now);
-            for closure in closures {
-                match closure {
-                    Closure::Key(_) => _ = self.posted_keys.insert(closure),
-                    Closure::File(..) => _ = self.posted_others.insert(closure),
-                    Closure::Ids(..) => {}
-                }
-            }
+            self.posted_keys.extend(closures.into_iter().filter(|it| matches!(it, Closure::Key(_))));
             (self.next, self.waiting_since) = (None, None);
             (self.review_at, self.others_due_at) = (now, now + self.slot);
         }
@@ -100,11 +91,9 @@ impl<N> Postscripts<N> {
         let registry = (self.registry_of)(archive);
         let revoked = registry.revocations_since(self.keys_version.replace(registry.keys_version()));
         self.owed_keys.extend(revoked.into_iter().filter(|key| !self.posted_keys.contains(key)));
-        let (posted, others): (Vec<_>, Vec<_>) =
-            registry.last_closures().into_iter().partition(|it| self.posted_others.contains(it));
-        self.posted_others = BTreeSet::from_iter(posted);
         let is_posted = |it: &Closure| matches!(*it, Closure::Ids(broker, first, last) if self.expiries.is_posted(broker, &(first..=last)));
-        let others = others.into_iter().filter(|it| now >= self.others_due_at && !is_posted(it));
+        let others =
+            registry.last_closures().into_iter().filter(|it| now >= self.others_due_at && !is_posted(it));
         let urgent = self.owed_keys.iter().rev().copied().chain(self.expiries.due(now));
         let fresh = Vec::from_iter(urgent.chain(others).take(CLOSURES_MAX));
         self.next = (!fresh.is_empty()).then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });
@@ -118,11 +107,7 @@ fn note(key: &AnnexKey, closures: &[Closure]) -> bytes::Bytes {
 #[test]
 fn the_longest_postscript_fits_in_a_note() {
     let ids = Closure::Ids(keelhaul_clearing::BrokerId(u16::MAX), u64::MAX, u64::MAX);
-    for closure in [
-        Closure::Key([255; 32]),
-        ids,
-        Closure::File(keelhaul_clearing::BrokerId(u16::MAX), [255; 16], u64::MAX),
-    ] {
+    for closure in [Closure::Key([255; 32]), ids] {
         let body = note(&AnnexKey([1; 32]), &[closure; CLOSURES_MAX]);
         assert!(body.len() <= keelhaul_protocol::ledger::NOTE_BYTES_MAX);
     }

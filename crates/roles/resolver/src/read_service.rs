@@ -469,9 +469,9 @@ impl Slice<'_> {
 /// Whether an answer may say that some request has its numbers. That one has none is true, as far as anybody has been told.
 fn shows_numbering(found: &ReadResult) -> bool {
     match found {
-        ReadResult::Stream(standing) => *standing != Standing::Known { next: 1, is_in_doubt: false },
+        ReadResult::Stream(standing) => *standing != Standing::Known { next: 1.into(), is_in_doubt: false },
         ReadResult::Precedent(precedent, _) => precedent.is_some(),
-        _ => matches!(found, ReadResult::FileRuns(_) | ReadResult::AppliedFiles(..)),
+        _ => false,
     }
 }
 

@@ -11,7 +11,7 @@ use prost::{
     encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field},
 };
 
-use crate::{AppliedFilesRequest, Submission, Submissions, SubmitEachRequest, SubmitRequest, Transaction};
+use crate::{Submission, Submissions, SubmitEachRequest, SubmitRequest, Transaction};
 
 /// The largest request has for each transaction a group and its 16 members. This leaves a little over.
 const PARTS_MAX: usize = 20 * REQUEST_TRANSACTIONS_MAX;
@@ -33,8 +33,6 @@ pub fn decode<In: Message + Default + 'static>(
         _ => &[],
     };
     let list_bytes = if nesting.is_empty() { bytes.len() * LIST_FACTOR } else { 0 };
-    let nesting =
-        if TypeId::of::<In>() == TypeId::of::<AppliedFilesRequest>() { &[&[2][..]] } else { nesting };
     let count = parts(&bytes, nesting).map_err(|error| Code::Malformed.because(error))?;
     if count > PARTS_MAX {
         return Err(Code::TooLarge.because("this message holds too many transactions or other items"));
@@ -75,8 +73,6 @@ mod tests {
 
     #[test]
     fn the_lists_of_a_read_are_counted_before_they_are_built() {
-        let files = vec![Default::default(); PARTS_MAX + 1];
-        assert_eq!(refusal(&AppliedFilesRequest { files, ..Default::default() }), Some(Code::TooLarge));
         let (query, mut room) = (crate::QueryRequest { accounts: vec![0; 1_000], ..Default::default() }, 0);
         let make_room = |bytes| {
             room = bytes;

@@ -41,7 +41,7 @@ impl Client {
             self,
             SLOW_CALL_HEDGE_DELAY,
             get_stream_entry,
-            rpc::ReferenceRequest { stream: stream.to_owned(), number }
+            rpc::ReferenceRequest { stream: stream.to_owned(), number, owner: self.owner }
         )
     }
 

@@ -38,6 +38,7 @@ const BURST_MAX: usize = 4096;
 /// Where a stream is opened.
 pub struct StreamStart {
     pub name: String,
+    pub owner: Option<u32>,
     pub next: u64,
     /// Whether an earlier sender may have sent the numbers from there on.
     pub may_repeat: bool,
@@ -56,6 +57,7 @@ pub enum Command {
 struct RoutedQueue {
     key: Arc<str>,
     stream: Option<String>,
+    owner: Option<u32>,
     requests: Box<dyn Queue>,
     hedging: Hedging,
     home: usize,
@@ -171,6 +173,7 @@ impl Driver {
                         ),
                         None => Box::new(Unordered::new(options.on_refusal, options.timeout)),
                     },
+                    owner: stream.as_ref().and_then(|start| start.owner),
                     stream: stream.map(|start| start.name),
                     hedging: Hedging::new(),
                     home,
@@ -284,6 +287,7 @@ impl Driver {
                     take: label.and_then(|label| label.take),
                     piece_of: label.and_then(|label| label.piece_of),
                     stream: routed.stream.clone(),
+                    owner: routed.owner,
                     first: label.is_none().then_some(key),
                     packed: transactions.bytes().clone(),
                     ..Default::default()

@@ -121,6 +121,8 @@ pub struct Client {
     requests: Arc<QueueHandle>,
     /// The generation in which the caller learnt the positions that it gives, if not the one that answered last.
     saved_in: Option<String>,
+    /// The broker whose streams it uses, if not its key's.
+    owner: Option<u32>,
 }
 
 struct Shared {
@@ -172,7 +174,7 @@ impl Client {
             queues_opened: [start.into(), start.into()],
         });
         let requests = QueueHandle::open(shared.clone(), driver::spawn(&shared), key.clone(), None);
-        Ok(Self { shared, key, requests: requests.into(), saved_in: None })
+        Ok(Self { shared, key, requests: requests.into(), saved_in: None, owner: None })
     }
 
     /// Acts with another key, over the same connections.
@@ -180,6 +182,12 @@ impl Client {
     pub fn with_key(&self, key: &str) -> Self {
         let key: Arc<str> = trimmed(key).into();
         Self { requests: self.requests.sibling(key.clone(), None).into(), key, ..self.clone() }
+    }
+
+    /// For the venue: uses this broker's streams, which take only what that broker may submit.
+    #[must_use]
+    pub fn with_streams_of(&self, owner: BrokerId) -> Self {
+        Self { owner: Some(owner.0.into()), ..self.clone() }
     }
 
     /// The highest sequence number that this client, with all its clones, was acknowledged or has read.
@@ -193,18 +201,36 @@ impl Client {
     /// been applied, or may yet be, so this stream waits out refusals, and if it fails it is in doubt. Once all that was
     /// saved has its results, [`Self::fresh_stream`] can go on from there.
     pub fn stream(&self, name: &str, next: u64) -> Stream {
-        self.open(StreamStart { name: name.to_owned(), next, may_repeat: true, is_serial: false })
+        self.open(StreamStart {
+            name: name.to_owned(),
+            owner: self.owner,
+            next,
+            may_repeat: true,
+            is_serial: false,
+        })
     }
 
     /// As [`Self::stream`], where nothing has been sent from `next` on. So a refusal means that nothing was applied.
     pub fn fresh_stream(&self, name: &str, next: u64) -> Stream {
-        self.open(StreamStart { name: name.to_owned(), next, may_repeat: false, is_serial: false })
+        self.open(StreamStart {
+            name: name.to_owned(),
+            owner: self.owner,
+            next,
+            may_repeat: false,
+            is_serial: false,
+        })
     }
 
     /// As [`Self::fresh_stream`], on a stream that another sender may be using. Nothing is sent until all before it has its
     /// results, since the venue would take a request behind one that conflicts, if its numbers happened to be next.
     pub fn serial_stream(&self, name: &str, next: u64) -> Stream {
-        self.open(StreamStart { name: name.to_owned(), next, may_repeat: false, is_serial: true })
+        self.open(StreamStart {
+            name: name.to_owned(),
+            owner: self.owner,
+            next,
+            may_repeat: false,
+            is_serial: true,
+        })
     }
 
     fn open(&self, start: StreamStart) -> Stream {

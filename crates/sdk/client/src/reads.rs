@@ -127,26 +127,12 @@ impl Client {
 
     /// The number that a stream expects next.
     pub async fn stream_next(&self, name: &str) -> Result<u64, Failure> {
-        Ok(call!(self, HEDGE_DELAY, get_stream, rpc::StreamRequest { name: name.to_owned() })?.next)
+        Ok(self.stream_status(name).await?.next)
     }
 
-    /// For `keelhaul submit`: the runs that may have sent some of a file's lines.
-    pub async fn earlier_runs(&self, file: rpc::FileRun) -> Result<Vec<rpc::EarlierRun>, Failure> {
-        Ok(call!(self, HEDGE_DELAY, list_file_runs, file)?.runs)
-    }
-
-    /// For `keelhaul submit`: which of some files have been applied in full.
-    pub async fn applied_files(
-        &self,
-        request: rpc::AppliedFilesRequest,
-    ) -> Result<rpc::AppliedFiles, Failure> {
-        call!(self, HEDGE_DELAY, find_applied_files, request)
-    }
-
-    /// For `keelhaul submit`: says that a run begins or ends. If this fails, the venue may still have heard it.
-    pub async fn record_run(&self, change: rpc::file_run_change::Change) -> Result<(), Failure> {
-        call!(self, SLOW_CALL_HEDGE_DELAY, record_file_run, rpc::FileRunChange { change: Some(change) })
-            .map(drop)
+    /// That number, and whether the stream is closed.
+    pub async fn stream_status(&self, name: &str) -> Result<rpc::StreamReply, Failure> {
+        call!(self, HEDGE_DELAY, get_stream, rpc::StreamRequest { name: name.to_owned(), owner: self.owner })
     }
 
     /// Up to `limit` entries of the log, perhaps fewer.

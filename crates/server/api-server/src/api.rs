@@ -228,13 +228,7 @@ impl Api {
                 Form::Typed,
                 matches!(
                     method,
-                    "Submit"
-                        | "SubmitEach"
-                        | "RecordFileRun"
-                        | "AddKey"
-                        | "RevokeKey"
-                        | "RenewKey"
-                        | "ApproveKeys"
+                    "Submit" | "SubmitEach" | "AddKey" | "RevokeKey" | "RenewKey" | "ApproveKeys"
                 ),
             )
         } else if path.starts_with("/v1/") && (!is_download(path) || bearer(request.headers()).is_some()) {

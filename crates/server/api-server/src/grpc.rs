@@ -139,9 +139,6 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "ListOrders" => one!(open_items::orders),
         "GetStatus" => one!(status::status),
         "GetBatch" => one!(status::batch),
-        "ListFileRuns" => one!(file_runs::list),
-        "FindAppliedFiles" => one!(file_runs::find_applied),
-        "RecordFileRun" => change!(file_runs::record),
         "AddKey" => {
             let request = decode(caller, bytes).await?;
             encode(&handlers::keys::add_key(caller, &head.headers, request).boxed().await?)

@@ -12,7 +12,6 @@ use keelhaul_protocol::{
     Timestamp,
     api::{Code, Failure},
     archive::{Lookup, LookupResult},
-    file_runs,
     keys::{Epoch, KeyGrant, KeyProof, Keyring},
     log::{STREAM_NAME_BYTES_MAX, StreamId},
     recoveries::Recoveries,
@@ -269,12 +268,19 @@ impl SentCall {
     }
 }
 
-/// The stream that a name means to a broker, if it may be a name.
-pub fn stream_id(broker: BrokerId, name: String) -> Result<StreamId, Failure> {
+/// The stream that a name means to a broker, if it may be a name. The venue may ask for that of another `owner`.
+pub fn stream_id(broker: BrokerId, owner: Option<u32>, name: String) -> Result<StreamId, Failure> {
+    let owner = owner.map_or(Ok(broker), |owner| owner.try_into().map(BrokerId));
+    let owner = owner.map_err(|_| Code::Malformed.because("field `owner` must be 0 to 65,535"))?;
+    if owner != broker && broker != BrokerId::VENUE {
+        return Err(
+            Code::Forbidden.because("field `owner` may name another broker only with the venue's key")
+        );
+    }
     if name.is_empty() || name.len() > STREAM_NAME_BYTES_MAX || name.contains(char::is_control) {
         return Err(Code::Malformed.because("field `stream` must be 1 to 128 bytes of printable text"));
     }
-    Ok(file_runs::stream_of(broker, name))
+    Ok(StreamId::named_by(owner, name))
 }
 
 #[tokio::test]

@@ -5,7 +5,6 @@
 //!
 //! | it lacks | if it came from | so |
 //! |---|---|---|
-//! | runs of `submit` | anywhere | each new file needs a name, until its broker gives the lost runs up |
 //! | streams | the base ledger | its brokers' streams are closed, unless they were used again or a later checkpoint knows them |
 //! | ids | the base ledger | all are lost that can have been made by the log's next known time |
 
@@ -35,9 +34,7 @@ pub(crate) struct Gaps {
     pub is_in_open_batch: bool,
     /// When the ids were made that the last batch has lost, if one of them may be that of its last transaction.
     cut_id_times: Vec<RangeInclusive<Timestamp>>,
-    /// Whether a run may have begun unseen since the last checkpoint.
-    may_lack_runs: bool,
-    /// The last transaction before that checkpoint.
+    /// The last transaction before the last checkpoint.
     seen_through: Seq,
     /// The rest is what the history lacks. The registry is told only at the end, or it could not follow the log.
     id_times: Vec<RangeInclusive<Timestamp>>,
@@ -52,18 +49,16 @@ impl Gaps {
 
     /// Takes the pending entries in, and gives them back with their streams, and with the annex that they make.
     ///
-    /// `is_whole` says that they are all the log's own. `from_ledger` has the stretches that this recovery took from
+    /// `from_ledger` has the stretches that this recovery took from
     /// there, and those that earlier ones did.
     pub fn seal(
         &mut self,
         registry: &mut Registry,
         annex: Option<&Annex>,
-        is_whole: bool,
         from_ledger: [&[(u64, u64)]; 2],
     ) -> (Vec<HistoryRecord>, Option<Box<Annex>>) {
         let mut records = std::mem::take(&mut self.pending);
         self.is_in_open_batch = false;
-        self.may_lack_runs |= annex.is_none() && !is_whole;
         let was_on_ledger =
             |record: &HistoryRecord| from_ledger.iter().any(|stretches| is_in(stretches, record));
         // What has no time of its own was sequenced by the next that is known.
@@ -72,13 +67,6 @@ impl Gaps {
                 record.time = if is_in(from_ledger[0], record) { next_time } else { record.time };
                 next_time = record.time;
             }
-        }
-        for record in records.iter().filter(|_| self.may_lack_runs) {
-            let lines =
-                record.submissions().filter(|(reference, _)| reference.is_none_or(|it| it.id().is_none()));
-            let senders =
-                lines.flat_map(|(_, lines)| lines.iter()).flat_map(|line| [line.by, BrokerId::VENUE]);
-            senders.for_each(|broker| registry.lose_runs(broker, record.first()..=record.end.seq));
         }
         records.first_mut().into_iter().for_each(|first| self.drop_cut_id(first));
         let mut bridge = Bridge::new(registry, annex);
@@ -139,7 +127,7 @@ impl Gaps {
     pub fn adopt(&mut self, checkpoint: &Registry) {
         self.pending.clear();
         self.cut_id_times.clear();
-        (self.is_in_open_batch, self.may_lack_runs) = (false, false);
+        self.is_in_open_batch = false;
         self.seen_through = checkpoint.position().seq;
         self.note_time(checkpoint.time());
     }

@@ -471,7 +471,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let found = self.find_annex(in_seal.unwrap_or_default())?;
         let (annex, from_ledger) = (found.as_ref().map(|(_, annex)| annex), Vec::from_iter(self.kept.lost()));
         let (records, remade) =
-            self.gaps.seal(&mut self.registry, annex, is_whole, [&from_ledger, &self.survey.lineage.lost]);
+            self.gaps.seal(&mut self.registry, annex, [&from_ledger, &self.survey.lineage.lost]);
         records.into_iter().try_for_each(|record| self.write(record))?;
         Ok(match (found, remade) {
             (Some((sealed, annex)), _) if annex.span() == self.open_span() => sealed,

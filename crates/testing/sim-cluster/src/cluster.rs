@@ -283,9 +283,8 @@ impl Cluster {
 
     /// Hands a call to a gateway. `None` if it is down, and otherwise whether it is running.
     pub fn call(&mut self, gateway: NodeId, call_id: CallId, mut call: Call) -> Option<bool> {
-        if let Call::Submit(keelhaul_gateway::Submission { key, .. })
-        | Call::SetKey { author: key, .. }
-        | Call::FileRun(_, key) = &mut call
+        if let Call::Submit(keelhaul_gateway::Submission { key, .. }) | Call::SetKey { author: key, .. } =
+            &mut call
             && *key == venue_key()
         {
             *key = self.keys.secrets.get(&0).map_or(*key, |secret| KeyProof::of(secret));

@@ -14,7 +14,6 @@ mod export;
 mod fault_model;
 mod fault_scripts;
 mod faulty_disk;
-mod file_runs;
 mod fork_detector;
 mod gateway_host;
 mod history;

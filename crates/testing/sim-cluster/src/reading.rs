@@ -64,7 +64,9 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
             });
             Observation::Accounts(*seq, balances.collect())
         }
-        [.., Reply::Found(_, ReadResult::Stream(Standing::Known { next, .. }))] => Observation::Stream(*next),
+        [.., Reply::Found(_, ReadResult::Stream(Standing::Known { next, .. }))] => {
+            Observation::Stream(next.number())
+        }
         [.., Reply::Found(_, ReadResult::Stream(Standing::Forgotten { through }))] => {
             let Question::Stream(stream) = question.clone() else { panic!("it was asked about a stream") };
             return Next::Ask(Call::Lookup(Lookup::Recall { stream, through: *through }));

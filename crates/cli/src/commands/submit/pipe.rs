@@ -9,8 +9,7 @@ use std::{
     },
 };
 
-use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
+use keelhaul_protocol::{api::REQUEST_TRANSACTIONS_MAX, log::StreamId};
 
 use super::input::{self, Line};
 
@@ -20,13 +19,13 @@ pub struct Pipe {
 }
 
 impl Pipe {
-    pub fn open(path: &Path, broker: BrokerId) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, stream: StreamId) -> anyhow::Result<Self> {
         let (file, path) = (input::open(path)?, path.to_owned());
         let ((sender, lines), waiting) =
             (mpsc::sync_channel(REQUEST_TRANSACTIONS_MAX), Arc::<AtomicUsize>::default());
         let counted = waiting.clone();
         std::thread::spawn(move || {
-            let mut lines = input::lines(file, &path, broker).inspect(|_| _ = counted.fetch_add(1, Relaxed));
+            let mut lines = input::lines(file, &path, &stream).inspect(|_| _ = counted.fetch_add(1, Relaxed));
             lines.all(|line| sender.send(line).is_ok())
         });
         Ok(Self { lines, waiting })

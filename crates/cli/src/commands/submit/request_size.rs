@@ -1,4 +1,4 @@
-//! How many new lines go in one request, which also bounds what a stopped run can still have on its way.
+//! How many new lines go in one request.
 
 use std::time::Duration;
 
@@ -20,20 +20,4 @@ pub fn next(size: usize, count: usize, delay: Duration) -> usize {
         size
     };
     size.clamp(FIRST, REQUEST_TRANSACTIONS_MAX)
-}
-
-/// The last number that any run can have sent on a stream which has applied so many.
-pub fn reach(applied: u64) -> u64 {
-    applied + (FIRST as u64 + applied / STEP as u64).min(REQUEST_TRANSACTIONS_MAX as u64)
-}
-
-#[test]
-fn no_request_goes_beyond_the_reach_even_after_a_pipe_has_trickled() {
-    let (mut size, mut applied) = (FIRST, 0);
-    for turn in 0..100 {
-        assert!(applied + size as u64 <= reach(applied), "turn {turn}");
-        let count = if turn < 50 { 1 } else { size };
-        (size, applied) = (next(size, count, Duration::ZERO), applied + count as u64);
-    }
-    assert_eq!(size, REQUEST_TRANSACTIONS_MAX);
 }

@@ -54,12 +54,12 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
         fs::write(dir.path().join(name), text).unwrap();
     }
     let cluster = start(&dir, without_clerks());
-    for words in ["submit early.jsonl --cluster cluster.json", "replay early.jsonl"] {
+    for words in ["submit early.jsonl --stream early --cluster cluster.json", "replay early.jsonl"] {
         let message = failure(Command::new(PROGRAM).args(words.split(' ')).current_dir(&dir));
         assert!(message.contains("`keelhaul activate 2`") && message.contains("line 1"), "{message}");
     }
     keelhaul(&dir, "activate 2 --cluster cluster.json");
-    keelhaul(&dir, "submit rest.jsonl --cluster cluster.json");
+    keelhaul(&dir, "submit rest.jsonl --stream rest --cluster cluster.json");
     assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
     for what in EXPORTS {
         assert!(
@@ -78,7 +78,7 @@ fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_backup_ta
     fs::write(dir.path().join("all.jsonl"), text).unwrap();
     let cluster = start(&dir, without_clerks());
     let connection = Connection::new(&cluster.manifest());
-    keelhaul(&dir, "submit all.jsonl --cluster cluster.json");
+    keelhaul(&dir, "submit all.jsonl --stream all --cluster cluster.json");
     assert_matches_replay(&dir, &connection);
     keelhaul(&dir, "prove --account 1 --asset 1 --cluster cluster.json");
     drop(cluster);

@@ -1,4 +1,4 @@
-//! Runs of `keelhaul submit` that began in a gap, and the files that follow them at the same paths.
+//! Files that were sent or closed in a gap, and come again after the recovery.
 
 use keelhaul_clearing::files::write_transaction;
 
@@ -29,71 +29,41 @@ impl Venue {
     }
 }
 
-/// One run finishes, one is mended and finishes, and four stop. After two losses, each file comes again, as it was or edited.
+/// One file is finished, one stops, and one is closed. After two losses, each comes again, as it was, edited and grown.
 fn submit_again_after_losing(folders: &[&str]) {
     let venue = Venue::new();
     let ones = Vec::from_iter((0..20_000).filter(|&it| venue.transactions[it].by.0 == 1));
-    let write =
-        |name: &str, places: &[usize]| venue.write(name, &Vec::from_iter(places.iter().map(|&it| ones[it])));
-    let stop = |words: &str| venue.refusal(&format!("{words} --results /dev/full"));
-    let assert_is_refused = |words: &str| {
-        let said = venue.refusal(words);
-        assert!(said.contains("did not finish") || said.contains("'s key"), "{words}: {said}");
-    };
+    let write = |places: &[usize]| venue.write("file", &Vec::from_iter(places.iter().map(|&it| ones[it])));
     let cluster = venue.start();
-    for (name, place) in ["daily", "mended", "plain", "named", "own", "own-named"].into_iter().zip(0..) {
-        write(name, &[place]);
-    }
-    keelhaul(&venue.dir, &submit("daily"));
-    let said = stop("mended");
-    let stream = said.rsplit_once("--stream ").unwrap().1.split([':', ')', ' ', '\n']).next().unwrap();
-    write("mended", &[1, 6]);
-    let go_on = format!("mended --stream {stream}");
-    keelhaul(&venue.dir, &submit(&go_on));
-    stop("plain");
-    let said = venue.refusal("own --as 1");
-    let own =
-        format!("own --as 1 --stream {}", said.split_once("such as ").unwrap().1.split(',').next().unwrap());
-    let stopped = ["plain", "named --stream monday", &own, "own-named --stream tuesday --as 1"];
-    stopped[1..].iter().for_each(|words| _ = stop(words));
+    write(&[0]);
+    keelhaul(&venue.dir, &submit("file --stream finished --as 1"));
+    venue.refusal("file --stream stopped --for 1 --results /dev/full");
+    keelhaul(&venue.dir, &submit("file --stream closed --as 1"));
+    keelhaul(&venue.dir, &submit("--close closed --as 1"));
 
-    let cluster = venue.leave_a_gap(cluster, 7, folders);
-    let cluster = venue.leave_a_gap(cluster, 7, folders);
-    for words in ["daily", "mended", &go_on] {
-        keelhaul(&venue.dir, &submit(words));
-    }
-    // Each of these first waits to see whether the runs have stopped.
-    std::thread::scope(|scope| {
-        for (name, place) in ["plain", "named", "own", "own-named"].into_iter().zip(2..) {
-            for (suffix, lines) in [("", [7, place]), ("-grown", [place, 7]), ("-moved", [7, place])] {
-                write(&format!("{name}{suffix}"), &lines);
-                for key in ["", " --as 1"] {
-                    scope.spawn(move || assert_is_refused(&format!("{name}{suffix}{key}")));
-                }
-            }
+    let cluster = venue.leave_a_gap(cluster, 4, folders);
+    let cluster = venue.leave_a_gap(cluster, 4, folders);
+    for name in ["finished", "stopped", "closed"] {
+        let words = format!("file --stream {name} --as 1");
+        write(&[0]);
+        keelhaul(&venue.dir, &submit(&words));
+        write(&[1, 0]);
+        assert!(venue.refusal(&words).contains("differs"));
+        write(&[0, 1]);
+        match name {
+            "closed" => assert!(venue.refusal(&words).contains("closed after 1")),
+            _ => _ = keelhaul(&venue.dir, &submit(&words)),
         }
-    });
-    for words in ["named --stream monday --as 1", "own-named --stream tuesday"] {
-        assert_is_refused(words);
     }
-    await_settlement(&Connection::new(&cluster.manifest()), 7);
-
-    // The stopped runs go on, and a new file then needs no name, even if one of its lines is in the gap too.
-    for (words, places) in stopped.into_iter().zip([&[2][..], &[3, 8], &[4], &[5]]) {
-        write(words.split(' ').next().unwrap(), places);
-        keelhaul(&venue.dir, &submit(words));
-    }
-    write("daily", &[9, 0, 10]);
-    keelhaul(&venue.dir, &submit("daily"));
-    await_settlement(&Connection::new(&cluster.manifest()), 11);
+    await_settlement(&Connection::new(&cluster.manifest()), 6);
 }
 
 #[test]
-fn after_recoveries_from_the_tables_submit_knows_every_run_and_refuses_no_new_file() {
+fn after_recoveries_from_the_tables_each_file_goes_on_where_it_stopped_unless_it_was_closed() {
     submit_again_after_losing(&["backup"]);
 }
 
 #[test]
-fn after_recoveries_from_the_ledger_submit_knows_every_run_and_refuses_no_new_file() {
+fn after_recoveries_from_the_ledger_each_file_goes_on_where_it_stopped_unless_it_was_closed() {
     submit_again_after_losing(&["backup", "transactions", "legs"]);
 }

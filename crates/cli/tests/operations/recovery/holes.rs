@@ -165,7 +165,7 @@ fn a_file_that_only_the_ledger_remembers_is_not_applied_again_though_a_new_one_i
         transactions.iter().try_for_each(|it| write_transaction(&mut file, it)).unwrap();
     }
     let cluster = venue.start();
-    keelhaul(&venue.dir, "submit first.jsonl --cluster cluster.json");
+    keelhaul(&venue.dir, "submit first.jsonl --stream first.jsonl --for 0 --cluster cluster.json");
     await_settlement(&Connection::new(&cluster.manifest()), 3_000);
     drop(cluster);
     lose_all_but_the_ledger(&venue);
@@ -174,7 +174,7 @@ fn a_file_that_only_the_ledger_remembers_is_not_applied_again_though_a_new_one_i
         assert_eq!(kept(&venue.recover()), kept_through);
         let cluster = venue.start();
         for name in [name, "first.jsonl"] {
-            keelhaul(&venue.dir, &format!("submit {name} --cluster cluster.json"));
+            keelhaul(&venue.dir, &format!("submit {name} --stream {name} --for 0 --cluster cluster.json"));
         }
         await_settlement(&Connection::new(&cluster.manifest()), kept_through + 3_000);
         drop(cluster);

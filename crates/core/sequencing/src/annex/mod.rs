@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
-    Formats, Hash, RequestId, Timestamp, file_runs::RunChange, keys::KeyGrant, log::StreamId,
+    Formats, Hash, RequestId, Timestamp, keys::KeyGrant, log::StreamId, old_runs::RunChange,
     settlement::BatchNumber,
 };
 use serde::{Deserialize, Serialize};

@@ -6,14 +6,10 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use keelhaul_clearing::BrokerId;
-use keelhaul_protocol::{
-    file_runs::{RunChange, stream_name},
-    log::StreamId,
-    recoveries::Closure,
-};
+use keelhaul_protocol::recoveries::Closure;
 
-use super::{AnnexKey, Change};
-use crate::{Registry, StreamKey};
+use super::AnnexKey;
+use crate::Registry;
 
 impl AnnexKey {
     /// The bytes of a postscript.
@@ -43,40 +39,20 @@ impl Registry {
         self.ids.closed.around(broker, time).unwrap_or(time..=time)
     }
 
-    /// The ids that have expired since the last batch, and the files that have finished. There are none once the next batch has begun.
+    /// The ids that have expired since the last batch. There are none once the next batch has begun.
     pub fn last_closures(&self) -> Vec<Closure> {
         if self.position.seq > self.sealed {
             return Vec::new();
         }
         let ids = self.draft.annex.expired.iter();
-        let files = self.draft.annex.changes.iter().filter_map(|(_, change)| match change {
-            Change::Run(RunChange::End(stream, Some(contents)))
-                if stream.name == stream_name(stream.broker, contents) =>
-            {
-                Some(Closure::File(stream.broker, *contents, self.next_if_used(stream)?))
-            }
-            _ => None,
-        });
-        ids.map(|(broker, times)| Closure::Ids(broker, *times.start(), *times.end())).chain(files).collect()
-    }
-
-    /// A run that ends with no line applied may begin again, so its end is not for ever.
-    fn next_if_used(&self, stream: &StreamId) -> Option<u64> {
-        self.streams.kept.get(StreamKey::of(stream)).map(|kept| kept.next).filter(|&next| next > 1)
+        ids.map(|(broker, times)| Closure::Ids(broker, *times.start(), *times.end())).collect()
     }
 
     /// Takes a closure in after a recovery, and says whether it is a revocation that was lost.
     pub fn restore_closure(&mut self, closure: Closure) -> bool {
         match closure {
             Closure::Ids(broker, first, last) => self.ids.closed.add(broker, first..=last, self.formats),
-            Closure::File(broker, contents, next) => {
-                let stream = StreamId { broker, name: stream_name(broker, &contents) };
-                let is_whole = self.next_if_used(&stream) == Some(next);
-                let mut runs = self.file_runs.lists.get(&broker).into_iter().flat_map(|runs| runs.iter());
-                if is_whole && runs.any(|it| !it.is_finished && it.run.stream == stream) {
-                    self.change_run(&RunChange::End(stream, Some(contents)));
-                }
-            }
+            Closure::File(..) => {}
             Closure::Key(id) if self.keys.get(id) == Some(None) => {}
             Closure::Key(id) => {
                 self.revoke_family(id);

@@ -29,7 +29,8 @@ fn send_recalled(
     shown: (u64, u64),
 ) -> Disposition {
     *registry = through_a_checkpoint(registry);
-    let recall = Some(Recall { through: registry.position().seq, next: shown.0, last_used: Seq(shown.1) });
+    let recall =
+        Some(Recall { through: registry.position().seq, next: shown.0.into(), last_used: Seq(shown.1) });
     let reference = Some(Reference::Stream(stream(broker, name), number));
     let transactions = [payment(BrokerId(broker), 1)].iter().collect();
     answer(registry, START, Request::Submit { reference, transactions, recall })
@@ -129,6 +130,6 @@ fn after_a_hole_the_clerks_unused_stream_takes_the_number_that_it_says_it_expect
     send(registry, 1, "desk", 1);
     registry.lose_streams(BrokerId::VENUE, Seq(1)..=Seq(1), false);
     assert_eq!(send(registry, 0, "desk", 1), MayRepeat);
-    assert!(matches!(registry.stream(&stream, None), Standing::Known { next: 1, is_in_doubt: false }));
+    assert_eq!(registry.stream(&stream, None), Standing::Known { next: 1.into(), is_in_doubt: false });
     assert!(matches!(send(registry, 0, &stream.name, 1), Sequenced { .. }));
 }

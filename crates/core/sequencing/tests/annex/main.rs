@@ -1,6 +1,7 @@
 //! What a registry makes of batches whose entries are lost, with their annexes and without.
 
 mod holes;
+mod old_runs;
 mod sizes;
 mod traffic;
 mod v0_4;
@@ -8,8 +9,8 @@ mod v0_4;
 use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     RequestId, Timestamp,
-    file_runs::{FileRun, RunChange},
     log::{Command, Reference, Request, StreamId},
+    old_runs::{FileRun, RunChange},
     results::{Disposition, Precedent},
 };
 use keelhaul_sequencing::{
@@ -146,27 +147,6 @@ fn an_annex_shows_no_name_and_opens_only_whole_and_with_its_key() {
         changed[place] ^= 1;
         assert!(KEY.open(&changed).is_none() && KEY.open(&sealed[..place]).is_none());
     }
-}
-
-#[test]
-fn a_broker_cannot_grow_the_next_annex_without_end_while_nobody_trades() {
-    let run = |broker, number: u32| {
-        let stream = StreamId { broker: BrokerId(broker), name: number.to_string() };
-        FileRun { stream, contents: [0; 16], first: [0; 16], first_by: BrokerId(broker), last: None }
-    };
-    let begin = |broker, number| Request::FileRun(RunChange::Begin(run(broker, number)));
-    let end = Request::FileRun(RunChange::End(run(1, 0).stream, Some([0; 16])));
-    let registry = &mut switched();
-    for number in 0..BROKER_CHANGES_MAX {
-        assert_eq!(answer(registry, START, begin(1, number)), Disposition::RunRecorded);
-        assert_eq!(seal(registry), None);
-    }
-    let registry = &mut through_a_checkpoint(registry);
-    let answers = [begin(1, 0), end, begin(2, 0)].map(|request| answer(registry, START, request));
-    assert_eq!(answers, [Disposition::TooManyRuns, Disposition::RunRecorded, Disposition::RunRecorded]);
-    answer(registry, START, on_stream(&run(2, 0).stream, 1, [payment(BrokerId(2), 1)].iter().collect()));
-    assert_eq!(seal(registry).unwrap().span(), Seq(1)..=Seq(1));
-    assert_eq!(answer(registry, START, begin(1, 0)), Disposition::RunRecorded);
 }
 
 #[test]

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use keelhaul_clearing::{BrokerId, Date, Operation, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, RequestId, Role, Timestamp,
-    file_runs::{FileRun, RunChange},
     keys::KeyGrant,
     log::{Bundle, Channel, Command, KeyChange, Recall, Reference, Request, StreamId},
+    old_runs::{FileRun, RunChange},
     results::Disposition,
 };
 use keelhaul_sequencing::{Admitted, Registry};
@@ -140,7 +140,7 @@ impl Traffic {
             _ => {
                 let (next, last_used) = self.history.get(&stream).copied().unwrap_or((1, Seq(0)));
                 let number = if dice.below(5) == 0 { 1 + dice.below(next + 1) } else { next };
-                let recall = (dice.below(4) > 0).then_some(Recall { through, next, last_used });
+                let recall = (dice.below(4) > 0).then_some(Recall { through, next: next.into(), last_used });
                 submit(Some(Reference::Stream(stream, number)), recall)
             }
         }

@@ -196,11 +196,6 @@ impl<Ticket> Admission<Ticket> {
         self.size_up(submission, now)
     }
 
-    /// Counts against a broker's shares what it adds to the annexes without a transaction, unless it is over one.
-    pub fn charge(&mut self, id: BrokerId, bytes: usize) -> Result<(), Failure> {
-        self.shares.check(id).map(|()| self.shares.add_sequenced(id, 0, bytes, 0))
-    }
-
     /// What waits in a broker's queue.
     pub fn queued(&self, broker: BrokerId) -> impl Iterator<Item = &Job<Ticket>> {
         self.brokers.get(broker).into_iter().flat_map(|broker| &broker.queue).map(|(job, _)| job)

@@ -159,7 +159,6 @@ impl<Ticket> Gateway<Ticket> {
                 let initial_venue_keys = self.keys.initial_venue_keys.clone();
                 Task::SetKey(KeyChange { key, grant, author: author.key_id(), initial_venue_keys }, author)
             }
-            Call::FileRun(change, key) => Task::FileRun(change, key),
             Call::Barrier => Task::Barrier(None),
             Call::Read { reader, read, min_seq: None } => Task::Barrier(Some((reader, read))),
             Call::Read { reader, read, min_seq: Some(seq) } => {

@@ -215,8 +215,9 @@ impl<Ticket> Gateway<Ticket> {
                         self.on_recall(&stream, recall)
                     }
                     (Continuation::Refusal(job, failure, permit), LookupResult::Recall(Some(recall))) => {
-                        let is_used = job.stream().is_some_and(|(_, number)| number < recall.next);
-                        let precedent = is_used.then_some(Precedent::Stream { next: recall.next });
+                        let next = recall.next.number();
+                        let is_used = job.stream().is_some_and(|(_, number)| number < next);
+                        let precedent = is_used.then_some(Precedent::Stream { next });
                         self.refuse_unless(precedent, recall.last_used, (job, failure, permit), io)
                     }
                     (continuation, _) => self.give_up(continuation),

@@ -67,10 +67,6 @@ impl<Ticket> Gateway<Ticket> {
             }
             _ => lack_of_room(),
         };
-        let refusal = refusal.or_else(|| match &job.task {
-            Task::FileRun(change, _) => self.admission.charge(change.stream().broker, job.task.bytes()).err(),
-            _ => None,
-        });
         if let Some(failure) = refusal {
             return self.refuse_unless_duplicate(job, failure, io);
         }
@@ -219,7 +215,7 @@ impl<Ticket> Gateway<Ticket> {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
                     self.request(query, Continuation::Reply(job.ticket), deadline, io);
                 }
-                Task::Submit { .. } | Task::SetKey(..) | Task::FileRun(..) => {
+                Task::Submit { .. } | Task::SetKey(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");
                     let usage = usages.next().unwrap_or_default();
                     if disposition == Disposition::Struck {
@@ -300,8 +296,8 @@ impl<Ticket> Gateway<Ticket> {
             ),
             Disposition::TooManyIds => Code::Overloaded
                 .because("this broker has used too many ids in the last minute: put more in each request, or use a stream"),
-            Disposition::TooManyRuns => {
-                Code::Overloaded.because("this broker has begun or ended too many runs since the last batch")
+            Disposition::StreamClosed { next } => {
+                Code::StreamConflict.because("this stream is closed: use another name").with_next(next)
             }
             Disposition::TooManyKeys => Code::Forbidden.because("too many keys are in force; revoke one first"),
             Disposition::Halted => halted(),

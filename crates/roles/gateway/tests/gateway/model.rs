@@ -190,7 +190,7 @@ impl Model {
                     (1..).zip(&self.references).filter_map(|(seq, it)| Some((seq, it.as_ref()?.stream()?)));
                 let last = uses.filter(|(_, (its, _))| *its == stream).last();
                 let (seq, number) = last.map_or((0, 0), |(seq, (_, number))| (seq, number));
-                LookupResult::Recall(Some(Recall { through, next: number + 1, last_used: Seq(seq) }))
+                LookupResult::Recall(Some(Recall { through, next: (number + 1).into(), last_used: Seq(seq) }))
             }
             _ => panic!("the tests look up nothing else"),
         }

@@ -5,7 +5,6 @@ use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
     Message, Role,
     api::{Code, Share},
-    file_runs::RunChange,
     keys::KeyProof,
     log::{Reference, StreamId},
     results::{Read, ResultMessage},
@@ -314,16 +313,4 @@ fn a_broker_whose_dry_runs_wait_at_the_resolvers_leaves_room_for_others_reads() 
         scene.world.set_filter(|_, _, _| Delivery::Pass);
         scene.ask(0, dry_run).expect("its room is free again");
     }
-}
-
-#[test]
-fn runs_without_transactions_count_against_their_brokers_share_of_the_ledger() {
-    let mut scene = Scene::new(1, CAPACITY, Settings { backlog_budget_bytes: 10_000, ..Settings::default() });
-    let mut end_a_run = |broker| {
-        scene.model.borrow_mut().backlog_bytes += 100;
-        let change = RunChange::End(StreamId { broker: BrokerId(broker), name: "file".into() }, None);
-        scene.ask(0, Call::FileRun(change, KeyProof::of("key"))).err().and_then(|refusal| refusal.share)
-    };
-    assert_eq!((0..100).find_map(|_| end_a_run(1)), Some(Share::Ledger));
-    assert_eq!(end_a_run(2), None);
 }

@@ -61,7 +61,7 @@ fn assert_tables_are_whole(rig: &Rig) {
 /// A stream's next number and its last transaction, if the historian answers.
 fn recall(rig: &mut Rig, rank: usize, stream: &StreamId) -> Option<(u64, Seq)> {
     let found = rig.ask(rank, &Lookup::Recall { stream: stream.clone(), through: rig.executed })?;
-    found.unwrap_recall().map(|recall| (recall.next, recall.last_used))
+    found.unwrap_recall().map(|recall| (recall.next.number(), recall.last_used))
 }
 
 #[test]

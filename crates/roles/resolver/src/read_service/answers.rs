@@ -136,15 +136,6 @@ pub(super) fn find(
         Read::Precedent(reference) => {
             costing(0, 0, ReadResult::Precedent(registry.precedent(&reference), pipeline.sequenced()))
         }
-        Read::FileRuns(file) => timed(&mut || ReadResult::FileRuns(registry.earlier_runs(reader, &file))),
-        Read::AppliedFiles(first_by, first, files) => timed(&mut || {
-            ReadResult::AppliedFiles(
-                registry.applied_files(reader, first_by, &files),
-                registry.stream_lengths(reader, first_by),
-                registry.doubtful_runs(reader, first_by, first),
-                state.date(),
-            )
-        }),
         Read::Extract(inquiry) => {
             let extract = Box::new(extracts::extract(&inquiry, pipeline));
             costing(extract.writes.len(), 0, ReadResult::Extract(extract))

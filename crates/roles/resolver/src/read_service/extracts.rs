@@ -23,7 +23,7 @@ pub(super) fn extract(inquiry: &Inquiry, pipeline: &Pipeline) -> Extract {
         Inquiry::Rows(partition, from) => resume = copy_rows(partition, from, &pipeline.state, &mut writes),
     }
     let next_number = match pipeline.registry.stream(&clerical::stream(), None) {
-        Standing::Known { next, .. } => next,
+        Standing::Known { next, .. } => next.number(),
         Standing::Forgotten { .. } => 1,
     };
     let before_level_2 = (pipeline.state.feature_level() == FeatureLevel::FIRST).then(|| pipeline.finished());

@@ -324,7 +324,19 @@ fn no_read_shows_a_request_that_is_then_struck() {
     venue.read(2, Read::Stream(stream(1), None));
     let answers = venue.answers();
     assert!(
-        matches!(answers[..], [(Seq(7), _), (Seq(7), ReadResult::Stream(Standing::Known { next: 1, .. }))]),
+        matches!(
+            answers[..],
+            [
+                (Seq(7), _),
+                (
+                    Seq(7),
+                    ReadResult::Stream(Standing::Known {
+                        next: keelhaul_protocol::streams::NextNumber::FIRST,
+                        ..
+                    })
+                )
+            ]
+        ),
         "{answers:?}"
     );
     let is_ahead =
@@ -497,7 +509,7 @@ impl Venue {
             // This keeps the request waiting, as its chunk would.
             venue.resolver.strikes.roster.promise = Some(Place::first_in(venue.resolver.received().next()));
             let payment = PAYMENT.replace(r#""by":1"#, &format!(r#""by":{broker}"#));
-            venue.submit_from(broker, next, &[payment.as_str(); CALLS as usize]);
+            venue.submit_from(broker, next.number(), &[payment.as_str(); CALLS as usize]);
             *venue.outside.now.get_mut() += Duration::from_millis(150);
             let seqs = (seq.0..seq.0 + CALLS).map(Seq);
             let times = Vec::from_iter(seqs.clone().map(|seq| CallTime { seq, by, us, diagnosing_us }));

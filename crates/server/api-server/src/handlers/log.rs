@@ -166,7 +166,7 @@ pub async fn find(
         let (mut precedent, through) = service.read(read, Some(min_seq)).await?.1.unwrap_precedent();
         if let (Some(Precedent::Forgotten { .. }), Some((stream, number))) = (precedent, reference.stream()) {
             let (next, _) = standing(service, stream, Some(min_seq)).await?;
-            precedent = precedent.filter(|_| number < next);
+            precedent = precedent.filter(|_| number < next.number());
         }
         let found = match precedent {
             None => None,
@@ -191,7 +191,7 @@ pub async fn find(
 }
 
 pub async fn by_reference(caller: &Caller, request: rpc::ReferenceRequest) -> Result<rpc::LogEntry, Failure> {
-    let stream = stream_id(caller.broker, request.stream)?;
+    let stream = stream_id(caller.broker, request.owner, request.stream)?;
     let reference = Reference::Stream(stream.clone(), request.number);
     let min_seq = executed(&caller.service, Seq(0)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;

@@ -3,7 +3,6 @@
 pub mod books;
 pub mod dry_run;
 pub mod feed;
-pub mod file_runs;
 pub mod keys;
 pub mod legs;
 pub mod log;

@@ -8,6 +8,7 @@ use keelhaul_protocol::{
     archive::Lookup,
     log::StreamId,
     results::{Read, Standing},
+    streams::NextNumber,
 };
 use keelhaul_state::BalanceProof;
 
@@ -30,7 +31,7 @@ pub(super) async fn standing(
     service: &Service,
     stream: &StreamId,
     mut min_seq: Option<Seq>,
-) -> Result<(u64, bool), Failure> {
+) -> Result<(NextNumber, bool), Failure> {
     let mut recall = None;
     // An answer from the history is out of date if more streams were forgotten meanwhile.
     for _ in 0..STANDING_READS_MAX {
@@ -50,9 +51,10 @@ pub(super) async fn standing(
 
 pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc::StreamReply, Failure> {
     let broker = caller.broker;
-    let stream = stream_id(broker, request.name)?;
+    let stream = stream_id(broker, request.owner, request.name)?;
     let service = caller.with_permit(Work::ReadingLatest(1)).await?;
     let (next, is_in_doubt) = standing(&service, &stream, None).await?;
+    let (next, closed) = (next.number(), next.is_closed().then_some(true));
     // A name that the venue does not know can be opened, or the broker would have no stream left.
     if is_in_doubt && next > 1 {
         return Err(Code::Unavailable.because(format_args!(
@@ -60,7 +62,7 @@ pub async fn stream(caller: &Caller, request: rpc::StreamRequest) -> Result<rpc:
              wait will not help: look for its transactions in /v1/log, and go on with a new stream"
         )));
     }
-    Ok(rpc::StreamReply { next })
+    Ok(rpc::StreamReply { next, closed })
 }
 
 pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::ProofReply, Failure> {

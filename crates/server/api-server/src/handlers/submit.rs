@@ -115,7 +115,7 @@ impl CheckedRequest {
         // An earlier number of its stream may raise the level, through any gateway. So the stream is read before the level.
         let mut missing = None;
         if let Some((stream, first)) = self.submission.stream() {
-            missing = Some(standing(&service, stream, None).await?.0).filter(|&next| next < first);
+            missing = Some(standing(&service, stream, None).await?.0.number()).filter(|&next| next < first);
         }
         if level::is_in_force(&service, needed).await? {
             return Ok(None);
@@ -192,21 +192,27 @@ pub fn pack(
 /// Whatever form the transactions came in, they are encoded afresh, so that only canonical bytes reach the log.
 fn check_and_pack(
     WriteAccess { broker, key }: WriteAccess,
-    SubmitRequest { id, take, piece_of, stream, first, legs, dry_run, packed, .. }: SubmitRequest,
+    SubmitRequest { id, take, piece_of, stream, owner, first, legs, dry_run, packed, .. }: SubmitRequest,
     transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
     let reference = match (id, stream, first) {
+        (_, None, _) if owner.is_some() => {
+            return Err(Code::Malformed.because("field `owner` needs a `stream`"));
+        }
         (None, None, None) => None,
         (Some(id), None, None) => Some(Reference::Id(broker, id.parse::<RequestId>()?)),
         (Some(_), ..) => {
             return Err(Code::Malformed.because("give an `id`, or `stream` and `first`, but not both"));
         }
-        (None, Some(name), Some(first @ 1..)) => Some(Reference::Stream(stream_id(broker, name)?, first)),
+        (None, Some(name), Some(first @ 1..)) => {
+            Some(Reference::Stream(stream_id(broker, owner, name)?, first))
+        }
         (None, Some(_), _) => return Err(Code::Malformed.because("field `first` must be 1 or more")),
         (None, None, Some(_)) => return Err(Code::Malformed.because("field `first` needs a `stream`")),
     };
-    // On the stream of a broker's file, the venue may submit only what that broker may.
+    // On a broker's stream, the venue may submit only what that broker may.
     let owner = reference.as_ref().map_or(broker, Reference::broker);
+    let whose = if owner == broker { "" } else { ", and on a stream of its own" };
     let too_large = || Code::TooLarge.because("a request holds at most 8,000 transactions, and 6 MiB packed");
     if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
         return Err(too_large());
@@ -223,10 +229,10 @@ fn check_and_pack(
         }
         if transaction.by != owner && owner != BrokerId::VENUE {
             let message =
-                format!("txs[{index}]: field `by` may name another broker only with the venue's key");
+                format!("txs[{index}]: field `by` may name another broker only with the venue's key{whose}");
             return Err(Code::Forbidden.because(message));
         } else if transaction.operation.is_venue_only() && owner != BrokerId::VENUE {
-            let message = format!("txs[{index}]: only the venue's key may submit this operation");
+            let message = format!("txs[{index}]: only the venue's key may submit this operation{whose}");
             return Err(Code::Forbidden.because(message));
         } else if index == REQUEST_TRANSACTIONS_MAX {
             return Err(too_large());
@@ -271,11 +277,17 @@ fn check_and_pack(
     Ok(CheckedRequest { submission, level, level_allowed: None, demands, legs, warning, is_dry_run, packed })
 }
 
+/// The `by` of a transaction that has none. An owner that may not be named is refused when the request is packed.
+pub fn default_by(access: WriteAccess, request: &SubmitRequest) -> BrokerId {
+    request.owner.and_then(|owner| owner.try_into().ok()).map_or(access.broker, BrokerId)
+}
+
 pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
     let (txs, packed) = (std::mem::take(&mut request.txs), request.packed.clone());
+    let by = default_by(access, &request);
     match (txs.is_empty(), packed.is_empty()) {
         (true, _) => pack(access, request, unpack(&packed)),
-        (false, true) => pack(access, request, txs.iter().map(|typed| typed.unchecked(access.broker))),
+        (false, true) => pack(access, request, txs.iter().map(|typed| typed.unchecked(by))),
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
 }

@@ -36,6 +36,7 @@ struct SubmitBody {
     take: Option<Whole<u32>>,
     piece_of: Option<Whole<u32>>,
     stream: Option<String>,
+    owner: Option<Whole<u32>>,
     first: Option<Whole<u64>>,
     txs: Drafts,
     legs: Option<bool>,
@@ -49,12 +50,14 @@ impl SubmitBody {
             take: self.take.map(|take| take.0),
             piece_of: self.piece_of.map(|whole| whole.0),
             stream: self.stream,
+            owner: self.owner.map(|owner| owner.0),
             first: self.first.map(|first| first.0),
             legs: self.legs,
             dry_run: self.dry_run,
             ..Default::default()
         };
-        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked(Some(access.broker)));
+        let by = submit::default_by(access, &envelope);
+        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked(Some(by)));
         submit::pack(access, envelope, transactions)
     }
 }

@@ -66,11 +66,16 @@ table! {
         => log::transaction(TransactionRequest { seq }) -> TransactionReply;
 
     /// The number that one of the caller's streams expects next.
-    stream: get "/v1/streams/{name}" (name: String) () => reads::stream(StreamRequest { name }) -> StreamReply;
+    stream: get "/v1/streams/{name}" (name: String) (
+        /// With the venue's key, the broker whose stream is meant.
+        owner: Option<u32>
+    ) => reads::stream(StreamRequest { name, owner }) -> StreamReply;
 
     /// The entry that has a number in one of the caller's streams, however old it is.
-    stream_entry: get "/v1/streams/{name}/{number}" (name: String, number: u64) ()
-        => log::by_reference(ReferenceRequest { stream: name, number }) -> LogEntry;
+    stream_entry: get "/v1/streams/{name}/{number}" (name: String, number: u64) (
+        /// With the venue's key, the broker whose stream is meant.
+        owner: Option<u32>
+    ) => log::by_reference(ReferenceRequest { stream: name, number, owner }) -> LogEntry;
 
     /// The entries of the caller's request that had this id, however old it is.
     request_entries: get "/v1/requests/{id}" (#[param(format = "uuid")] id: String) ()

@@ -81,7 +81,6 @@ impl Run {
         self.cluster.tables_kept = recovered.tables_kept;
         self.clients.record.sent_by_clerks.extend(self.fork_detector.borrow().sent_by_clerks());
         self.fork_detector = ForkDetector::install(&mut self.cluster.world);
-        self.file_runs.forget();
         self.nemesis.release();
     }
 

@@ -47,7 +47,6 @@ use crate::{
     clock_faults::ClockFaults,
     cluster::Cluster,
     count,
-    file_runs::FileRuns,
     fork_detector::ForkDetector,
     history::{self, StoreFaults},
     nemesis::Nemesis,
@@ -79,7 +78,6 @@ struct Run {
     rng: SeededRng,
     cluster: Cluster,
     clients: Clients,
-    file_runs: FileRuns,
     nemesis: Nemesis,
     store_faults: StoreFaults,
     store_mistakes: StoreMistakes,
@@ -122,7 +120,6 @@ impl Run {
         keelhaul_sequencing::simulate_streams_kept(streams_kept);
         Self {
             clients: Clients::new(SeededRng::from_rng(&mut rng), scenario.traffic(seed), streams_kept),
-            file_runs: FileRuns::new(seed),
             nemesis: Nemesis::new(SeededRng::from_rng(&mut rng)),
             store_faults: StoreFaults::new(seed),
             store_mistakes: StoreMistakes::new(seed),
@@ -197,7 +194,6 @@ impl Run {
             self.store_faults.step(&cluster.store, cluster.world.now());
             self.clock_faults.step(cluster);
             self.store_mistakes.step(cluster)?;
-            self.file_runs.step(cluster, self.is_trading);
             self.clients.listen(cluster);
             if self.is_trading && self.rng.random_bool(STEP.div_duration_f64(cluster.scenario.request_gap)) {
                 self.clients.act(cluster);
@@ -423,7 +419,6 @@ impl Run {
             ("transactions", summary.transactions),
             ("submits acknowledged", summary.acknowledged),
             ("reads", summary.reads),
-            ("runs of files", self.file_runs.check(&mut self.cluster)?),
             ("batches", summary.batches),
             ("jumps of most sequencers' clocks", self.clock_faults.jumps),
             ("simulated seconds", self.cluster.world.now().as_secs()),

@@ -104,7 +104,7 @@ impl Run {
         let Standing::Known { next, is_in_doubt: false } = registry.stream(&stream(), None) else {
             panic!("the stream is in doubt")
         };
-        Some(next)
+        Some(next.number())
     }
 }
 
@@ -147,7 +147,7 @@ fn a_stream_that_only_the_base_ledger_has_is_told_from_a_new_one_after_any_recov
         assert!(
             matches!(
                 found,
-                Reply::Found(_, ReadResult::Stream(Standing::Known { next, is_in_doubt: false })) if next == REQUEST_SIZE + 1
+                Reply::Found(_, ReadResult::Stream(Standing::Known { next, is_in_doubt: false })) if next.number() == REQUEST_SIZE + 1
             ),
             "{found:?}"
         );

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use keelhaul_archive::Remains;
 use keelhaul_clearing::{Date, Operation};
 use keelhaul_protocol::{
-    file_runs::{FileRun, RunChange},
     keys::{KeyGrant, KeyProof},
     log::StreamId,
 };
@@ -51,10 +50,19 @@ impl Story {
         }
     }
 
+    fn close_a_file(&mut self, run: &mut Run, has_lines: bool) {
+        let stream = StreamId { broker: BrokerId::VENUE, name: format!("file-{}", self.applied.len()) };
+        if has_lines {
+            self.pay(run, Some(Reference::Stream(stream.clone(), 1)));
+        }
+        let request = run.closing(&stream, 1 + u64::from(has_lines) * REQUEST_SIZE);
+        let results = run.send(std::slice::from_ref(&request)).remove(0).unwrap();
+        self.applied.push((request, results));
+    }
+
     fn go_on(&mut self, run: &mut Run) -> Result<(), Violation> {
         let (venue, author) = (BrokerId::VENUE, run.requests(0..1)[0].key);
-        let (stream, digest) =
-            (StreamId { broker: venue, name: format!("desk-{}", run.rng.random_range(0..20)) }, [7; 16]);
+        let stream = StreamId { broker: venue, name: format!("desk-{}", run.rng.random_range(0..20)) };
         match run.rng.random_range(0..14) {
             12 | 13 => run.post_as_a_thief(),
             0 => {
@@ -72,13 +80,7 @@ impl Story {
                     author,
                 })?;
             }
-            3 => {
-                let file = FileRun { stream, contents: digest, first: digest, first_by: venue, last: None };
-                run.cluster.call_and_wait(Call::FileRun(RunChange::Begin(file), author))?;
-            }
-            4 => {
-                _ = run.cluster.call_and_wait(Call::FileRun(RunChange::End(stream, Some(digest)), author))?
-            }
+            kind @ (3 | 4) => self.close_a_file(run, kind == 3),
             5..8 => {
                 let id = RequestId::new(
                     self.time(run) - pick(&mut run.rng, &[0, 0, 50_000, 70_000, HOUR]),

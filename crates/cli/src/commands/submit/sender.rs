@@ -1,0 +1,266 @@
+//! Comparing a file with the lines that its stream has applied, and sending the rest.
+
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    fmt,
+    iter::Peekable,
+    ops::RangeInclusive,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use keelhaul_clearing::{Operation, Outcome, Packed, Packer, Seq, Status, Transaction, files};
+use keelhaul_client::{Code, Failure};
+use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
+
+use super::{
+    applied_lines,
+    input::Line,
+    pipe::Pipe,
+    request_size,
+    target::{Reach, Target},
+};
+use crate::output::{Output, progress_bar};
+
+/// A request ends with the line that takes it past this.
+const REQUEST_BYTES_TARGET: usize = 256 << 10;
+
+/// How many lines had each status, by its name.
+#[derive(Default)]
+pub struct Tally(BTreeMap<&'static str, u64>);
+
+impl Tally {
+    pub fn are_all_ok(&self) -> bool {
+        self.0.keys().all(|&name| name == Status::Ok.name())
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut counts = self.0.clone();
+        write!(formatter, "{} were ok", counts.remove(Status::Ok.name()).unwrap_or(0))?;
+        let mut failures = Vec::from_iter(counts);
+        failures.sort_by_key(|&(_, count)| Reverse(count));
+        failures.iter().try_for_each(|(name, count)| write!(formatter, ", {count} {name}"))
+    }
+}
+
+/// Applies those of the lines that the stream lacks, once the others have proved to be the ones that it has applied.
+pub async fn apply(
+    target: &Target,
+    lines: impl Iterator<Item = Line>,
+    pipe: Option<&Pipe>,
+    total: Option<u64>,
+    results: Option<&Path>,
+) -> anyhow::Result<Tally> {
+    let (began, Reach { applied, is_closed }) = (Instant::now(), target.reach().await?);
+    let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse().peekable();
+    let mut sender = Sender {
+        target,
+        pipe,
+        progress: progress_bar(total),
+        output: None,
+        path: results,
+        unwritten: Vec::new(),
+        tally: Tally::default(),
+        has_surely_added: false,
+    };
+    let sent = async {
+        sender.compare(lines.by_ref().take(applied as usize)).await?;
+        let count = sender.progress.position();
+        ensure!(
+            count == applied,
+            "this file has only {count}: if it is another file, give it a new name with --stream"
+        );
+        sender.open_output()?;
+        if is_closed && lines.peek().is_some() {
+            bail!(closed(applied));
+        }
+        sender.send(lines, request_size::next).await
+    };
+    let (sent, confirmed) = (sent.await, sender.progress.position());
+    sender.progress.finish_and_clear();
+    sent.with_context(|| format!("{target} has applied at least {} lines", applied.max(confirmed)))?;
+    let Sender { tally, has_surely_added, .. } = sender;
+    if confirmed == 0 {
+        say!("Applied nothing, as the file has no transactions.");
+    } else if applied == confirmed {
+        say!("Applied nothing now. All {applied} transactions had been applied before; {tally}.");
+        say!("To apply a file anew, give it a new name with --stream.");
+    } else if !has_surely_added {
+        say!(
+            "All {confirmed} transactions are applied once; {tally}. Another run may have sent them first, and this one may \
+             have applied nothing."
+        );
+    } else {
+        say!("Confirmed {confirmed} transactions in {:.1} s; {tally}.", began.elapsed().as_secs_f64());
+        if applied > 0 {
+            say!("The first {applied} had been applied before, and only {} are new.", confirmed - applied);
+        }
+    }
+    Ok(tally)
+}
+
+fn closed(applied: u64) -> String {
+    format!(
+        "it was closed after {applied}, and takes no more: the rest need a new name, unless they have been sent under one"
+    )
+}
+
+struct Sender<'a> {
+    target: &'a Target,
+    pipe: Option<&'a Pipe>,
+    progress: indicatif::ProgressBar,
+    /// It is opened only once the applied lines have proved to be this file's, so that a refusal keeps their results.
+    output: Option<Output<'a>>,
+    path: Option<&'a Path>,
+    unwritten: Vec<(Seq, Outcome)>,
+    tally: Tally,
+    /// Whether the venue took any request for new. One whose answer was lost may have been another run's.
+    has_surely_added: bool,
+}
+
+impl Sender<'_> {
+    /// Gets the results of lines that the stream has applied, and fails if it has applied others.
+    async fn compare(&mut self, mut lines: impl Iterator<Item = Line>) -> anyhow::Result<()> {
+        let (Target { client, stream, .. }, mut held) = (self.target, Vec::new());
+        loop {
+            while held.len() < REQUEST_TRANSACTIONS_MAX {
+                if self.pipe.is_some_and(Pipe::is_dry) {
+                    if !held.is_empty() {
+                        break;
+                    }
+                    // The pipe's writer may be waiting for these results.
+                    if !self.unwritten.is_empty() {
+                        self.open_output()?;
+                    }
+                }
+                let Some(line) = lines.next() else { break };
+                held.push(line?);
+            }
+            if held.is_empty() {
+                return Ok(());
+            }
+            match applied_lines::results(client, &stream.name, self.progress.position() + 1, &held).await {
+                Some(results) => {
+                    held.drain(..results.len());
+                    self.take_results(&results)?;
+                }
+                None => {
+                    self.send(held.drain(..).map(Ok).peekable(), |_, _, _| REQUEST_TRANSACTIONS_MAX).await?
+                }
+            }
+        }
+    }
+
+    /// Sends the stream's next transactions, and waits for all their results.
+    async fn send(
+        &mut self,
+        mut lines: Peekable<impl Iterator<Item = Line>>,
+        next_size: impl Fn(usize, usize, Duration) -> usize,
+    ) -> anyhow::Result<()> {
+        let (pipe, mut size) = (self.pipe, request_size::FIRST);
+        let stream = self.target.client.serial_stream(&self.target.stream.name, self.progress.position() + 1);
+        let (is_dry, mut ready) = (|| pipe.is_some_and(Pipe::is_dry), None);
+        loop {
+            if ready.is_none() {
+                ready = next_request(&mut lines, size, is_dry).transpose();
+            }
+            let Some((numbers, request)) = ready.take().transpose()? else { return Ok(()) };
+            let last_number = self.progress.position() + request.len() as u64;
+            let (sent_at, results) = (Instant::now(), stream.submit(request));
+            // No result waits for a line that has yet to be written, and a bad line stops the run only after these results.
+            if !is_dry() {
+                ready = next_request(&mut lines, size, is_dry).transpose();
+            }
+            let results = match results.await {
+                Ok(results) => results,
+                Err(failure) => return Err(self.explain(failure, numbers, last_number).await),
+            };
+            size = next_size(size, results.len(), sent_at.elapsed());
+            self.has_surely_added |= !results.replayed && !results.maybe_replayed;
+            self.take_results(&results)?;
+        }
+    }
+
+    /// Says why the request with these lines failed, which ended with this number of the stream.
+    async fn explain(&self, failure: Failure, lines: RangeInclusive<u64>, last_number: u64) -> anyhow::Error {
+        let (first, last) = lines.into_inner();
+        // A request that went in pieces has the conflict only as its cause.
+        if !failure.to_string().contains(Code::StreamConflict.name()) {
+            return anyhow!(failure).context(format!("lines {first} to {last}"));
+        }
+        match self.target.reach().await {
+            Ok(Reach { applied, is_closed: true }) if applied < last_number => {
+                anyhow!("stream_conflict: {}", closed(applied))
+            }
+            _ => anyhow!(
+                "stream_conflict: this file differs from what was applied under its name, at line {first} or later: undo the \
+                 change, or put what is new in another file. If this is another file, give it a new name with --stream"
+            ),
+        }
+    }
+
+    fn take_results(&mut self, results: &[(Seq, Outcome)]) -> anyhow::Result<()> {
+        self.progress.inc(results.len() as u64);
+        for alike in results.chunk_by(|(_, before), (_, after)| before.status == after.status) {
+            *self.tally.0.entry(alike[0].1.status.name()).or_default() += alike.len() as u64;
+        }
+        if self.path.is_some() {
+            self.unwritten.extend(results);
+        }
+        self.write_results()
+    }
+
+    fn open_output(&mut self) -> anyhow::Result<()> {
+        if self.output.is_none() {
+            self.output = self.path.map(Output::create).transpose()?;
+        }
+        self.write_results()
+    }
+
+    fn write_results(&mut self) -> anyhow::Result<()> {
+        let Some(output) = &mut self.output else { return Ok(()) };
+        output
+            .write_all(self.unwritten.drain(..), |out, (seq, outcome)| files::write_result(out, seq, outcome))
+    }
+}
+
+/// It warns only once, since a file may set a rule on thousands of assets.
+fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
+    let mut has_warned = false;
+    move |line| {
+        if !has_warned && let Some(warning) = line.as_ref().ok().and_then(|(_, it)| it.operation.warning()) {
+            remark!("warning: {warning}");
+            has_warned = true;
+        }
+    }
+}
+
+/// The next transactions, and the numbers of their lines. A bad line ends them, and is the next call's error.
+fn next_request(
+    lines: &mut Peekable<impl Iterator<Item = Line>>,
+    size: usize,
+    is_dry: impl Fn() -> bool,
+) -> anyhow::Result<Option<(RangeInclusive<u64>, Packed<Transaction>)>> {
+    let Some((first, mut transaction)) = lines.next().transpose()? else { return Ok(None) };
+    let (mut packer, mut last) = (Packer::default(), first);
+    // At level 4 a `set_date` must be first in its request.
+    let may_follow =
+        |line: &Line| line.as_ref().is_ok_and(|(_, it)| !matches!(it.operation, Operation::SetDate { .. }));
+    loop {
+        packer.push(&transaction);
+        // A module takes long to check, and a level is in force only for the requests after its own.
+        let is_full = matches!(
+            transaction.operation,
+            Operation::InstallRule { .. } | Operation::SetFeatureLevel { .. }
+        ) || packer.count() as usize == size
+            || packer.size_bytes() >= REQUEST_BYTES_TARGET
+            || is_dry();
+        let next = if is_full { None } else { lines.next_if(may_follow) };
+        let Some(next) = next else { return Ok(Some((first..=last, packer.take()))) };
+        (last, transaction) = next?;
+    }
+}

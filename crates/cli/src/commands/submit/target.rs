@@ -1,0 +1,137 @@
+//! The stream that a file's name means: whose it is, how far it has come, and closing it.
+
+use std::{
+    collections::BTreeSet,
+    fmt,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_client::{Client, Code, Failure, rpc::StatusReply};
+use keelhaul_protocol::{log::StreamId, streams::owner_in_name};
+
+const BACKUP_POLL_PERIOD: Duration = Duration::from_millis(100);
+/// How many brokers' streams are looked at together.
+const LOOKUPS_MAX: usize = 8;
+
+pub struct Target {
+    /// It uses the owner's streams.
+    pub client: Client,
+    pub stream: StreamId,
+    /// It is not if the venue's key has named no owner.
+    pub is_owner_stated: bool,
+}
+
+/// How far a stream has come.
+#[derive(Clone, Copy)]
+pub struct Reach {
+    /// How many lines it has applied, without the transaction that closed it.
+    pub applied: u64,
+    pub is_closed: bool,
+}
+
+impl Target {
+    pub async fn choose(
+        client: &Client,
+        status: &StatusReply,
+        given_owner: Option<u16>,
+        name: &str,
+    ) -> anyhow::Result<Self> {
+        let (key, given) = (BrokerId(status.broker.try_into()?), given_owner.map(BrokerId));
+        let fixed = if key == BrokerId::VENUE { owner_in_name(name) } else { Some(key) };
+        if let Some((fixed, given)) = fixed.zip(given).filter(|(fixed, given)| fixed != given) {
+            bail!("with this key, {name} can only be broker {fixed}'s stream, so --for cannot name {given}");
+        }
+        let target = Self::of(client, fixed.or(given), name);
+        ensure!(!target.stream.is_clerks(), "{name} is the clerks' stream: choose another name");
+        if fixed.is_none() && target.stream.broker != BrokerId::VENUE {
+            ensure!(
+                Self::of(client, None, name).reach().await?.applied == 0,
+                "the venue has a stream called {name} too, which may hold this file's lines: give --for 0 to go on with that \
+                 one, or another name if this is another file"
+            );
+        }
+        Ok(target)
+    }
+
+    fn of(client: &Client, owner: Option<BrokerId>, name: &str) -> Self {
+        let stream = StreamId { broker: owner.unwrap_or(BrokerId::VENUE), name: name.to_owned() };
+        Self { client: client.with_streams_of(stream.broker), stream, is_owner_stated: owner.is_some() }
+    }
+
+    pub async fn reach(&self) -> Result<Reach, Failure> {
+        let status = self.client.stream_status(&self.stream.name).await?;
+        let is_closed = status.closed == Some(true);
+        Ok(Reach { applied: status.next - 1 - u64::from(is_closed), is_closed })
+    }
+
+    /// Gives the stream's next number to the transaction that closes it. Each request that a run gets in first costs a try.
+    pub async fn close(&self, timeout: Duration) -> anyhow::Result<()> {
+        let (deadline, mut reach) = (Instant::now() + timeout, self.reach().await?);
+        if !self.is_owner_stated && reach.applied == 0 {
+            self.ensure_no_broker_has_the_name().await?;
+        }
+        while !reach.is_closed {
+            ensure!(
+                Instant::now() < deadline,
+                "{self} is not closed, as a run keeps sending on it: stop that run first"
+            );
+            let closing = [&self.stream.closing()].into_iter().collect();
+            match self.client.serial_stream(&self.stream.name, reach.applied + 1).submit(closing).await {
+                Err(failure) if !matches!(failure.code, Code::StreamConflict | Code::AlreadyApplied) => {
+                    return Err(failure).with_context(|| format!("{self} may not be closed: run this again"));
+                }
+                _ => reach = self.reach().await?,
+            }
+        }
+        let applied = reach.applied;
+        self.await_backup(deadline).await.with_context(|| {
+            format!(
+                "{self} is closed after {applied} lines, but a disaster could still undo that: run this again"
+            )
+        })?;
+        say!("Closed, with {applied} lines applied.");
+        if applied == 0 {
+            remark!("warning: {self} was never used: if lines were sent under another name, close that one");
+        }
+        Ok(())
+    }
+
+    /// To close the venue's unused stream in place of a broker's would say that a file's lines are all still to be sent.
+    async fn ensure_no_broker_has_the_name(&self) -> anyhow::Result<()> {
+        let name = &self.stream.name;
+        let brokers = BTreeSet::from_iter(self.client.keys().await?.iter().map(|key| key.broker));
+        let look = async |broker: u32| {
+            let target = Self::of(&self.client, Some(BrokerId(broker.try_into()?)), name);
+            ensure!(
+                target.reach().await?.applied == 0,
+                "broker {broker} has a stream called {name}, and the venue has none: say which to close with --for"
+            );
+            Ok(())
+        };
+        stream::iter(brokers).map(look).buffered(LOOKUPS_MAX).try_collect().await
+    }
+
+    /// Waits until the store has all that is sequenced by now.
+    async fn await_backup(&self, deadline: Instant) -> anyhow::Result<()> {
+        let mut status = self.client.status().await?;
+        let last = Seq(status.sequenced);
+        while Seq(status.backed_up) < last {
+            ensure!(Instant::now() < deadline, "the store's backup has yet to reach transaction {last}");
+            tokio::time::sleep(BACKUP_POLL_PERIOD).await;
+            status = self.client.status().await?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.stream.broker {
+            BrokerId::VENUE => write!(formatter, "the venue's stream {}", self.stream.name),
+            broker => write!(formatter, "broker {broker}'s stream {}", self.stream.name),
+        }
+    }
+}
