@@ -29,7 +29,7 @@ const SAVE_PERIOD: Duration = Duration::from_secs(60);
 
 /// Re-execute the chain on the base ledger, and check every root
 ///
-/// Exits with 0 if all holds, 1 if a batch is wrong or a correction is refused, and 2 if it could not check.
+/// Exits with 0 if all holds, 1 if a batch is wrong or a correction or a new ledger is refused, and 2 if it could not check.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -67,7 +67,7 @@ pub struct Args {
     /// Write the transactions of the batches that hold to this file, one a line, as `keelhaul replay` reads them
     #[arg(long, value_name = "OUT", conflicts_with = "state")]
     transactions: Option<PathBuf>,
-    /// Accept this generation's correction, though it has replaced signed transactions or mends no fault
+    /// Accept this generation's new ledger, or its correction though that has replaced signed transactions or mends no fault
     #[arg(long, value_name = "GENERATION")]
     accept_correction: Vec<GenerationName>,
     /// Print JSON: one line, or with --follow one for each advance
@@ -77,14 +77,25 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     _ = crate::output::UNPRINTED_EXIT_CODE.set(2);
-    Ok(check(&args).unwrap_or_else(|error| {
+    let mut corrections = Corrections::default();
+    Ok(check(&args, &mut corrections).unwrap_or_else(|error| {
         remark!("keelhaul: {error:#}");
-        ExitCode::from(2)
+        let has_changed = matches!(error.downcast_ref(), Some(Error::Changed(_)));
+        let objection = corrections.objection().filter(|_| corrections.exit_code() == 1 && !has_changed);
+        objection.iter().for_each(|objection| remark!("keelhaul: {objection}"));
+        let Some(reason) = objection.or(has_changed.then(|| error.to_string())) else {
+            return ExitCode::from(2);
+        };
+        if args.json {
+            say!("{}", json!({"ok": false, "reason": reason, "corrections": corrections.to_json()}));
+        }
+        ExitCode::FAILURE
     }))
 }
 
-fn check(args: &Args) -> anyhow::Result<ExitCode> {
+fn check(args: &Args, corrections: &mut Corrections) -> anyhow::Result<ExitCode> {
     let (mut ledger, key) = (args.ledger.client()?, args.key.as_deref());
+    corrections.look_for_new_ledger(&mut ledger, &args.accept_correction)?;
     let snapshots = args.snapshot.as_deref().map(|url| args.ledger.snapshots(url, key)).transpose()?;
     let bodies = args.ledger.bodies(&args.bodies, key)?;
     let audit = match (&snapshots, args.batch, &args.state) {
@@ -99,10 +110,15 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                 "with --snapshot, --transactions needs --batch or --follow, as ranges are checked out of order"
             )
         }
-        (Some(snapshots), ..) => return check_in_ranges(args, &**snapshots, &bodies),
+        (Some(snapshots), ..) => return check_in_ranges(args, &**snapshots, &bodies, corrections),
         (None, _, Some(path)) if path.try_exists()? => Audit::resume(&mut ledger, path)?,
         _ => Audit::start(&mut ledger)?,
     };
+    if let Some(BatchNumber(last)) = audit.unchanged_through {
+        remark!(
+            "keelhaul: history is unchanged: the new ledger has batches 1 to {last} as the saved audit saw them"
+        );
+    }
     let must_keep_up = args.follow || !bodies.is_empty();
     let threads = args.threads.or((!must_keep_up).then_some(NonZeroUsize::MIN));
     let mut audit = audit.with_bodies(bodies).with_speculator(speculator(threads)?);
@@ -111,7 +127,6 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
     let out = args.transactions.as_ref().map(create).transpose()?;
     let mut listing = out.map(|file| Listing { out: BufWriter::new(file), vouched_bytes: 0 });
-    let mut corrections = Corrections::default();
     let (mut saved, mut shown) = (Instant::now(), None);
     loop {
         let outcome = catch_up(&mut audit, args, &mut saved, listing.as_mut())?;
@@ -119,13 +134,13 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
         match outcome {
             Err(Error::Wrong(invalid)) => {
                 ensure_known(invalid)?;
-                show(&summary, Some(invalid), &corrections, args);
+                show(&summary, Some(invalid), corrections, args);
                 return Ok(ExitCode::FAILURE);
             }
             Err(error @ (Error::TooOld(_) | Error::Replaced(_) | Error::Certified(_))) => {
                 return Err(error.into());
             }
-            Err(error) if args.follow => remark!("keelhaul: {error}; trying again"),
+            Err(error) if args.follow => bear(&error, corrections, args)?,
             Err(error) => return Err(error.into()),
             Ok(()) => {
                 let has_ended = args.batch.map_or(!args.follow, |batch| summary.checked_batches >= batch);
@@ -133,36 +148,44 @@ fn check(args: &Args) -> anyhow::Result<ExitCode> {
                     (summary.checked_batches, if args.bodies.is_empty() { "final" } else { "anchored" });
                 anyhow::ensure!(has_ended || args.follow, "that batch is not {stage}: only {count} are");
                 if shown.replace(summary.clone()).is_none_or(|shown| shown != summary) {
-                    judge(&mut corrections, &summary, args)?;
-                    show(&summary, None, &corrections, args);
+                    judge(corrections, &summary, args)?;
+                    show(&summary, None, corrections, args);
                 }
                 if has_ended {
-                    return Ok(exit_code(&summary, &corrections, args));
+                    return Ok(exit_code(&summary, corrections, args));
                 }
             }
         }
         thread::sleep(POLL);
         if let Err(error) = audit.refresh() {
-            remark!("keelhaul: {error}; trying again");
+            bear(&error, corrections, args)?;
         }
     }
+}
+
+/// An audit that follows the ledger goes on through a failure, unless another ledger has taken that one's place.
+fn bear(error: &Error, corrections: &mut Corrections, args: &Args) -> anyhow::Result<()> {
+    let news = corrections.look_for_new_ledger(&mut args.ledger.client()?, &args.accept_correction);
+    anyhow::ensure!(!news.unwrap_or(false), "the venue has begun a new ledger, so audit again");
+    remark!("keelhaul: {error}; trying again");
+    Ok(())
 }
 
 fn check_in_ranges(
     args: &Args,
     snapshots: &dyn SnapshotSource,
     bodies: &BodySources,
+    corrections: &mut Corrections,
 ) -> anyhow::Result<ExitCode> {
     let connect = || args.ledger.client().map_err(|error| Error::Unchecked(error.to_string()));
     let threads = args.threads.map_or_else(thread::available_parallelism, Ok)?;
     let (summary, invalid) = audit_ranges(connect, snapshots, bodies, threads)?;
     invalid.map_or(Ok(()), ensure_known)?;
-    let mut corrections = Corrections::default();
     if invalid.is_none() {
-        judge(&mut corrections, &summary, args)?;
+        judge(corrections, &summary, args)?;
     }
-    show(&summary, invalid, &corrections, args);
-    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary, &corrections, args) })
+    show(&summary, invalid, corrections, args);
+    Ok(if invalid.is_some() { ExitCode::FAILURE } else { exit_code(&summary, corrections, args) })
 }
 
 fn judge(corrections: &mut Corrections, summary: &Summary, args: &Args) -> anyhow::Result<()> {

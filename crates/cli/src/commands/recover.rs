@@ -27,6 +27,9 @@ pub struct Args {
     /// Do so even if it still runs somewhere: shut it out, and lose what only its own disks hold
     #[arg(long, requires = "confirm")]
     take_over: bool,
+    /// The base ledger is lost too: start an empty one, and post the same batches again. Every auditor must accept that
+    #[arg(long, conflicts_with = "correct")]
+    new_ledger: bool,
     /// Lift a halt: execute the same transactions again from the last batch that holds, and list the results that change
     #[arg(long)]
     correct: bool,
@@ -89,6 +92,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ids_made_by: args.ids_made_by,
         unsigned_through: args.accept_unsigned_through.unwrap_or(0),
         accepts_lost_tables: args.accept_lost_tables,
+        has_lost_ledger: args.new_ledger,
         corrects: args.correct,
         disowned: args.disown.map(BatchNumber),
     };
@@ -121,6 +125,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              its books and renew its key.",
             records.display()
         ),
+    }
+    if args.confirm && args.new_ledger && !args.json {
+        say!(
+            "If the ledgers do not run, give each its new folder too. Restart them with their new files, and tell the auditors."
+        );
     }
     Ok(())
 }

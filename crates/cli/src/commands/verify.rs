@@ -176,6 +176,12 @@ impl Claim {
             (false, false) => "not yet published, so nobody outside can check that root yet",
         };
         say!("Batch {batch} has root {} in ledger entry {} ({depth}).", hex::encode(header.root), height.0);
+        if let Some(new) = ledger.new_ledger()? {
+            let generation = new.generation;
+            remark!(
+                "keelhaul: that root is on a new ledger, which generation {generation} began after losing the old one"
+            );
+        }
         for review in Review::of_all(ledger)?.iter().filter(|review| review.bears_on(self.batch)) {
             let generation = review.generation;
             remark!(

@@ -31,7 +31,7 @@ pub use compose::{anchor, compose};
 pub use continuity::{Flaw, Mismatch};
 pub use fold::{ChainState, Claim, Digest, Ruling};
 pub use frame::Frame;
-pub use notice::{Correction, Notice, Verdict};
+pub use notice::{Correction, NewLedger, Notice, Verdict};
 pub use payload::{
     BatchEnd, CodecSegment, Cursor, DecodeError, Kind, Payload, Signed, Succession, Watermarks,
 };

@@ -42,6 +42,15 @@ pub struct Correction {
     pub after: Height,
 }
 
+/// The venue has lost its base ledger, and posts its batches again on this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewLedger {
+    /// The generation that began it, by whose name an auditor accepts it.
+    pub generation: GenerationName,
+    /// How many batches the venue says that it has kept.
+    pub batches: u64,
+}
+
 /// A note that concerns the venue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -75,6 +84,8 @@ pub enum Notice {
         /// The batch that the verdict had called wrong.
         batch: BatchNumber,
     },
+    /// This ledger is not the venue's first. Only the first such note counts.
+    NewLedger(NewLedger),
 }
 
 impl Notice {
@@ -92,6 +103,7 @@ impl Notice {
             | Self::Postscript(_)
             | Self::NewKey { .. }
             | Self::Correction(_)
+            | Self::NewLedger(_)
             | Self::Withdrawal { .. } => note.author == Author::Archive,
         })
     }

@@ -9,8 +9,9 @@ use keelhaul_clearing::{Date, View};
 use keelhaul_engine::Speculator;
 use keelhaul_ledger_format::{PublicKey, Watermarks};
 use keelhaul_protocol::{
+    Hash,
     ledger::{self, Height, PAGE_ENTRIES_MAX},
-    settlement::BatchNumber,
+    settlement::{BatchNumber, Header},
 };
 use keelhaul_snapshot::{Manifest, SnapshotSource};
 use keelhaul_state::Serial;
@@ -79,6 +80,8 @@ pub struct Audit<'a> {
     revision: Option<u64>,
     withheld: Option<BatchNumber>,
     verdicts: Verdicts,
+    /// If it was saved on a ledger that is lost: the last batch that it saw there, and that this one has too.
+    pub unchanged_through: Option<BatchNumber>,
 }
 
 impl<'a> Audit<'a> {
@@ -168,16 +171,21 @@ impl<'a> Audit<'a> {
         Self::new(source, seek::with_state(reader, &header, serial)?)
     }
 
-    /// Starts where [`Self::save`] left off.
+    /// Starts where [`Self::save`] left off. If that was on a ledger which this one has replaced, it starts from the first
+    /// entry, once this one has the same headers.
     pub fn resume(source: &'a mut dyn LedgerSource, path: &Path) -> Result<Self, Error> {
         let name = path.display();
         let bytes = fs::read(path).map_err(|error| unchecked(format!("cannot read {name}: {error}")))?;
-        let (mut auditor, link) = state_file::decode(&bytes)
+        let (mut auditor, link, newest) = state_file::decode(&bytes)
             .ok_or_else(|| unchecked(format!("{name} is damaged: remove it to audit from the start")))?;
         if link.height > Height(0)
             && source.entries(link.height, 1)?.1.first().map(ledger::LedgerEntry::hash) != Some(link.hash)
         {
-            return Err(unchecked(format!("{name} was saved from another ledger")));
+            let new = source.new_ledger()?;
+            let kept = new.ok_or_else(|| unchecked(format!("{name} was saved from another ledger")))?.batches;
+            ensure_posted_again(source, kept, &auditor, newest)?;
+            let unchanged_through = Some(newest.0.max(auditor.verified.batch));
+            return Ok(Self { unchanged_through, ..Self::start(source)? });
         }
         let key = source.published_key()?;
         for (correction, _) in
@@ -208,6 +216,7 @@ impl<'a> Audit<'a> {
             revision: None,
             withheld: None,
             verdicts: Verdicts::default(),
+            unchanged_through: None,
         };
         audit.refresh()?;
         Ok(audit)
@@ -231,6 +240,8 @@ impl<'a> Audit<'a> {
         let head = self.source.head()?;
         if self.revision == Some(head.revision) {
             return Ok(());
+        } else if head.finalized.height < self.goal {
+            return Err(unchecked("the ledger no longer has its final entries"));
         }
         let mut key = self.auditor.reader.state.key.clone();
         let known_count = key.as_ref().map(|key| key.corrections.len()).or(self.revision.map(|_| 0));
@@ -438,6 +449,32 @@ pub(crate) fn find_snapshot(
             Err(unchecked(format!("cannot use the newest snapshot up to batch {}: {error}", last.0)))
         }
     }
+}
+
+/// Fails unless a new ledger, which is said to get `kept` batches, has the history that a saved audit saw on the old one.
+/// Each header's hash covers all before it. The root covers what was executed beyond the `newest` final one.
+fn ensure_posted_again(
+    source: &mut dyn LedgerSource,
+    kept: u64,
+    saved: &Auditor,
+    (newest, hash): (BatchNumber, Hash),
+) -> Result<(), Error> {
+    let (mut outline, finalized) = (Outline::default(), source.head()?.finalized.height);
+    let mut ensure_has = |batch: BatchNumber, is_same: &dyn Fn(Header) -> bool| match outline
+        .anchored_header(source, batch)?
+        .filter(|it| it.height <= finalized)
+    {
+        Some(anchored) if is_same(anchored.header) => Ok(()),
+        None if batch.0 <= kept => Err(unchecked(format!(
+            "the new ledger has yet to make batch {} final, which the saved audit saw on the old one",
+            batch.0
+        ))),
+        _ => Err(Error::Changed(batch)),
+    };
+    if newest > BatchNumber(0) {
+        ensure_has(newest, &|header| header.hash() == hash)?;
+    }
+    ensure_has(saved.verified.batch, &|header| (header.last, header.root) == (saved.verified.seq, saved.root))
 }
 
 /// Fails if the venue's first key disowns unsigned batches that were vouched for. The ledger cannot show whose they were.

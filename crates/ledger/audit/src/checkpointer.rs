@@ -45,7 +45,7 @@ impl Checkpointer {
                 |error| tracing::warn!(%error, "cannot read its checkpoint: verifying from the first batch"),
             )
             .ok()??;
-        let Some(saved) = state_file::decode(&bytes) else {
+        let Some(saved) = state_file::decode(&bytes).map(|(auditor, link, _)| (auditor, link)) else {
             tracing::warn!("its checkpoint is damaged: verifying from the first batch");
             return None;
         };

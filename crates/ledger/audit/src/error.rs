@@ -20,6 +20,9 @@ pub enum Error {
     /// This batch may have been executed under a header that a rewrite or a correction has replaced.
     #[error("could not check: after a rewrite or a correction the venue anchors batch {} anew, so audit again, and if this recurs, without the state file", .0.0)]
     Replaced(BatchNumber),
+    /// A saved audit had seen this batch on a ledger that is lost, and the new one has another or none in its place.
+    #[error("history has changed: the new ledger lacks batch {} as the saved audit saw it on the old one", .0.0)]
+    Changed(BatchNumber),
     /// Nothing is proven either way.
     #[error("could not check: {0}")]
     Unchecked(String),

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use keelhaul_base_ledger::{Chain, http::Client};
 use keelhaul_ledger_format::{
-    ChainState, ChainTail, Digest, Notice, Payload, PublishedKey, Ruling, Signed, SigningKey, Standing,
-    Succession, Verdict, Watermarks,
+    ChainState, ChainTail, Digest, NewLedger, Notice, Payload, PublishedKey, Ruling, Signed, SigningKey,
+    Standing, Succession, Verdict, Watermarks,
 };
 use keelhaul_protocol::{
     ledger::{
@@ -189,6 +189,17 @@ pub trait LedgerSource {
     fn verdict(&mut self, batch: BatchNumber) -> Result<Option<Verdict>, Error> {
         let mut verdicts = Verdicts::default();
         verdicts.update(self).map(|()| verdicts.on(batch).cloned())
+    }
+
+    /// What the notice board says, if this ledger has taken the place of one that was lost.
+    fn new_ledger(&mut self) -> Result<Option<NewLedger>, Error> {
+        let mut first = None;
+        self.read_notes(&mut |note| {
+            if let Some(Notice::NewLedger(notice)) = Notice::read(note) {
+                first.get_or_insert(notice);
+            }
+        })?;
+        Ok(first)
     }
 
     /// Goes through the whole notice board, in order.

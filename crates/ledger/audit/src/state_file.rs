@@ -11,7 +11,7 @@ use keelhaul_ledger_format::{BatchEnd, Certified, PublicKey};
 use keelhaul_protocol::{
     Hash,
     ledger::EntryRef,
-    settlement::{GenerationName, Header},
+    settlement::{BatchNumber, GenerationName, Header},
 };
 use keelhaul_state::Serial;
 use serde::{Deserialize, Serialize};
@@ -39,7 +39,9 @@ struct Supplement {
 }
 
 /// The checksum is keyed by this, so a file of another version reads as damaged.
-const FORMAT: &str = "keelhaul audit state 5";
+const FORMAT: &str = "keelhaul audit state 6";
+/// Its supplement is not followed by the newest final header's number and hash.
+const FORMAT_WITHOUT_NEWEST: &str = "keelhaul audit state 5";
 /// A file of 0.4 has its state as writes. A later one has none there, and ends with the pieces of an image.
 const FORMAT_OF_WRITES: &str = "keelhaul audit state 2";
 const SECTIONS_AT_ONCE: usize = 8;
@@ -79,7 +81,11 @@ impl Encoder {
             previewed: preview.headers.iter().copied().filter(|it| it.number <= verified.batch).collect(),
             root: Some(auditor.root),
         };
-        let start = postcard::to_stdvec(&(contents, supplement)).expect("encoding into memory cannot fail");
+        let mut start =
+            postcard::to_stdvec(&(contents, supplement)).expect("encoding into memory cannot fail");
+        if !is_old {
+            Packer::encode_onto(&mut start, &newest_header(&reader.state));
+        }
         let hasher = blake3::Hasher::new_derive_key(if is_old { FORMAT_OF_WRITES } else { FORMAT });
         Self { hasher: Some(hasher), start, sections, weight }
     }
@@ -104,16 +110,22 @@ impl Encoder {
     }
 }
 
+fn newest_header(read: &ReaderState) -> (BatchNumber, Hash) {
+    (read.watermarks.anchored.batch, read.watermarks.header_hash)
+}
+
 /// The auditor in a file that is not damaged, and the last entry that it had read. It speaks only of a ledger that
-/// has that entry.
-pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
-    let ((mut read, last_read, verified, writes), rest) = bytes
-        .split_first_chunk()
-        .filter(|(checksum, contents)| {
-            [FORMAT, FORMAT_OF_WRITES].iter().any(|format| **checksum == blake3::derive_key(format, contents))
-        })
-        .and_then(|(_, contents)| postcard::take_from_bytes::<Contents>(contents).ok())?;
-    let (more, mut rest) = postcard::take_from_bytes::<Supplement>(rest).unwrap_or_default();
+/// has that entry. With them come the number and the hash of the newest final header that the file knows.
+pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef, (BatchNumber, Hash))> {
+    let (checksum, contents) = bytes.split_first_chunk()?;
+    let format = [FORMAT, FORMAT_WITHOUT_NEWEST, FORMAT_OF_WRITES]
+        .into_iter()
+        .find(|format| *checksum == blake3::derive_key(format, contents))?;
+    let ((mut read, last_read, verified, writes), rest) =
+        postcard::take_from_bytes::<Contents>(contents).ok()?;
+    let (more, rest) = postcard::take_from_bytes::<Supplement>(rest).unwrap_or_default();
+    let (newest, mut rest) =
+        if format == FORMAT { postcard::take_from_bytes(rest).ok()? } else { (newest_header(&read), rest) };
     (read.chain.generation, read.chain.is_signed) = (more.generation, more.is_signed);
     (read.chain.skipped_count, read.mirror_keys) = (more.skipped_count, more.mirror_keys);
     read.claimed.iter_mut().chain([&mut read.watermarks]).for_each(|it| it.certified = more.certified);
@@ -127,7 +139,7 @@ pub(crate) fn decode(bytes: &[u8]) -> Option<(Auditor, EntryRef)> {
     let mut auditor = Auditor::resume(Reader::new(read), Serial::resume(builder.finish().ok()?), verified);
     auditor.preview.headers = more.previewed;
     let is_intact = more.root.is_none_or(|root| root == auditor.root) && auditor.reader.state.is_intact();
-    is_intact.then_some((auditor, last_read))
+    is_intact.then_some((auditor, last_read, newest))
 }
 
 #[test]

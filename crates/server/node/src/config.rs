@@ -52,6 +52,8 @@ pub struct Config {
     pub generation: u32,
     /// The name that the base ledger knows this generation by, if a recovery has drawn one.
     pub generation_name: Option<GenerationName>,
+    /// For a ledger: the generation that began the base ledger, unless that is the venue's first.
+    pub ledger_name: Option<GenerationName>,
     /// For each earlier generation, the last transaction of its tables that the recoveries since have kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tables_kept: Vec<u64>,
@@ -266,7 +268,9 @@ impl Config {
             ("slot_ms", self.slot_ms.to_string()),
             ("nodes", voters.map(|id| id.to_string()).collect()),
         ];
-        terms.into_iter().chain(self.recoveries_hash.clone().map(|hash| ("recoveries_hash", hash))).collect()
+        let recoveries_hash = self.recoveries_hash.clone().map(|hash| ("recoveries_hash", hash));
+        let ledger_name = self.ledger_name.map(|name| ("ledger_name", name.to_string()));
+        terms.into_iter().chain(recoveries_hash).chain(ledger_name).collect()
     }
 
     /// The generation's number and name, which no generation from another copy of the store shares.

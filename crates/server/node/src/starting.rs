@@ -214,7 +214,7 @@ fn await_leaders(plan: &Plan, orders: &Orders) -> anyhow::Result<()> {
 }
 
 /// All are asked at once, as one that is gone takes seconds to give up on.
-fn survey(plan: &Plan, role: Role) -> Surveys {
+pub(crate) fn survey(plan: &Plan, role: Role) -> Surveys {
     thread::scope(|scope| {
         let askers: Vec<_> =
             plan.nodes(role).map(|id| (id, scope.spawn(move || ask(plan, id, None).ok()))).collect();
@@ -252,4 +252,11 @@ fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
             writeln!(report, "{id:<13}has a whole disk, whose log ends at entry {}, in term {term}", index.0)
         }
     })
+}
+
+/// Lets ledgers that all run on empty folders begin from nothing, and waits until they have.
+pub(crate) fn bootstrap_ledgers(plan: &Plan) -> anyhow::Result<()> {
+    let orders = decide(START_TIMEOUT, || operator::bootstrap(&survey(plan, Role::Ledger)))?;
+    give(plan, &orders)?;
+    await_leaders(plan, &orders)
 }

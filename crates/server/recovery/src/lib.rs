@@ -122,6 +122,8 @@ pub struct Recovered {
     pub generation: u32,
     /// Its name, which the base ledger now bears.
     pub name: GenerationName,
+    /// The generation that began the base ledger, unless that is the venue's first.
+    pub ledger_name: Option<GenerationName>,
     /// Where its log starts.
     pub start: Position,
     /// The venue's last time, which is 0 if no source had any.
@@ -169,8 +171,11 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
             .context("cannot read the store")?;
         Ok((survey.lineage, rebuilt))
     };
-    let found = Predecessor::find(sources);
+    let mut found = Predecessor::find(sources);
     let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
+    if let Ok((_, Rebuilt { kept, .. })) = &rebuilt {
+        found = found.and_then(|predecessor| predecessor.ensure_has_witnessed(kept).map(|()| predecessor));
+    }
     match &rebuilt {
         Ok((lineage, rebuilt)) => {
             report.kept = Some(lineage.with_unfinished(&rebuilt.kept));
@@ -213,6 +218,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     if let Some(doubt) = &mut survey.doubt {
         predecessor.lift_halt(survey.ledger, &successor, doubt, &rebuilt.headers)?;
     }
+    predecessor.announce_new_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);
@@ -223,10 +229,12 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     survey.trim_tables(&store).context("cannot write to the store")?;
     successor.outlast_lease(survey.ledger, store_taken_at.max(ledger_taken_at))?;
     (report.generation, report.halted_at) = (Some(successor.name), predecessor.halted_at);
+    report.is_ledger_new = survey.assurances.has_lost_ledger;
     Ok((
         Recovered {
             generation,
             name: successor.name,
+            ledger_name: survey.ledger.new_ledger()?.map(|it| it.generation),
             start: rebuilt.start,
             time: rebuilt.time,
             tables_kept: survey.lineage.tables_kept,

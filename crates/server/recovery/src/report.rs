@@ -24,6 +24,9 @@ pub struct Report {
     /// The batch for which a challenge was upheld, unless this recovery lifts that halt.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub halted_at: Option<u64>,
+    /// Whether the base ledger was lost, so that the batches go onto a new one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_ledger_new: bool,
     /// What stands in the way of `--confirm`, though nothing is wrong with the sources.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
@@ -262,6 +265,13 @@ impl fmt::Display for Report {
             writeln!(formatter, "{}", line.trim_end())?;
         }
         self.kept.as_ref().map_or(Ok(()), |kept| write!(formatter, "\n{kept}"))?;
+        if self.is_ledger_new && self.kept.is_some() {
+            writeln!(
+                formatter,
+                "The base ledger is lost, so nothing shows that these sources are current. Every batch is posted again on a \
+                 new one, which each auditor must accept."
+            )?;
+        }
         if let Some(batch) = self.halted_at {
             writeln!(
                 formatter,

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, bail, ensure};
 use keelhaul_archive::Batch;
 use keelhaul_audit::LedgerSource;
-use keelhaul_ledger_format::{BatchEnd, SigningKey, Succession};
+use keelhaul_ledger_format::{BatchEnd, NewLedger, Notice, SigningKey, Succession};
 use keelhaul_protocol::{
     Time,
     ledger::{Append, Height, Rejection, Reply, Request},
@@ -32,6 +32,10 @@ const FORBIDDEN: &str = "the base ledger would not take this plan's succession: 
                          with files from this plan.json";
 const RETIRED: &str = "this plan.json is from before a `keelhaul rotate`, which has replaced its signing key; use the newest \
                        one, or if that is lost, replace this one's secrets first";
+const NOT_LOST: &str = "the base ledger holds entries, so it is not lost: recover without --new-ledger. If too few of its \
+                        disks survive to resume it, stop those ledgers and move their folders away";
+const BLANK: &str = "the base ledger is empty, though the venue has a history: bring back the ledgers' disks, or if they \
+                     are lost, give --new-ledger";
 
 /// The base ledger, asked as its operator, and the clock by which a recovery waits for it.
 pub trait BaseLedger: LedgerSource {
@@ -60,6 +64,10 @@ pub(crate) struct Predecessor {
     /// The wrong batch, if the venue is halted and this recovery leaves it so.
     pub halted_at: Option<u64>,
     correction_count: usize,
+    /// Whether the venue has never written to the ledger.
+    is_blank: bool,
+    /// Whether the ledger is to take the place of a lost one.
+    is_new: bool,
 }
 
 impl Predecessor {
@@ -69,8 +77,13 @@ impl Predecessor {
         let read_at = sources.ledger.pause(Duration::ZERO);
         let key = sources.ledger.published_key()?;
         let is_retired = key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
-        let correction_count = key.map_or(0, |key| key.corrections.len());
+        let correction_count = key.as_ref().map_or(0, |key| key.corrections.len());
         let standing = sources.ledger.standing()?;
+        let (is_new, is_empty) =
+            (sources.assurances.has_lost_ledger, standing.head.tip().height == Height(0));
+        // A run that was interrupted has left its note there, and perhaps its succession.
+        let has_no_batch = standing.tip.watermarks.anchored == BatchEnd::default();
+        ensure!(!is_new || is_empty || has_no_batch && sources.ledger.new_ledger()?.is_some(), NOT_LOST);
         let newest = standing.tip.generation;
         let mut known = store.names().context("cannot read the store")?;
         let generation = Lineage::read(sources)?.generation;
@@ -87,14 +100,42 @@ impl Predecessor {
             read_at,
             names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
             rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
-            is_newest: known.contains(&(generation, newest.0)),
+            is_newest: known.contains(&(generation, newest.0)) && !is_new,
             obstacle: is_retired.then_some(RETIRED).or((!may_append).then_some(FORBIDDEN)),
             halted_at,
             correction_count,
+            is_blank: is_empty && key.is_none(),
+            is_new,
         })
     }
 
-    /// The sequencers' logs cannot show where a later generation ended, nor what it revoked.
+    /// Fails if a history would go onto an empty ledger unasked. That one could not have shown a source to be old.
+    pub fn ensure_has_witnessed(&self, kept: &Kept) -> anyhow::Result<()> {
+        ensure!(self.is_new || !self.is_blank || kept.kept_through == 0, BLANK);
+        Ok(())
+    }
+
+    /// Tells every reader of a ledger that replaces a lost one, before the first entry.
+    pub fn announce_new_ledger(
+        &self,
+        ledger: &mut dyn BaseLedger,
+        successor: &Successor,
+        kept: &[Batch],
+    ) -> anyhow::Result<()> {
+        if self.is_new && ledger.new_ledger()?.is_none() {
+            let notice =
+                Notice::NewLedger(NewLedger { generation: successor.name, batches: kept.len() as u64 });
+            let reply = ledger.ask(Request::Post { body: notice.encode(), stamp: 0 })?.reply;
+            ensure!(
+                matches!(reply, Reply::Posted(_)),
+                "the new ledger did not take its first note: {reply:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// The sequencers' logs cannot show where a later generation ended, nor what it revoked. Only the ledger shows that there
+    /// was none.
     pub fn qualify(&self, kept: &mut Kept) {
         kept.is_end_known &= self.is_newest;
         kept.has_most_logs &= self.is_newest;
@@ -106,7 +147,7 @@ impl Predecessor {
 
     pub fn describe(&self, report: &mut Report) {
         report.kept.iter_mut().for_each(|kept| self.qualify(kept));
-        report.halted_at = self.halted_at;
+        (report.halted_at, report.is_ledger_new) = (self.halted_at, self.is_new);
         report.warnings.extend(self.rival.map(describe_rival));
         report.warnings.extend(self.obstacle.map(str::to_owned));
     }
@@ -180,7 +221,9 @@ impl Predecessor {
         kept: &[Batch],
     ) -> anyhow::Result<Time> {
         let Successor { name, signing_key, slot } = successor;
-        ledger.publish_key(signing_key, true)?;
+        // A new ledger begins with this succession, which is signed.
+        let has_unsigned_past = ledger.new_ledger()?.is_none();
+        ledger.publish_key(signing_key, has_unsigned_past)?;
         let cut = end_of(kept);
         let deadline = ledger.pause(Duration::ZERO) + WAIT_MIN.max(SLOTS_MAX * *slot);
         // The count of rewrites, the slot and the uptime when the succession was first seen after the last rewrite.

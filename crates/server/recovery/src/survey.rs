@@ -26,6 +26,8 @@ use crate::{
     logs::{Log, Logs},
 };
 
+const UNREAD_LEDGER: &str =
+    "cannot read the base ledger; start the ledgers, or if their disks are lost, give --new-ledger";
 const WAY_OUT: &str = "take that source away only if you accept the loss";
 
 /// The sources of one generation, opened.
@@ -118,7 +120,7 @@ impl<'a> Survey<'a> {
             }
         }
         objection?;
-        let (mut anchors, halts) = (anchors.context("cannot read the base ledger")?, Halts::read(sources)?);
+        let (mut anchors, halts) = (anchors.context(UNREAD_LEDGER)?, Halts::read(sources)?);
         let mut doubt = sources.assurances.corrects.then(|| Doubt::new(sources, halts)).transpose()?;
         if let Some(doubt) = &mut doubt {
             archives.iter().for_each(|(_, remains)| doubt.compare(&remains.batches));

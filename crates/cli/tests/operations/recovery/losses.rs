@@ -23,16 +23,6 @@ fn a_venue_comes_back_from_the_store_alone_with_all_that_was_anchored_and_again_
 }
 
 #[test]
-fn a_venue_on_one_machine_that_has_lost_its_ledger_too_posts_its_chain_again() {
-    let venue = Venue::new();
-    let LastWords { anchored, .. } = venue.trade_and_die();
-    fs::remove_dir_all(venue.path("data")).unwrap();
-    let report = venue.recover();
-    assert!(kept(&report) >= anchored && condition(&report, "ledger-0") == "missing");
-    venue.check(kept(&report));
-}
-
-#[test]
 fn nothing_is_lost_with_the_archives_while_the_sequencers_survive_and_the_store_lags() {
     let venue = Venue::new();
     let LastWords { acknowledged, .. } = venue.trade_and_die();

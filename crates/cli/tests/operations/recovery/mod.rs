@@ -9,6 +9,7 @@ mod generations;
 mod holes;
 mod keys;
 mod losses;
+mod new_ledger;
 mod refusals;
 mod survivors;
 mod upgraded;

@@ -78,7 +78,11 @@ impl Membership {
             return Err(invalid(format!("{from} was not expected on this connection")));
         }
         let is_with_ledger = [from.role, self.identity.id.role].contains(&Role::Ledger);
-        let counts = |name: &str| !is_with_ledger || LEDGER_TERMS.contains(&name);
+        let counts = |name: &str| match name {
+            // A replica of a lost ledger must not join the one that has replaced it.
+            "ledger_name" => from.role == Role::Ledger,
+            _ => !is_with_ledger || LEDGER_TERMS.contains(&name),
+        };
         match self.hello.terms.iter().find(|&(name, value)| counts(name) && terms.get(name) != Some(value)) {
             Some((name, _)) => Err(invalid(format!(
                 "{from}'s file and this node's differ in `{name}`: restart the one that is out of date with a fresh copy"

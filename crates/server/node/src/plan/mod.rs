@@ -114,6 +114,9 @@ pub struct Plan {
     pub(crate) generation: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) generation_name: Option<keelhaul_protocol::settlement::GenerationName>,
+    /// The generation that began the base ledger, unless that is the venue's first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) ledger_name: Option<keelhaul_protocol::settlement::GenerationName>,
     #[serde(default)]
     pub(crate) tables_kept: Vec<u64>,
     store: Option<String>,
@@ -396,6 +399,7 @@ impl Plan {
             venue: self.venue.clone(),
             generation: self.generation,
             generation_name: self.generation_name,
+            ledger_name: self.ledger_name.filter(|_| id.role == Role::Ledger),
             tables_kept: self.tables_kept.clone(),
             formats: self.formats(),
             publish: self.publish,

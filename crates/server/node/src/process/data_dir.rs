@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
-use keelhaul_protocol::{NodeId, Role};
+use keelhaul_protocol::{NodeId, Role, settlement::GenerationName};
 use keelhaul_replicated_log::{SWITCH_NOTE, StoppedLog};
 use rustix::fs::{Mode, OFlags, openat};
 
@@ -30,6 +30,8 @@ const FORMAT: &str = ".format-4";
 const VOTERS_PREFIX: &str = "voters.";
 /// A second such name makes 0.4 refuse the folder. It would take a log with rosters for a damaged one, and cut it.
 const ROSTER_MARK: &str = "a-roster-that-needs-0.5";
+/// Another, whose name says that a ledger's folder is of the base ledger that a recovery began.
+const LEDGER_PREFIX: &str = "ledger.";
 /// How often a running node looks whether those files are still there.
 const STAMP_CHECK_PERIOD: Duration = Duration::from_secs(2);
 
@@ -49,8 +51,18 @@ impl DataDir {
             clear(path).with_context(|| format!("cannot empty {}", path.display()))?;
         }
         let voters = check()?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
+        let ledger = config.ledger_name.map(|name| format!("{LEDGER_PREFIX}{name}"));
+        if ledger.as_ref().is_some_and(|stamp| !path.join(stamp).exists()) {
+            ensure!(
+                files_on_disk(path)?.is_empty() || is_unused(path)?,
+                "{} is of the base ledger that `keelhaul recover --new-ledger` has replaced; give this node an empty folder, or the one that that made for it",
+                path.display()
+            );
+        }
         let unwritable = || format!("cannot write in {}", path.display());
-        let stamps = Vec::from_iter([format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters));
+        let stamps = Vec::from_iter(
+            [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters).chain(ledger),
+        );
         for name in &stamps {
             File::create(path.join(name)).with_context(unwritable)?;
         }
@@ -98,6 +110,16 @@ impl DataDir {
             );
         }
         Ok(VOTING_ROLES.contains(&config.name.role).then_some(voters))
+    }
+
+    /// Gives the means to stamp a ledger's folder as one of the new base ledger that has some name.
+    pub fn ledger_stamper(&self) -> impl Fn(GenerationName) -> io::Result<()> + Clone + use<> {
+        let folder = self.folder.clone();
+        move |name| {
+            let (stamp, flags) = (format!("{LEDGER_PREFIX}{name}"), OFlags::CREATE | OFlags::CLOEXEC);
+            openat(&folder, stamp, flags, Mode::RUSR | Mode::WUSR)?;
+            folder.sync_all()
+        }
     }
 
     /// The role's own part of the folder.
@@ -151,7 +173,7 @@ fn is_unused(path: &Path) -> io::Result<bool> {
     else {
         return Ok(false);
     };
-    let files = if disk.is_dir() { names_after("", &disk)? } else { Vec::new() };
+    let files = files_on_disk(path)?;
     Ok(match id.role {
         Role::Archive => files == ["floors"],
         Role::Sequencer | Role::Ledger => {
@@ -162,6 +184,11 @@ fn is_unused(path: &Path) -> io::Result<bool> {
         }
         _ => files.is_empty(),
     })
+}
+
+fn files_on_disk(path: &Path) -> io::Result<Vec<String>> {
+    let disk = path.join("disk");
+    if disk.is_dir() { names_after("", &disk) } else { Ok(Vec::new()) }
 }
 
 /// Empties a folder that is unused. No file of its disk outlives the stamp.

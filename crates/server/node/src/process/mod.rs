@@ -38,7 +38,7 @@ use config_watcher::ConfigWatcher;
 pub(crate) use data_dir::DataDir;
 pub use logging::{LogFormat, start_logging};
 pub(crate) use monitor::VENUE_PATH;
-pub(crate) use operator_api::PATH as OPERATOR_PATH;
+pub(crate) use operator_api::{LEDGER_NAME_PATH, PATH as OPERATOR_PATH};
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
 const ROLE_STACK_BYTES: usize = 256 << 20;

@@ -9,12 +9,13 @@ use axum::{
     routing::post,
 };
 use keelhaul_base_ledger::http::shows_token;
-use keelhaul_protocol::{Fatal, Hash, Io, Node};
+use keelhaul_protocol::{Fatal, Hash, Io, Node, settlement::GenerationName};
 use keelhaul_replicated_log::operator::{Order, Survey};
 use keelhaul_runtime::Handle;
 use tokio::sync::watch;
 
 pub const PATH: &str = "/replica";
+pub const LEDGER_NAME_PATH: &str = "/replica/ledger-name";
 
 pub fn routes<N: Node + 'static>(
     handle: Handle<N>,
@@ -29,4 +30,18 @@ pub fn routes<N: Node + 'static>(
         survey.ok().and_then(Result::ok).map(Json).ok_or(StatusCode::SERVICE_UNAVAILABLE)
     };
     Router::new().route(PATH, post(handler))
+}
+
+/// By this, `keelhaul recover --new-ledger` has a running ledger stamp its folder with the name that its next file will have.
+pub fn ledger_name_route(
+    token_hashes: watch::Receiver<Vec<Hash>>,
+    stamp: impl Fn(GenerationName) -> std::io::Result<()> + Clone + Send + Sync + 'static,
+) -> Router {
+    let handler = async move |headers: HeaderMap, Json(name): Json<GenerationName>| {
+        if !shows_token(&headers, &token_hashes.borrow()) {
+            return StatusCode::UNAUTHORIZED;
+        }
+        stamp(name).map_or(StatusCode::SERVICE_UNAVAILABLE, |()| StatusCode::OK)
+    };
+    Router::new().route(LEDGER_NAME_PATH, post(handler))
 }

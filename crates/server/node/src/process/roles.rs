@@ -96,6 +96,10 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     process.watcher.operator_hashes.subscribe(),
                     Ledger::answer_operator,
                 )
+                .merge(operator_api::ledger_name_route(
+                    process.watcher.operator_hashes.subscribe(),
+                    data.ledger_stamper(),
+                ))
                 .merge(routes)
                 .fallback_service(keelhaul_base_ledger::http::router(
                     handle,

@@ -17,7 +17,7 @@ use keelhaul_replicated_log::StoppedLog;
 
 use super::{
     folders::{self, Survivors},
-    living,
+    living, new_ledger,
 };
 use crate::{Plan, process::DataDir};
 
@@ -39,11 +39,22 @@ impl BaseLedger for Running {
     }
 }
 
+/// The way to the ledgers that run.
+pub fn connect(plan: &Plan, began_at: Instant) -> anyhow::Result<impl BaseLedger + use<>> {
+    let manifest = plan.manifest();
+    // The manifest omits those that are leaving.
+    let staying = plan.nodes(Role::Ledger).filter(|id| !plan.leaving().contains(id));
+    let tokens = staying.map(|id| plan.operator_token(id));
+    let client = Client::new(&manifest.ledgers, manifest.ledger_authority())?.with_tokens(tokens);
+    Ok(Running { client, began_at })
+}
+
 /// The ledger of a venue on one machine stops with the venue, and is whatever its folders still hold. Any other's folders
-/// are read only if it does not answer.
+/// are read only if it does not answer. In the place of one that `is_lost`, this gives an empty one until another is at work.
 pub fn open(
     plan: &Plan,
     survivors: &mut Survivors,
+    is_lost: bool,
     began_at: Instant,
 ) -> anyhow::Result<Box<dyn BaseLedger>> {
     let is_running = survivors.running.iter().any(|id| id.role == Role::Ledger);
@@ -53,24 +64,22 @@ pub fn open(
     for copy in copies {
         survivors.others.note(copy.name, Condition::Unused, "a copy of the base ledger may be out of date");
     }
-    let manifest = plan.manifest();
-    // The manifest omits those that are leaving.
-    let staying = plan.nodes(Role::Ledger).filter(|id| !plan.leaving().contains(id));
-    let tokens = staying.map(|id| plan.operator_token(id));
-    let mut client = Client::new(&manifest.ledgers, manifest.ledger_authority())?.with_tokens(tokens);
+    let mut running = connect(plan, began_at)?;
     let is_stopped = match (plan.is_local, stopped.is_empty()) {
+        _ if is_lost => !new_ledger::is_any_at_work(plan)?,
+        _ if is_running => false,
         // These folders may be copies of those that it runs on.
         (true, false) => plan.nodes(Role::Ledger).all(|id| !living::answers(plan, id)),
         (false, true) => false,
-        _ => client.head().is_err(),
+        _ => running.head().is_err(),
     };
-    if is_running || !is_stopped {
-        return Ok(Box::new(Running { client, began_at }));
+    if !is_stopped {
+        return Ok(Box::new(running));
     }
     let mut disks = Vec::<(_, Box<dyn Disk>)>::new();
     for id in plan.nodes(Role::Ledger) {
         let folder = stopped.iter().find(|folder| folder.node == id);
-        if folder.is_none() {
+        if folder.is_none() && !is_lost {
             survivors.others.note(id, Condition::Missing, "the base ledger is what its other folders hold");
         }
         disks.push((
@@ -81,8 +90,9 @@ pub fn open(
     Ok(Box::new(StoppedLedger::open(&plan.config(disks[0].0).topology(), disks, began_at)?))
 }
 
-/// Runs the ledger of a venue on one machine here. If it has lost most of its folders, it goes on from the best log left.
-pub fn open_own_folders(plan: &Plan, began_at: Instant) -> anyhow::Result<OnOwnFolders> {
+/// Runs a new ledger here, or that of a venue on one machine. If it has lost most of its folders, it goes on from the best log left.
+/// No replica can start on its folder while the claims last.
+pub fn open_own_folders(plan: &Plan, began_at: Instant) -> anyhow::Result<(StoppedLedger, Vec<DataDir>)> {
     let claim = |id| DataDir::claim(&folders::homes(plan, id)[0], &plan.config(id));
     let claims = plan.nodes(Role::Ledger).map(claim).collect::<anyhow::Result<Vec<_>>>()?;
     let disks = claims.iter().map(DataDir::disk).collect::<anyhow::Result<Vec<_>>>()?;
@@ -94,11 +104,5 @@ pub fn open_own_folders(plan: &Plan, began_at: Instant) -> anyhow::Result<OnOwnF
     let mut ledger = StoppedLedger::open_to_write(&plan.config(disks[0].0).topology(), disks, began_at)?;
     // Replicas that cannot start must show that before the store is taken.
     ledger.head()?;
-    Ok(OnOwnFolders { ledger, _claims: claims })
-}
-
-pub struct OnOwnFolders {
-    pub ledger: StoppedLedger,
-    /// No replica may start on its folder meanwhile.
-    _claims: Vec<DataDir>,
+    Ok((ledger, claims))
 }

@@ -42,7 +42,7 @@ fn ask(config: &Config) -> anyhow::Result<serde_json::Value> {
     Ok(serde_json::from_str(&probe::ask(config, |client, url| client.post(url + VENUE_PATH).json(&()))?)?)
 }
 
-fn sign_of_life(plan: &Plan, id: NodeId) -> Option<String> {
+pub fn sign_of_life(plan: &Plan, id: NodeId) -> Option<String> {
     let config = plan.config(id);
     match probe::is_in_reach(&config).then(|| ask(&config))? {
         Ok(answer) => {

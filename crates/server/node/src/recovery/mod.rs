@@ -7,6 +7,7 @@ mod folders;
 mod ledger;
 mod living;
 mod mirrors;
+mod new_ledger;
 
 use std::{
     collections::BTreeSet,
@@ -27,13 +28,11 @@ use crate::{
     files::{lock_folder, write_private},
     plan::PlanLock,
     process::DataDir,
+    starting,
 };
 
 /// The old folders and the report are kept in a folder whose name is this and the new generation.
 const RECORDS_PREFIX: &str = "recovery-";
-/// Only on one machine are the ledgers' folders here known to be the ones that they will run on.
-const LEDGERS_MUST_RUN: &str =
-    "the base ledger must record the recovery, and does not answer: start the ledgers";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
 pub fn rehearse(
@@ -44,7 +43,7 @@ pub fn rehearse(
 ) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
-    let mut ledger = ledger::open(&plan, &mut survivors, Instant::now())?;
+    let mut ledger = ledger::open(&plan, &mut survivors, assurances.has_lost_ledger, Instant::now())?;
     let (mut sources, others) = (
         gather(&plan, &mut survivors, ledger.as_mut(), doubts_store, assurances, progress)?,
         survivors.others,
@@ -53,7 +52,7 @@ pub fn rehearse(
     folders::heed_unreadable(&others, &mut report);
     heed_plan(&plan, &mut report);
     report.warnings.extend(folders::ensure_homes_are_writable(&plan).err().map(|it| format!("{it:#}")));
-    report.warnings.extend((sources.ledger.is_stopped() && !plan.is_local).then(|| LEDGERS_MUST_RUN.into()));
+    report.warnings.extend(ensure_ledger_can_record(&plan, &sources).err().map(|it| it.to_string()));
     Ok(report)
 }
 
@@ -77,7 +76,12 @@ pub fn recover(
         bail!("{id} is running on its folder: stop the venue first");
     }
     let began_at = Instant::now();
-    let (mut ledger, mut on_own_folders) = (ledger::open(&plan, &mut survivors, began_at)?, None);
+    let is_ledger_lost = assurances.has_lost_ledger;
+    // Only a ledger could shut out a venue that runs on without its store.
+    let take_over = take_over && !is_ledger_lost;
+    let mut ledger = ledger::open(&plan, &mut survivors, is_ledger_lost, began_at)?;
+    let mut claims = Vec::new();
+    let (mut on_own_folders, mut running) = (None, ledger::connect(&plan, began_at)?);
     let (mut sources, others) = (
         gather(&plan, &mut survivors, ledger.as_mut(), doubts_store, assurances, progress)?,
         survivors.others,
@@ -89,13 +93,25 @@ pub fn recover(
         return Ok((with_others(rehearsal.report, &others), dir));
     }
     folders::ensure_homes_are_writable(&plan).context("nothing was changed")?;
-    ensure!(plan.is_local || !sources.ledger.is_stopped(), "nothing was changed: {LEDGERS_MUST_RUN}");
+    ensure_ledger_can_record(&plan, &sources).context("nothing was changed")?;
     rehearsal
         .ensure_way_is_clear(&mut sources, take_over)
         .and_then(|()| if take_over { Ok(()) } else { living::ensure_none(&plan) })
         .context("nothing was changed")?;
-    if sources.ledger.is_stopped() {
-        sources.ledger = &mut on_own_folders.insert(ledger::open_own_folders(&plan, began_at)?).ledger;
+    let do_new_ledgers_run = is_ledger_lost && new_ledger::does_any_run(&plan);
+    if sources.ledger.is_stopped() && do_new_ledgers_run {
+        starting::bootstrap_ledgers(&plan).context("run every ledger on an empty folder, or none")?;
+        sources.ledger = &mut running;
+    } else if sources.ledger.is_stopped() {
+        let own;
+        (own, claims) = ledger::open_own_folders(&plan, began_at)?;
+        sources.ledger = on_own_folders.insert(own);
+    }
+    if is_ledger_lost {
+        // A run that was interrupted may have named the new ledger already.
+        let name = sources.ledger.new_ledger()?.map_or(sources.successor, |it| it.generation);
+        claims.iter().try_for_each(|claim| claim.ledger_stamper()(name))?;
+        do_new_ledgers_run.then(|| new_ledger::stamp_running(&plan, name)).transpose()?;
     }
 
     let unfinished = "the recovery is unfinished: run it again";
@@ -107,12 +123,25 @@ pub fn recover(
     write_private(&records.join("report.json"), &serde_json::to_string_pretty(&report)?)
         .context(unfinished)?;
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
-    plan.generation_name = Some(recovered.name);
+    (plan.generation_name, plan.ledger_name) = (Some(recovered.name), recovered.ledger_name);
     plan.switch_formats();
     plan.adopt_keys(&recovered.keys);
     plan_lock.write(&plan).and_then(|()| renew_manifest(&plan)).context(unfinished)?;
     replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
+    if let Some(ledger) = on_own_folders {
+        drop(ledger);
+        new_ledger::fill_other_homes(&plan, &records).context(unfinished)?;
+    }
     Ok((report, records))
+}
+
+/// Only on one machine are the ledgers' folders here known to be the ones that they will run on. A new ledger has no others.
+fn ensure_ledger_can_record(plan: &Plan, sources: &Sources) -> anyhow::Result<()> {
+    ensure!(
+        plan.is_local || sources.assurances.has_lost_ledger || !sources.ledger.is_stopped(),
+        "the base ledger must record the recovery, and does not answer: start the ledgers"
+    );
+    Ok(())
 }
 
 /// Fails if the store is in reach but is not the plan's, as the venue could then never start.

@@ -1,0 +1,185 @@
+//! `recover --new-ledger`: a venue that has only its store and its plan left.
+
+use super::*;
+
+/// The exit code of an audit, its JSON and what else it says.
+fn audit(dir: &Path, flags: &str) -> (i32, Value, String) {
+    let words = format!("audit --cluster cluster.json --json{flags}");
+    let output = Command::new(PROGRAM).args(words.split(' ')).current_dir(dir).output().unwrap();
+    let line = serde_json::from_slice(&output.stdout).unwrap_or_default();
+    (output.status.code().unwrap(), line, String::from_utf8(output.stderr).unwrap())
+}
+
+fn accepting(report: &Value) -> String {
+    format!(" --accept-correction {}", report["generation"].as_str().unwrap())
+}
+
+#[test]
+fn a_pruned_history_goes_onto_a_new_ledger_unchanged_but_only_when_asked_for() {
+    let venue = Venue::new();
+    let LastWords { anchored, .. } = venue.trade_and_die();
+    let cluster = venue.start();
+    until("something is final", || audit(venue.dir.path(), " --state saved").1["batches"].as_u64() > Some(0));
+    drop(cluster);
+    let refusal = || failure(&mut recover_command(&venue.dir, " --new-ledger --confirm"));
+    assert!(refusal().contains("holds entries, so it is not lost"));
+    fs::rename(venue.path("data/ledger-0"), venue.path("old-ledger")).unwrap();
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    assert!(venue.recovery_fails().contains("give --new-ledger"));
+
+    let before = contents(venue.dir.path());
+    let rehearsal = recover(&venue.dir, " --new-ledger");
+    assert!(contents(venue.dir.path()) == before, "a rehearsal changes nothing");
+    let report = recover(&venue.dir, " --new-ledger --confirm");
+    assert!(kept(&report) >= anchored && kept(&report) == kept(&rehearsal));
+    assert_eq!(report["may_have_lost"], "revocations");
+
+    let mut cluster = venue.start();
+    await_settlement(&Connection::new(&cluster.manifest()), kept(&report));
+    let (code, line, said) = audit(venue.dir.path(), " --state saved");
+    assert!(code == 1 && line["ok"] == false && said.contains("history is unchanged"), "{said}");
+    assert_eq!(line["corrections"][0]["generation"], report["generation"]);
+    let (code, line, _) = audit(venue.dir.path(), &accepting(&report));
+    assert_eq!((code, &line["root"]), (0, &report["root"]));
+
+    cluster.kill(crate::node("ledger-0")).unwrap();
+    let words = "node --config config/ledger-0.toml --data-dir old-ledger".split(' ');
+    assert!(failure(Command::new(PROGRAM).args(words).current_dir(&venue.dir)).contains("has replaced"));
+}
+
+#[test]
+fn a_saved_audit_shows_that_the_new_ledger_was_made_from_an_old_copy_of_the_store() {
+    let venue = Venue::new();
+    let trade = || {
+        let cluster = venue.start();
+        let connection = Connection::new(&cluster.manifest());
+        await_settlement(&connection, venue.submit(&connection, 100));
+        cluster
+    };
+    drop(trade());
+    copy(&venue.path("store"), &venue.path("earlier"));
+    let cluster = trade();
+    assert_eq!(audit(venue.dir.path(), " --state saved").0, 0);
+    drop(cluster);
+    ["data", "store"].into_iter().for_each(|name| fs::remove_dir_all(venue.path(name)).unwrap());
+    fs::rename(venue.path("earlier"), venue.path("store")).unwrap();
+    let report = recover(&venue.dir, " --new-ledger --confirm");
+
+    let (cluster, saved) = (venue.start(), fs::read(venue.path("saved")).unwrap());
+    let connection = Connection::new(&cluster.manifest());
+    // At first the new ledger lacks the batch, and then it has another of that number.
+    for count in [None, Some(150)] {
+        await_settlement(&connection, count.map_or(100, |count| venue.submit(&connection, count)));
+        let (code, line, said) = audit(venue.dir.path(), &format!(" --state saved{}", accepting(&report)));
+        assert!(code == 1 && line["ok"] == false && said.contains("history has changed"), "{said}");
+    }
+    assert!(fs::read(venue.path("saved")).unwrap() == saved, "the evidence stays");
+}
+
+/// The three machines of deploy/small.txt, each with an address of its own on loopback.
+#[cfg(target_os = "linux")]
+mod small {
+    use std::collections::BTreeMap;
+
+    use keelhaul_manifest::Manifest;
+
+    use super::*;
+    use crate::process::Running;
+
+    struct Machines {
+        running: BTreeMap<String, Running>,
+        venue: Venue,
+    }
+
+    impl Machines {
+        fn plan() -> Self {
+            let (venue, [second, third]) = (Venue::new(), [0; 2].map(|_| rand::random_range(1..=255)));
+            let list = include_str!("../../../../../deploy/small.txt").replace(".example.com", "");
+            fs::write(venue.path("list"), list.replace("\nvenue", &format!("\n127.{second}.{third}.")))
+                .unwrap();
+            let store = venue.path("store").display().to_string();
+            keelhaul(
+                &venue.dir,
+                &format!("init list --dir . --slot-ms {} --store file://{store}", crate::SLOT_MS),
+            );
+            Self { running: BTreeMap::new(), venue }
+        }
+
+        fn manifest(&self) -> Manifest {
+            Manifest::read(&self.venue.path("cluster.json")).unwrap()
+        }
+
+        fn start(&mut self, prefix: &str) {
+            for name in
+                self.manifest().nodes.into_iter().map(|it| it.name).filter(|it| it.starts_with(prefix))
+            {
+                let words = format!("node --config config/{name}.toml --log-file {name}.log");
+                let mut command = Command::new(PROGRAM);
+                command.args(words.split(' ')).current_dir(&self.venue.dir);
+                self.running.insert(name, Running::start(&mut command));
+            }
+        }
+
+        fn await_ports(&self, prefix: &str) {
+            for node in self.manifest().nodes.iter().filter(|it| it.name.starts_with(prefix)) {
+                until("it listens", || crate::deployment::get(node, "/health").is_ok());
+            }
+        }
+
+        fn trade(&self, count: usize) -> u64 {
+            let connection = Connection::new(&self.manifest());
+            let last = self.venue.submit(&connection, count);
+            await_settlement(&connection, last);
+            last
+        }
+
+        fn lose(&mut self, is_lost: impl Fn(&str) -> bool) {
+            for (name, process) in self.running.extract_if(.., |name, _| is_lost(name)) {
+                drop(process);
+                fs::remove_dir_all(self.venue.path(&format!("config/{name}.data"))).unwrap();
+            }
+        }
+    }
+
+    fn comes_back(do_ledgers_run: bool) {
+        let mut machines = Machines::plan();
+        machines.start("");
+        keelhaul(&machines.venue.dir, "bootstrap --dir .");
+        let (last, old_key) = (machines.trade(300), machines.manifest().keys[&7].clone());
+        assert_eq!(audit(machines.venue.dir.path(), " --state saved").0, 0);
+        machines.lose(|name| name != "ledger-2");
+        let said = failure(&mut recover_command(&machines.venue.dir, " --new-ledger --confirm"));
+        assert!(said.contains("holds entries"), "{said}");
+        machines.lose(|_| true);
+        if do_ledgers_run {
+            machines.start("ledger");
+            machines.await_ports("ledger");
+        }
+        let report = recover(&machines.venue.dir, " --new-ledger --confirm");
+        assert_eq!(kept(&report), last);
+
+        machines.running.clear();
+        machines.start("");
+        machines.await_ports("");
+        assert_eq!(machines.trade(10), last + 10);
+        let (code, _, said) = audit(machines.venue.dir.path(), " --state saved");
+        assert!(code == 1 && said.contains("history is unchanged"), "{said}");
+        let (code, line, _) =
+            audit(machines.venue.dir.path(), &format!(" --state saved{}", accepting(&report)));
+        assert_eq!((code, line["transactions"].as_u64()), (0, Some(last + 10)));
+        let Connection { client, threads } = &Connection::new(&machines.manifest());
+        let generation = report["generation"].as_str().unwrap();
+        let renewal = threads.block_on(client.with_key(&old_key).renew_key(generation)).map(drop);
+        assert_eq!(renewal.map_err(|failure| failure.code), Err(Code::Forbidden));
+    }
+
+    #[test]
+    fn a_small_venue_that_loses_every_machine_comes_back_on_ledgers_that_run_empty() {
+        comes_back(true);
+    }
+
+    #[test]
+    fn a_small_venue_that_loses_every_machine_comes_back_on_the_ledgers_folders_that_it_is_given() {
+        comes_back(false);
+    }
+}

@@ -1,0 +1,86 @@
+//! Putting an empty base ledger in the place of a lost one.
+//!
+//! If the ledgers run on empty folders, it begins on those. If none runs, it begins here, in folders that the operator copies
+//! out with the sequencers'. Each folder is stamped with the new ledger's name before anything is posted. So once the ledgers'
+//! files have that name, a disk of the old one that turns up cannot join, and outvote the new log with its longer one.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+};
+
+use anyhow::{Context, bail};
+use keelhaul_protocol::{Role, settlement::GenerationName};
+
+use super::{folders, living};
+use crate::{
+    Plan, probe,
+    process::{DataDir, LEDGER_NAME_PATH},
+    starting,
+};
+
+/// Whether a ledger can be asked what it holds. It fails if none can, and a replica runs that may hold entries.
+pub fn is_any_at_work(plan: &Plan) -> anyhow::Result<bool> {
+    let surveys = starting::survey(plan, Role::Ledger);
+    let is_at_work =
+        2 * surveys.values().flatten().filter(|survey| survey.outage.is_none()).count() > surveys.len();
+    for (&id, survey) in &surveys {
+        match survey {
+            Some(survey) if survey.holds_history && !is_at_work => bail!(
+                "{id} answers and holds entries, so the base ledger is not lost: resume it, and recover without \
+                 --new-ledger. If too few of its disks survive for that, stop {id} and move its folder away"
+            ),
+            None if living::sign_of_life(plan, id).is_some() => {
+                bail!(
+                    "{id} may hold entries, as its port is open and it does not say: stop it, or give it its file from this plan"
+                )
+            }
+            _ => {}
+        }
+    }
+    Ok(is_at_work)
+}
+
+/// Whether any ledger runs, if only on an empty folder.
+pub fn does_any_run(plan: &Plan) -> bool {
+    starting::survey(plan, Role::Ledger).values().any(Option::is_some)
+}
+
+/// Has every running ledger stamp its folder.
+pub fn stamp_running(plan: &Plan, name: GenerationName) -> anyhow::Result<()> {
+    plan.nodes(Role::Ledger).try_for_each(|id| {
+        let token = plan.operator_token(id);
+        let answer = probe::ask(&plan.config(id), |client, url| {
+            client.post(url + LEDGER_NAME_PATH).bearer_auth(token).json(&name)
+        });
+        answer
+            .map(drop)
+            .with_context(|| format!("{id} does not answer: run every ledger on an empty folder, or none"))
+    })
+}
+
+/// Copies each folder that the new ledger began in to the other places where its node may look for it. What
+/// was there goes to the recovery's `records`.
+pub fn fill_other_homes(plan: &Plan, records: &Path) -> anyhow::Result<()> {
+    for id in plan.nodes(Role::Ledger) {
+        let homes = folders::homes(plan, id);
+        for home in &homes[1..] {
+            if home.exists() {
+                folders::move_away(
+                    home,
+                    &records.join(id.to_string()),
+                    Some(records.strip_prefix(&plan.dir)?),
+                )?;
+            }
+            let (claim, disk) = (DataDir::claim(home, &plan.config(id))?, home.join("disk"));
+            drop(claim.disk()?);
+            for file in fs::read_dir(homes[0].join("disk"))? {
+                let file = file?;
+                let copy = disk.join(file.file_name());
+                fs::copy(file.path(), &copy).and_then(|_| File::open(copy)?.sync_all())?;
+            }
+            File::open(disk)?.sync_all()?;
+        }
+    }
+    Ok(())
+}
