@@ -61,7 +61,6 @@ type run struct {
 	authorities    atomic.Pointer[x509.CertPool]
 	acknowledged   atomic.Uint64 // the highest sequence number so far
 	featureLevel   atomic.Uint32 // what the venue sets in each surge
-	doubtedAt      atomic.Int64  // when a revocation was last left in doubt
 	stopping       atomic.Bool
 	abandoned      atomic.Bool    // the writers give up even the requests whose outcome they do not know
 	lingering      sync.WaitGroup // what collect has left running

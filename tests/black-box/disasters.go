@@ -262,7 +262,7 @@ func (o *operator) recover(struck time.Duration, how interruption, flags ...stri
 		o.expectNothingLost(answer.Seq)
 	} else {
 		recovery.Notices = o.tryOlderKeys(olderKeys, latest)
-		recovery.Reported = o.renewKeys(answer.Seq, struck, how)
+		recovery.Reported = o.renewKeys(answer.Seq, struck)
 	}
 	for gateway := range o.Gateways {
 		o.noteAbsence(gateway, Span{struck, o.now()})
@@ -295,7 +295,7 @@ func (o *operator) tryOlderKeys(keys map[uint32]string, latest map[uint32][]subm
 }
 
 // renewKeys does for every broker as docs/brokers/after-a-recovery.md says. No client runs meanwhile.
-func (o *operator) renewKeys(kept uint64, struck time.Duration, how interruption) (reported Notice) {
+func (o *operator) renewKeys(kept uint64, struck time.Duration) (reported Notice) {
 	const claim = "recovery: an older key is told what was kept, and can be renewed"
 	var status struct{ Generation string }
 	eventually(recoveryLimit, func() bool { return o.ask(0, 0, "/v1/status", nil, &status).Code == "ok" })
@@ -306,7 +306,6 @@ func (o *operator) renewKeys(kept uint64, struck time.Duration, how interruption
 		Certain     uint64 `json:"certain_through"`
 		MayBeStruck bool   `json:"may_keep_struck"`
 		Lost        string `json:"may_have_lost"`
-		HeldEarlier bool   `json:"awaits_earlier_approval"` // by a run that was interrupted
 	}
 	paths, _ := filepath.Glob(filepath.Join(*folder, "venue", "recovery-*", "report.json"))
 	found := slices.ContainsFunc(paths, func(path string) bool {
@@ -315,14 +314,10 @@ func (o *operator) renewKeys(kept uint64, struck time.Duration, how interruption
 	doubtsTooMuch := slices.ContainsFunc(o.record.Attempts, func(a Attempt) bool { return a.lastSeq() > report.Certain && struck-a.End > uncertaintyMax })
 	o.observe("recovery: only the last moments are uncertain", found && report.Kept == kept && report.Certain <= kept && !doubtsTooMuch, "%+v", report)
 	o.observe("recovery: all that is kept is certain, unless a strike may be lost", report.Certain == kept || report.MayBeStruck, "%+v", report)
-	if report.Lost == "revocations" || report.HeldEarlier {
-		const held = "recovery: keys await approval only if the disaster left a revocation in doubt, and none is renewed before it"
-		o.say("the keys await approval")
-		// A run that is killed between claiming a generation and recording it leaves a doubt too (docs/reference/recovery-report.md).
-		o.observe(held, how == interruptedToTheEnd || time.Duration(o.doubtedAt.Load()) >= struck, "none was in doubt")
-		o.expect(held, "forbidden", o.ask(0, 1, "/v1/keys/renew", body, nil))
-		o.expect(held, "ok", o.ask(0, 0, "/v1/keys/approve", body, nil))
-	}
+	const held = "recovery: no key is renewed before the venue's approval"
+	o.observe(held, report.Lost == "revocations", "%+v", report)
+	o.expect(held, "forbidden", o.ask(0, 1, "/v1/keys/renew", body, nil))
+	o.expect(held, "ok", o.ask(0, 0, "/v1/keys/approve", body, nil))
 	var renewals sync.WaitGroup
 	for broker := uint32(1); broker < uint32(len(o.Keys)); broker++ {
 		renewals.Go(func() {

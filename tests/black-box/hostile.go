@@ -90,11 +90,8 @@ func (r *run) abuseKeys() {
 			afterwards = "revoked"
 			submitEverywhere("read-only", made.Key)
 		}
-		switch r.request("DELETE", r.Gateways[r.anyGateway()]+"/v1/keys/"+made.ID, r.Keys[0], nil, nil).Code {
-		case "ok":
+		if r.request("DELETE", r.Gateways[r.anyGateway()]+"/v1/keys/"+made.ID, r.Keys[0], nil, nil).Code == "ok" {
 			submitEverywhere(afterwards, made.Key)
-		case noAnswer, "outcome_unknown":
-			r.doubtedAt.Store(int64(r.now()))
 		}
 	}
 }

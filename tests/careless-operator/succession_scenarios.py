@@ -61,6 +61,9 @@ def keys_and_feeds_after_lost_tails(venue, brokers, chance):
     second, kept_of_second = generation_of(venue), lose_a_tail(venue, brokers)
     third = generation_of(venue)
     require(len({first, second, third}) == 3, "a generation's name was used again")
+    early = answer_to_key(venue, venue.gateways[0], old_keys[0], "/v1/keys/renew", {"generation": third})
+    require(early[0] == 403, f"a renewal before the venue's approval gave {early}")
+    require(venue.get("/v1/keys/approve", body={"generation": third})[0] == 200, "the list of keys cannot be approved")
 
     for key in old_keys:
         calls = [(path, None) for path in ("/v1/status", "/v1/log?from=1", "/v1/feed/next?from=1", "/v1/streams/s")]

@@ -36,9 +36,6 @@ pub struct Args {
     /// Drop the base ledger's batches from this one on, as a thief has signed them. Every auditor must then accept that
     #[arg(long, value_name = "BATCH", requires = "correct", value_parser = clap::value_parser!(u64).range(1..))]
     disown: Option<u64>,
-    /// Let brokers renew their keys only after `keys approve`. Give this if both the store and the ledger may lack a revocation
-    #[arg(long)]
-    hold_keys: bool,
     /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     ids_made_by: Option<Timestamp>,
@@ -97,11 +94,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         disowned: args.disown.map(BatchNumber),
     };
     let outcome = match args.confirm {
-        true => keelhaul_node::recover(&args.dir, args.take_over, args.hold_keys, assurances, show)
+        true => keelhaul_node::recover(&args.dir, args.take_over, assurances, show)
             .map(|(report, records)| (report, Some(records))),
-        false => {
-            keelhaul_node::rehearse(&args.dir, args.hold_keys, assurances, show).map(|report| (report, None))
-        }
+        false => keelhaul_node::rehearse(&args.dir, assurances, show).map(|report| (report, None)),
     };
     PROGRESS.finish_and_clear();
     let (report, records) = outcome?;
@@ -121,8 +116,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (_, None) => say!("Nothing was changed. To recover the venue, stop it and run this with --confirm."),
         (_, Some(records)) => say!(
             "The venue is recovered, and the old folders are in {}.\n\
-             If the keys are void, take your own from the new cluster.json. Each broker gets `recovered`, and must reconcile \
-             its books and renew its key.",
+             If the keys are void, take your own from the new cluster.json, check `keelhaul keys list` and run `keelhaul keys approve`. Each \
+             broker gets `recovered`, and must reconcile its books and renew its key.",
             records.display()
         ),
     }

@@ -43,7 +43,9 @@ async fn each_client_reports_a_recovery_renews_when_asked_and_resumes_no_feed_pa
     tokio::task::block_in_place(|| venue.cluster.stop_for(recover)).unwrap();
     let manifest = venue.cluster.manifest();
     let options = Options { on_refusal: OnRefusal::Retry, timeout: venue::TIMEOUT, ..Options::of(&manifest) };
-    let generation = Client::new(options).unwrap().status().await.unwrap().generation.unwrap();
+    let own = Client::new(options).unwrap();
+    let generation = own.status().await.unwrap().generation.unwrap();
+    own.approve_keys(&generation).await.unwrap();
 
     let refusal = format!("refused recovered {generation} {SET_UP}");
     for (client, mut feed) in clients.iter().zip(feeds) {

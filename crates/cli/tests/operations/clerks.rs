@@ -71,7 +71,7 @@ fn a_venue_from_0_4_gains_clerks_once_it_is_activated_and_they_outlast_rotate_an
     }
     drop(cluster);
 
-    keelhaul(&dir, "recover --dir . --confirm --hold-keys");
+    keelhaul(&dir, "recover --dir . --confirm");
     assert_clerks_settle(&dir, &start(&dir, options()));
     assert_eq!(clerks(&start(&dir, Options { clerks: Some(0), ..options() })), 0);
     assert_eq!(clerks(&start(&dir, options())), 0);

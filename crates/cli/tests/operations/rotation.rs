@@ -229,7 +229,7 @@ fn a_venue_from_0_4_replaces_its_signing_key_once_it_is_activated_and_can_then_b
     assert_eq!(format(), 6, "0.5.0 would give the archives their old key back");
     drop(cluster);
 
-    keelhaul(&dir, "recover --dir . --confirm --hold-keys");
+    keelhaul(&dir, "recover --dir . --confirm");
     let _cluster = start(&dir, options());
     assert_eq!(key_after(7_000_004), second_key);
 }

@@ -32,9 +32,9 @@ pub enum Loss {
     /// It had the whole log, so the keys stay.
     #[default]
     Nothing,
-    /// The end of the log, but no revocation that was confirmed. Older keys are void, and can be renewed.
+    /// Older keys are void, and can be renewed. No recovery finds this, but plans and stores keep it from those that did.
     Tail,
-    /// Even such a revocation. Older keys are void, and can be renewed once the venue has approved their list.
+    /// The end of the log, and so a revocation. Older keys are void, and can be renewed once the venue has approved their list.
     Revocations,
 }
 

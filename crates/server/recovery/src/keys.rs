@@ -1,15 +1,13 @@
 //! What becomes of the API keys.
 //!
 //! They stay only if nothing can have been lost. Otherwise a new epoch begins, which voids them all, so that no broker goes on
-//! without noticing. A revocation is confirmed only once the backup holds it. So if the backup is whole, and no entry was skipped,
-//! every confirmed one is known, and brokers may renew their keys without the venue's approval. That holds only from the switch of
-//! formats on, since a gateway of 0.4 confirms a revocation at once.
+//! without noticing. No source can show that it has the last revocation, so none is renewed before the venue approves their list.
 
 use std::collections::BTreeMap;
 
 use anyhow::ensure;
 use keelhaul_protocol::{
-    Formats, Hash,
+    Hash,
     keys::{Epoch, Keyring},
     log::Command,
     recoveries::{FirstKey, Loss, Recoveries, Recovery},
@@ -28,8 +26,6 @@ pub struct KeyPlan {
     pub recoveries: Recoveries,
     /// A random secret, from which any new keys are made.
     pub seed: Hash,
-    /// Whether the store may be an old copy, which need show no sign of a revocation that it lacks.
-    pub doubts_store: bool,
 }
 
 /// The keys of the generation that a recovery has made. It has no `Debug` of its secrets.
@@ -49,25 +45,17 @@ pub(crate) struct OldKeys {
     authorizer: Authorizer,
     /// Whether that generation's own recovery is in neither the plan nor the store.
     lacks_recovery: bool,
-    has_whole_backup: bool,
     /// The latest of any key that was added. It may be that of a recovery which is not listed.
     latest_epoch: Epoch,
 }
 
 impl OldKeys {
     /// `stored` are the recoveries that the store lists.
-    pub fn new(plan: &KeyPlan, stored: &Recoveries, lacks_recovery: bool, has_whole_backup: bool) -> Self {
+    pub fn new(plan: &KeyPlan, stored: &Recoveries, lacks_recovery: bool) -> Self {
         let recoveries =
             if plan.recoveries.0.starts_with(&stored.0) { &plan.recoveries } else { stored }.clone();
         let authorizer = Authorizer::new(recoveries.initial_keys(plan.original.clone()));
-        Self {
-            plan: plan.clone(),
-            recoveries,
-            authorizer,
-            lacks_recovery,
-            has_whole_backup,
-            latest_epoch: Epoch(0),
-        }
+        Self { plan: plan.clone(), recoveries, authorizer, lacks_recovery, latest_epoch: Epoch(0) }
     }
 
     /// The keys to which the resolvers held an entry of a sequencer's log.
@@ -82,35 +70,14 @@ impl OldKeys {
         Ok(&self.authorizer)
     }
 
-    /// Notes that the store lacks a revocation which the base ledger has, and so may lack others.
-    pub fn doubt_store(&mut self) {
-        self.plan.doubts_store = true;
-    }
-
-    /// What may be missing from the registry at the end of a pass, whose history ended in these `formats`.
-    pub fn judge(
-        &mut self,
-        registry: &Registry,
-        formats: Formats,
-        kept @ &Kept { has_gap, is_end_known, .. }: &Kept,
-    ) -> Loss {
+    /// What may be missing from the registry at the end of a pass.
+    pub fn judge(&mut self, registry: &Registry, kept: &Kept) -> Loss {
         self.latest_epoch = registry.keys().iter().map(|(id, _)| Epoch::of_id(id)).max().unwrap_or_default();
-        let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys();
-        if self.plan.doubts_store
-            || self.lacks_recovery
-            || has_gap
-            || !(is_end_known || self.has_whole_backup && !formats.is_old())
-        {
-            Loss::Revocations
-        } else if is_end_known
-            && kept.results_change_from().is_none()
-            && has_secrets
+        let has_secrets = self.plan.recoveries.first_keys() == self.recoveries.first_keys()
             && self.latest_epoch <= self.recoveries.key_epoch()
-        {
-            Loss::Nothing
-        } else {
-            Loss::Tail
-        }
+            && !self.lacks_recovery;
+        let is_whole = kept.is_end_known && !kept.has_gap && kept.results_change_from().is_none();
+        if is_whole && has_secrets { Loss::Nothing } else { Loss::Revocations }
     }
 
     /// Whether an earlier recovery asked for the venue's approval, which has not been given.

@@ -547,8 +547,6 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.survey.ensure_store_ends_by(last)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
-        // Finishing the gaps turns the switch on.
-        let formats = registry.formats();
         let closed_through = self.gaps.finish(&mut registry, survey.assurances.ids_made_by)?;
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
@@ -561,12 +559,9 @@ impl<'a, 'b> Replay<'a, 'b> {
         if survey.lifts_halt {
             registry.lift_halt();
         }
-        if annexes::restore_postscripts(survey.ledger, &self.annex_key, &mut registry)
-            .context("cannot read the base ledger")?
-        {
-            survey.keys.doubt_store();
-        }
-        self.kept.may_have_lost = survey.keys.judge(&registry, formats, &self.kept);
+        self.kept.has_gap |= annexes::restore_postscripts(survey.ledger, &self.annex_key, &mut registry)
+            .context("cannot read the base ledger")?;
+        self.kept.may_have_lost = survey.keys.judge(&registry, &self.kept);
         self.kept.awaits_earlier_approval = survey.keys.await_approval(&registry);
         ensure!(
             last > Seq(0) || registry.keys().is_empty(),

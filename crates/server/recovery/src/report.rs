@@ -57,7 +57,8 @@ pub struct Kept {
     pub may_have_lost: Loss,
     /// Whether renewals still wait for the approval that an earlier recovery asked for. Nobody may have seen that one's report.
     pub awaits_earlier_approval: bool,
-    /// Whether any entry of the log was skipped after the last checkpoint that was used.
+    /// Whether any entry of the log was skipped after the last checkpoint that was used, or the base ledger has a revocation
+    /// that the log lacks.
     #[serde(skip)]
     pub has_gap: bool,
     /// Whether the base ledger has had a generation that was made from another copy of the store.
@@ -340,12 +341,7 @@ impl fmt::Display for Kept {
             Loss::Nothing => {
                 "As the folders are current, this recovery loses nothing, and voids no API key. Keys that an earlier one voided stay void, even if that was interrupted."
             }
-            Loss::Tail => {
-                "The recovery voids every API key. cluster.json then has new ones, and brokers can renew their own. \
-                 Nothing shows whether the store has lost its newest objects. If it may have, a revocation or an `expired` \
-                 that had not reached the base ledger is undone: give --hold-keys."
-            }
-            Loss::Revocations => {
+            Loss::Tail | Loss::Revocations => {
                 "The recovery voids every API key, and cluster.json then has new ones. A revocation may be lost, so brokers can \
                  renew their own only once you have checked `keelhaul keys list` and run `keelhaul keys approve`."
             }

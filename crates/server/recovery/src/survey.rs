@@ -86,8 +86,7 @@ impl<'a> Survey<'a> {
         let (mut tables, mended_after, backup) =
             survey_store(&store, shown, sources.assurances, report).context("cannot read the store")?;
         let lacks_recovery = lineage.generation > sources.store.generation() && lineage.cuts.is_empty();
-        let has_whole_backup = backup.start.is_some() && backup.flaws.is_empty();
-        let keys = OldKeys::new(&sources.keys, &lineage.recoveries, lacks_recovery, has_whole_backup);
+        let keys = OldKeys::new(&sources.keys, &lineage.recoveries, lacks_recovery);
         let later_backups = survey_later_backups(&store, marked).context("cannot read the store")?;
 
         let (mut archives, mut logs, mut objection) =

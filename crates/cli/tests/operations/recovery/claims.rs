@@ -15,11 +15,11 @@ fn copies_of_one_moment_do_not_pass_for_the_present_though_no_source_shows_more(
     let copied = trade();
     ["plan.json", "data", "store"].into_iter().for_each(|it| copy(&venue.path(it), &restored.path(it)));
     assert!(trade() > copied);
-    assert!(keelhaul(&restored.dir, "recover --dir .").contains("--hold-keys"));
+    assert!(keelhaul(&restored.dir, "recover --dir .").contains("keys approve"));
     for flags in ["", " --folders old", " --confirm --take-over"] {
         let report = recover(&restored.dir, flags);
         assert!(kept(&report) == copied && report["is_end_known"] == false, "{flags}");
-        assert_eq!(report["may_have_lost"], "tail", "{flags}");
+        assert_eq!(report["may_have_lost"], "revocations", "{flags}");
     }
 }
 
@@ -39,16 +39,20 @@ fn a_recovery_that_is_interrupted_in_its_last_wait_and_repeated_keeps_the_keys()
     assert_eq!(recover(&venue.dir, flags)["may_have_lost"], "nothing");
     assert_eq!(
         recover(&venue.dir, " --folders current")["may_have_lost"],
-        "tail",
+        "revocations",
         "it may have run elsewhere"
     );
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
     fs::remove_dir_all(venue.path("recovery-1")).unwrap();
     fs::copy(saved.path().join("plan.json"), venue.path("plan.json")).unwrap();
-    assert_eq!(recover(&venue.dir, " --folders current")["may_have_lost"], "tail", "no folder is current");
+    assert_eq!(
+        recover(&venue.dir, " --folders current")["may_have_lost"],
+        "revocations",
+        "no folder is current"
+    );
 
     files.iter().for_each(|name| fs::rename(saved.path().join(name), venue.path(name)).unwrap());
-    assert_eq!(recover(&venue.dir, "")["may_have_lost"], "tail");
+    assert_eq!(recover(&venue.dir, "")["may_have_lost"], "revocations");
     assert_eq!(recover(&venue.dir, flags)["may_have_lost"], "nothing");
     assert_eq!(venue.start().manifest().keys[&1], key);
 }

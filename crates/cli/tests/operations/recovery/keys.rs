@@ -71,6 +71,12 @@ impl Api {
         self.ask(key, Method::POST, "keys/renew", json!({"generation": self.generation()}))
     }
 
+    fn approved(self) -> Self {
+        let named = json!({"generation": self.generation()});
+        assert_eq!(self.ask(&self.key(0), Method::POST, "keys/approve", named)["status"], 200);
+        self
+    }
+
     #[track_caller]
     fn assert_recovered(&self, answer: Value, kept_through: u64) {
         let Value::Object(error) = &answer["error"] else { panic!("{answer}") };
@@ -107,9 +113,9 @@ fn older_keys_get_recovered_and_those_that_were_in_force_renew_through_two_recov
     api.revoke(&revoked);
     thread::sleep(Duration::from_secs(1));
     let first_cut = api.trade_and_stop(&venue);
-    assert_eq!(lose_every_disk(&venue)["may_have_lost"], "tail");
+    assert_eq!(lose_every_disk(&venue)["may_have_lost"], "revocations");
 
-    let api = Api::of(&venue);
+    let api = Api::of(&venue).approved();
     for key in [&own, &prompt, &text(&limited["key"])] {
         api.assert_recovered(api.get(key, "status"), first_cut);
         api.assert_recovered(api.ask(key, Method::POST, "transactions", json!({"txs": []})), first_cut);
@@ -136,7 +142,7 @@ fn older_keys_get_recovered_and_those_that_were_in_force_renew_through_two_recov
     let second_cut = api.trade_and_stop(&venue);
     lose_every_disk(&venue);
 
-    let api = Api::of(&venue);
+    let api = Api::of(&venue).approved();
     for (key, cut) in
         [(&*absent, first_cut), (&prompt, first_cut), (second, second_cut), (&from_file, second_cut)]
     {
@@ -155,7 +161,7 @@ fn revoking_a_key_whose_renewal_was_lost_ends_the_older_key() {
     api.trade_and_stop(&venue);
     lose_every_disk(&venue);
 
-    let api = Api::of(&venue);
+    let api = Api::of(&venue).approved();
     await_settlement(&api.connection, venue.submit(&api.connection, 10));
     fs::rename(venue.path("store"), venue.path("away")).unwrap();
     let renewed = api.renew(&old);
@@ -163,7 +169,7 @@ fn revoking_a_key_whose_renewal_was_lost_ends_the_older_key() {
     fs::rename(venue.path("away"), venue.path("store")).unwrap();
     lose_every_disk(&venue);
 
-    let api = Api::of(&venue);
+    let api = Api::of(&venue).approved();
     api.revoke(&renewed);
     assert_eq!(api.renew(&old)["status"], 401);
 }
@@ -185,8 +191,11 @@ fn a_recovery_with_the_whole_log_keeps_the_keys_unless_its_plan_lacks_their_secr
     let api = Api::of(&venue);
     let (key, last) = (api.key(7), api.trade_and_stop(&venue));
     fs::write(venue.path("plan.json"), old_plan).unwrap();
-    assert_eq!(recover(&venue.dir, " --confirm --take-over --folders current")["may_have_lost"], "tail");
-    let api = Api::of(&venue);
+    assert_eq!(
+        recover(&venue.dir, " --confirm --take-over --folders current")["may_have_lost"],
+        "revocations"
+    );
+    let api = Api::of(&venue).approved();
     api.assert_recovered(api.get(&key, "status"), last);
     assert_eq!(api.renew(&key)["broker"], 7);
 }
@@ -262,40 +271,35 @@ fn while_the_store_is_away_no_revocation_is_confirmed_and_positions_from_then_ge
 }
 
 #[test]
-fn keys_await_the_venues_approval_whenever_a_confirmed_revocation_may_be_lost() {
-    // In the second case nothing shows that the store is an old copy, so the operator says so.
-    for (trades_on, flag) in [(true, ""), (false, " --hold-keys")] {
-        let venue = Venue::new();
-        let api = Api::of(&venue);
-        let (honest, stolen) = (api.key(8), api.add(json!({"broker": 7})));
-        api.trade_and_stop(&venue);
-        copy(&venue.path("store"), &venue.path("earlier"));
-        let api = Api::of(&venue);
-        api.revoke(&stolen);
-        Some(api).filter(|_| trades_on).map(|api| api.trade_and_stop(&venue));
-        venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
-        fs::remove_dir_all(venue.path("store")).unwrap();
-        fs::rename(venue.path("earlier"), venue.path("store")).unwrap();
-        assert_eq!(
-            recover(&venue.dir, &format!(" --confirm --take-over{flag}"))["may_have_lost"],
-            "revocations"
-        );
-        // A recovery that has no doubt of its own must not end that one's.
-        Api::of(&venue).trade_and_stop(&venue);
-        assert_eq!(lose_every_disk(&venue)["may_have_lost"], "tail");
-
-        let api = Api::of(&venue);
-        assert_eq!(api.renew(&honest)["error"]["code"], "forbidden");
-        assert_ne!(api.renew(&text(&stolen["key"]))["status"], 200);
-        let listed = keelhaul(&venue.dir, "keys list --cluster cluster.json");
-        assert!(listed.contains(" renewable after `keys approve`"));
-        if listed.contains(&text(&stolen["id"])) {
-            api.revoke(&stolen);
-        }
-        assert_eq!(
-            keelhaul(&venue.dir, "keys approve --cluster cluster.json").trim(),
-            "400 keys can be renewed."
-        );
-        assert_eq!([honest, text(&stolen["key"])].map(|key| api.renew(&key)["status"].clone()), [200, 401]);
+fn no_key_renews_unapproved_though_nothing_shows_that_the_store_lacks_a_revocation() {
+    let venue = Venue::new();
+    let api = Api::of(&venue);
+    let (honest, stolen) = (api.key(8), api.add(json!({"broker": 7})));
+    api.trade_and_stop(&venue);
+    let kept = ["store", "data/ledger-0", "data/ledger-1", "data/ledger-2"];
+    let saved = TempDir::new().unwrap();
+    fs::create_dir(saved.path().join("data")).unwrap();
+    kept.iter().for_each(|name| copy(&venue.path(name), &saved.path().join(name)));
+    Api::of(&venue).revoke(&stolen);
+    for name in kept {
+        fs::remove_dir_all(venue.path(name)).unwrap();
+        fs::rename(saved.path().join(name), venue.path(name)).unwrap();
     }
+    assert_eq!(lose_every_disk(&venue)["may_have_lost"], "revocations");
+    // A recovery that has no doubt of its own must not end that one's.
+    Api::of(&venue).trade_and_stop(&venue);
+    let report = recover(&venue.dir, " --confirm --take-over --folders current");
+    assert!(report["may_have_lost"] == "nothing" && report["awaits_earlier_approval"] == true);
+
+    let api = Api::of(&venue);
+    let keys = [honest, text(&stolen["key"])];
+    assert_eq!(keys.each_ref().map(|key| api.renew(key)["error"]["code"].clone()), ["forbidden"; 2]);
+    let listed = keelhaul(&venue.dir, "keys list --cluster cluster.json");
+    assert!(listed.contains(" renewable after `keys approve`") && listed.contains(&text(&stolen["id"])));
+    api.revoke(&stolen);
+    assert_eq!(
+        keelhaul(&venue.dir, "keys approve --cluster cluster.json").trim(),
+        "200 keys can be renewed."
+    );
+    assert_eq!(keys.map(|key| api.renew(&key)["status"].clone()), [200, 401]);
 }

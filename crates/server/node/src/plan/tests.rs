@@ -913,7 +913,7 @@ fn neither_init_nor_rotate_nor_recover_changes_a_plan_that_another_command_has_r
     let dir = TempDir::new().unwrap();
     let list = format!("127.0.0.1 {ONE_OF_EACH}");
     try_init(&dir, &list, &[]).unwrap();
-    let recover = || crate::recovery::recover(dir.path(), true, false, Default::default(), |_| {});
+    let recover = || crate::recovery::recover(dir.path(), true, Default::default(), |_| {});
     rotate(dir.path(), false, None, |_| {
         std::thread::scope(|scope| {
             let others = [

@@ -35,19 +35,12 @@ use crate::{
 const RECORDS_PREFIX: &str = "recovery-";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
-pub fn rehearse(
-    dir: &Path,
-    doubts_store: bool,
-    assurances: Assurances,
-    progress: fn(Stage),
-) -> anyhow::Result<Report> {
+pub fn rehearse(dir: &Path, assurances: Assurances, progress: fn(Stage)) -> anyhow::Result<Report> {
     let plan = Plan::open_existing(dir)?;
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, assurances.has_lost_ledger, Instant::now())?;
-    let (mut sources, others) = (
-        gather(&plan, &mut survivors, ledger.as_mut(), doubts_store, assurances, progress)?,
-        survivors.others,
-    );
+    let (mut sources, others) =
+        (gather(&plan, &mut survivors, ledger.as_mut(), assurances, progress)?, survivors.others);
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
     heed_plan(&plan, &mut report);
@@ -62,7 +55,6 @@ pub fn rehearse(
 pub fn recover(
     dir: &Path,
     take_over: bool,
-    doubts_store: bool,
     assurances: Assurances,
     progress: fn(Stage),
 ) -> anyhow::Result<(Report, PathBuf)> {
@@ -82,10 +74,8 @@ pub fn recover(
     let mut ledger = ledger::open(&plan, &mut survivors, is_ledger_lost, began_at)?;
     let mut claims = Vec::new();
     let (mut on_own_folders, mut running) = (None, ledger::connect(&plan, began_at)?);
-    let (mut sources, others) = (
-        gather(&plan, &mut survivors, ledger.as_mut(), doubts_store, assurances, progress)?,
-        survivors.others,
-    );
+    let (mut sources, others) =
+        (gather(&plan, &mut survivors, ledger.as_mut(), assurances, progress)?, survivors.others);
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
     heed_plan(&plan, &mut rehearsal.report);
@@ -176,7 +166,6 @@ fn gather<'a>(
     plan: &Plan,
     survivors: &mut Survivors,
     ledger: &'a mut dyn BaseLedger,
-    doubts_store: bool,
     assurances: Assurances,
     progress: fn(Stage),
 ) -> anyhow::Result<Sources<'a>> {
@@ -194,7 +183,6 @@ fn gather<'a>(
             original: plan.config(resolver).original_keys()?,
             recoveries: plan.recoveries.clone(),
             seed: rand::random(),
-            doubts_store,
         },
         slot: archive.topology().slot,
         signing_key: archive_config(&switched)?.signing_keys()?.0,

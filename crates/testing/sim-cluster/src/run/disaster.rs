@@ -154,7 +154,6 @@ impl Run {
                 original: cluster::original_keys(),
                 recoveries: cluster.keys.recoveries.clone(),
                 seed: [cluster.generation as u8; 32],
-                doubts_store: false,
             },
             slot: cluster.scenario.topology.slot,
             signing_key: keelhaul_ledger_format::SigningKey::derive(&[0; 32]),

@@ -408,9 +408,7 @@ fn a_revocation_that_no_transaction_follows_outlives_the_end_of_the_store() -> R
             run.cluster.call_and_wait(Call::SetKey { key, grant: None, author })?;
         }
         run.lose_all_but(&spared, &["backup"])?;
-        let awaits_approval =
-            run.recover()?.may_have_lost == keelhaul_protocol::recoveries::Loss::Revocations;
-        assert_eq!(awaits_approval, count > 0);
+        assert_eq!(run.recover()?.may_have_lost, keelhaul_protocol::recoveries::Loss::Revocations);
         let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
         let (_, known) = run.cluster.call_and_wait(read)?.unwrap_found().1.unwrap_keys();
         assert!(known.iter().all(|(id, grant)| grant.is_none() || !keys.contains(id)), "{known:?}");
@@ -451,8 +449,7 @@ fn a_revocation_among_payments_outlives_the_end_of_the_store() -> Result<(), Vio
         run.strike(Loss::Everything)?;
         let objects = ["backup", "transactions", "legs", "index"].map(|folder| run.objects(folder)).concat();
         run.delete(&Vec::from_iter(objects.into_iter().filter(|object| !spared.contains(object))));
-        let loss = run.recover()?.may_have_lost;
-        assert_eq!(loss == keelhaul_protocol::recoveries::Loss::Revocations, count > 0, "of {count} keys");
+        assert_eq!(run.recover()?.may_have_lost, keelhaul_protocol::recoveries::Loss::Revocations);
         let read = Call::Read { reader: BrokerId::VENUE, read: Read::Keys, min_seq: None };
         let (_, known) = run.cluster.call_and_wait(read)?.unwrap_found().1.unwrap_keys();
         assert!(known.iter().all(|(id, grant)| grant.is_none() || !keys.contains(id)), "{known:?}");
