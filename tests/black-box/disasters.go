@@ -36,6 +36,7 @@ func disasters() (bool, error) {
 	everyDisk := func() []*process { return slices.Concat(o.role("sequencer"), o.role("archive")) }
 	for i := range *rounds {
 		var struck time.Duration
+		var flags []string
 		o.load(*rate, func() {
 			o.awaitHealth()
 			o.expectService("recovery: the venue serves and settles", fmt.Sprint("before disaster ", i))
@@ -45,14 +46,14 @@ func disasters() (bool, error) {
 			case 1:
 				struck = o.strike("lost-most-sequencers", o.role("sequencer")[:2])
 			case 2:
-				struck = o.restoreCopy()
+				struck, flags = o.restoreCopy(), []string{"--folders", "old"}
 			default:
 				struck = o.strike("lost-most-disks", slices.Concat(o.role("sequencer")[:2], o.role("archive")))
 			}
 			o.abandoned.Store(true)
 		})
 		o.finishFeeds(0)
-		if err := o.recover(struck, []interruption{uninterrupted, interruptedAtFirst}[i%2]); err != nil {
+		if err := o.recover(struck, []interruption{uninterrupted, interruptedAtFirst}[i%2], flags...); err != nil {
 			return false, err
 		}
 	}

@@ -100,12 +100,17 @@ def rehearse(venue, folder=None, flags=()):
     return report
 
 
+def word_on_folders(plan):
+    """The flag that a rehearsal asks for, if the venue died with requests on their way into its log."""
+    return ("--folders", "current") if plan["may_keep_overruled"] else ()
+
+
 def recover(venue, brokers, at_least, *flags):
     """Recovers a stopped venue, which must keep `at_least` transactions. Returns those that lost their ids."""
     before, old_key = contents(venue.dir), venue.keys["1"]
     plan = rehearse(venue)
     require(contents(venue.dir) == before, "recover changed files without --confirm")
-    done = venue.operate("recover", "--confirm", "--json", *flags)
+    done = venue.operate("recover", "--confirm", "--json", *flags, *word_on_folders(plan))
     venue.note("recovered", "recovery")
     require(done.returncode == 0, f"recover --confirm failed: {done.stdout[-300:]}{done.stderr}")
     report = json.loads(done.stdout)

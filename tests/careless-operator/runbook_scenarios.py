@@ -15,6 +15,7 @@ from operator_steps import (
     rehearse,
     take_out_pruned,
     wait_for_a_whole_backup,
+    word_on_folders,
 )
 from venue import PRUNING, require, wait_for
 from verdict import judge
@@ -61,8 +62,7 @@ def recover(venue, brokers, at_least):
     """The steps of docs/operators/recovery.md for a venue on many machines. Returns the numbers that lost their ids."""
     brokers.stop()
     venue.kill(*(name for name in venue.nodes if name not in venue.named("ledger")))
-    rehearse(venue)
-    done = venue.operate("recover", "--confirm", "--json")
+    done = venue.operate("recover", "--confirm", "--json", *word_on_folders(rehearse(venue)))
     venue.note("recovered", "recovery")
     require(done.returncode == 0, f"recover --confirm failed: {done.stdout[-300:]}{done.stderr}")
     report = json.loads(done.stdout)

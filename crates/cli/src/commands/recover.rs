@@ -39,7 +39,8 @@ pub struct Args {
     /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     ids_made_by: Option<Timestamp>,
-    /// What you know of the sequencers' folders, since nothing in a copy shows its age. Without this, API keys are voided
+    /// What you know of the sequencers' folders, since nothing in a copy shows its age. Without this, API keys are voided,
+    /// and it refuses if what it keeps depends on the answer
     #[arg(long)]
     folders: Option<Folders>,
     /// Keep transactions up to this one though only unsigned entries of the base ledger have them. The report says if any are
@@ -57,7 +58,7 @@ pub struct Args {
 enum Folders {
     /// Each is as its node last left it. If most survive, nothing is lost and the keys stay
     Current,
-    /// Some are copies from before their nodes stopped. Only what is known to be committed is kept
+    /// Some are or may be copies from before their nodes stopped. Only what is known to be committed is kept
     Old,
 }
 

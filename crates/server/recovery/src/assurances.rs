@@ -1,6 +1,6 @@
 //! What only the operator can know, since no source shows it.
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use keelhaul_protocol::{Timestamp, settlement::BatchNumber};
 
 use crate::{Kept, Stretch};
@@ -26,8 +26,15 @@ pub struct Assurances {
 }
 
 impl Assurances {
-    /// Fails if a recovery would keep what anyone who can append may have made up, and the operator has not accepted that.
+    /// Fails if a recovery would keep what a later leader may have overruled, or what anyone who can append may have made up,
+    /// and the operator has not spoken for that.
     pub(crate) fn ensure_cover(&self, kept: &Kept) -> anyhow::Result<()> {
+        ensure!(
+            !kept.may_keep_overruled || self.are_folders_current.is_some(),
+            "the best log ends with requests that no log knows to be committed. If each sequencer's folder is as its node \
+             last left it, they may have been acknowledged: give --folders current. If any may be an old copy, they may \
+             have been refused and sent again: give --folders old"
+        );
         match kept.unsigned {
             Some(Stretch { first, last }) if last > self.unsigned_through && self.corrects => bail!(
                 "only the base ledger has transactions {first} to {last}, and its chain is in doubt there. If a thief made \

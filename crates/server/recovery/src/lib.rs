@@ -146,7 +146,7 @@ pub struct Rehearsal {
 }
 
 impl Rehearsal {
-    /// Fails, changing nothing, if the base ledger would refuse a successor, if unsigned transactions have not been accepted,
+    /// Fails, changing nothing, if the base ledger would refuse a successor, if it would keep something that needs the operator's word,
     /// if the store lacks a kind of call, or if the venue may still run and is not to be taken over.
     pub fn ensure_way_is_clear(&self, sources: &mut Sources, take_over: bool) -> anyhow::Result<()> {
         let predecessor = self.predecessor.as_ref().context("the rehearsal failed")?;

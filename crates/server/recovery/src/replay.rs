@@ -13,7 +13,13 @@ use bytes::Bytes;
 use keelhaul_archive::{Batch, HistoryRecord, NewBackup, OpenBatch};
 use keelhaul_clearing::{Amount, Outcome, Seq, Status};
 use keelhaul_image::Image;
-use keelhaul_protocol::{Timestamp, archive::Position, chain::Link, log::Command, settlement::BatchNumber};
+use keelhaul_protocol::{
+    Timestamp,
+    archive::Position,
+    chain::Link,
+    log::{Command, rulings::Ruling},
+    settlement::BatchNumber,
+};
 use keelhaul_sequencing::{Admission, Admitted, Annex, AnnexKey, Credentials, Examined, Registry};
 use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
@@ -80,6 +86,11 @@ fn transactions_of(record: &HistoryRecord) -> impl Iterator<Item = keelhaul_clea
     sequenced
         .filter_map(|(request, _)| request.submission())
         .flat_map(|(_, transactions)| transactions.iter())
+}
+
+/// Whether a broker could tell a history with this entry from one without.
+fn has_consequences(command: &Command) -> bool {
+    !command.requests().is_empty() || matches!(command, Command::Ruling(Ruling::Strike(..)))
 }
 
 struct Replay<'a, 'b> {
@@ -286,7 +297,9 @@ impl<'a, 'b> Replay<'a, 'b> {
             self.is_open_to_strike = true;
             self.ensure_tables_agree(&record)?;
         }
-        if self.survey.logs.is_committed(end.index) && !self.is_open_to_strike {
+        let is_committed = self.survey.logs.is_committed(end.index);
+        self.kept.may_keep_overruled |= !is_committed && has_consequences(&record.command);
+        if is_committed && !self.is_open_to_strike {
             self.kept.certain_through = self.last_seq.0;
         }
         Ok(())

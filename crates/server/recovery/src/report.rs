@@ -42,6 +42,8 @@ pub struct Kept {
     pub kept_through: u64,
     /// The last that is known to have been committed under its number. Any later ones may have been overruled or struck.
     pub certain_through: u64,
+    /// Whether it keeps a request that no log knows to be committed. That is right only if the folders are current.
+    pub may_keep_overruled: bool,
     /// Whether a request after that could have been struck by a ruling that is lost with the log's end.
     pub may_keep_struck: bool,
     /// Whether most sequencers' logs end there too, and the operator has said that they are current. If not, later
@@ -322,13 +324,6 @@ impl fmt::Display for Kept {
                  voided are told to reconcile them too.",
                 certain_through + 1
             )?;
-            if self.has_most_logs {
-                writeln!(
-                    formatter,
-                    "If a folder is an old copy, the last of them may have been overruled instead, and a first `--confirm` \
-                     with `--folders old` leaves those out."
-                )?;
-            }
             if self.may_keep_struck {
                 writeln!(
                     formatter,

@@ -135,7 +135,8 @@ impl Venue {
         let before = contents(self.dir.path());
         let rehearsal = recover(&self.dir, "");
         assert!(contents(self.dir.path()) == before, "a rehearsal changes nothing");
-        let report = recover(&self.dir, " --confirm --take-over");
+        let word = if rehearsal["may_keep_overruled"] == true { " --folders current" } else { "" };
+        let report = recover(&self.dir, &format!(" --confirm --take-over{word}"));
         assert!(["kept_through", "certain_through", "root"].iter().all(|it| rehearsal[it] == report[it]));
         report
     }

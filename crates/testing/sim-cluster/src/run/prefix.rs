@@ -58,36 +58,45 @@ fn a_recovery_from_any_set_of_logs_keeps_a_true_prefix_and_lists_the_rest() -> R
 }
 
 #[test]
-fn beside_old_copies_an_overruled_end_is_never_vouched_for_and_is_left_out_on_the_operators_word()
+fn beside_old_copies_an_overruled_end_is_never_kept_unasked_and_is_left_out_on_the_operators_word()
 -> Result<(), Violation> {
-    for are_folders_current in [None, Some(false)] {
-        let mut run = Run::forgetful()?;
-        run.cluster.scenario.request_gap = Duration::from_millis(4);
-        run.trade_until("executed_seq", 100)?;
-        run.stop_roles(|role| role == Role::Poster)?;
-        let (common, old_store) = (run.highest("executed_seq"), run.stock());
-        let sequencers = run.cluster.of(Role::Sequencer);
-        let followers =
-            Vec::from_iter(sequencers.iter().copied().filter(|&id| !run.cluster.report(id).leader));
-        let copies = Vec::from_iter(followers.iter().map(|&id| (id, run.cluster.drive(id).disk.snapshot())));
-        run.overrule_leader()?;
-        run.stop_roles(|role| role != Role::Ledger)?;
-        copies.iter().for_each(|(id, copy)| run.cluster.drive(*id).disk.restore(copy));
-        run.restock(&old_store);
-        let mut recover = |survivors| {
-            run.with_sources(survivors, |sources| {
-                sources.assurances.are_folders_current = are_folders_current;
-                let rehearsal = keelhaul_recovery::rehearse(sources);
-                let (recovered, report) = keelhaul_recovery::recover(sources, rehearsal).unwrap();
-                (recovered.keys.recoveries.kept_since(Default::default()), report.kept.unwrap())
-            })
-        };
-        // The second run has only what the first left in the store, as after an interruption.
-        for (told, kept) in [recover(&sequencers), recover(&[])] {
-            assert_eq!((told, kept.certain_through, kept.is_end_known), (Some(common), common, false));
-            assert_eq!(kept.kept_through > common, are_folders_current.is_none());
-            assert_eq!(kept.left_out.is_empty(), are_folders_current.is_none());
-        }
+    let mut run = Run::forgetful()?;
+    run.cluster.scenario.request_gap = Duration::from_millis(4);
+    run.trade_until("executed_seq", 100)?;
+    run.stop_roles(|role| role == Role::Poster)?;
+    let (common, old_store) = (run.highest("executed_seq"), run.stock());
+    let sequencers = run.cluster.of(Role::Sequencer);
+    let followers = Vec::from_iter(sequencers.iter().copied().filter(|&id| !run.cluster.report(id).leader));
+    let copies = Vec::from_iter(followers.iter().map(|&id| (id, run.cluster.drive(id).disk.snapshot())));
+    run.overrule_leader()?;
+    run.stop_roles(|role| role != Role::Ledger)?;
+    copies.iter().for_each(|(id, copy)| run.cluster.drive(*id).disk.restore(copy));
+    run.restock(&old_store);
+    run.with_sources(&sequencers, |sources| {
+        sources.assurances.are_folders_current = None;
+        let rehearsal = keelhaul_recovery::rehearse(sources);
+        assert!(
+            rehearsal
+                .report
+                .kept
+                .as_ref()
+                .is_some_and(|it| it.kept_through > common && it.may_keep_overruled)
+        );
+        let refusal = rehearsal.ensure_way_is_clear(sources, true).unwrap_err().to_string();
+        assert!(refusal.contains("--folders old") && rehearsal.report.warnings.contains(&refusal));
+    });
+    let mut recover = |survivors| {
+        run.with_sources(survivors, |sources| {
+            sources.assurances.are_folders_current = Some(false);
+            let rehearsal = keelhaul_recovery::rehearse(sources);
+            let (recovered, report) = keelhaul_recovery::recover(sources, rehearsal).unwrap();
+            (recovered.keys.recoveries.kept_since(Default::default()), report.kept.unwrap())
+        })
+    };
+    // The second run has only what the first left in the store, as after an interruption.
+    for (told, kept) in [recover(&sequencers), recover(&[])] {
+        assert_eq!((told, kept.certain_through, kept.is_end_known), (Some(common), common, false));
+        assert!(kept.kept_through == common && !kept.left_out.is_empty());
     }
     Ok(())
 }
