@@ -64,7 +64,8 @@ def every_folder_missing(venue, brokers, chance):
     venue.empty(*venue.nodes)
     require(not venue.try_up(), "up began again from nothing")
     nothing_starts_it(venue, brokers, "every disk is empty")
-    recover(venue, brokers, backed_up)
+    must_fail(venue, "recover", "--confirm")
+    recover(venue, brokers, backed_up, "--new-ledger")
     judge(venue, brokers)
 
 

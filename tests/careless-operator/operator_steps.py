@@ -108,7 +108,8 @@ def word_on_folders(plan):
 def recover(venue, brokers, at_least, *flags):
     """Recovers a stopped venue, which must keep `at_least` transactions. Returns those that lost their ids."""
     before, old_key = contents(venue.dir), venue.keys["1"]
-    plan = rehearse(venue)
+    has_new_ledger = "--new-ledger" in flags
+    plan = rehearse(venue, flags=["--new-ledger"] * has_new_ledger)
     require(contents(venue.dir) == before, "recover changed files without --confirm")
     done = venue.operate("recover", "--confirm", "--json", *flags, *word_on_folders(plan))
     venue.note("recovered", "recovery")
@@ -120,6 +121,9 @@ def recover(venue, brokers, at_least, *flags):
     brokers.accept_loss(kept)
     venue.up()
     require(venue.stage("sequenced") == kept, f"recover said {kept}, and the venue has {venue.stage('sequenced')}")
+    if has_new_ledger:
+        require(venue.run("audit", "--ledger", venue.ledgers[0]).returncode == 1, "a new ledger passed unaccepted")
+        venue.audit_flags += ["--accept-correction", report["generation"]]
     if report["may_have_lost"] != "nothing":
         require(answer_to_key(venue, venue.gateways[0], old_key)[0] in (401, 409), "an older key still works")
     gaps = [gap for gap in report["bridged"] if gap["from_ledger"]]

@@ -95,8 +95,8 @@ fn put_back(dir: &TempDir, cluster: &mut LocalCluster, nodes: &[NodeId]) {
 }
 
 /// Does as the venue advises. The broker checks that it goes on from the very transaction that was acknowledged last.
-fn recover_and_trade(dir: &TempDir, mut broker: Broker) {
-    keelhaul(dir, "recover --dir . --confirm --take-over");
+fn recover_and_trade(dir: &TempDir, mut broker: Broker, flags: &str) {
+    keelhaul(dir, &format!("recover --dir . --confirm --take-over{flags}"));
     let cluster = start(dir, Options::default());
     broker.reconnect(&cluster.manifest());
     broker.trade_during(|_| {});
@@ -122,7 +122,7 @@ fn two_empty_machines_and_one_that_lagged_do_not_go_on() {
     assert!(fails(&dir, "resume --dir . --confirm").contains("1 of 3 run on a whole disk"));
     assert_serves_nothing(&manifest);
     drop(cluster);
-    recover_and_trade(&dir, broker);
+    recover_and_trade(&dir, broker, "");
 }
 
 #[test]
@@ -138,7 +138,7 @@ fn a_venue_whose_folders_are_all_missing_does_not_begin_again() {
     assert_serves_nothing(&manifest);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
-    recover_and_trade(&dir, broker);
+    recover_and_trade(&dir, broker, " --new-ledger");
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothi
     assert_eq!(log_end(), before);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
-    recover_and_trade(&dir, broker);
+    recover_and_trade(&dir, broker, "");
 }
 
 #[test]
