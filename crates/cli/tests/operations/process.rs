@@ -12,6 +12,9 @@ use tempfile::TempDir;
 
 use crate::PROGRAM;
 
+/// With this in its environment, `recover` does not wait for the old venue's lease.
+pub const VENUE_IS_DEAD: &str = "KEELHAUL_TEST_VENUE_IS_DEAD";
+
 /// A process that is killed if the test fails.
 pub struct Running(Child);
 
@@ -48,9 +51,14 @@ pub fn failure(command: &mut Command) -> String {
     String::from_utf8(output.stderr).unwrap()
 }
 
-/// Runs the program in a folder. It must succeed, and this returns what it printed.
+/// Runs the program in a folder. It must succeed, and this returns what it printed. A recovery takes the venue for dead.
 pub fn keelhaul(dir: &TempDir, arguments: &str) -> String {
-    let output = Command::new(PROGRAM).args(arguments.split(' ')).current_dir(dir).output().unwrap();
+    success(Command::new(PROGRAM).args(arguments.split(' ')).current_dir(dir).env(VENUE_IS_DEAD, "1"))
+}
+
+/// Runs a command that must succeed, and returns what it printed.
+pub fn success(command: &mut Command) -> String {
+    let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }

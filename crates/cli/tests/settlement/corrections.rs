@@ -10,8 +10,13 @@ impl Venue {
         let mut report = Value::Null;
         let recover = |program: &Path, dir: &Path| {
             let line = format!("recover --correct --confirm --take-over --folders current --json {flags}");
-            let output =
-                Command::new(program).args(line.split_whitespace()).arg("--dir").arg(dir).output()?;
+            let mut command = Command::new(program);
+            command
+                .args(line.split_whitespace())
+                .arg("--dir")
+                .arg(dir)
+                .env("KEELHAUL_TEST_VENUE_IS_DEAD", "1");
+            let output = command.output()?;
             assert!(output.status.success(), "{output:?}");
             Ok(serde_json::from_slice(&output.stdout).map(|it| report = it)?)
         };

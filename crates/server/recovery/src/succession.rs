@@ -157,7 +157,8 @@ impl Predecessor {
         if let Some(rival) = self.rival {
             bail!(describe_rival(rival));
         }
-        let (end, mut now) = (self.read_at + LEASE_TERM_MIN, sources.ledger.pause(Duration::ZERO));
+        let (end, mut now) =
+            (self.read_at + lease_wait(LEASE_TERM_MIN), sources.ledger.pause(Duration::ZERO));
         loop {
             if let Some(node) = self.renewer(sources)? {
                 bail!(
@@ -275,11 +276,18 @@ impl Successor {
     /// Waits until the last lease from before `taken_at` has run out, and the last request under it has had its answer.
     pub fn outlast_lease(&self, ledger: &mut dyn BaseLedger, taken_at: Time) -> anyhow::Result<()> {
         let (end, now) = (taken_at + lease_term(self.slot) + REQUEST_DEADLINE, ledger.pause(Duration::ZERO));
-        ledger.pause(end.saturating_sub(now));
+        ledger.pause(lease_wait(end.saturating_sub(now)));
         let newest = ledger.standing()?.tip.generation;
         ensure!(newest == self.name, lost_to(newest));
         Ok(())
     }
+}
+
+/// A test that has killed its venue sets `KEELHAUL_TEST_VENUE_IS_DEAD`, which saves it 15 s for each recovery. Beside a venue
+/// that lives this would be a split brain, so a release build has no such switch. See `journal/ci-in-15-minutes.md`.
+fn lease_wait(wait: Duration) -> Duration {
+    let is_dead = cfg!(debug_assertions) && std::env::var_os("KEELHAUL_TEST_VENUE_IS_DEAD").is_some();
+    if is_dead { Duration::ZERO } else { wait }
 }
 
 fn end_of(batches: &[Batch]) -> BatchEnd {

@@ -9,6 +9,17 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use super::*;
 use crate::{node, process::Running, stores::health};
 
+/// Here the old venue may live, so a recovery waits for its lease as a real one does.
+fn recover_command(dir: &TempDir, flags: &str) -> Command {
+    let mut command = super::recover_command(dir, flags);
+    command.env_remove(VENUE_IS_DEAD);
+    command
+}
+
+fn recover(dir: &TempDir, flags: &str) -> Value {
+    report_of(recover_command(dir, flags))
+}
+
 /// Spare machines, which have a copy of the plan and reach the store at this path.
 fn spare(venue: &Venue, store: &Path) -> TempDir {
     let (dir, plan) = (TempDir::new().unwrap(), fs::read(venue.path("plan.json")).unwrap());
@@ -243,7 +254,7 @@ fn recovered_beside_a_stale_copy(store: &Path) -> (Venue, LocalCluster, TempDir)
     drop(cluster);
     copy(&venue.path("store"), store);
     let spare = spare(&venue, store);
-    recover(&venue.dir, " --confirm --take-over");
+    super::recover(&venue.dir, " --confirm --take-over");
     let cluster = venue.start();
     (venue, cluster, spare)
 }

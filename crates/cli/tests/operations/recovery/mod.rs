@@ -34,7 +34,7 @@ use tempfile::TempDir;
 use crate::{
     PROGRAM,
     broker::Connection,
-    process::{contents, failure, keelhaul},
+    process::{VENUE_IS_DEAD, contents, failure, keelhaul, success},
     start, until,
 };
 
@@ -167,14 +167,19 @@ impl Venue {
     }
 }
 
+/// For a venue that is dead. `generations.rs` has the tests that wait for the lease.
 fn recover_command(dir: &TempDir, flags: &str) -> Command {
     let mut command = Command::new(PROGRAM);
-    command.args(format!("recover --dir .{flags}").split(' ')).current_dir(dir);
+    command.args(format!("recover --dir .{flags}").split(' ')).current_dir(dir).env(VENUE_IS_DEAD, "1");
     command
 }
 
 fn recover(dir: &TempDir, flags: &str) -> Value {
-    let report = keelhaul(dir, &format!("recover --dir . --json{flags}"));
+    report_of(recover_command(dir, flags))
+}
+
+fn report_of(mut recovery: Command) -> Value {
+    let report = success(recovery.arg("--json"));
     println!("{report}");
     serde_json::from_str(&report).unwrap()
 }
