@@ -1,5 +1,7 @@
 //! A feed depends on no other listener, and shows nothing that its key may have lost the right to see.
 
+use std::time::{Duration, Instant};
+
 use keelhaul_client::rpc::{FeedRequest, keelhaul_client::KeelhaulClient};
 use keelhaul_node::{Cut, Faults};
 use keelhaul_protocol::{NodeId, Role};
@@ -23,9 +25,9 @@ async fn a_listener_that_stops_reading_amid_a_fetch_holds_up_no_other() {
     let venue = Venue::funded().await;
     let (deaf, other) = (venue.broker(1, 0), venue.broker(2, 0));
     // While anybody listens, the gateway knows where the log ends, and a new feed's first step is to fetch the past.
-    let mut client = KeelhaulClient::connect(other.url.clone()).await.unwrap();
+    let mut live_client = KeelhaulClient::connect(other.url.clone()).await.unwrap();
     let from = |from| FeedRequest { from, ..Default::default() };
-    let mut live = until(async || client.feed(other.grpc(from(5))).await.ok()).await.into_inner();
+    let mut live = until(async || live_client.feed(other.grpc(from(5))).await.ok()).await.into_inner();
     live.message().await.unwrap();
     live.message().await.unwrap();
 
@@ -35,7 +37,12 @@ async fn a_listener_that_stops_reading_amid_a_fetch_holds_up_no_other() {
     for _ in 0..3 {
         unread.push(until(async || client.feed(deaf.grpc(from(1))).await.ok()).await);
     }
-    tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+    // A feed that begins after those shows when the gateway has given each of them a heartbeat, which none can take.
+    let mut witness = until(async || live_client.feed(other.grpc(from(5))).await.ok()).await.into_inner();
+    let heartbeat_due = Instant::now() + Duration::from_millis(1_200);
+    while Instant::now() < heartbeat_due {
+        witness.message().await.unwrap();
+    }
     archives.iter().for_each(|&id| venue.cluster.resume(id).unwrap());
 
     until(async || poll(&other, 1).await).await;

@@ -17,6 +17,8 @@ use tonic::{
 
 use crate::{Caller, Refused, TIMEOUT, Venue, transfer, until};
 
+const PEAK_MIB_MAX: u64 = 700;
+
 /// A new read-only key of broker 1's at the first gateway, and its id.
 pub async fn read_only_key(venue: &Venue, valid_for_seconds: Option<u32>) -> (Caller, String) {
     let wish = json!({"broker": 1, "read_only": true, "valid_for_seconds": valid_for_seconds});
@@ -33,9 +35,30 @@ pub async fn deaf_client(caller: &Caller) -> KeelhaulClient<Channel> {
     KeelhaulClient::new(endpoint.connect().await.unwrap())
 }
 
-pub fn peak_mib(venue: &Venue) -> u64 {
+fn gateways_proc_file(venue: &Venue, name: &str) -> String {
     let gateway = venue.manifest.nodes.iter().find(|node| node.name == "gateway-0").unwrap();
-    let status = std::fs::read_to_string(format!("/proc/{}/status", gateway.pid.unwrap())).unwrap();
+    std::fs::read_to_string(format!("/proc/{}/{name}", gateway.pid.unwrap())).unwrap()
+}
+
+/// Waits until the gateway has worked for a second of processor time without growing, or is beyond its bound.
+async fn await_peak(venue: &Venue) {
+    const TICKS_PER_SECOND: u64 = 100;
+    let ticks = || -> u64 {
+        let stat = gateways_proc_file(venue, "stat");
+        let user_and_kernel = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
+        user_and_kernel.map(|count| count.parse::<u64>().unwrap()).sum()
+    };
+    let (other, mut peak, mut reached_at) = (venue.broker(2, 0), 0, 0);
+    while peak < PEAK_MIB_MAX && (peak == 0 || ticks() < reached_at + TICKS_PER_SECOND) {
+        other.get("/v1/status").await.unwrap();
+        if peak_mib(venue) > peak {
+            (peak, reached_at) = (peak_mib(venue), ticks());
+        }
+    }
+}
+
+pub fn peak_mib(venue: &Venue) -> u64 {
+    let status = gateways_proc_file(venue, "status");
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
 }
@@ -47,7 +70,7 @@ async fn is_refused(caller: &Caller) -> bool {
 /// The other broker is served throughout, and the flooder's own again once the key is revoked.
 async fn assert_bounded_and_freed_by_revocation(venue: &Venue, key_id: &str) {
     venue.broker(2, 0).submit("desk", 1, json!([transfer(20, 21, 5)])).await.unwrap();
-    assert!(peak_mib(venue) < 700, "the gateway took {} MiB", peak_mib(venue));
+    assert!(peak_mib(venue) < PEAK_MIB_MAX, "the gateway took {} MiB", peak_mib(venue));
     venue.broker(0, 0).call(Method::DELETE, &format!("/v1/keys/{key_id}"), String::new()).await.unwrap();
     venue.broker(1, 0).submit("after", 1, json!([transfer(10, 11, 5)])).await.unwrap();
 }
@@ -63,7 +86,7 @@ async fn sessions_that_are_never_read_stay_within_the_budget() {
         let mut client = deaf_client(&flooder).await;
         open.push((client.session(flooder.grpc(messages)).await, client));
     }
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    await_peak(&venue).await;
     assert_bounded_and_freed_by_revocation(&venue, &key_id).await;
 }
 
