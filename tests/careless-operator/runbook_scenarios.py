@@ -29,15 +29,8 @@ SITES = """\
 
 def init(venue, machines=SITES, settings=(), flags=()):
     """Makes or changes the venue's files. Its nodes keep their folders under the default names."""
-    (venue.work / "machines.txt").write_text(machines)
     shape = ["--base-port", venue.port, "--slot-ms", venue.slot_ms, "--store", f"file://{venue.store}", *flags]
-    done = venue.operate("init", venue.work / "machines.txt", *shape, *(f"--set={s}" for s in settings))
-    if done.returncode == 0:
-        venue.read_cluster_file()
-        (venue.dir / "logs").mkdir(exist_ok=True)
-        for name, node in venue.nodes.items():
-            node["command"] = [venue.program, *node["command"][1:], "--log-file", venue.dir / "logs" / f"{name}.log"]
-    return done
+    return venue.try_init(machines, *shape, *(f"--set={s}" for s in settings))
 
 
 def begin(venue, brokers, settings=()):

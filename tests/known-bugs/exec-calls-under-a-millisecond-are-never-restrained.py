@@ -5,16 +5,17 @@ It is the work of exec-mildly-slow-calls-are-never-restrained.py in 192 calls, w
 Promise 15. In a correct system that broker is soon restrained. With CONTROL=1 its calls are quick.
 """
 
-import os
 import statistics
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from exec import CASH, FUND, SLOW, code, main, set_sleeper, set_up_sleeper, transfer
+from launcher import code_of
+from scene import CASH, CONTROL, main, transfer
+from slow_rules import FUND, SLOW, set_sleeper, set_up_sleeper
 
 CALLS = 192
-QUANTITY = 1 if os.environ.get("CONTROL") == "1" else SLOW
+QUANTITY = 1 if CONTROL else SLOW
 
 
 def scenario(venue):
@@ -22,10 +23,10 @@ def scenario(venue):
         seen = []
         while (began := time.monotonic()) < end:
             answer = venue.submit(broker, txs, broker)
-            if code(answer) == "too_large":
+            if code_of(answer) == "too_large":
                 txs = txs[: max(1, int(answer[1]["error"]["fits"]))]
             if began > end - 10:
-                seen.append((time.monotonic() - began, code(answer)))
+                seen.append((time.monotonic() - began, code_of(answer)))
             time.sleep(rest)
         return seen
 

@@ -10,9 +10,10 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from exec import CASH, FUND, ISSUER, SLOW, call, main, set_up_sleeper, transfer
+from scene import CASH, CONTROL, main, transfer
+from slow_rules import FUND, ISSUER, SLOW, set_up_sleeper
 
-PAYEE = 21 if os.environ.get("CONTROL") == "1" else ISSUER
+PAYEE = 21 if CONTROL else ISSUER
 
 
 def scenario(venue):
@@ -33,7 +34,7 @@ def scenario(venue):
         return waits
 
     with ThreadPoolExecutor(1) as pool:
-        pool.submit(repeat, lambda: call(venue.gateways[0], "/v1/instructions", venue.keys["0"]))
+        pool.submit(repeat, lambda: venue.once("/v1/instructions"))
         waits = repeat(lambda: venue.submit(2, [transfer(20, PAYEE, CASH, 1)]))
     if max(waits) > 0.05:
         return f"another broker's payment waited {max(waits):.3f} s"

@@ -5,14 +5,14 @@ No call is slow enough to count across requests, and no request is slow enough t
 Promise 15. In a correct system that broker is soon restrained. With CONTROL=1 its calls are quick.
 """
 
-import os
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from exec import CASH, FUND, SLOW, main, set_sleeper, set_up_sleeper, transfer
+from scene import CASH, CONTROL, main, transfer
+from slow_rules import FUND, SLOW, set_sleeper, set_up_sleeper
 
-QUANTITY = 1 if os.environ.get("CONTROL") == "1" else SLOW
+QUANTITY = 1 if CONTROL else SLOW
 
 
 def scenario(venue):

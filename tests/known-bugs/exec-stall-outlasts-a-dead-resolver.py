@@ -11,12 +11,14 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from exec import CASH, FUND, SLOW, code, main, set_up_sleeper, transfer
+from launcher import code_of
+from scene import CASH, CONTROL, main, transfer
+from slow_rules import FUND, SLOW, set_up_sleeper
 
 
 def scenario(venue):
     def fault(number):
-        if os.environ.get("CONTROL") != "1":
+        if not CONTROL:
             os.kill(venue.nodes["resolver-1"]["pid"], number)
 
     set_up_sleeper(venue)
@@ -27,7 +29,7 @@ def scenario(venue):
         fault(signal.SIGKILL)
         end = time.monotonic() + 10
         while time.monotonic() < end:
-            if code(venue.submit(2, [transfer(20, 21, CASH, 1)])) == "200":
+            if code_of(venue.submit(2, [transfer(20, 21, CASH, 1)])) == "ok":
                 return None
             time.sleep(0.2)
     return "another broker could not pay for 10 s"

@@ -10,16 +10,18 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from exec import CASH, FUND, SLOW, code, main, set_up_sleeper, transfer
+from launcher import code_of
+from scene import CASH, CONTROL, main, transfer
+from slow_rules import FUND, SLOW, set_up_sleeper
 
-LOOPS = 0 if os.environ.get("CONTROL") == "1" else 6 * len(os.sched_getaffinity(0))
+LOOPS = 0 if CONTROL else 6 * len(os.sched_getaffinity(0))
 
 
 def scenario(venue):
     def pay(turn):
         time.sleep(0.2 * turn)
         began = time.monotonic()
-        return code(venue.submit(2, [transfer(20, 21, CASH, 1)])), time.monotonic() - began
+        return code_of(venue.submit(2, [transfer(20, 21, CASH, 1)])), time.monotonic() - began
 
     set_up_sleeper(venue)
     for _ in range(LOOPS):
@@ -27,7 +29,7 @@ def scenario(venue):
     with ThreadPoolExecutor(26) as pool:
         pool.submit(venue.submit, 1, [transfer(10, 11, FUND, SLOW)] * 2000)
         codes, waits = zip(*pool.map(pay, range(1, 26)), strict=True)
-    if set(codes) != {"200"}:
+    if set(codes) != {"ok"}:
         return f"another broker's payments waited up to {max(waits):.1f} s, and got {dict(Counter(codes))}"
 
 

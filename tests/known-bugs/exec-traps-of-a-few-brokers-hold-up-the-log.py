@@ -6,15 +6,16 @@ take all of it. The build before throttled them within a second.
 Promise 15. With CONTROL=1 the rule denies those transfers, and does not trap.
 """
 
-import os
 import statistics
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from exec import CASH, FUND, code, main, transfer
+from launcher import code_of
+from scene import CASH, CONTROL, main, transfer
+from slow_rules import FUND, open_market
 
-REFUSAL = "(return (i64.const -1))" if os.environ.get("CONTROL") == "1" else "unreachable"
+REFUSAL = "(return (i64.const -1))" if CONTROL else "unreachable"
 RULE = f"""(module
   (func (export "check") (param i64 i64 i64 i64) (param $quantity i64) (param i64) (param $turns i64) (result i64)
     (loop (br_if 0 (i64.ne (local.tee $turns (i64.sub (local.get $turns) (i64.const 1))) (i64.const 0))))
@@ -27,14 +28,13 @@ def scenario(venue):
     def repeat(broker, txs):
         seen = []
         while (began := time.monotonic()) < end:
-            answer = code(venue.submit(broker, txs, broker))
+            answer = code_of(venue.submit(broker, txs, broker))
             if began > end - 10:
                 seen.append((time.monotonic() - began, answer))
             time.sleep(0.02)
         return seen
 
-    venue.up()
-    venue.open_market()
+    open_market(venue)
     txs = [venue.install(1, RULE), {"op": "set_rule", "asset": FUND, "rule": 1, "param": 1_300_000, "charge_max": 0}]
     for broker in OTHERS:
         accounts = {"first": 10 * broker, "count": 2}

@@ -10,20 +10,21 @@ import json
 import os
 import subprocess
 
-from exec import SetUpFailed, main
+from launcher import Broken
+from scene import CONTROL, main
 
-PROTOCOL = "session" if os.environ.get("CONTROL") == "1" else "grpc"
+PROTOCOL = "session" if CONTROL else "grpc"
 
 
 def scenario(venue):
     cores = sorted(os.sched_getaffinity(0))[:5]
     if len(cores) < 4:
-        raise SetUpFailed("it needs four cores")
+        raise Broken("it needs four cores")
     os.sched_setaffinity(0, cores[:-2])
-    venue.up("--executors", "2")
+    venue.launch("--executors", "2")
     os.sched_setaffinity(0, cores[-2:])
     load = f"--workload market-heavy --accounts 20000 --protocol {PROTOCOL} --rate 60000 --seconds 6 --json"
-    command = [venue.program, "bench", "--cluster", venue.folder / "venue" / "cluster.json", *load.split()]
+    command = [venue.program, "bench", "--cluster", venue.dir / "cluster.json", *load.split()]
     report = json.loads(subprocess.run(command, capture_output=True, timeout=120).stdout)
     longest = max(report["confirmed_p99_ms"], report["refusal_p99_ms"]) / 1000
     if report["unknown"] or longest > 5:

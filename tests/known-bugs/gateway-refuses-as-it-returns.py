@@ -4,18 +4,18 @@ That was seen once, so this usually passes. A correct venue refuses none (promis
 """
 
 import json
-import os
 import subprocess
 import time
 
-from promises import main
+from scene import CONTROL, main
 
 
 def scenario(venue):
-    venue.begin("--executors", 2, funded=False)
+    venue.launch("--executors", 2, "--slot-ms", 1000)
+    venue.wait_healthy()
     load = "--workload market --accounts 20000 --rate 2000 --seconds 25 --json"
     command = [venue.program, "bench", "--cluster", venue.dir / "cluster.json", *load.split()]
-    others = [name for name in venue.nodes if name != "gateway-0" and os.environ.get("CONTROL") != "1"]
+    others = [name for name in venue.nodes if name != "gateway-0" and not CONTROL]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
         for _ in range(3):
             time.sleep(5)

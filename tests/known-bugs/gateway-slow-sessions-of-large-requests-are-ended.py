@@ -6,7 +6,8 @@ Each sends 32 requests of 8,000 transfers, and reads after 20 s. Requests of 1,0
 import threading
 import time
 
-from gateway import Http2, cluster, field, grpc_body, h2_frame, h2_headers, run
+from frames import Http2, field, grpc_body, h2_frame, h2_headers
+from scene import main
 
 SIZE, TOTAL = 8000, 256_000
 TRANSFER = field(3, field(2, field(1, 10) + field(2, 11) + field(3, 1) + field(4, 1)))
@@ -33,7 +34,7 @@ def session(venue, failed):
             time.sleep(SIZE / 16_000)
         put(h2_frame(0, 1, 1))
 
-    put(h2_headers(1, "POST", "/keelhaul.v1.Keelhaul/Session", venue.keys[1]))
+    put(h2_headers(1, "POST", "/keelhaul.v1.Keelhaul/Session", venue.keys["1"]))
     threading.Thread(target=send, daemon=True).start()
     threading.Timer(20, put, [h2_frame(8, 0, 1, (1 << 29).to_bytes(4, "big"))]).start()
     while (frame := link.read())[:2] != (1, 5):
@@ -42,16 +43,16 @@ def session(venue, failed):
     failed.append(len(frame[3]) > 20)  # The trailers of a success hold only its status.
 
 
-def main():
-    with cluster("--executors", 2, "--gateways", 1) as venue:
-        venue.submit([{"op": "list_asset", "asset": 1, "symbol": "EUR", "kind": "cash"}])
-        venue.submit([{"op": "open_accounts", "first": 10, "count": 2, "broker": 1}])
-        venue.submit([{"op": "issue", "asset": 1, "first": 10, "amount": 10**9}])
-        failed = []
-        sessions = [threading.Thread(target=session, args=[venue, failed]) for _ in range(8)]
-        for step in threading.Thread.start, threading.Thread.join:
-            list(map(step, sessions))
-        return any(failed) and f"{sum(failed)} of 8 sessions were ended with an error"
+def scenario(venue):
+    venue.launch("--executors", 2, "--gateways", 1)
+    venue.must(0, [{"op": "list_asset", "asset": 1, "symbol": "EUR", "kind": "cash"}])
+    venue.must(0, [{"op": "open_accounts", "first": 10, "count": 2, "broker": 1}])
+    venue.must(0, [{"op": "issue", "asset": 1, "first": 10, "amount": 10**9}])
+    failed = []
+    sessions = [threading.Thread(target=session, args=[venue, failed]) for _ in range(8)]
+    for step in threading.Thread.start, threading.Thread.join:
+        list(map(step, sessions))
+    return any(failed) and f"{sum(failed)} of 8 sessions were ended with an error"
 
 
-run(main)
+main(scenario)

@@ -8,16 +8,19 @@ import os
 import signal
 import time
 
-from gateway import CASH, SetupFailed, busy, offer, run, small_venue, total
+from launcher import Broken
+from loads import begin_small, busy, offer, total
+from scene import CASH, CONTROL, main
 
 
-def main():
+def scenario(venue):
     os.environ["PATIENCE"] = "250ms"
-    with small_venue() as venue, busy(os.sched_getaffinity(pid := venue.nodes["gateway-0"]["pid"]), 2):
+    begin_small(venue)
+    with busy(os.sched_getaffinity(pid := venue.nodes["gateway-0"]["pid"]), 2):
 
         def pause():
             time.sleep(3.4)
-            if os.environ.get("CONTROL") != "1":
+            if not CONTROL:
                 os.kill(pid, signal.SIGSTOP)
                 time.sleep(0.5)
                 os.kill(pid, signal.SIGCONT)
@@ -26,9 +29,9 @@ def main():
             seconds = offer(venue, "over HTTP/1.1", "http1", 200, CASH, [rate // 2] + [rate] * 8, pause)
             before, after = (total(part, "ok") / rate / 2 for part in (seconds[1:3], seconds[-2:]))
             if before < 0.7:
-                raise SetupFailed("the gateway recovered from each load that it could carry")
+                raise Broken("the gateway recovered from each load that it could carry")
             if after < before - 0.2:
                 return f"{before:.0%} of {rate} calls a second were served before the pause, and {after:.0%} 4 s after"
 
 
-run(main)
+main(scenario)

@@ -7,52 +7,32 @@ Its log is the longer, so it is elected again, and so on. c30b984e mended only d
 Promises 13 and 14. CONTROL=1 slows the leader's disk too, and the venue then serves. Needs `cc`.
 """
 
-import subprocess
 import time
+from collections import Counter
 
-from log_scenes import Trickle, machines, main
-
-SLOW_DISK = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdlib.h>
-#include <unistd.h>
-static int sync_slowly(const char *call, int file) {
-    if (!access(getenv("SLOW_IF"), F_OK)) usleep(400000);
-    return ((int (*)(int))dlsym(RTLD_NEXT, call))(file);
-}
-int fsync(int file) { return sync_slowly("fsync", file); }
-int fdatasync(int file) { return sync_slowly("fdatasync", file); }
-"""
+from launcher import code_of
+from scene import CONTROL, main
+from slow_disks import SLOW, begin, spoil
 
 
-def scenario(venue, control):
-    library, start = venue.work / "slow.so", venue.start
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=SLOW_DISK, text=True, check=True)
-
-    def start_on_own_disk(names):
-        for name in names:
-            venue.environment.update(LD_PRELOAD=str(library), SLOW_IF=f"{venue.work}/{name}.slow")
-            start([name])
-
-    venue.start = start_on_own_disk
-    venue.begin(machines())
+def scenario(venue):
+    begin(venue, SLOW)
     leader = venue.leader()
     down, slow = (name for name in venue.named("sequencer") if name != leader)
-    venue.kill([down])
+    venue.kill(down)
     time.sleep(3)
     leader, slow = (leader, slow) if venue.leader() == leader else (slow, leader)
-    term = venue.metric(leader, "_term")
-    with Trickle(venue, 0.2) as load:
-        time.sleep(0.5)
-        for name in [slow, leader] if control else [slow]:
-            (venue.work / f"{name}.slow").touch()
-        load.codes.clear()
-        time.sleep(30)
-    terms = venue.metric(leader, "_term") - term
-    print(f"{terms:.0f} terms, {dict(load.codes)}")
-    if load.codes["unavailable"] > load.codes["ok"]:
-        return f"30 s beside one slow disk brought {terms:.0f} terms, and the answers {dict(load.codes)}"
+    term, codes = venue.metric(leader, "term"), Counter()
+    for name in [slow, leader] if CONTROL else [slow]:
+        spoil(venue, name)
+    end = time.monotonic() + 30
+    while time.monotonic() < end:
+        codes[code_of(venue.pay())] += 1
+        time.sleep(0.2)
+    terms = venue.metric(leader, "term") - term
+    print(f"{terms:.0f} terms, {dict(codes)}")
+    if codes["unavailable"] > codes["ok"]:
+        return f"30 s beside one slow disk brought {terms:.0f} terms, and the answers {dict(codes)}"
 
 
 main(scenario)

@@ -7,38 +7,34 @@ many seconds at a time, and proofs get `unavailable`. This needs about 16 GB of 
 Against failures.md (executor). CONTROL=1 kills no executor.
 """
 
-import os
 import time
 
-from ops import main, need, new_id, wait_for
+from launcher import wait_for
+from scene import CONTROL, main, op
 
-MACHINES = "[1-3] sequencer archive ledger\n[1-2] executor\n1 gateway resolver poster\n"
+MACHINES = "127.0.1.[1-3] sequencer archive ledger\n127.0.1.[1-2] executor\n127.0.1.1 gateway resolver poster\n"
 BOOK = ["--workload", "national", "--accounts", 20_000_000, "--brokers", 200, "--rate", 500, "--seconds", 1]
 
 
 def scenario(venue):
     def prove():
-        request = {"id": new_id(), "txs": [{"op": "set_frozen", "account": 0, "frozen": False}]}
-        need(venue.ask("/v1/transactions", 0, request)[0] == 200, "a transaction failed")
+        venue.must(0, [op("set_frozen", account=0, frozen=False)])
         time.sleep(0.5)
         return venue.once("/v1/proof?account=0&asset=1", 0)[0]
 
-    venue.init(MACHINES, "--tls", "--store", venue.store)
-    venue.copy_out()
-    venue.start()
-    venue.must("bootstrap", "--dir", venue.dir)
-    venue.wait_healthy()
+    venue.deploy(MACHINES, "--tls", "--store", f"file://{venue.work}/store")
+    venue.command_seconds = 600
     quiet = ["--reads", 0, "--feeds", 0, "--statements", 0, "--list-assets", "false"]
-    done = venue.run("bench", "--cluster", venue.dir / "cluster.json", *BOOK, *quiet, timeout=600)
-    need(done.returncode == 0, done.stderr)
+    venue.client("bench", *BOOK, *quiet)
     wait_for("a proof", lambda: prove() == 200, 120)
-    if os.environ.get("CONTROL") != "1":
+    if not CONTROL:
         venue.kill("executor-0")
     end, answers = time.monotonic() + 60, []
     while time.monotonic() < end:
         answers.append(prove())
-    print(answers, "loads:", venue.log("archive-0").count("loading state"))
-    return [f"the last proofs got {answers[-6:]}"] if answers[-6:].count(200) < 4 else []
+    print(answers, "loads:", venue.log_file("archive-0").read_text().count("loading state"))
+    if answers[-6:].count(200) < 4:
+        return f"the last proofs got {answers[-6:]}"
 
 
 main(scenario)
