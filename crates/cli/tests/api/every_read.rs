@@ -284,6 +284,34 @@ async fn no_read_shows_a_broker_the_business_of_another() {
 }
 
 #[tokio::test]
+async fn the_metrics_name_a_broker_only_to_a_key_of_the_venues_and_refuse_nobody() {
+    let venue = private_venue().await;
+    let (operator, one) = (venue.broker(0, 0), venue.broker(1, 0));
+    let add_key = async |body| operator.post("/v1/keys", body).await.unwrap();
+    let [reader, revoked, auditor] = [
+        add_key(json!({"broker": 0, "read_only": true})).await,
+        add_key(json!({"broker": 0})).await,
+        add_key(json!({"auditor": true})).await,
+    ];
+    let path = format!("/v1/keys/{}", revoked["id"].as_str().unwrap());
+    operator.call(Method::DELETE, &path, String::new()).await.unwrap();
+    let names_a_broker = async |key: Option<&str>| {
+        let request = reqwest::Client::new().get(format!("{}/metrics", operator.url));
+        let answer = key.into_iter().fold(request, reqwest::RequestBuilder::bearer_auth).send().await;
+        let page = answer.unwrap().error_for_status().unwrap().text().await.unwrap();
+        assert!(page.contains("keelhaul_up{"));
+        page.contains("broker=\"")
+    };
+    let open = json!({"txs": [{"op": "open_accounts", "first": 101, "broker": 1}]});
+    operator.post("/v1/transactions", open).await.unwrap();
+    one.post("/v1/transactions", json!({"txs": [transfer(11, 101, 1)]})).await.unwrap();
+    until(async || names_a_broker(reader["key"].as_str()).await.then_some(())).await;
+    for key in [None, Some("unknown"), Some(&one.key), revoked["key"].as_str(), auditor["key"].as_str()] {
+        assert!(!names_a_broker(key).await, "{key:?}");
+    }
+}
+
+#[tokio::test]
 async fn after_a_take_over_the_old_venue_shows_only_its_status_and_queries_with_min_seq() {
     let venue = private_venue().await;
     let news = make_news(&venue).await;

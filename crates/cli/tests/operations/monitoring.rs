@@ -51,6 +51,7 @@ fn the_metrics_follow_prometheus_conventions_and_include_all_that_the_alerts_rea
 
 #[test]
 fn each_alert_fires_on_its_cause_and_has_instructions() {
+    promtool(&["check", "config", "--syntax-only", "deploy/prometheus/prometheus.yml"], "");
     promtool(&["test", "rules", "deploy/prometheus/alerts_test.yml"], "");
     let [tests, guide] = ["deploy/prometheus/alerts_test.yml", "docs/operators/alerts.md"]
         .map(|path| fs::read_to_string(format!("{REPOSITORY}/{path}")).unwrap());

@@ -6,19 +6,31 @@ use axum::{
     body::Bytes,
     http::{HeaderName, header::CONTENT_TYPE},
 };
+use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{Metric, NodeId, Report, Value};
 
 /// An answer that is cheap to clone.
 pub type PrometheusPage = ([(HeaderName, &'static str); 1], Bytes);
 
-/// The `/metrics` page for these nodes.
-pub fn prometheus_page(reports: impl IntoIterator<Item = (NodeId, Report)>) -> PrometheusPage {
+/// Whether a metric may be shown to the holder of this broker's key, or of none. One that names a broker is that broker's
+/// business, and the venue's.
+pub(crate) fn is_shown_to(reader: Option<BrokerId>, metric: &Metric) -> bool {
+    let mut named = metric.labels.iter().filter(|(name, _)| name == "broker");
+    reader == Some(BrokerId::VENUE) || named.all(|(_, id)| reader.is_some_and(|it| it.0.to_string() == *id))
+}
+
+/// The `/metrics` page for these nodes, as the holder of this broker's key may see it, or of none.
+pub fn prometheus_page(
+    reports: impl IntoIterator<Item = (NodeId, Report)>,
+    reader: Option<BrokerId>,
+) -> PrometheusPage {
     let mut families = BTreeMap::new();
     for (id, report) in reports {
         let (is_ready, leader) = (report.is_ready(), report.leader);
         let report = report.gauge("ready", "Whether the node's /health answers 200.", is_ready);
         let node_labels = [format!("node=\"{id}\""), format!("role=\"{}\"", id.role)];
-        for metric in &report.gauge("leader", "Whether the node leads its role.", leader).metrics {
+        let report = report.gauge("leader", "Whether the node leads its role.", leader);
+        for metric in report.metrics.iter().filter(|metric| is_shown_to(reader, metric)) {
             let family = families.entry(metric.name.clone()).or_insert_with(|| heading(metric));
             for (name, value) in series(metric, &node_labels) {
                 _ = writeln!(family, "keelhaul_{name} {value}");

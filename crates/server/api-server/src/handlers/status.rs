@@ -163,11 +163,7 @@ pub fn describe(header: &Header, settled: Option<&SettlementProgress>) -> rpc::B
 }
 
 fn describe_node(NodeView { id, is_up, report, .. }: NodeView, reader: BrokerId) -> rpc::NodeStatus {
-    let own = reader.0.to_string();
-    let may_see = |metric: &&Metric| {
-        reader == BrokerId::VENUE
-            || metric.labels.iter().all(|(name, value)| name != "broker" || *value == own)
-    };
+    let may_see = |metric: &&Metric| crate::metrics::is_shown_to(Some(reader), metric);
     let series = report.metrics.iter().filter(may_see).flat_map(|metric| crate::metrics::series(metric, &[]));
     rpc::NodeStatus {
         name: id.to_string(),

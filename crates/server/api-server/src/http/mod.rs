@@ -6,6 +6,7 @@ pub mod downloads;
 mod encoding;
 mod feed;
 mod input;
+mod metrics;
 mod output;
 pub mod snapshots;
 pub mod submit;
@@ -14,17 +15,13 @@ mod table;
 use axum::{
     Json, Router,
     body::Bytes,
-    extract::{Request, State},
+    extract::Request,
     http::{StatusCode, header::CONTENT_TYPE},
     response::Response,
     routing::{MethodRouter, get, post},
 };
 use keelhaul_api_types as rpc;
-use keelhaul_http_server::Coalesced;
-use keelhaul_protocol::{
-    api::{Code, Failure},
-    results::VENUE_QUERY_ACCOUNTS_MAX,
-};
+use keelhaul_protocol::{api::Code, results::VENUE_QUERY_ACCOUNTS_MAX};
 use serde::Deserialize;
 use utoipa::OpenApi;
 
@@ -32,7 +29,6 @@ use crate::{
     api::bearer,
     error_response::{ErrorBody, ErrorResponse},
     handlers,
-    metrics::{PrometheusPage, prometheus_page},
     service::Service,
     vouching::vouched,
 };
@@ -57,11 +53,10 @@ pub fn routes(service: Service) -> Router {
             (StatusCode::METHOD_NOT_ALLOWED, ErrorResponse(failure))
         })
         .route("/openapi.json", get(async || ([(CONTENT_TYPE, "application/json")], description)))
-        .route("/metrics", get(metrics).with_state((service, SharedMetrics::default())))
+        .route("/metrics", metrics::route(service))
         .fallback(async || ErrorResponse(Code::NotFound.because("no such path; /openapi.json lists them")))
 }
 
-type SharedMetrics = Coalesced<Result<PrometheusPage, Failure>>;
 type Answer<T> = Result<Json<T>, ErrorResponse>;
 
 #[derive(Deserialize)]
@@ -145,19 +140,6 @@ async fn renew_key(mut request: Request) -> Answer<rpc::Key> {
 async fn approve_keys(mut request: Request) -> Answer<rpc::ListKeysReply> {
     let (caller, GenerationBody { generation }) = input::body(&mut request).await?;
     Ok(Json(handlers::keys::approve_keys(&caller, rpc::ApproveKeysRequest { generation }).await?))
-}
-
-/// Anyone may ask for this page, so however many do, it is made only now and then.
-async fn metrics(
-    State((service, page)): State<(Service, SharedMetrics)>,
-) -> Result<PrometheusPage, ErrorResponse> {
-    let make_page = async move {
-        let nodes = service.overview().await?.nodes;
-        Ok(prometheus_page(nodes.into_iter().map(|node| {
-            (node.id, node.report.gauge("up", "Whether the gateway hears from the node.", node.is_up))
-        })))
-    };
-    page.get(make_page).await.map_err(ErrorResponse)
 }
 
 #[derive(OpenApi)]

@@ -58,5 +58,5 @@ async fn health<N: Node + 'static>(State(monitor): State<Arc<Monitor<N>>>) -> im
 
 async fn metrics<N: Node + 'static>(State(monitor): State<Arc<Monitor<N>>>) -> PrometheusPage {
     let (id, handle) = (monitor.id, monitor.handle.clone());
-    monitor.metrics_page.get(async move { prometheus_page([(id, report(handle).await)]) }).await
+    monitor.metrics_page.get(async move { prometheus_page([(id, report(handle).await)], None) }).await
 }
