@@ -9,7 +9,9 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    ClientConfigKey, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+    ClientConfigKey,
+    Error::{NotModified, Precondition},
+    GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     client::{HttpError, HttpErrorKind},
     path::Path as Key,
@@ -135,7 +137,12 @@ impl Store for Bucket {
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
         self.run(Kind::Change, key, async |objects, key| {
             match objects.put_opts(&key, bytes.into(), PutMode::Create.into()).await {
-                Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+                // The library says the same of a 409, after which nothing is written and the call must be repeated.
+                Err(object_store::Error::AlreadyExists { source, .. })
+                    if matches!(source.downcast_ref(), Some(Precondition { .. } | NotModified { .. })) =>
+                {
+                    Ok(false)
+                }
                 other => other.map(|_| true),
             }
         })

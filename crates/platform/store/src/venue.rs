@@ -315,8 +315,16 @@ impl VenueStore {
         let explain =
             |what| move |error| io::Error::other(format!("the store must be able to {what}: {error}"));
         let key = format!("{DRAFTS_FOLDER}/trial");
-        self.objects.create(&key, Bytes::new()).map_err(explain("write an object only if it is absent"))?;
-        self.objects.delete(&key).map_err(explain("delete an object"))
+        // The second must find the key taken, or else the third, if a rival's trial has deleted it in between.
+        let refusal =
+            (0..3).map(|_| self.objects.create(&key, Bytes::new())).find(|it| !matches!(it, Ok(true)));
+        let deletion = self.objects.delete(&key);
+        refusal
+            .unwrap_or_else(|| {
+                Err(io::Error::other("it ignores `If-None-Match`, and writes over what is there"))
+            })
+            .map_err(explain("write an object only if it is absent"))?;
+        deletion.map_err(explain("delete an object"))
     }
 
     /// Shuts out the nodes whose files still name this store, or the others would take what those back up for safe.

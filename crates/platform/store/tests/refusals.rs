@@ -112,6 +112,36 @@ fn a_command_outlasts_throttling_that_a_role_reports_and_neither_repeats_a_refus
 }
 
 #[test]
+fn only_a_failed_precondition_says_that_a_key_is_taken() {
+    if has_run_again() {
+        return;
+    }
+    let (conflict, written) = (refusal(409, "ConditionalRequestConflict"), answer(200, ""));
+    let create = |answers: &[String]| bucket(answers).create("a", Bytes::new()).map_err(|it| Fault::of(&it));
+    assert_eq!(create(&[refusal(412, "PreconditionFailed"), written.clone()]), Ok(false));
+    assert_eq!(create(&[answer(304, ""), written.clone()]), Ok(false));
+    assert_eq!(create(&[conflict.clone(), written]), Ok(true));
+    assert_eq!(create(&[conflict]), Err(Some(Fault::Passing)));
+}
+
+#[test]
+fn a_bucket_that_ignores_the_condition_of_a_write_fails_its_trial() {
+    if has_run_again() {
+        return;
+    }
+    let (done, taken) = (answer(200, ""), refusal(412, "PreconditionFailed"));
+    let trial = |answers: &[String]| {
+        VenueStore::new(bucket(answers), Owner { venue: String::new(), generation: 0, key: [0; 32] })
+            .try_changes()
+            .map_err(|it| it.to_string())
+    };
+    assert!(trial(std::slice::from_ref(&done)).unwrap_err().contains("If-None-Match"));
+    assert_eq!(trial(&[done.clone(), taken.clone(), done.clone()]), Ok(()));
+    // A rival's trial has deleted the first.
+    assert_eq!(trial(&[done.clone(), done.clone(), taken, done]), Ok(()));
+}
+
+#[test]
 fn a_link_to_a_disk_that_is_not_mounted_is_listed_and_is_not_missing() {
     let folder = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink(folder.path().join("mount/a"), folder.path().join("a.parquet")).unwrap();
