@@ -153,7 +153,8 @@ pub enum Lookup {
 pub enum LookupResult {
     Headers(Vec<Header>),
     HeaderOf(Option<Header>),
-    Roots(Box<ShardRoots>),
+    /// The header comes with them, as another archive may not have finished the batch yet.
+    Roots(Box<ShardRoots>, Box<Header>),
     Entries(Vec<ExecutedBundle>),
     Statement(Statement),
     Reference(Option<Seq>),

@@ -67,8 +67,8 @@ pub(crate) fn fits_lookup(lookup: &Lookup, found: &LookupResult) -> bool {
         LookupResult::Pruned(_) => true,
         LookupResult::Headers(_) => matches!(lookup, Lookup::Headers { .. }),
         LookupResult::HeaderOf(_) => matches!(lookup, Lookup::HeaderOf(_)),
-        LookupResult::Roots(roots) => {
-            matches!(lookup, Lookup::Roots(_))
+        LookupResult::Roots(roots, header) => {
+            matches!(lookup, Lookup::Roots(batch) if *batch == header.number)
                 && [PARTITIONS, 2 * PARTITIONS].map(usize::from).contains(&roots.partitions.len())
         }
         LookupResult::Entries(bundles) => {

@@ -86,15 +86,7 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
         }
         [Reply::Overview(overview)] => Observation::Status(stages(overview)),
         [Reply::Path(batch, _)] if batch.0 > 0 => return Next::Ask(Call::Lookup(Lookup::Roots(*batch))),
-        [Reply::Path(from, _), _] => {
-            return Next::Ask(Call::Lookup(Lookup::Headers { from: *from, limit: 1 }));
-        }
-        [
-            Reply::Path(_, path),
-            Reply::Lookup(LookupResult::Roots(roots)),
-            Reply::Lookup(LookupResult::Headers(headers)),
-        ] => {
-            let Some(header) = headers.first() else { return Next::Nothing };
+        [Reply::Path(_, path), Reply::Lookup(LookupResult::Roots(roots, header))] => {
             let path = postcard::from_bytes(path).expect("executors encode whole paths");
             let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
             Observation::Proof(header.last, proof.verify(&header.root).expect("a proof verifies"))

@@ -222,7 +222,7 @@ impl Responder<'_> {
             Lookup::HeaderOf(seq) => {
                 Some(LookupResult::HeaderOf(batches.containing(files, seq)?.map(|batch| batch.header)))
             }
-            Lookup::Roots(batch) => self.roots(batch, io),
+            Lookup::Roots(batch) => self.roots(batch, io)?,
             Lookup::Reference { ref reference, min_seq } => self.reference(reference, min_seq)?,
             // The historian cannot reach its index just now, so nothing can be passed over.
             Lookup::Skip { from, .. } => Some(LookupResult::Skip(from)),
@@ -284,13 +284,15 @@ impl Responder<'_> {
         LookupResult::Pruned(Seq(self.storage.floor().seq.0 + 1))
     }
 
-    fn roots(&mut self, batch: BatchNumber, io: &mut dyn Io) -> Option<LookupResult> {
+    fn roots(&mut self, batch: BatchNumber, io: &mut dyn Io) -> Answer<LookupResult> {
         let rooted = self.storage.batches.rooted();
         let roots = self.storage.batches.votes.recall(batch).filter(|_| batch <= rooted);
         // Roots are not stored, but executors that still stand at this batch will send them again.
         if roots.is_none() && batch == rooted {
             self.root_collector.ask_executors(batch, io);
         }
-        roots.map(|roots| LookupResult::Roots(Box::new(roots)))
+        let Some(roots) = roots else { return Ok(None) };
+        let finished = self.storage.batches.read(self.files, batch, 1)?.pop();
+        Ok(finished.map(|it| LookupResult::Roots(Box::new(roots), Box::new(it.header))))
     }
 }

@@ -155,7 +155,8 @@ fn the_last_roots_come_back_after_a_restart() {
     rig.start(archive(0));
     let expected = rig.script.roots.last().unwrap().clone();
     let result = rig.look_up(0, Lookup::Roots(expected.batch));
-    assert!(matches!(result, Some(LookupResult::Roots(roots)) if *roots == expected));
+    let Some(LookupResult::Roots(roots, header)) = result else { panic!("{result:?}") };
+    assert_eq!((header.number, *roots), (expected.batch, expected));
 }
 
 #[test]

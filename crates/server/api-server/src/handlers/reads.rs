@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_state::BalanceProof;
 
-use super::{books::check_carrier, status::header};
+use super::books::check_carrier;
 use crate::{
     broker_quota::Work,
     caller::Caller,
@@ -74,11 +74,9 @@ pub async fn proof(caller: &Caller, request: rpc::ProofRequest) -> Result<rpc::P
     if batch.0 == 0 {
         return Err(Code::Unavailable.because("no batch has been sealed yet"));
     }
-    let roots = service.look_up(Lookup::Roots(batch)).await?.unwrap_roots();
-    let header = header(service, batch).await?;
+    let (roots, header) = service.look_up(Lookup::Roots(batch)).await?.unwrap_roots();
     let path = postcard::from_bytes(&path).expect("the gateway passes on only a whole path of this balance");
     let proof = BalanceProof::new(path, &roots.partitions, roots.catalog);
-    let header = header.ok_or_else(|| Code::Unavailable.because("the batch has no header yet"))?;
     let tenures =
         super::books::tenures(service, caller, AccountId(account), header.last.max(executed)).await?;
     if !tenures.iter().any(|tenure| tenure.contains(&header.last)) {
