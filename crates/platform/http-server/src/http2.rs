@@ -61,9 +61,10 @@ where
         let (head, stream) = request.into_parts();
         let length = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
         let (body, copying) = Incoming::of_http2(stream, length, connection.clone());
+        let is_head = head.method == hyper::Method::HEAD;
         let answer = answer(Request::from_parts(head, body)).boxed();
         tokio::spawn(join(copying, async move {
-            if let Err(error) = respond(&mut reply, answer).await {
+            if let Err(error) = respond(&mut reply, answer, is_head).await {
                 tracing::debug!(%error, "a stream of HTTP/2 failed");
                 reply.send_reset(Reason::INTERNAL_ERROR);
             }
@@ -74,6 +75,7 @@ where
 async fn respond(
     reply: &mut SendResponse<Bytes>,
     mut answer: impl Future<Output = io::Result<Response<MeteredAnswer>>> + Unpin,
+    is_head: bool,
 ) -> Result<(), BoxError> {
     let answer = poll_fn(|context| match answer.poll_unpin(context) {
         Poll::Pending => reply.poll_reset(context).map(cancellation),
@@ -86,8 +88,9 @@ async fn respond(
     if let Some(length) = body.size_hint().exact().filter(|_| !is_empty) {
         head.headers.entry(CONTENT_LENGTH).or_insert_with(|| length.into());
     }
-    let stream = reply.send_response(Response::from_parts(head, ()), is_empty)?;
-    if is_empty { Ok(()) } else { send_body(stream, body).await }
+    let ends_here = is_empty || is_head;
+    let stream = reply.send_response(Response::from_parts(head, ()), ends_here)?;
+    if ends_here { Ok(()) } else { send_body(stream, body).await }
 }
 
 async fn send_body(mut stream: SendStream<Bytes>, body: MeteredAnswer) -> Result<(), BoxError> {

@@ -3,6 +3,7 @@
 mod closing;
 mod crowds;
 mod half_closed;
+mod head;
 mod pipelining;
 mod rig;
 mod small_frames;
