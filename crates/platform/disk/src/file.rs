@@ -73,13 +73,28 @@ impl Folder {
 }
 
 /// A disk with few inodes left has only as much room as that many files would take.
-fn space_of(disk: &rustix::fs::StatVfs) -> Space {
+fn space_of(disk: &rustix::fs::StatVfs, refuses_a_file: impl FnOnce() -> bool) -> Space {
     let [total_bytes, free_bytes] =
         [disk.f_blocks, disk.f_bavail].map(|blocks| blocks.saturating_mul(disk.f_frsize));
     // Some file systems count no inodes, and so report none in all.
     let file_bytes = total_bytes.checked_div(disk.f_files).map(|share| share.max(FILE_BYTES));
+    // Others always report that none is free, so that is put to the test.
+    let file_bytes = file_bytes.filter(|_| disk.f_favail > 0 || refuses_a_file());
     let by_inodes = file_bytes.map_or(u64::MAX, |bytes| bytes.saturating_mul(disk.f_favail));
     Space { total_bytes, free_bytes: free_bytes.min(by_inodes) }
+}
+
+/// Whether a folder has no room for one more file. The trial has no name, so it leaves nothing behind.
+#[cfg(target_os = "linux")]
+fn refuses_a_file(folder: &File) -> bool {
+    use rustix::fs::{Mode, OFlags, openat};
+    let trial = openat(folder, ".", OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    matches!(trial, Err(rustix::io::Errno::NOSPC | rustix::io::Errno::DQUOT))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn refuses_a_file(_: &File) -> bool {
+    false
 }
 
 fn is_at(file: &File, path: &Path) -> io::Result<bool> {
@@ -218,7 +233,7 @@ impl Disk for FileDisk {
     }
 
     fn space(&self) -> io::Result<Space> {
-        Ok(space_of(&rustix::fs::fstatvfs(&self.folder.file)?))
+        Ok(space_of(&rustix::fs::fstatvfs(&self.folder.file)?, || refuses_a_file(&self.folder.file)))
     }
 
     fn share(&self) -> Box<dyn Disk> {
@@ -234,16 +249,28 @@ impl Disk for FileDisk {
 fn a_disk_that_is_out_of_inodes_has_no_room() {
     let free_bytes = |f_files, f_favail| {
         let disk = rustix::fs::statvfs(".").unwrap();
-        space_of(&rustix::fs::StatVfs {
-            f_frsize: 4096,
-            f_blocks: 1 << 21,
-            f_bavail: 1 << 20,
-            f_files,
-            f_favail,
-            ..disk
-        })
+        space_of(
+            &rustix::fs::StatVfs {
+                f_frsize: 4096,
+                f_blocks: 1 << 21,
+                f_bavail: 1 << 20,
+                f_files,
+                f_favail,
+                ..disk
+            },
+            || true,
+        )
         .free_bytes
     };
     assert_eq!([free_bytes(9_000, 3), free_bytes(9_000, 0)], [12 << 20, 0]);
     assert_eq!([free_bytes(9_000, 8_000), free_bytes(0, 0)], [4 << 30; 2]);
+}
+
+#[test]
+fn a_disk_that_reports_no_free_inode_but_takes_a_file_has_room() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let folder = File::open(dir.path()).unwrap();
+    let disk = rustix::fs::StatVfs { f_files: 9_000, f_favail: 0, ..rustix::fs::fstatvfs(&folder).unwrap() };
+    assert_eq!(space_of(&disk, || refuses_a_file(&folder)).free_bytes, disk.f_bavail * disk.f_frsize);
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
