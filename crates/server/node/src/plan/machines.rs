@@ -2,6 +2,7 @@
 //!
 //! Each line of the list is a host and the roles that it runs. `exec[01-64]` stands for 64 hosts, and
 //! `executor*4` for four executors on each. `site=east` says which site the hosts are in, and `auto` leaves their roles open.
+//! `listen=10.0.0.7` names the one interface that their nodes listen on.
 
 use std::{
     cell::LazyCell,
@@ -32,6 +33,8 @@ struct MachineList {
     sites: Sites,
     /// The hosts that are marked `auto`.
     free_hosts: Vec<String>,
+    /// By host, the interface to listen on.
+    interfaces: BTreeMap<String, IpAddr>,
 }
 
 impl MachineList {
@@ -129,6 +132,13 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     leaving.retain(|id| !gone.contains(id));
     endpoints.extend(plan.endpoints().into_iter().filter(|(id, _)| leaving.contains(id)));
     plan.place(endpoints, leaving)?;
+    for member in plan.members.values_mut() {
+        // A list that says nothing opens no port that was closed, not even for a node that is new on its host.
+        let neighbours = before.members.values().filter(|it| it.place.host == member.place.host);
+        let inherited = neighbours.map(|it| it.listen).reduce(|one, other| one.filter(|_| one == other));
+        member.listen =
+            list.interfaces.get(&member.place.host).copied().or(member.listen).or(inherited.flatten());
+    }
     plan.tune(options)?;
     plan.ensure_no_early_novelty(before.novelties(), || *has_switched)
         .context("no sequencer in reach says that the venue is activated")?;
@@ -173,7 +183,7 @@ fn canonical(host: &str) -> String {
 fn parse_line(
     line: &str,
     spell: impl FnMut(String) -> String,
-    MachineList { nodes, sites, free_hosts }: &mut MachineList,
+    MachineList { nodes, sites, free_hosts, interfaces }: &mut MachineList,
 ) -> anyhow::Result<()> {
     let mut words =
         line.split(|it: char| it.is_whitespace() || it == ',').filter(|word| !word.is_empty()).peekable();
@@ -183,6 +193,13 @@ fn parse_line(
     for word in words {
         if let Some(site) = word.strip_prefix("site=") {
             hosts.iter().try_for_each(|host| sites.add(host, site))?;
+            continue;
+        } else if let Some(address) = word.strip_prefix("listen=") {
+            let address = address.parse().ok().with_context(|| format!("`{word}` needs an IP address"))?;
+            for host in &hosts {
+                let known = *interfaces.entry(host.clone()).or_insert(address);
+                ensure!(known == address, "{host} cannot listen on both {known} and {address}");
+            }
             continue;
         } else if word == "auto" {
             free_hosts.extend(hosts.iter().cloned());

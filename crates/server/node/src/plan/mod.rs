@@ -18,6 +18,7 @@ mod tests;
 use std::{
     collections::BTreeMap,
     fs, io,
+    net::IpAddr,
     path::{Path, PathBuf},
 };
 
@@ -86,6 +87,9 @@ impl Endpoint {
 struct Member {
     place: Endpoint,
     credential: Credential,
+    /// The one interface that it listens on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    listen: Option<IpAddr>,
 }
 
 /// A whole cluster's configuration.
@@ -164,7 +168,23 @@ impl Plan {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Self::unwritten(dir),
             text => text.map_err(anyhow::Error::from).and_then(|text| Self::parse(&text)),
         };
-        Ok(Self { dir: dir.to_owned(), ..plan.with_context(|| format!("cannot read {}", path.display()))? })
+        let plan = plan.with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { dir: dir.to_owned(), ..plan }.with_interfaces_of_files())
+    }
+
+    /// Takes up each `listen` that was written into a node's file by hand. To drop it would open the node's ports.
+    fn with_interfaces_of_files(mut self) -> Self {
+        #[derive(Deserialize)]
+        struct Interface {
+            listen: IpAddr,
+        }
+        for id in Vec::from_iter(self.members.keys().copied()) {
+            let text = keelhaul_environment::read_text(&self.config_path(id)).unwrap_or_default();
+            if let Ok(Interface { listen }) = toml::from_str(&text) {
+                self.members.entry(id).and_modify(|member| member.listen = Some(listen));
+            }
+        }
+        self
     }
 
     /// The plan in a folder that must have one.
@@ -289,7 +309,11 @@ impl Plan {
         }
         for (id, place) in endpoints {
             self.tls |= !is_loopback(&place.host);
-            self.members.entry(id).or_insert(Member { place, credential: Credential::default() });
+            self.members.entry(id).or_insert(Member {
+                place,
+                credential: Credential::default(),
+                listen: None,
+            });
         }
         self.provide_for_members(None)
     }
@@ -384,14 +408,14 @@ impl Plan {
     }
 
     pub(crate) fn config(&self, id: NodeId) -> Config {
-        let Member { place, credential } = &self.members[&id];
+        let Member { place, credential, listen } = &self.members[&id];
         let fingerprints =
             |id| self.accepted_secrets().map(|it| it.node_keys[id].fingerprint.clone()).collect();
         let signing_seed = |it: &Secrets| self.signing_seed(it).filter(|_| id.role == Role::Archive);
         Config {
             name: id,
             http_port: place.port,
-            listen: None,
+            listen: *listen,
             shards: self.shards(),
             slot_ms: self.slot_ms(),
             secret: self.secrets.node_keys[&id].secret.clone(),
@@ -513,7 +537,7 @@ impl Plan {
         }
     }
 
-    fn entry(&self, id: NodeId, Member { place, credential }: &Member) -> NodeEntry {
+    fn entry(&self, id: NodeId, Member { place, credential, .. }: &Member) -> NodeEntry {
         let host = Some(tls_host(id, &place.host, self.public_certificate.is_some()));
         // A certificate from 0.4 lacks that name until `init`, `up` or `rotate` renews it.
         let host = host.filter(|host| self.tls && credential.names(host)).unwrap_or(&place.host);

@@ -52,6 +52,32 @@ fn a_list_of_machines_becomes_a_file_for_each_node() {
 }
 
 #[test]
+fn the_interface_to_listen_on_comes_from_the_list_and_one_in_a_file_is_not_dropped() {
+    let dir = TempDir::new().unwrap();
+    let interfaces =
+        |plan: &Plan| ["gateway-0", "gateway-1"].map(|it| read(plan, it).endpoint().0.to_string());
+    let plan = try_init(&dir, MACHINES, &[]).unwrap();
+    let file = plan.config_path("gateway-0".parse().unwrap());
+    fs::write(&file, format!("listen = \"10.0.0.1\"\n{}", fs::read_to_string(&file).unwrap())).unwrap();
+    // `rotate` and `recover` write the files in the same way.
+    Plan::open(dir.path()).unwrap().write().unwrap();
+    assert_eq!(interfaces(&plan), ["10.0.0.1", "0.0.0.0"]);
+    assert_eq!(
+        interfaces(&try_init(&dir, MACHINES, &["resolver.cores=2"]).unwrap()),
+        ["10.0.0.1", "0.0.0.0"]
+    );
+
+    let with = |lines: &str| try_init(&dir, &format!("{MACHINES}{lines}"), &[]);
+    assert_eq!(interfaces(&with("10.0.0.2 listen=10.9.0.2").unwrap()), ["10.0.0.1", "10.9.0.2"]);
+    fs::remove_dir_all(dir.path().join("config")).unwrap();
+    assert_eq!(interfaces(&with("10.0.0.1 listen=0.0.0.0").unwrap()), ["0.0.0.0", "10.9.0.2"]);
+    for (line, cause) in [("10.0.0.1 listen=eth0", "IP address"), ("10.0.0.1 listen=::1 listen=::2", "both")]
+    {
+        assert!(with(line).err().unwrap().contains(cause), "{line}");
+    }
+}
+
+#[test]
 fn no_node_is_given_an_api_key_an_authoritys_key_or_another_nodes() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, MACHINES, &[]).unwrap();
