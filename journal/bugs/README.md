@@ -358,11 +358,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The repeat of a level 2 request needed a majority](gateway-level-2-repeat-needs-majority.md)
 - [Two long steps ran on a thread that serves everybody](gateway-long-steps-on-a-serving-thread.md)
 - [Looking up a large request stopped the gateway](gateway-lookup-by-id-stops-gateway.md)
+- [The metrics showed anybody which brokers were busy](gateway-metrics-show-brokers-to-anybody.md)
 - [A new feed said `caught up` without an acknowledged payment](gateway-new-feed-is-caught-up-too-soon.md)
 - [The venue's older failed transactions are hidden from brokers](gateway-older-failures-are-hidden.md)
 - [A surviving gateway's old report starts a restored venue](gateway-one-survivor-starts-a-restored-venue.md)
 - [Others' idle sessions shut out a large request](gateway-others-sessions-shut-out-a-large-request.md)
 - [A resend of a paid request got `overloaded` with `final`](gateway-overloaded-is-called-final.md)
+- [A refused HEAD had a body over HTTP/2](gateway-refused-head-has-a-body-over-http2.md)
 - [A repeat that asked for over a million legs got `outcome_unknown`](gateway-repeat-with-many-legs-stays-in-doubt.md)
 - [A request for over a million legs was applied, and stayed in doubt](gateway-request-for-many-legs-stays-in-doubt.md)
 - [A revoked key still got the status](gateway-revoked-key-gets-the-status.md)
@@ -463,11 +465,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`up --store` took a link to a store that the venue had left](ops-up-takes-a-link-to-an-abandoned-store.md)
 - [Archives with wrong clocks stopped the backup on S3](outside-archives-clocks-stop-the-backup.md)
 - [`audit` and `verify` called the venue wrong when their own disk was full](outside-audit-cries-wrong-at-a-full-disk.md)
+- [Two answers to a conditional write were misread](outside-conditional-writes-were-misread.md)
 - [A client that closed its sending side got no answer, though it had paid](outside-half-closed-call-is-paid-unanswered.md)
 - [The program died on a processor without `popcnt`](outside-illegal-instruction-without-popcnt.md)
+- [`init` dropped `listen`, and opened a node's ports](outside-init-forgets-listen.md)
 - [`init` took `east` and `East` for two sites](outside-init-takes-one-site-for-two.md)
 - [A folder without hard links stored no tables, and could not be recovered](outside-no-hard-links-no-recovery.md)
 - [The venue did not restart beside a slow store](outside-no-restart-beside-a-slow-store.md)
+- [A quiet venue deleted its newest snapshots](outside-quiet-venue-deletes-its-newest-snapshots.md)
 - [`recover` always failed over a slow line to S3](outside-recover-fails-on-a-slow-line.md)
 - [One passing error of a delete stopped a recovery halfway](outside-recover-gives-up-at-one-failed-delete.md)
 - [An S3 store lay under another prefix than the one given](outside-s3-prefix-is-mangled.md)
@@ -504,6 +509,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A mirror could not give the public a large body](settle-mirror-cannot-serve-a-large-body.md)
 - [A mirror vouched for a file that held another batch](settle-mirror-keeps-a-misplaced-body.md)
 - [One archive with little to offer wins every slot](settle-one-archive-wins-every-slot.md)
+- [Proofs were refused after an executor died](settle-proofs-are-refused-after-an-executor-dies.md)
 - [An audit in ranges left out mirrors' keys](settle-range-audit-hides-mirror-keys.md)
 - [An archive that restarts reports published bytes as backlog](settle-restart-inflates-backlog.md)
 - [A restarted archive or referee is healthy before it can do its job](settle-restarted-nodes-are-healthy-too-soon.md)
