@@ -152,11 +152,10 @@ impl Desk {
             writes.iter().for_each(|write| self.apply(&write, now));
         }
         while let Some((_, draft, statuses)) = self.applied.pop_front_if(|it| it.0 <= self.feed.applied) {
-            draft
-                .tasks
-                .into_iter()
-                .zip(statuses)
-                .for_each(|(task, status)| self.finish(task, Some(status), now));
+            for (task, status) in draft.tasks.into_iter().zip(statuses) {
+                // One that met a closed day was not tried at all.
+                self.finish(task, Some(status).filter(|&it| it != Status::DayClosed), now);
+            }
         }
         count >= TURN_WRITES
     }
@@ -166,7 +165,7 @@ impl Desk {
             return Some(Inquiry::Rows(partition, from));
         }
         let of_instructions = may_work.then(|| self.instructions.wanted_facts(&self.facts));
-        let date = self.facts.date.is_none().then_some(Fact::Date);
+        let date = Some(Fact::Date).filter(|&date| !self.facts.knows(date));
         let mut size = 0;
         let wanted = date
             .into_iter()
@@ -199,14 +198,22 @@ impl Desk {
     ) -> Time {
         let now = io.now();
         let is_behind = self.follow(reader, now);
-        let has_work = self.instructions.has_work(&self.facts, now)
+        // Nothing can settle or be paid while the day is closed, so all work waits as it is.
+        let is_open = !self.facts.is_day_closed();
+        if !is_open {
+            self.withdraw(Draft::default(), now);
+            self.ranges.start_over();
+        }
+        let has_work = (self.instructions.has_work(&self.facts, now)
             || self.ranges.has_work()
-            || !self.draft.tasks.is_empty();
+            || !self.draft.tasks.is_empty())
+            && is_open;
         let may_work = self.shift.may_work(has_work, self.feed.applied, now)
+            && is_open
             && self.loading.is_none()
             && self.feed.applied >= self.loaded_at
             && now <= self.feed.current_at + LAG_MAX;
-        self.instructions.watch_backlog(self.shift.is_ours, &self.facts, now);
+        self.instructions.watch_backlog(self.shift.is_ours && is_open, &self.facts, now);
         if !has_work && self.outbox.sent.is_none() {
             self.outbox.trouble = None;
         }

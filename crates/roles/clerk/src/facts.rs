@@ -51,6 +51,8 @@ pub(crate) struct Facts {
     pub date: Option<Date>,
     /// The last date that is known to have been closed.
     closed_day: Option<Date>,
+    /// Whether the date has been read. A `set_date` in the feed may leave a closed day closed, and does not say so.
+    is_day_read: bool,
     pub accounts: HashMap<AccountId, Option<Account>>,
     balances: HashMap<Cell, Funds>,
     /// Each with the row of its lifecycle.
@@ -65,7 +67,7 @@ pub(crate) struct Facts {
 impl Facts {
     pub fn knows(&self, fact: Fact) -> bool {
         match fact {
-            Fact::Date => self.date.is_some(),
+            Fact::Date => self.is_day_read,
             Fact::Account(account) => self.accounts.contains_key(&account),
             Fact::Balance(account, asset) => {
                 self.balances.get(&(account, asset)).is_some_and(|it| !it.is_stale)
@@ -113,7 +115,11 @@ impl Facts {
                     self.assets.insert(asset, Default::default());
                     false
                 }
-                Fact::Date | Fact::Rule(_) => false,
+                Fact::Date => {
+                    self.is_day_read = true;
+                    false
+                }
+                Fact::Rule(_) => false,
             };
             self.clock.extend(is_new.then_some(fact));
         }
@@ -150,15 +156,19 @@ impl Facts {
             }
             Write::Asset { asset, ref record } => {
                 if let Some((known, _)) = self.assets.get_mut(&asset) {
-                    *known = Some(record.clone());
+                    let was_tracked = known.replace(record.clone()).is_none_or(|it| it.tracking.is_some());
                     note(Fact::Asset(asset));
+                    // A `track` from a past date starts claims, as if that date had just come.
+                    if !was_tracked && self.date.is_some_and(|date| record.is_overdue(date)) {
+                        note(Fact::Date);
+                    }
                 }
             }
             Write::Date(date) => {
                 self.date = Some(date);
                 note(Fact::Date);
             }
-            Write::DayClosed(date) => (self.date, self.closed_day) = (Some(date), Some(date)),
+            Write::DayClosed(date) => self.closed_day = Some(date),
             Write::Row(ref row) => match row.key.table {
                 Table::Reserved => {
                     let (account, asset, amount) = Reserved::in_row((row.key, &row.value));

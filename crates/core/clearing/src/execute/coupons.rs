@@ -5,8 +5,8 @@ use super::{
     events,
 };
 use crate::{
-    Accrual, Amount, Asset, AssetId, BrokerId, Date, Deal, Lifecycle, Schedule, Status, Tracking, View,
-    WHOLE_PPM, pricing, schedule::Rate, tables::RateUnits, transaction::ensure,
+    Accrual, Amount, Asset, AssetId, BrokerId, Date, Deal, Instruction, Lifecycle, Schedule, Status,
+    Tracking, View, WHOLE_PPM, pricing, schedule::Rate, tables::RateUnits, transaction::ensure,
 };
 
 pub(super) fn track(view: &mut impl View, asset: AssetId, due: Date) -> Result<(), Status> {
@@ -58,25 +58,30 @@ pub(super) fn coupon(
     Ok(pot)
 }
 
-/// What the seller of a numbered instruction owes the buyer, if this much of what is `left` settles before the maturity.
-pub(super) fn claim(
-    record: &Asset,
-    accrual: Accrual,
-    left: &Deal,
-    quantity: Amount,
-    today: Date,
-) -> Result<Amount, Status> {
-    let bond = record.tracking.zip(record.listing.security.and_then(|terms| terms.coupon));
-    let Some((Tracking { first_due, .. }, coupon)) = bond.filter(|_| left.settle_date < today) else {
-        return Ok(Amount(0));
-    };
-    let schedule = Schedule(coupon, accrual);
-    let first =
-        if left.settle_date < first_due { Some(first_due) } else { schedule.next_after(left.settle_date) };
-    let Some(first) = first.filter(|&first| first <= today) else { return Ok(Amount(0)) };
+impl Instruction {
+    /// What its seller owes its buyer for the coupons since its settlement date, if so much of what is left settles today.
+    pub fn claim(
+        &self,
+        record: &Asset,
+        accrual: Accrual,
+        quantity: Amount,
+        today: Date,
+    ) -> Result<Amount, Status> {
+        let Deal { settle_date, quantity: left, .. } = self.deal;
+        let bond = record.tracking.zip(record.listing.security.and_then(|terms| terms.coupon));
+        let Some((Tracking { first_due, .. }, coupon)) =
+            bond.filter(|_| self.number.is_some() && settle_date < today)
+        else {
+            return Ok(Amount(0));
+        };
+        let schedule = Schedule(coupon, accrual);
+        let first = if settle_date < first_due { Some(first_due) } else { schedule.next_after(settle_date) };
+        let Some(first) = first.filter(|&first| first <= today) else { return Ok(Amount(0)) };
 
-    // Only a bond's first coupon can differ from the others.
-    let (rate, others) = (schedule.coupon(first), coupon.coupons_left(first) - coupon.coupons_left(today));
-    let owed = |held| rate.of(held) + u128::from(others) * schedule.regular_coupon().of(held);
-    pricing::narrow(owed(left.quantity) - owed(left.quantity - quantity))
+        // Only a bond's first coupon can differ from the others.
+        let (rate, others) =
+            (schedule.coupon(first), coupon.coupons_left(first) - coupon.coupons_left(today));
+        let owed = |held| rate.of(held) + u128::from(others) * schedule.regular_coupon().of(held);
+        pricing::narrow(owed(left) - owed(left - quantity))
+    }
 }

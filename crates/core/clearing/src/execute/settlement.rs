@@ -3,7 +3,7 @@
 use super::{
     Done, Netting, Stop,
     books::{count_open, ensure_movable, security},
-    coupons, entitlements,
+    entitlements,
     instructions::acting,
     netting::Nets,
     rule_call::{self, Op},
@@ -112,10 +112,7 @@ impl<'a> Settlement<'a> {
         )?;
 
         let due = pricing::share(deal.cash_amount, quantity.0, deal.quantity.0);
-        let claim = match instruction.number {
-            Some(_) => coupons::claim(record, accrual, &deal, quantity, view.date())?,
-            None => Amount(0),
-        };
+        let claim = instruction.claim(record, accrual, quantity, view.date())?;
         self.cost_max += if record.rule == RuleId::NONE { 0 } else { record.cost_max.into() };
         ensure(self.cost_max <= SETTLE_COST_MAX, Status::OverLimit)?;
 

@@ -1,5 +1,6 @@
 //! Choosing which instructions to settle: the oldest first, alone if it can, and otherwise net with others or in part.
 
+mod claims;
 mod gridlock;
 mod parts;
 mod precedence;
@@ -65,7 +66,7 @@ pub(crate) struct Instructions {
     /// Those whose facts are being read. They become ready together, so that none overtakes an older one.
     reading: Vec<Age>,
     /// The oldest of those for each of their accounts. A younger instruction of that account joins them.
-    claims: HashMap<AccountId, Age>,
+    oldest_reading: HashMap<AccountId, Age>,
     wanted: Vec<Fact>,
     /// The gains that have yet to be offered to all their debtors, and those that no search has followed.
     crowded: BTreeSet<Cell>,
@@ -93,11 +94,12 @@ pub(crate) struct Instructions {
 fn basic_facts(entry: &Entry, facts: &Facts) -> impl Iterator<Item = Fact> + use<> {
     let (id, asset) = (entry.id, entry.instruction().deal.asset);
     let record = facts.asset(asset);
-    let cash = record.and_then(|it| Some(Fact::Balance(id.buyer, it.listing.security.as_ref()?.cash)));
+    let cash = record.and_then(|it| Some(it.listing.security.as_ref()?.cash));
     let rule = record.map(|it| it.rule).filter(|&rule| rule != RuleId::NONE);
     [Fact::Asset(asset), Fact::Account(id.seller), Fact::Account(id.buyer), Fact::Balance(id.seller, asset)]
         .into_iter()
-        .chain(cash)
+        .chain(cash.map(|cash| Fact::Balance(id.buyer, cash)))
+        .chain(cash.filter(|_| entry.claim(facts) > 0).map(|cash| Fact::Balance(id.seller, cash)))
         .chain(rule.into_iter().flat_map(move |rule| [Fact::Rule(rule), Fact::Balance(id.buyer, asset)]))
 }
 
@@ -158,7 +160,7 @@ impl Instructions {
     fn await_facts(&mut self, age: Age) {
         let id = self.queue.entries[&age].id;
         for account in [id.seller, id.buyer] {
-            self.claims.entry(account).and_modify(|oldest| *oldest = age.min(*oldest)).or_insert(age);
+            self.oldest_reading.entry(account).and_modify(|oldest| *oldest = age.min(*oldest)).or_insert(age);
         }
         self.reading.push(age);
         self.is_set_aside = true;
@@ -166,7 +168,7 @@ impl Instructions {
 
     /// Whether an older instruction, whose facts are being read, may want what this one would take.
     fn would_overtake(&self, age: Age, account: AccountId) -> bool {
-        self.claims.get(&account).is_some_and(|&oldest| oldest < age)
+        self.oldest_reading.get(&account).is_some_and(|&oldest| oldest < age)
     }
 
     /// The facts to read next. The instructions that need none become ready.
@@ -180,7 +182,7 @@ impl Instructions {
                 break;
             }
             self.reading.drain(..).for_each(|age| self.queue.wake(age));
-            self.claims.clear();
+            self.oldest_reading.clear();
             if self.queue.ready.len() >= 4 * READ_TOGETHER || !self.queue.has_unread(facts.date) {
                 break;
             }
@@ -243,6 +245,9 @@ impl Instructions {
         // The patient ones may be in another asset, whose rule reads this one.
         let only_patient = self.is_still_suspended(fact, facts);
         self.steps += self.queue.wake_watchers(fact, only_patient, facts);
+        if fact == Fact::Date {
+            self.steps += self.queue.wake_claimants(facts);
+        }
         true
     }
 
@@ -471,7 +476,7 @@ impl Instructions {
         let is_contested = |&(cell, net): &(Cell, i64)| {
             net < 0
                 && (self.would_overtake(seed, cell.0)
-                    || self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts, &self.claims))
+                    || self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts, &self.oldest_reading))
         };
         if self.wanted.len() > before || covered.is_some_and(|nets| nets.iter().any(is_contested)) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));

@@ -33,10 +33,14 @@ impl Entry {
         self.id.buyer == AccountId::FEES || terms.is_some_and(|it| it.issuer == self.id.buyer)
     }
 
+    /// What its buyer pays for the whole, less the claim.
+    fn price(&self, facts: &Facts) -> u64 {
+        self.instruction().deal.cash_amount.0.saturating_sub(self.claim(facts))
+    }
+
     /// No more of it is funded, whatever its rule says.
     pub fn ceiling(&self, facts: &Facts) -> u64 {
-        let cost = if self.pays_its_buyer(facts) { 0 } else { self.instruction().deal.cash_amount.0 };
-        self.most_funded(cost, 0, facts)
+        self.most_funded(if self.pays_its_buyer(facts) { 0 } else { self.price(facts) }, 0, facts)
     }
 }
 
@@ -75,7 +79,8 @@ impl Instructions {
         let (id, deal, least) = (entry.id, entry.instruction().deal, entry.least());
         let record = facts.asset(deal.asset).filter(|_| least < deal.quantity.0)?;
         let cash = record.listing.security.as_ref()?.cash;
-        let (ceiling, priced) = (entry.ceiling(facts), entry.most_funded(deal.cash_amount.0, 0, facts));
+        let price = entry.price(facts);
+        let (ceiling, priced) = (entry.ceiling(facts), entry.most_funded(price, 0, facts));
         let [ceiling, priced] = [ceiling, priced].map(|it| it.min(deal.quantity.0 - 1));
 
         let nets = &self.queue.parked[&age].nets;
@@ -83,7 +88,7 @@ impl Instructions {
             nets.iter().find(|it| it.0 == (id.buyer, cash)).map_or(0, |it| it.1.min(0).unsigned_abs());
         let round_lots = (1..=priced.max(1).ilog10()).map(|power| priced - priced % 10_u64.pow(power));
         // What a buyer gets back of the whole may be in proportion, or flat.
-        let flat = entry.most_funded(deal.cash_amount.0, deal.cash_amount.0.saturating_sub(net_cost), facts);
+        let flat = entry.most_funded(price, price.saturating_sub(net_cost), facts);
         let mut guesses = vec![ceiling, flat, entry.most_funded(net_cost, 0, facts), priced, least];
         guesses.extend(round_lots.filter(|_| record.rule != RuleId::NONE));
         guesses.retain(|it| (least..=ceiling).contains(it));

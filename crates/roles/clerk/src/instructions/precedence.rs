@@ -42,7 +42,10 @@ impl Demands {
         let mut amounts = vec![
             ((id.seller, deal.asset), deal.quantity.0),
             ((id.buyer, terms.cash), deal.cash_amount.0),
-            ((id.seller, terms.cash), if claims_charge { record.charge_max.0 } else { 0 }),
+            (
+                (id.seller, terms.cash),
+                entry.claim(facts) + if claims_charge { record.charge_max.0 } else { 0 },
+            ),
         ];
         amounts.retain(|&(_, amount)| amount > 0);
         for &(cell, amount) in &amounts {

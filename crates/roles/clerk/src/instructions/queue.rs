@@ -28,15 +28,25 @@ const LONG_REST_TIME: Duration = Duration::from_secs(3_600);
 /// A part is small if it is less than one in so many of what was left. While an instruction rests, it settles in no small parts.
 const SMALL_PART_DIVISOR: u64 = 8;
 
-/// Orders instructions by their settlement date, and then by when this clerk saw them matched.
+/// Orders instructions by their settlement date, and then by when they were matched. One from before level 4 has no number, so it
+/// goes ahead of those that do, by when this clerk saw it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Age(pub u64);
 
 impl Age {
     pub const MIN: Self = Self(0);
     pub const MAX: Self = Self(u64::MAX);
-    /// A date has 22 bits.
-    const NUMBER_BITS: u32 = 42;
+    /// A date has 18 bits, and the highest of the others says that the instruction is numbered.
+    const NUMBER_BITS: u32 = 46;
+    const NUMBERED: u64 = 1 << (Self::NUMBER_BITS - 1);
+
+    /// That of an instruction which this clerk saw as its `count`th.
+    fn of(instruction: &Instruction, count: u64) -> Self {
+        let place = instruction
+            .number
+            .map_or(count % Self::NUMBERED, |it| Self::NUMBERED + it.get() % Self::NUMBERED);
+        Self(u64::from(instruction.deal.settle_date.0) << Self::NUMBER_BITS | place)
+    }
 
     fn date(self) -> Date {
         Date((self.0 >> Self::NUMBER_BITS) as u32)
@@ -157,7 +167,7 @@ impl Queue {
             (!value.is_empty()).then(|| Instruction::decode(value)).filter(Instruction::is_matched);
         if let Some(&age) = self.ages.get(&id) {
             self.unpark(age);
-            if instruction.is_some_and(|it| it.deal.settle_date == age.date()) {
+            if instruction.is_some_and(|it| Age::of(&it, age.0) == age) {
                 let rest = self.entries.get_mut(&age).expect("each age has its entry").update(value);
                 self.timers.extend(rest.map(|rest| (now + rest, age)));
                 self.unread.insert(age);
@@ -174,8 +184,8 @@ impl Queue {
             }
         }
         let Some(instruction) = instruction else { return };
-        self.count = (self.count + 1) % (1 << Age::NUMBER_BITS);
-        let age = Age(u64::from(instruction.deal.settle_date.0) << Age::NUMBER_BITS | self.count);
+        self.count += 1;
+        let age = Age::of(&instruction, self.count);
         self.ages.insert(id, age);
         self.entries.insert(
             age,
@@ -226,6 +236,12 @@ impl Queue {
     pub fn wake(&mut self, age: Age) {
         self.unpark(age);
         self.ready.extend(self.entries.contains_key(&age).then_some(age));
+    }
+
+    /// As [`Self::wake`], but its facts are read first.
+    pub fn read_again(&mut self, age: Age) {
+        self.unpark(age);
+        self.unread.insert(age);
     }
 
     /// Moves it to a stage that lasts `until` then, if it is still there.
@@ -325,7 +341,7 @@ impl Queue {
         age: Age,
         few: usize,
         facts: &Facts,
-        claims: &HashMap<AccountId, Age>,
+        oldest_reading: &HashMap<AccountId, Age>,
     ) -> bool {
         if self.unread_gains.is_empty() {
             return false;
@@ -343,7 +359,9 @@ impl Queue {
         while let Some(rival) = found.get(place) {
             for &(cell, net) in self.parked[rival].nets.iter().filter(|it| it.1 < 0) {
                 // A supplier that already waits for that read is no longer parked, but has a claim.
-                if self.unread_gains.contains(&cell) || claims.get(&cell.0).is_some_and(|&it| it < age) {
+                if self.unread_gains.contains(&cell)
+                    || oldest_reading.get(&cell.0).is_some_and(|&it| it < age)
+                {
                     return true;
                 } else if facts.available(cell) < -i128::from(net) && followed.insert(cell) {
                     let older = self.suppliers.range((cell, Age::MIN)..(cell, age));
@@ -376,7 +394,7 @@ impl Queue {
         if is_gain {
             self.note_gain(fact);
         }
-        if self.watchers_of(fact, false).next().is_some() {
+        if (fact == Fact::Date && !self.parked.is_empty()) || self.watchers_of(fact, false).next().is_some() {
             self.changes.insert(fact);
         }
     }
@@ -393,8 +411,7 @@ impl Queue {
                     self.denied.insert(age, entry, facts);
                 }
             } else {
-                self.unpark(age);
-                self.unread.insert(age);
+                self.read_again(age);
             }
         }
         watchers.len()

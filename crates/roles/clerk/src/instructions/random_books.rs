@@ -3,7 +3,8 @@
 use std::cell::Cell as Shared;
 
 use keelhaul_clearing::{
-    BrokerId, InstructionId, Operation, Ref, Reserved, Shard, Table, Transaction, View, Write, execute, json,
+    BrokerId, Date, InstructionId, Operation, Ref, Reserved, Shard, Table, Transaction, View, Write, execute,
+    json,
 };
 use keelhaul_protocol::{Message, NodeId};
 use keelhaul_state::{Recording, State};
@@ -65,8 +66,18 @@ fn settle(items: Vec<Item>) -> Transaction {
     Transaction { by: BrokerId::VENUE, operation: Operation::Settle { items } }
 }
 
+fn bond_terms(day: u32) -> String {
+    format!(r#"coupon_bps=10000 frequency=1 maturity="2060-01-{day}""#)
+}
+
 impl Book {
     fn new(step: Duration) -> Self {
+        Self::listing(step, |book, asset, terms| {
+            book.send(&format!(r#"list_asset asset={asset} symbol="F{asset}" kind="fund" {terms}"#));
+        })
+    }
+
+    fn listing(step: Duration, list: impl Fn(&mut Self, u32, &str)) -> Self {
         let (runner, clerk, facts, matched, story) = Default::default();
         let (state, clock) = (State::genesis(Shard::WHOLE), Clock { step, ..Clock::default() });
         let mut book = Self { copy: state.clone(), state, runner, clerk, facts, clock, matched, story };
@@ -74,15 +85,48 @@ impl Book {
         book.send(r#"set_date date="2030-01-01""#);
         book.send("open_accounts first=1 count=5 broker=1");
         book.send(r#"list_asset asset=1 symbol="USD" kind="cash""#);
-        for (asset, fee) in [(2, 0), (3, 1_000)] {
-            let terms = format!("cash=1 issuer={asset} price=1000000 fee_bps={fee}");
-            book.send(&format!(r#"list_asset asset={asset} symbol="F{asset}" kind="fund" {terms}"#));
+        for (asset, fee) in [(3, 1_000), (2, 0)] {
+            list(&mut book, asset, &format!("cash=1 issuer={asset} price=1000000 fee_bps={fee}"));
         }
         (1..=3).for_each(|asset| book.send(&format!("issue asset={asset} first=5 amount=100000")));
         (1..).zip(RULES).for_each(|(rule, body)| book.install(RuleId(rule), body));
         assert!(book.story.lines().all(|line| line.ends_with("Ok")), "{}", book.story);
         book.story.clear();
         book
+    }
+
+    /// At level 4, where asset 2 is a bond that pays each 10 January, and asset 3 an untracked one that does each 20 January.
+    /// A coupon is 100%, so that no claim is rounded.
+    fn of_bonds(step: Duration) -> Self {
+        Self::listing(step, |book, asset, terms| {
+            if asset == 3 {
+                book.send(&format!(
+                    r#"list_asset asset=3 symbol="B3" kind="bond" {terms} {}"#,
+                    bond_terms(20)
+                ));
+                book.send("set_feature_level level=4");
+                book.send("set_date_limit days=999");
+            } else {
+                book.send(&format!(
+                    r#"list_asset asset=2 symbol="B2" kind="bond" {terms} {}"#,
+                    bond_terms(10)
+                ));
+            }
+        })
+    }
+
+    /// Moves the date on by some days, and perhaps settles what falls due. Coupons are paid outside, so that they move no cash.
+    fn pass_days(&mut self, days: u32, is_paid: impl Fn(u32) -> bool) {
+        let today = Date(self.state.date().0 + days);
+        if days > 0 {
+            self.send(&format!(r#"set_date date="{today}""#));
+        }
+        for asset in (2..=3).filter(|&asset| is_paid(asset)) {
+            while let Some(due) = self.state.asset(AssetId(asset)).unwrap().due().filter(|&due| due <= today)
+            {
+                self.send(&format!(r#"coupon asset={asset} date="{due}" outside=true"#));
+            }
+        }
     }
 
     fn install(&mut self, rule: RuleId, body: &str) {
@@ -242,28 +286,61 @@ const SLOW: Duration = Duration::from_millis(80);
 
 #[test]
 fn in_random_books_nothing_that_could_settle_alone_is_left_or_overtaken() {
-    judge_random_books(1_000, |_, _| {});
+    judge_random_books(1_000, Book::new, |_, _| {}, |_, _| {});
+}
+
+#[test]
+fn in_random_books_of_late_bonds_nothing_is_left_or_overtaken() {
+    judge_random_books(
+        500,
+        Book::of_bonds,
+        |_, _| {},
+        |book, random| match random.random_range(0..8) {
+            0..5 => {
+                let unpaid = random.random_range(0..8);
+                book.pass_days(random.random_range(0..=200), |asset| asset != unpaid);
+            }
+            5 => book.send(r#"track asset=3 due="2030-01-20""#),
+            6 => book.send(r#"track asset=3 due="2031-01-20""#),
+            _ => book.pass_days(0, |_| true),
+        },
+    );
 }
 
 #[test]
 fn in_random_books_with_costly_rules_nothing_is_left_or_overtaken() {
-    judge_random_books(60, |book, random| {
-        for asset in 2..=3 {
-            book.install_costly(RuleId(90 + asset), RULES[random.random_range(1..RULES.len())]);
-            book.send(&format!("set_rule asset={asset} rule=9{asset} param={}", random.random_range(1..16)));
-        }
-    });
+    judge_random_books(
+        60,
+        Book::new,
+        |book, random| {
+            for asset in 2..=3 {
+                book.install_costly(RuleId(90 + asset), RULES[random.random_range(1..RULES.len())]);
+                book.send(&format!(
+                    "set_rule asset={asset} rule=9{asset} param={}",
+                    random.random_range(1..16)
+                ));
+            }
+        },
+        |_, _| {},
+    );
 }
 
-fn judge_random_books(count: u64, prepare: impl Fn(&mut Book, &mut ChaCha8Rng)) {
+/// `prepare` comes before a book's first round of changes, and `meanwhile` within each.
+fn judge_random_books(
+    count: u64,
+    new: fn(Duration) -> Book,
+    prepare: impl Fn(&mut Book, &mut ChaCha8Rng),
+    meanwhile: impl Fn(&mut Book, &mut ChaCha8Rng),
+) {
     let count = std::env::var("KEELHAUL_BOOKS").map_or(count, |count| count.parse().unwrap());
     for seed in 0..count {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut book = Book::new(if seed % 3 == 0 { SLOW } else { Duration::ZERO });
+        let mut book = new(if seed % 3 == 0 { SLOW } else { Duration::ZERO });
         book.story = format!("seed {seed}\n");
         prepare(&mut book, random);
         for _ in 0..12 {
             (0..random.random_range(1..8)).for_each(|_| book.act(random));
+            meanwhile(&mut book, random);
             if seed % 2 == 0 {
                 book.clerk.shares.charge(&[AssetId(2)], 4 * SLOW, book.clock.now.get());
             }
@@ -275,6 +352,24 @@ fn judge_random_books(count: u64, prepare: impl Fn(&mut Book, &mut ChaCha8Rng)) 
             }
         }
         book.rest();
+    }
+}
+
+#[test]
+fn a_claim_funds_its_buyer_when_its_date_comes_or_its_bond_is_tracked() {
+    for asset in 2..=3 {
+        let mut book = Book::of_bonds(Duration::ZERO);
+        book.send("issue asset=1 first=1 amount=200");
+        book.instruct(5, 1, &format!("asset={asset} quantity=1000 cash_amount=1200"));
+        book.rest();
+        book.send(r#"coupon asset=2 date="2030-01-10" outside=true"#);
+        book.pass_days(25, |_| false);
+        book.rest();
+        assert_eq!(book.matched[0].1, asset == 2);
+        book.send(r#"track asset=3 due="2030-01-20""#);
+        book.pass_days(0, |_| true);
+        book.rest();
+        assert!(book.matched[0].1 && book.available(AccountId(1), CASH) == 0, "{}", book.story);
     }
 }
 

@@ -1,6 +1,8 @@
 //! What wakes a parked instruction. Those that are woken go before all younger ones, so nothing may wake a crowd in vain.
 
-use keelhaul_clearing::{BrokerId, Date, Deal, InstructionId, Lifecycle, Ref, Sides, Write};
+use keelhaul_clearing::{
+    Asset, BrokerId, Date, Deal, InstructionId, Lifecycle, Listing, Ref, Sides, Symbol, Write,
+};
 
 use super::*;
 
@@ -9,7 +11,8 @@ const BUYERS_CASH: Cell = (AccountId(2), AssetId(1));
 
 fn one_parked(nets: crate::facts::Nets, cause: Fact) -> (Instructions, Facts) {
     let (mut instructions, mut facts) = (Instructions::default(), Facts::default());
-    facts.learn(&[cause], [Write::Date(Date(9))].into_iter());
+    let record = Box::new(Asset::new(Listing { symbol: Symbol("B".into()), security: None }));
+    facts.learn(&[cause], [Write::Date(Date(9)), Write::Asset { asset: BOND, record }].into_iter());
     let id = InstructionId { seller: AccountId(1), buyer: BUYERS_CASH.0, reference: Ref(1) };
     let deal = Deal {
         asset: BOND,
@@ -19,12 +22,12 @@ fn one_parked(nets: crate::facts::Nets, cause: Fact) -> (Instructions, Facts) {
         partial: false,
     };
     let row = Instruction {
-        number: None,
         deal,
         agreed: Sides::BOTH,
         held: Sides::NEITHER,
         cancelling: Sides::NEITHER,
         maker: BrokerId::VENUE,
+        number: None,
     };
     instructions.set(&row.to_row(id), Time::ZERO);
     let age = instructions.queue.pop_unread(facts.date).unwrap();

@@ -114,6 +114,14 @@ impl Venue {
         self.0.pass(SECOND / 2).unwrap();
     }
 
+    fn restart_clerks(&mut self) {
+        for clerk in CLERKS {
+            self.0.cluster.kill(clerk);
+            self.0.cluster.start(clerk);
+            self.0.pass(3 * SECOND).unwrap();
+        }
+    }
+
     fn log(&mut self) -> Vec<(Transaction, Outcome)> {
         let (end, _) = self.0.cluster.call_and_wait(Call::Barrier).unwrap().unwrap_reached();
         self.0.cluster.export(end).unwrap()
@@ -519,18 +527,59 @@ fn a_clerk_that_works_but_falls_behind_says_so_until_it_has_caught_up() {
 }
 
 #[test]
-#[should_panic(expected = "the younger one went first")]
-fn known_issue_restarted_clerks_know_which_instruction_was_matched_first() {
+fn restarted_clerks_know_which_instruction_was_matched_first() {
     let mut venue = Venue::new(0);
-    assert_eq!(venue.holdings_after([instruct(1, 3, 100, 0, ""), instruct(1, 2, 100, 0, "")]), [0; 3]);
-    for clerk in CLERKS {
-        venue.0.cluster.kill(clerk);
-        venue.0.cluster.start(clerk);
-        venue.0.pass(3 * SECOND).unwrap();
+    venue.send([instruct(1, 4, 100, 0, ""), op("set_feature_level", "level=4")]);
+    assert_eq!(venue.holdings_after([instruct(1, 3, 100, 0, ""), instruct(1, 2, 100, 0, "")]), [0; 4]);
+    venue.restart_clerks();
+    for holdings in [[0, 0, 0, 100], [0, 0, 100, 100], [0, 100, 100, 100]] {
+        assert_eq!(venue.holdings_after([issue(FUND, 1, 100)]), holdings);
     }
-    let holdings = venue.holdings_after([issue(FUND, 1, 100)]);
-    assert_ne!(holdings, [0, 100, 0], "the younger one went first");
-    assert_eq!(holdings, [0, 0, 100]);
+}
+
+#[test]
+fn clerks_are_silent_and_healthy_while_the_day_is_closed_and_work_as_soon_as_it_opens() {
+    let mut venue = Venue::new(0);
+    venue.send([op("set_feature_level", "level=4"), issue(FUND, 1, 9), issue(CASH, ISSUER, 99)]);
+    assert_eq!(venue.holdings_after([instruct(1, 2, 1, 0, "")]), [8, 1]);
+    let work = declare("rate=1000000000000").into_iter().chain([instruct(1, 2, 1, 0, "")]);
+    venue.send([op("close_day", r#"date="2030-01-01""#)].into_iter().chain(work));
+    for has_restarted in [false, true] {
+        if has_restarted {
+            venue.restart_clerks();
+        }
+        // This leaves the day closed.
+        venue.send([op("set_date", r#"date="2030-01-01""#)]);
+        let length = venue.log().len();
+        venue.0.pass(12 * SECOND).unwrap();
+        assert_eq!(venue.log().len(), length);
+        assert!(CLERKS.iter().all(|&clerk| venue.0.cluster.report(clerk).is_ready()));
+    }
+    assert_eq!(venue.holdings_after([op("set_date", r#"date="2030-01-02""#)]), [7, 2]);
+    assert_eq!(replay(&venue.log()).balance(AccountId(1), AssetId(CASH)), Amount(8));
+    venue.finish();
+}
+
+#[test]
+fn a_late_delivery_waits_for_its_bonds_coupon_and_for_the_cash_of_its_claim() {
+    let mut venue = Venue::new(0);
+    let terms =
+        format!(r#"cash=1 issuer={ISSUER} price=1 coupon_bps=1000 frequency=1 maturity="2031-01-10""#);
+    venue.send([op("set_feature_level", "level=4")]);
+    venue.send([
+        op("list_asset", format_args!(r#"asset=3 symbol="B" kind="bond" {terms}"#)),
+        issue(3, 1, 500),
+    ]);
+    venue.send([op("set_date", r#"date="2030-01-10""#), issue(CASH, ISSUER, 50)]);
+    let bonds_and_cash = |venue: &mut Venue, line| {
+        venue.holdings_after::<0>([line]);
+        let state = replay(&venue.log());
+        [3, CASH].map(|asset| state.balance(AccountId(2), AssetId(asset)).0)
+    };
+    let delivery = instruct(1, 2, 500, 0, "").replace(r#""asset":2"#, r#""asset":3"#);
+    assert_eq!(bonds_and_cash(&mut venue, delivery), [0, 0]);
+    assert_eq!(bonds_and_cash(&mut venue, op("coupon", r#"asset=3 date="2030-01-10""#)), [500, 50]);
+    assert_eq!(Vec::from_iter(venue.finish().iter().map(Operation::name)), ["pay_holders", "settle"]);
 }
 
 #[test]
