@@ -49,8 +49,10 @@ fn the_depository_costs_no_more_than_its_trades_would_at_once() {
 }
 
 #[test]
-fn operations_of_level_2_come_back_whatever_their_fields_hold() {
-    let sound = keelhaul_workload::conflict::level_2(1, 20_000);
+fn operations_of_the_later_levels_come_back_whatever_their_fields_hold() {
+    let sound =
+        [keelhaul_workload::conflict::level_2(1, 20_000), keelhaul_workload::conflict::level_4(1, 10_000)]
+            .concat();
     let altered = sound.iter().enumerate().filter_map(|(number, transaction)| {
         let mut bytes = postcard::to_stdvec(transaction).unwrap();
         let place = number % bytes.len();
@@ -78,4 +80,10 @@ fn this_version_makes_these_bytes_on_every_machine() {
 fn this_version_makes_these_bytes_of_level_2() {
     let vector = files::read_transactions(&include_bytes!("../../../../tests/vectors/level-2.jsonl")[..]);
     assert_eq!(&blake3::hash(&round_trip(vector.map(Result::unwrap))).to_hex()[..16], "62f8bdd612883011");
+}
+
+#[test]
+fn this_version_makes_these_bytes_of_level_4() {
+    let vector = files::read_transactions(&include_bytes!("../../../../tests/vectors/level-4.jsonl")[..]);
+    assert_eq!(&blake3::hash(&round_trip(vector.map(Result::unwrap))).to_hex()[..16], "7287ef6eecd93b7a");
 }

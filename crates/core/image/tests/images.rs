@@ -10,7 +10,7 @@ use keelhaul_workload::conflict;
 
 fn random_writes(seed: u64) -> Vec<Write> {
     let (mut state, mut runner, mut writes) = (State::genesis(Shard::WHOLE), Runner::new(), Vec::new());
-    let make = if seed.is_multiple_of(2) { conflict::random } else { conflict::level_2 };
+    let make = [conflict::random, conflict::level_2, conflict::level_4][seed as usize % 3];
     for transaction in make(seed, 1500) {
         let mut recording = Recording::new(&mut state, |write: &Write| writes.push(write.clone()));
         execute(&transaction, &mut recording, &mut runner);

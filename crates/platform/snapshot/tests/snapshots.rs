@@ -238,3 +238,17 @@ fn rows_come_back_and_one_that_is_changed_is_refused_or_changes_the_root() {
     }
     assert!(forgery_count > 100);
 }
+
+#[test]
+fn a_closed_day_and_tracked_bonds_come_back_with_the_same_future() {
+    use keelhaul_clearing::View;
+    let (mut serial, mut transactions) =
+        (Serial::new(), keelhaul_workload::conflict::level_4(1, 6_000).into_iter());
+    while !serial.state().is_day_closed() {
+        serial.execute(&transactions.next().unwrap());
+    }
+    let mut copy = Serial::resume(read_back(&Vec::from_iter(serial.state().writes())).unwrap());
+    assert_eq!(copy.root(), serial.root());
+    assert_eq!(copy.execute_all(transactions.as_slice()), serial.execute_all(transactions.as_slice()));
+    assert_eq!(copy.root(), serial.root());
+}

@@ -179,3 +179,14 @@ fn many_rows_can_be_removed_one_after_another_and_one_put_back_is_found_again() 
     view.write(write(5, &[2]));
     assert_eq!(view.next_row(key(0)), Some((key(5), &[2][..])));
 }
+
+#[test]
+fn a_dry_run_of_level_4_gives_the_results_of_a_real_one() {
+    let (mut real, mut runner) = (keelhaul_state::Serial::new(), keelhaul_rule_engine::Runner::new());
+    for request in keelhaul_workload::conflict::level_4(1, 12_000).chunks(150) {
+        let mut view = Overlay { exact: real.state(), changes: Changes::default() };
+        let dry =
+            Vec::from_iter(request.iter().map(|it| keelhaul_clearing::execute(it, &mut view, &mut runner)));
+        assert_eq!(dry, real.execute_all(request));
+    }
+}

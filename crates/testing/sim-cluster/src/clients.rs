@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{AssetId, BrokerId, Seq};
+use keelhaul_clearing::{AssetId, BrokerId, Seq, Transaction};
 use keelhaul_gateway::{Call, Reply, Results, Submission};
 use keelhaul_history_checker::{Due, Exchange, Failed, Question, Record, Submit};
 use keelhaul_protocol::{
@@ -19,7 +19,7 @@ use crate::{
     gateway_host::CallId,
     ids::Ids,
     reading::{self, Next},
-    scenario::{Traffic, pick},
+    scenario::{Traffic, endless, is_set_date, pick},
     stream::Stream,
 };
 
@@ -113,7 +113,7 @@ impl Clients {
     /// Asks for level 2 until the formats have switched, and only then uses it.
     fn activate(&mut self, cluster: &mut Cluster) {
         if let Some((_, later)) = self.traffic.after_switch.take_if(|_| cluster.has_switched()) {
-            self.traffic.endless = Box::new(later.into_iter().cycle());
+            self.traffic.endless = endless(later.into_iter().cycle());
         } else if let Some((from, later)) = &self.traffic.after_switch
             && cluster.world.now() >= *from
             && self.rng.random_ratio(1, 8)
@@ -128,7 +128,15 @@ impl Clients {
         self.activate(cluster);
         let place = self.rng.random_range(0..self.streams.len());
         let count = pick(&mut self.rng, &[1, 1, 2, 3, 5, 8, 30]);
-        let fresh = self.traffic.endless.by_ref().take(count);
+        let is_level_4 = cluster.scenario.traffic == "level-4";
+        if is_level_4
+            && self.streams[0].has_begun()
+            && let Some(set_date) = self.traffic.endless.next_if(is_set_date)
+        {
+            return self.open_day(set_date, count, cluster);
+        }
+        let next = || self.traffic.endless.next_if(|it| !(is_level_4 && is_set_date(it)));
+        let fresh = std::iter::from_fn(next).take(count);
         let request = match self.rng.random_range(0..14) {
             _ if !self.streams[0].has_begun() => return self.settle(cluster),
             0..5 if self.streams[place].in_flight < STREAM_IN_FLIGHT_MAX => {
@@ -148,8 +156,16 @@ impl Clients {
         self.send(request, cluster);
     }
 
+    /// At level 4 a `set_date` must head its request. So it goes with an id, and on no stream, whose requests begin anywhere.
+    fn open_day(&mut self, set_date: Transaction, count: usize, cluster: &mut Cluster) {
+        let rest = std::iter::from_fn(|| self.traffic.endless.next_if(|it| !is_set_date(it)));
+        let transactions = [set_date].into_iter().chain(rest).take(count).collect();
+        let request = self.ids.fresh(transactions, cluster.world.wall_clock(), &mut self.rng);
+        self.send(Request::Submit(request, None), cluster);
+    }
+
     /// The next transactions that could be struck, as they are not the venue's own operations.
-    pub fn brokers_transactions(&mut self, count: usize) -> Vec<keelhaul_clearing::Transaction> {
+    pub fn brokers_transactions(&mut self, count: usize) -> Vec<Transaction> {
         self.traffic.endless.by_ref().filter(|it| !it.operation.is_venue_only()).take(count).collect()
     }
 

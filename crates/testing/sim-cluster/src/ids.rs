@@ -1,6 +1,6 @@
 //! Requests with ids, used in every way that the interface allows and some that it must refuse.
 
-use keelhaul_clearing::{BrokerId, Transaction};
+use keelhaul_clearing::{BrokerId, Packed, Transaction};
 use keelhaul_history_checker::Submit;
 use keelhaul_protocol::{RequestId, Timestamp, log::Reference};
 use rand::{Rng, seq::IndexedRandom};
@@ -16,6 +16,17 @@ pub(crate) struct Ids {
 }
 
 impl Ids {
+    /// A request of just these transactions, under a new id. Later draws may repeat it.
+    pub fn fresh(
+        &mut self,
+        transactions: Packed<Transaction>,
+        now: Timestamp,
+        rng: &mut SeededRng,
+    ) -> Submit {
+        let reference = Some(Reference::Id(BrokerId::VENUE, RequestId::new(now.0, rng.random())));
+        self.sent.push_mut(Submit { reference, transactions }).clone()
+    }
+
     /// The next request, which may use up `fresh` transactions. It waits for none that is in flight.
     pub fn draw(&mut self, fresh: Vec<Transaction>, now: Timestamp, rng: &mut SeededRng) -> Submit {
         // The latest are the likeliest to be in flight, or in doubt.

@@ -79,6 +79,8 @@ pub struct Outcome {
 pub const FIRST_LEVEL_2_SEED: u64 = 2_000_000_000;
 /// From this one on it has clerks too.
 pub const FIRST_CLERK_SEED: u64 = 2_500_000_000;
+/// Up to the mixed seeds, each range that runs at level 2 runs at level 4 from this far in.
+pub const LEVEL_4_OFFSET: u64 = 250_000_000;
 /// From this seed up to those of level 2, it has mirrors, and certificates take the place of some bodies or all.
 pub const FIRST_MIRROR_SEED: u64 = 1_500_000_000;
 

@@ -5,7 +5,7 @@
 
 use std::{fmt, time::Duration};
 
-use keelhaul_clearing::{AccountId, Transaction};
+use keelhaul_clearing::{AccountId, FeatureLevel, Operation, Transaction};
 use keelhaul_protocol::{NodeId, Role, Topology, mirror::Publish};
 use keelhaul_resolver::{Reads, Workers};
 use keelhaul_workload::{Params, Workload, conflict};
@@ -32,7 +32,7 @@ pub(crate) struct Scenario {
     pub archive: keelhaul_archive::Settings,
     pub ledger: keelhaul_base_ledger::Settings,
     pub poster_segment_bytes: Option<u64>,
-    /// A workload's name, `conflict` or `level-2`.
+    /// A workload's name, `conflict`, `level-2` or `level-4`.
     pub traffic: &'static str,
     /// How many accounts a workload has.
     accounts: u32,
@@ -51,10 +51,20 @@ pub(crate) struct Scenario {
 /// Transactions to send, and accounts to read.
 pub(crate) struct Traffic {
     pub setup: Vec<Transaction>,
-    pub endless: Box<dyn Iterator<Item = Transaction>>,
+    pub endless: Endless,
     pub accounts: Vec<AccountId>,
     /// When a venue of 0.4 begins to activate level 2, and what replaces `endless` once it has.
     pub after_switch: Option<(Duration, Vec<Transaction>)>,
+}
+
+pub(crate) type Endless = std::iter::Peekable<Box<dyn Iterator<Item = Transaction>>>;
+
+pub(crate) fn endless(transactions: impl Iterator<Item = Transaction> + 'static) -> Endless {
+    (Box::new(transactions) as Box<dyn Iterator<Item = _>>).peekable()
+}
+
+pub(crate) fn is_set_date(transaction: &Transaction) -> bool {
+    matches!(transaction.operation, Operation::SetDate { .. })
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut SeededRng, choices: &[T]) -> T {
@@ -112,7 +122,7 @@ impl Scenario {
         }
     }
 
-    /// The same, but at feature level 2 for the seeds that are kept for it.
+    /// The same, but at feature level 2 or 4 for the seeds that are kept for those.
     pub fn at_level_of(mut self, seed: u64) -> Self {
         if (crate::FIRST_CLERK_SEED..crate::FIRST_STRIKE_SEED).contains(&seed)
             || seed >= crate::FIRST_STRUCK_CLERK_SEED
@@ -122,7 +132,9 @@ impl Scenario {
         if seed < crate::FIRST_LEVEL_2_SEED || (seed >= crate::FIRST_STRIKE_SEED && seed.is_multiple_of(2)) {
             self
         } else {
-            Self { traffic: "level-2", has_floods: false, ..self }
+            let is_level_4 =
+                seed < crate::FIRST_MIXED_SEED && seed % (2 * crate::LEVEL_4_OFFSET) >= crate::LEVEL_4_OFFSET;
+            Self { traffic: if is_level_4 { "level-4" } else { "level-2" }, has_floods: false, ..self }
         }
     }
 
@@ -174,10 +186,20 @@ impl Scenario {
     }
 
     pub fn traffic(&self, seed: u64) -> Traffic {
-        if matches!(self.traffic, "conflict" | "level-2") {
-            let generate = if self.traffic == "conflict" { conflict::random } else { conflict::level_2 };
+        if matches!(self.traffic, "conflict" | "level-2" | "level-4") {
+            let generate = match self.traffic {
+                "conflict" => conflict::random,
+                "level-2" => conflict::level_2,
+                _ => conflict::level_4,
+            };
             let mut setup = generate(seed, CONFLICT_TRANSACTIONS);
             let mut rest = setup.split_off(CONFLICT_SETUP_TRANSACTIONS);
+            if self.traffic == "level-4" {
+                // The set-up is one request, which can have no later `set_date`, and cannot use the level that it raises.
+                setup
+                    .extract_if(1.., |it| is_set_date(it) || it.operation.level() > FeatureLevel::SECOND)
+                    .for_each(drop);
+            }
             if self.has_strikes {
                 // A request with any of the venue's own operations is never struck.
                 rest.chunks_mut(100).for_each(|some| some.sort_by_key(|it| !it.operation.is_venue_only()));
@@ -190,7 +212,7 @@ impl Scenario {
                 rest = setup.split_off(CONFLICT_SETUP_TRANSACTIONS);
                 rest.retain(|it| !it.operation.is_venue_only());
             }
-            let endless = Box::new(rest.into_iter().cycle());
+            let endless = endless(rest.into_iter().cycle());
             return Traffic { setup, after_switch, endless, accounts: conflict::accounts().collect() };
         }
         let params = Params {
@@ -203,7 +225,7 @@ impl Scenario {
         let accounts = AccountId(0).range(ACCOUNTS_FEW).collect();
         Traffic {
             setup: workload.setup().collect(),
-            endless: Box::new(workload.traffic()),
+            endless: endless(workload.traffic()),
             accounts,
             after_switch: None,
         }

@@ -6,7 +6,7 @@ use keelhaul_history_checker::FaultKind;
 use keelhaul_protocol::Role;
 use keelhaul_sim_cluster::{
     Coverage, FIRST_CLERK_SEED, FIRST_DEFAULTS_SEED, FIRST_LEVEL_2_SEED, FIRST_MIRROR_SEED, FIRST_MIXED_SEED,
-    FIRST_STRIKE_SEED, FIRST_STRUCK_CLERK_SEED, Mistake, count, simulate, simulate_all,
+    FIRST_STRIKE_SEED, FIRST_STRUCK_CLERK_SEED, LEVEL_4_OFFSET, Mistake, count, simulate, simulate_all,
 };
 
 const SEEDS: u64 = 200;
@@ -50,6 +50,13 @@ fn every_promise_holds_at_feature_level_2() {
         true
     });
     assert!(failures.is_empty(), "replay with `keelhaul simulate --seed`: {failures:#?}");
+}
+
+#[test]
+fn every_promise_holds_at_feature_level_4_alone_with_clerks_and_with_strikes() {
+    for (first, count) in [(FIRST_LEVEL_2_SEED, 8), (FIRST_CLERK_SEED, 12), (FIRST_STRUCK_CLERK_SEED, 4)] {
+        assert_all_pass(first + LEVEL_4_OFFSET..first + LEVEL_4_OFFSET + count);
+    }
 }
 
 #[test]

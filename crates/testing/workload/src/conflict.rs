@@ -5,6 +5,7 @@
 //! check can read keeps changing. The rules read exact balances of accounts that the transaction does not name.
 
 mod level_2;
+mod level_4;
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Movement, Operation, Price, RuleId,
@@ -14,7 +15,7 @@ use keelhaul_rules::limits::COST_MAX;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::level_2::level_2;
+pub use self::{level_2::level_2, level_4::level_4};
 use crate::{
     market::{CASH, ISSUER, MARKET_MAKER, TODAY},
     rules,

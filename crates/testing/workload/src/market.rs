@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Name, Params, Shape,
     market_rules::{self, Terms},
-    national::Register,
+    national::{self, Register},
     shuffle::Shuffle,
     zipf::Zipf,
 };
@@ -44,6 +44,8 @@ pub(crate) struct Market {
     pub private_bond: Option<AssetId>,
     /// Only `national` has one.
     pub register: Option<Register>,
+    /// It is empty unless coupons fall due.
+    pub calendar: national::Calendar,
     /// The last account of each broker.
     range_ends: Vec<u32>,
     clients: Shuffle,
@@ -66,7 +68,7 @@ impl Market {
         for portfolio in &mut portfolios[..(range_ends[0] / params.run_accounts()) as usize] {
             portfolio.bonds[0] = private_bond.unwrap_or(portfolio.bonds[0]);
         }
-        let (securities, terms) = Default::default();
+        let (securities, terms, calendar) = Default::default();
         let mut market = Self {
             params,
             shape,
@@ -75,6 +77,7 @@ impl Market {
             terms,
             private_bond,
             register,
+            calendar,
             range_ends,
             clients,
             activity,
@@ -83,6 +86,9 @@ impl Market {
         market.securities = (0..securities).map(|index| market.security(index, random)).collect();
         if market.params.name.is_market() {
             market.terms = market_rules::draw_terms(&market, random);
+        }
+        if market.params.tracks_coupons() {
+            market.calendar = national::calendar(&market);
         }
         market
     }

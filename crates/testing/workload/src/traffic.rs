@@ -165,7 +165,7 @@ impl Traffic {
             arrivals: Arrivals::new(&market, lane, seed, stream((1 << 32) + u64::from(lane.index))),
             basket_by: BrokerId::VENUE,
             depository: (params.name == Name::Depository).then(|| {
-                Box::new(Depository::new(params, lane, seed, stream((2 << 32) + u64::from(lane.index))))
+                Box::new(Depository::new(&market, lane, seed, stream((2 << 32) + u64::from(lane.index))))
             }),
             market,
         }

@@ -102,7 +102,13 @@ fn the_full_book_has_a_countrys_sizes() {
 
 #[test]
 fn depository_instructs_half_of_the_trades_and_leaves_the_clerks_work_undone() {
+    assert_depository_works(2, ["announce", "declare"]);
+    assert_depository_works(4, ["set_date", "coupon"]);
+}
+
+fn assert_depository_works(level: u16, of_coupons: [&str; 2]) {
     let mut params = Params::named("depository", 30_050, 3);
+    params.depository.feature_level = level;
     (params.depository.cycle_txs, params.depository.later_txs) = (50_000, 2_000);
     params.shape.instructions = Some(12_000);
     let (workload, mut venue) = (Workload::new(params), Serial::new());
@@ -120,9 +126,11 @@ fn depository_instructs_half_of_the_trades_and_leaves_the_clerks_work_undone() {
         "{failed} failed, {matched} matched, {done:?}"
     );
     for name in
-        ["cancel", "reserve", "release", "capture", "order", "cut_off", "strike", "announce", "declare"]
+        ["cancel", "reserve", "release", "capture", "order", "cut_off", "strike"].iter().chain(&of_coupons)
     {
         assert!(done.get(name) > Some(&0), "{name} in {done:?}");
     }
     assert!(["settle", "pay_holders", "fill_orders"].iter().all(|name| !done.contains_key(name)));
+    let state = venue.state();
+    assert!(state.catalog().assets().all(|(_, record)| !record.is_overdue(state.date())));
 }

@@ -173,6 +173,9 @@ fn conflicting_traffic_reaches_every_status_and_goes_on_succeeding() {
         let mut venue = Serial::new();
         seen.extend(conflict::level_2(seed, 20_000).iter().map(|each| execute(&mut venue, each).status));
     }
+    assert_eq!(seen, all.clone().take_while(|&status| status != Status::AlreadyPaid).collect());
+    let mut venue = Serial::new();
+    seen.extend(conflict::level_4(0, 20_000).iter().map(|each| execute(&mut venue, each).status));
     assert_eq!(seen, all.collect());
 }
 

@@ -140,6 +140,14 @@ fn hostile_traffic_gives_the_serial_results_with_stale_traces_and_with_none() {
     assert!(sources.contains(&Source::Validated) && sources.iter().any(|it| matches!(it, Source::Rerun(_))));
 }
 
+#[test]
+fn hostile_traffic_of_level_4_gives_the_serial_results() {
+    for seed in 0..8 {
+        let log = conflict::level_4(seed, 6000);
+        check(&log, &if seed % 3 == 0 { Vec::new() } else { traces(&log, 0.02, seed) }, seed);
+    }
+}
+
 /// With fewer changes to records, more traces survive to meet the balances that earlier transactions have changed.
 #[test]
 fn hostile_movements_between_rare_changes_to_records_give_the_serial_results() {

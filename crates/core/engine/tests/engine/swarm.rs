@@ -13,6 +13,7 @@ use keelhaul_rules::{
     imports::{IMPORTS, Import},
 };
 use keelhaul_state::State;
+use keelhaul_workload::conflict;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::differential::{pack, traces};
@@ -300,7 +301,7 @@ fn reference(log: &[Transaction], ends: &[usize]) -> (Vec<Executed>, State) {
 /// With a `field` below 3, changes one that is set for good, about which no executor could be wrong by being late.
 fn falsify(operation: &mut Operation, field: u32) {
     match operation {
-        Operation::OpenAccounts { class, .. } if field == 0 => *class += 1,
+        Operation::OpenAccounts { class, .. } if field == 0 => *class = class.wrapping_add(1),
         Operation::ListAsset { listing, .. } => {
             for coupon in listing.security.iter_mut().flat_map(|security| &mut security.coupon) {
                 coupon.rate_bps += u16::from(field == 1);
@@ -311,8 +312,8 @@ fn falsify(operation: &mut Operation, field: u32) {
     }
 }
 
-fn run(seed: u64) -> Totals {
-    let (log, random) = (Market::new(seed).log(), &mut SmallRng::seed_from_u64(!seed));
+fn run(seed: u64, log: Vec<Transaction>) -> Totals {
+    let random = &mut SmallRng::seed_from_u64(!seed);
     let next_end = |&end: &usize| {
         (end < log.len()).then(|| log.len().min(end + pick(random, &[0, 1, 7, 100, 512, 1500])))
     };
@@ -374,16 +375,25 @@ fn run(seed: u64) -> Totals {
     engine.totals()
 }
 
-#[test]
-fn every_swarm_gives_the_serial_results() {
-    let seeds = std::env::var("SWARM_SEEDS").map_or(200, |seeds| seeds.parse().unwrap());
-    let (mut overlapped, mut ahead) = (0, 0);
-    for seed in 0..seeds {
+/// Runs so many seeds, unless the environment says how many. Gives the sums of `overlapped` and `lookahead_runs`.
+fn swarm(seeds: u64, log: fn(u64) -> Vec<Transaction>) -> (u64, u64) {
+    let seeds = std::env::var("SWARM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
+    (0..seeds).fold((0, 0), |(overlapped, ahead), seed| {
         // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-        let totals = thread.spawn(move || run(seed)).unwrap().join().unwrap();
-        overlapped += totals.overlapped;
-        ahead += totals.lookahead_runs;
-    }
+        let totals = thread.spawn(move || run(seed, log(seed))).unwrap().join().unwrap();
+        (overlapped + totals.overlapped, ahead + totals.lookahead_runs)
+    })
+}
+
+#[test]
+fn every_swarm_gives_the_serial_results() {
+    let (overlapped, ahead) = swarm(200, |seed| Market::new(seed).log());
     assert!(overlapped > 1000 && ahead > 100, "a path was hardly taken: {overlapped} {ahead}");
+}
+
+#[test]
+fn every_swarm_of_level_4_gives_the_serial_results() {
+    let (overlapped, _) = swarm(40, |seed| conflict::level_4(seed, TRAFFIC + 250));
+    assert!(overlapped > 100, "workers hardly overlapped: {overlapped}");
 }

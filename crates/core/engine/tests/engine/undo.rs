@@ -11,7 +11,9 @@ use crate::differential::pack;
 
 #[test]
 fn every_run_of_brokers_transactions_can_be_undone_and_then_executed_again() {
-    for log in (0..3).flat_map(|seed| [conflict::random(seed, 3_000), conflict::level_2(seed, 3_000)]) {
+    for log in (0..3).flat_map(|seed| {
+        [conflict::random, conflict::level_2, conflict::level_4].map(|make| make(seed, 3_000))
+    }) {
         let mut engine = Engine::new(Workers::simulated(NonZero::<usize>::MIN, 0));
         let (mut state, mut outcomes, mut undone) = (State::genesis(Shard::WHOLE), Vec::new(), 0);
         for run in log.chunk_by(|one, next| one.operation.is_venue_only() == next.operation.is_venue_only()) {

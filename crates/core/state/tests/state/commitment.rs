@@ -183,6 +183,15 @@ fn every_kind_of_write_changes_the_root() {
         record: Some(Box::new(record)),
     };
     let limited = Authority::new(5, Some(Amount(9)));
+    let list = |decimals, tolerance, dues: Option<(u32, Option<u32>)>| {
+        use keelhaul_clearing::{Asset, Listing, Symbol, Tracking};
+        let tracking = dues.map(|(first, due)| Tracking { first_due: Date(first), due: due.map(Date) });
+        let plain = Asset::new(Listing { symbol: Symbol("X".into()), security: None });
+        Write::Asset {
+            asset,
+            record: Box::new(Asset { decimals, tolerance: Amount(tolerance), tracking, ..plain }),
+        }
+    };
     let writes = [
         open(AccountId(3), false),
         open(account, true),
@@ -203,6 +212,15 @@ fn every_kind_of_write_changes_the_root() {
         Write::FeatureLevel(keelhaul_clearing::FeatureLevel(3)),
         install(1, 0),
         install(1, 1),
+        Write::DayClosed(Date(1)),
+        list(None, 0, None),
+        list(Some(0), 0, None),
+        list(Some(1), 0, None),
+        list(None, 1, None),
+        list(None, 0, Some((0, None))),
+        list(None, 0, Some((1, None))),
+        list(None, 0, Some((0, Some(0)))),
+        list(None, 0, Some((0, Some(1)))),
     ];
     let mut whole = Shards::new(1);
     let mut seen = BTreeSet::from([whole.root()]);

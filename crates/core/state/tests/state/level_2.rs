@@ -1,4 +1,4 @@
-//! What holds of any sequence of transactions at feature level 2.
+//! What holds of any sequence of transactions from feature level 2 on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,6 +12,10 @@ use keelhaul_workload::conflict;
 use proptest::prelude::*;
 
 const TRANSACTIONS: usize = 1_500;
+
+fn traffic(seed: u64) -> Vec<Transaction> {
+    [conflict::level_2, conflict::level_4][seed as usize % 2](seed, TRANSACTIONS)
+}
 
 fn rows(state: &State) -> impl Iterator<Item = Row> {
     state.writes().filter_map(|write| if let Write::Row(row) = write { Some(*row) } else { None })
@@ -169,9 +173,9 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(24))]
 
     #[test]
-    fn at_level_2_all_sums_hold_and_a_failure_changes_nothing(seed: u64) {
+    fn from_level_2_on_all_sums_hold_and_a_failure_changes_nothing(seed: u64) {
         let (mut serial, mut moved) = (Serial::new(), BTreeMap::<_, i128>::new());
-        for transaction in conflict::level_2(seed, TRANSACTIONS) {
+        for transaction in traffic(seed) {
             let before = serial.root();
             let outcome = serial.execute_with_legs(&transaction, |leg| {
                 *moved.entry((leg.from, leg.asset)).or_default() -= i128::from(leg.amount.0);
@@ -229,7 +233,7 @@ proptest! {
     fn rows_are_rebuilt_from_their_writes_and_hash_and_prove_alike(seed: u64, batch_transactions in 20..200usize) {
         let (mut serial, mut changes, mut runner) = (Serial::new(), WriteCoalescer::default(), Runner::new());
         let [mut state, mut copy] = [(); 2].map(|()| State::genesis(Shard::WHOLE));
-        for batch in conflict::level_2(seed, TRANSACTIONS).chunks(batch_transactions) {
+        for batch in traffic(seed).chunks(batch_transactions) {
             let record = |it: &Transaction| _ = execute(it, &mut Recording::new(&mut state, |write| changes.push(write)), &mut runner);
             batch.iter().for_each(record);
             copy.apply_all(changes.take().iter());

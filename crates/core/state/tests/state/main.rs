@@ -4,6 +4,7 @@ mod commitment;
 mod corners;
 mod definition;
 mod level_2;
+mod level_4;
 mod model;
 mod properties;
 mod row_proofs;

@@ -1,4 +1,4 @@
-//! The operations of feature level 2, on resolvers and executors.
+//! The operations of feature level 2 and later, on resolvers and executors.
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Date, Deal, FeatureLevel, InstructionId, Item, Movement, Operation,
@@ -26,6 +26,21 @@ fn level_2_gives_the_serial_results_and_root_on_any_network_and_number_of_execut
         for part in [&transactions[..1], &transactions[1..300], &transactions[300..]] {
             rig.send(part.to_vec(), 25);
             rig.check();
+        }
+        assert_eq!(rig.check().len(), transactions.len());
+    }
+}
+
+#[test]
+fn level_4_gives_the_serial_results_and_root_on_any_network_and_number_of_executors() {
+    for seed in 0..4 {
+        let mut rig = Rig::new(seed, [1, 4, 64][seed as usize % 3]);
+        rig.world.set_network_conditions(
+            [NetworkConditions::RELIABLE, NetworkConditions::LOSSY][seed as usize % 2],
+        );
+        let transactions = conflict::level_4(seed, 4000);
+        for day in transactions.chunk_by(|_, next| !matches!(next.operation, Operation::SetDate { .. })) {
+            rig.send(day.to_vec(), 25);
         }
         assert_eq!(rig.check().len(), transactions.len());
     }

@@ -86,7 +86,7 @@ impl Trial {
             fork_detector,
             cluster,
             setup: traffic.setup,
-            traffic: traffic.endless,
+            traffic: Box::new(traffic.endless),
             pending: BTreeMap::new(),
             last_call_id: 0,
             cut_at: None,

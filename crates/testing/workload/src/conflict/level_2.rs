@@ -19,29 +19,18 @@ use crate::{
 
 const STORIES: usize = 4;
 
-type Story = Vec<(BrokerId, Operation)>;
+pub(super) type Story = Vec<(BrokerId, Operation)>;
 
 /// `count` transactions for an empty venue. About the first 200 raise its level and set it up.
 pub fn level_2(seed: u64, count: usize) -> Vec<Transaction> {
     let mut generator = Generator::new(seed);
     let mut setup = vec![Operation::SetFeatureLevel { level: FeatureLevel::SECOND }];
     setup.extend(generator.setup().into_iter().map(with_accrual));
-    let mut stories: [VecDeque<_>; STORIES] = Default::default();
-    let traffic = std::iter::repeat_with(|| {
-        let Some(story) = stories.get_mut(generator.random.random_range(0..STORIES + 2)) else {
-            return generator.transaction();
-        };
-        if story.is_empty() {
-            *story = generator.story().into();
-        }
-        let (by, operation) = story.pop_front().expect("no story is empty");
-        generator.submitted(by, operation)
-    });
-    setup.into_iter().map(by_venue).chain(traffic).take(count).collect()
+    generator.weave(setup, count, Generator::story)
 }
 
 /// Gives a bond a fraction of a basis point, and a long first coupon if it can have one.
-fn with_accrual(operation: Operation) -> Operation {
+pub(super) fn with_accrual(operation: Operation) -> Operation {
     let Operation::ListAsset { asset, listing, .. } = &operation else { return operation };
     let Some(coupon) = listing.security.and_then(|security| security.coupon) else { return operation };
     let first_coupon = coupon.dated.and_then(|dated| coupon.next_after(coupon.next_after(dated)?));
@@ -54,7 +43,28 @@ fn with_accrual(operation: Operation) -> Operation {
 }
 
 impl Generator {
-    fn story(&mut self) -> Story {
+    /// The set-up, and then the steps of a few stories at a time among the traffic of level 1.
+    pub(super) fn weave(
+        &mut self,
+        setup: Vec<Operation>,
+        count: usize,
+        begin: impl Fn(&mut Self) -> Story,
+    ) -> Vec<Transaction> {
+        let mut stories: [VecDeque<_>; STORIES] = Default::default();
+        let traffic = std::iter::repeat_with(|| {
+            let Some(story) = stories.get_mut(self.random.random_range(0..STORIES + 2)) else {
+                return self.transaction();
+            };
+            if story.is_empty() {
+                *story = begin(self).into();
+            }
+            let (by, operation) = story.pop_front().expect("no story is empty");
+            self.submitted(by, operation)
+        });
+        setup.into_iter().map(by_venue).chain(traffic).take(count).collect()
+    }
+
+    pub(super) fn story(&mut self) -> Story {
         let asset = AssetId(self.random.random_range(2..=ASSETS - LATECOMERS));
         match self.random.random_range(0..20) {
             0..7 => self.ring(asset),
@@ -66,7 +76,7 @@ impl Generator {
     }
 
     /// A chain of instructions, which may close on itself, and then two attempts to settle it.
-    fn ring(&mut self, asset: AssetId) -> Story {
+    pub(super) fn ring(&mut self, asset: AssetId) -> Story {
         let (mut story, mut items, first) = (Story::new(), Vec::<Item>::new(), self.account());
         let (length, quantity, mut seller) = (self.pick(&[1, 1, 2, 3, 5]), self.amount(), first);
         for place in 1..=length {
@@ -183,11 +193,11 @@ impl Generator {
         [some(), some(), some(), (AccountId(0), ACCOUNTS * STRIDE)]
     }
 
-    fn agent(&mut self) -> BrokerId {
+    pub(super) fn agent(&mut self) -> BrokerId {
         self.pick(&[carrier(ISSUER), BrokerId::VENUE, BrokerId::VENUE, BrokerId::VENUE])
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub(super) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         *choices.choose(&mut self.random).expect("there is something to choose from")
     }
 }

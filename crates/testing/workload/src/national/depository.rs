@@ -5,15 +5,15 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Deal, FeatureLevel, InstructionId, Movement, Operation, Pledge,
-    Ref, Transaction, WHOLE_PPM,
+    AccountId, Accrual, Amount, AssetId, BrokerId, Date, Deal, FeatureLevel, InstructionId, Movement,
+    Operation, Pledge, Ref, Schedule, Transaction, WHOLE_PPM,
 };
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
 use super::Register;
 use crate::{
-    Lane, Params,
+    Lane, Name, Params,
     market::{FIRST_SECURITY, Market, TODAY, traded},
 };
 
@@ -36,17 +36,20 @@ pub struct DepositoryFlags {
     /// The most transactions by which "later" is later
     #[arg(long, default_value_t = 200_000)]
     pub later_txs: u32,
-    /// Once in so many transactions every other traded fund is cut off and struck, and coupons are declared
+    /// Once in so many transactions the next day opens, its coupons are paid, and every other traded fund is cut off and struck
     #[arg(long, default_value_t = 1_000_000)]
     pub cycle_txs: u32,
-    /// How many coupons those are. One in ten is on a bond that trades
+    /// The venue's feature level, 4 or 2. At 2 the date stands still, and coupons are declared on random bonds
+    #[arg(long, default_value_t = 4)]
+    pub feature_level: u16,
+    /// At level 2, how many coupons those are. One in ten is on a bond that trades
     #[arg(long, default_value_t = 100)]
     pub coupons: u32,
 }
 
 impl DepositoryFlags {
     /// Each flag, what it must be, and whether it is.
-    pub(crate) fn demands(&self) -> [(&'static str, &'static str, bool); 3] {
+    pub(crate) fn demands(&self) -> [(&'static str, &'static str, bool); 4] {
         let percents =
             [self.instructed_percent, self.failing_percent, self.ring_percent, self.pledge_percent];
         [
@@ -56,9 +59,46 @@ impl DepositoryFlags {
                 percents.iter().all(|percent| (0.0..=100.0).contains(percent)),
             ),
             ("later-txs and --cycle-txs", "above 0", self.later_txs > 0 && self.cycle_txs > 0),
+            ("feature-level", "2 or 4", matches!(self.feature_level, 2 | 4)),
             ("coupons", "at most 100,000", self.coupons <= 100_000),
         ]
     }
+}
+
+impl Params {
+    /// Whether days pass, and bonds pay their coupons as they fall due.
+    pub(crate) fn tracks_coupons(&self) -> bool {
+        self.name == Name::Depository && self.depository.feature_level == 4
+    }
+
+    /// What each omnibus account holds of a bond. If coupons are paid, that is little beside its cash, so that it can pay all the others.
+    pub(super) fn house_holding_of_bonds(&self) -> u64 {
+        if self.tracks_coupons() { self.house_holding.div_ceil(1_000) } else { self.house_holding }
+    }
+}
+
+/// The bonds by the date of their next coupon.
+pub(crate) type Calendar = BTreeMap<Date, Vec<AssetId>>;
+
+/// That of the first day.
+pub(crate) fn calendar(market: &Market) -> Calendar {
+    let mut calendar = Calendar::new();
+    market.bonds().for_each(|(bond, _)| schedule(&mut calendar, market, bond, TODAY));
+    calendar
+}
+
+fn schedule(calendar: &mut Calendar, market: &Market, bond: AssetId, today: Date) {
+    let coupon = market.securities[(bond.0 - FIRST_SECURITY) as usize].coupon.expect("it is a bond");
+    if let Some(due) = Schedule(coupon, Accrual::default()).next_after(today) {
+        calendar.entry(due).or_default().push(bond);
+    }
+}
+
+/// The business date at a place in the traffic. Every lane can tell, though only the first opens the days.
+fn date_at(params: &Params, place: u64) -> Date {
+    let cycle = u64::from(params.depository.cycle_txs);
+    let days = if params.tracks_coupons() { (place + cycle.div_ceil(2)) / cycle } else { 0 };
+    Date((u64::from(TODAY.0) + days).min(Date::MAX.0.into()) as u32)
 }
 
 /// The funds that take orders.
@@ -75,8 +115,9 @@ fn is_forward(fund: AssetId) -> bool {
 pub(super) fn set_up(market: &Market, register: &Register, _: u32) -> Vec<Operation> {
     let make_forward =
         |fund| Operation::SetAsset { asset: register.ids.asset(fund), suspended: None, forward: Some(true) };
-    let activation = Operation::SetFeatureLevel { level: FeatureLevel(2) };
-    [activation].into_iter().chain(forward_funds(&market.params).map(make_forward)).collect()
+    let activation = Operation::SetFeatureLevel { level: FeatureLevel::SECOND };
+    let activation = (!market.params.tracks_coupons()).then_some(activation);
+    activation.into_iter().chain(forward_funds(&market.params).map(make_forward)).collect()
 }
 
 /// One lane's part.
@@ -89,11 +130,15 @@ pub(crate) struct Depository {
     /// Runs with other seeds may have used the same venue, so each takes its own references.
     first_reference: u64,
     next_cycle: u64,
+    calendar: Calendar,
 }
 
 impl Depository {
-    pub fn new(params: &Params, lane: Lane, seed: u64, random: ChaCha8Rng) -> Self {
-        let next_cycle = if lane.index == 0 { u64::from(params.depository.cycle_txs) / 2 } else { u64::MAX };
+    pub fn new(market: &Market, lane: Lane, seed: u64, random: ChaCha8Rng) -> Self {
+        let (next_cycle, calendar) = match lane.index {
+            0 => (u64::from(market.params.depository.cycle_txs) / 2, market.calendar.clone()),
+            _ => (u64::MAX, Calendar::new()),
+        };
         Self {
             random,
             sequels: BTreeMap::new(),
@@ -101,6 +146,7 @@ impl Depository {
             place: 0,
             first_reference: (seed % 997) << 32,
             next_cycle,
+            calendar,
         }
     }
 
@@ -109,27 +155,46 @@ impl Depository {
         if place < self.next_cycle {
             return Vec::new();
         }
-        let (params, terms) =
-            (&market.params, |asset: AssetId| market.securities[(asset.0 - FIRST_SECURITY) as usize]);
-        self.next_cycle = place + u64::from(params.depository.cycle_txs);
+        let params = &market.params;
+        self.next_cycle += u64::from(params.depository.cycle_txs);
+        let mut operations = match params.tracks_coupons() {
+            true => self.open_day(market, date_at(params, place)),
+            false => self.declare_coupons(market),
+        };
+        operations.extend(forward_funds(params).flat_map(|asset| {
+            let price = market.securities[(asset.0 - FIRST_SECURITY) as usize].price;
+            [Operation::CutOff { asset }, Operation::Strike { asset, price, fill_ppm: WHOLE_PPM }]
+        }));
+        operations
+    }
+
+    fn open_day(&mut self, market: &Market, today: Date) -> Vec<Operation> {
+        let mut operations = vec![Operation::SetDate { date: today }];
+        while let Some(first) = self.calendar.first_entry().filter(|first| *first.key() <= today) {
+            let (date, bonds) = first.remove_entry();
+            for asset in bonds {
+                operations.push(Operation::Coupon { asset, date, outside: false });
+                schedule(&mut self.calendar, market, asset, date);
+            }
+        }
+        operations
+    }
+
+    fn declare_coupons(&mut self, market: &Market) -> Vec<Operation> {
+        let params = &market.params;
         let coupons = (0..params.depository.coupons).flat_map(|number| {
             let bonds = if number % 10 == 0 { traded(params, params.bonds()) } else { params.bonds() };
-            let asset = AssetId(FIRST_SECURITY + self.random.random_range(0..bonds));
-            let rate = terms(asset)
+            let index = self.random.random_range(0..bonds);
+            let rate = market.securities[index as usize]
                 .coupon
                 .map_or(0, |it| u64::from(it.rate_bps) * 100_000_000 / u64::from(it.frequency));
+            let asset = AssetId(FIRST_SECURITY + index);
             [
                 Operation::Announce { asset, record_date: Some(TODAY) },
                 Operation::declare(asset, Amount(rate), 0, None),
             ]
         });
-        let cycles = forward_funds(params).flat_map(|asset| {
-            [
-                Operation::CutOff { asset },
-                Operation::Strike { asset, price: terms(asset).price, fill_ppm: WHOLE_PPM },
-            ]
-        });
-        coupons.chain(cycles).collect()
+        coupons.collect()
     }
 
     /// A transaction that follows from an earlier one, if any is due at this place.
@@ -169,8 +234,13 @@ impl Depository {
             {
                 let value = u128::from(quantity.0) * u128::from(price.0) / u128::from(WHOLE_PPM);
                 let cash_amount = Amount(value.min(Amount::MAX.0.into()) as u64);
-                let deal =
-                    Deal { asset, quantity, cash_amount, settle_date: TODAY, partial: self.random.random() };
+                let deal = Deal {
+                    asset,
+                    quantity,
+                    cash_amount,
+                    settle_date: date_at(&market.params, place),
+                    partial: self.random.random(),
+                };
                 return self.trade(market, by, InstructionId { seller, buyer, reference }, deal);
             }
             _ => return transaction,

@@ -95,7 +95,7 @@ impl Ids {
             Operation::Order { account, asset, .. } => {
                 (*account, *asset) = (self.account(*account), self.asset(*asset))
             }
-            Operation::InstallRule { .. } => {}
+            Operation::InstallRule { .. } | Operation::SetDate { .. } => {}
             other => unreachable!("the traffic has no {other:?}"),
         }
     }

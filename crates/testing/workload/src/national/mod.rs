@@ -13,8 +13,8 @@ use std::ops::Range;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId};
 use rand::Rng;
 
-pub(crate) use depository::Depository;
 pub use depository::DepositoryFlags;
+pub(crate) use depository::{Calendar, Depository, calendar};
 pub use flags::{NationalFlags, Phase};
 use ids::{Ids, OMNIBUS_RUN, mixed};
 pub(crate) use setup::funding;

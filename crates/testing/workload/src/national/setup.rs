@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation, Security, Transaction};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, FeatureLevel, Operation, Security, Transaction,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -28,7 +30,7 @@ pub(crate) fn funding(market: Arc<Market>) -> impl Iterator<Item = Transaction> 
     let params = &market.params;
     let (runs, parcels) = (params.omnibus().div_ceil(OMNIBUS_RUN), market.portfolios.len() as u32);
     let stages: [(Step, u32); 8] = [
-        (|_, _, _| vec![Operation::SetDate { date: TODAY }, list(CASH, None)], 1),
+        (begin, 1),
         (|_, _, module| vec![market_rules::install_edition(module)], params.modules()),
         (open_omnibus, runs),
         (list_security, market.securities.len() as u32),
@@ -47,6 +49,13 @@ pub(crate) fn funding(market: Arc<Market>) -> impl Iterator<Item = Transaction> 
         step(&market, market.register.as_ref().expect("the market is national"), index)
     };
     steps.flat_map(take).map(by_venue)
+}
+
+/// Bonds that are listed at level 4 are tracked from the start.
+fn begin(market: &Market, _: &Register, _: u32) -> Vec<Operation> {
+    let activation = Operation::SetFeatureLevel { level: FeatureLevel::FOURTH };
+    let activation = market.params.tracks_coupons().then_some(activation);
+    [Operation::SetDate { date: TODAY }, list(CASH, None)].into_iter().chain(activation).collect()
 }
 
 fn run_length(register: &Register, run: u32) -> u32 {
@@ -97,7 +106,9 @@ fn fill_omnibus(market: &Market, register: &Register, run: u32) -> Vec<Operation
     let all =
         (0..bonds).chain(params.bonds()..params.bonds() + funds).map(|index| (index, count)).chain(others);
     let asset = |index| register.ids.asset(AssetId(FIRST_SECURITY + index));
-    all.map(|(index, count)| issue(asset(index), first, count, params.house_holding)).collect()
+    let holding =
+        |index| if index < params.bonds() { params.house_holding_of_bonds() } else { params.house_holding };
+    all.map(|(index, count)| issue(asset(index), first, count, holding(index))).collect()
 }
 
 /// Every other authority has a limit, which is never reached but makes each trade count.
