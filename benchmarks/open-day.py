@@ -18,14 +18,15 @@ HOLDING, COUPON, DAYS = 1_000_000, 5_000, 20
 
 
 def book(bonds: int) -> Iterator[dict[str, Any]]:
-    yield {"op": "set_feature_level", "level": 2}
+    yield {"op": "set_feature_level", "level": 4}
     yield {"op": "open_accounts", "first": HOLDER, "broker": 1}
     yield {"op": "open_accounts", "first": HOLDER + 1, "count": ISSUERS, "broker": 2}
     yield {"op": "issue", "asset": 1, "first": HOLDER + 1, "count": ISSUERS, "amount": 10**9}
     for number in range(bonds):
         asset, issuer = FIRST_BOND + number, HOLDER + 1 + number // DAYS % ISSUERS
         terms = {"price": 10**6, "coupon_bps": 600, "frequency": 12, "maturity": f"2040-01-{5 + number % DAYS:02}"}
-        yield {"op": "list_asset", "asset": asset, "symbol": "B", "kind": "bond", "cash": 1, "issuer": issuer, **terms}
+        terms |= {"symbol": f"BOND-{asset}", "kind": "bond", "cash": 1, "issuer": issuer}
+        yield {"op": "list_asset", "asset": asset, **terms}
         yield {"op": "issue", "asset": asset, "first": HOLDER, "amount": HOLDING}
 
 
@@ -52,6 +53,8 @@ def main() -> None:
         with open(file := venue.dir / "bonds.jsonl", "w") as lines:
             lines.writelines(json.dumps(line | {"by": 0}) + "\n" for line in book(args.bonds))
         run("submit", file, "--stream", "bonds")
+        run("activate", 4, "--out", tracks := venue.dir / "track.jsonl")
+        run("submit", tracks, "--stream", "tracks")
         run("open-day", TODAY + timedelta(1))
         for days_on, days_due in [(1, 1), (1, 0), (4, 3)]:
             load = venue.start_bench("--rate", args.rate, "--seconds", 15, "--skip-setup")

@@ -21,6 +21,7 @@ export const instructionLink = ({ seller, buyer, ref }) => link(`instruction ${s
 function wait({ waiting_for: cause, seller_side }) {
   const key = (tone, text) => html("span", { class: `key ${tone}` }, text);
   if (cause === undefined) return session.status && !hasClerk(session.status) ? key("amber", "a settle: no clerk is ready") : key("teal", "its turn");
+  if (cause === "day_closed") return key("blue", "the next business day");
   if (cause === "match") return key("blue", `the ${seller_side.agreed ? "buyer" : "seller"}'s ${WAITS.match}`);
   return key(["date", "hold"].includes(cause) ? "blue" : "amber", WAITS[cause] ?? cause);
 }

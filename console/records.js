@@ -8,13 +8,14 @@ import { stagesOf } from "./panels.js";
 
 const LEGS_SHOWN_MAX = 16;
 const ACCOUNT_FIELDS = ["from", "to", "buyer", "seller", "account", "issuer"];
-const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units", "supply", "charge_max", "limit"];
+const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units", "supply", "charge_max", "limit", "tolerance"];
 
 // What a result's amount means, where it is not what was moved.
 const MEANINGS = {
   instruct: () => "matched",
   cancel: () => "cancelled",
   declare: (amount) => `${whole(amount)} reserved`,
+  coupon: (amount) => `${whole(amount)} reserved`,
   strike: (amount) => `${whole(amount)} reserved`,
   fill_orders: (amount) => `${whole(amount)} ${amount === "1" ? "order" : "orders"}`,
 };
@@ -95,13 +96,17 @@ export async function transaction(seq, from = 1) {
 }
 
 export async function asset(number) {
-  const { asset, suspended, paying, forward, cycle, record_date, ...record } = await call(`v1/assets/${number}`);
+  const { asset, suspended, paying, forward, cycle, record_date, tracked, due, ...record } = await call(`v1/assets/${number}`);
   await learnSymbols([asset, record.cash]);
   const hasMatured = record.maturity <= session.date;
   const isUnmatured = record.maturity === undefined || record.maturity > session.date;
   const states = [
     [hasMatured, "amber", "It has matured, and takes no trades or orders."],
     [suspended, "amber", "Suspended: it cannot move now."],
+    [due <= session.date, "amber", `Its payment of ${due} is overdue.`],
+    [due > session.date, "blue", `Its next payment is due on ${due}.`],
+    [tracked && due === undefined, "teal", "It is redeemed."],
+    [tracked === false && isUnmatured, "amber", "It is not tracked, so the venue does not know which of its payments are settled."],
     [paying, "teal", "An event is being paid to its holders."],
     [record_date, "blue", `The record date of its next event is ${record_date}.`],
     [forward && isUnmatured, "blue", "It takes orders at a price that is not yet known."],

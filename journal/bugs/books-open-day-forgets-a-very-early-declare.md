@@ -13,5 +13,5 @@
 **Cost.** A special payment of a coupon's size or more is asked about at two coupons, and not one. So can be a coupon that was paid late by hand before the command first dealt with its bond.
 Each run reads the history and a stretch of the log as of its due bonds' last settlements. A bond that is always answered with `--paid` takes three more reads for each such answer.
 
-**What we weighed, and what is left.** A coupon that the command declares with no new `declare` before it ends the count. So one that was declared two coupons ahead, both of them then answered with `--unpaid`, is still forgotten ([script](../../tests/known-bugs/books-open-day-forgets-a-declare-after-two-answers.py)). To count on would ask about every coupon after a special payment, for ever.
+**What we weighed, and what is left.** A coupon that the command declares with no new `declare` before it ends the count. So one that was declared two coupons ahead, both of them then answered with `--unpaid`, is still forgotten (script). To count on would ask about every coupon after a special payment, for ever.
 A coupon that was paid by transfers uses up the surplus too. If that part of the history is lost, the command warns and goes on.

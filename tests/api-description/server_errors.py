@@ -4,7 +4,7 @@ from urllib.parse import parse_qsl, urlsplit
 
 import schemathesis
 
-AS_OF_A_MOMENT = ("/v1/positions", "/v1/assets/{asset}/holders", "/v1/accounts", "/v1/coupons")
+AS_OF_A_MOMENT = ("/v1/positions", "/v1/assets/{asset}/holders", "/v1/accounts")
 
 
 @schemathesis.check

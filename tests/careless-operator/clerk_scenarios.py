@@ -59,6 +59,7 @@ def clerks_through_faults(venue: Venue, brokers: Brokers, chance: random.Random)
     begin(venue, brokers, PRUNING)
     brokers.start()
     deal, told = deal_at_level_2(venue)
+    venue.client("activate", 4)
     list_the_bonds(venue, months)
     brokers.also(*[deal] * 6)
     for month in range(1, months + 1):
@@ -90,7 +91,7 @@ def buyers_during_a_coupon(venue: Venue, brokers: Brokers, chance: random.Random
     """Neighbours who held none get a bond whose coupon is unpaid. With no executor, resolvers run its rule ahead."""
     venue.up_flags, buyers = ["--clerks", 0], {"first": 5000, "count": 1000}
     begin(venue, brokers, count=100)
-    venue.client("activate", 2)
+    venue.client("activate", 4)
     list_a_fund(venue, SLEEPER)
     list_the_bonds(venue, 2)
     must_succeed(venue, 0, [

@@ -154,7 +154,7 @@ type StatementRequest struct {
 	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
 	// The last. Unless given, it is everything that was acknowledged before.
 	To *uint64 `protobuf:"varint,3,opt,name=to,proto3,oneof" json:"to,omitempty"`
-	// Only this business day, as YYYY-MM-DD.
+	// Only this business day, as YYYY-MM-DD. One after the business date is `not_found`.
 	Date *string `protobuf:"bytes,4,opt,name=date,proto3,oneof" json:"date,omitempty"`
 	// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000.
 	Limit *uint64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
@@ -249,7 +249,9 @@ type Statement struct {
 	// The same after `to`.
 	Closing map[uint32]uint64 `protobuf:"bytes,5,rep,name=closing,proto3" json:"closing,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Only if the page stops early: the `from` to go on with.
-	Next          *uint64 `protobuf:"varint,6,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Next *uint64 `protobuf:"varint,6,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// True if `date` is the business date and its day has not closed, so that lines may follow and `closing` may change.
+	Provisional   *bool `protobuf:"varint,7,opt,name=provisional,proto3,oneof" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,6 +326,13 @@ func (x *Statement) GetNext() uint64 {
 		return *x.Next
 	}
 	return 0
+}
+
+func (x *Statement) GetProvisional() bool {
+	if x != nil && x.Provisional != nil {
+		return *x.Provisional
+	}
+	return false
 }
 
 // One side of a leg.
@@ -697,17 +706,26 @@ type AssetRecord struct {
 	EndOfMonth *bool   `protobuf:"varint,17,opt,name=end_of_month,json=endOfMonth,proto3,oneof" json:"end_of_month,omitempty"`
 	Dated      *string `protobuf:"bytes,18,opt,name=dated,proto3,oneof" json:"dated,omitempty"`
 	DayCount   *string `protobuf:"bytes,19,opt,name=day_count,json=dayCount,proto3,oneof" json:"day_count,omitempty"`
-	// The rest are there from feature level 2 on.
+	// The fields up to `cycle` are there from feature level 2 on.
 	CouponHundredths *uint32 `protobuf:"varint,20,opt,name=coupon_hundredths,json=couponHundredths,proto3,oneof" json:"coupon_hundredths,omitempty"`
 	FirstCoupon      *string `protobuf:"bytes,21,opt,name=first_coupon,json=firstCoupon,proto3,oneof" json:"first_coupon,omitempty"`
-	// Whether it may not move now: by the venue's word, for its record date, or while it is being retired.
+	// Whether it may not move now: by the venue's word, for its record date or its `due`, or while it is being retired.
 	Suspended  *bool   `protobuf:"varint,22,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	Forward    *bool   `protobuf:"varint,23,opt,name=forward,proto3,oneof" json:"forward,omitempty"`
 	RecordDate *string `protobuf:"bytes,24,opt,name=record_date,json=recordDate,proto3,oneof" json:"record_date,omitempty"`
 	// Whether it has an event that is being paid.
 	Paying *bool `protobuf:"varint,25,opt,name=paying,proto3,oneof" json:"paying,omitempty"`
 	// `closed` or `struck`, while it has a cycle of orders before the open one.
-	Cycle         *string `protobuf:"bytes,26,opt,name=cycle,proto3,oneof" json:"cycle,omitempty"`
+	Cycle *string `protobuf:"bytes,26,opt,name=cycle,proto3,oneof" json:"cycle,omitempty"`
+	// The rest are there from feature level 4 on. If it has been set: the power of ten of its smallest units that make a
+	// whole one. A bond has that of its cash.
+	Decimals *uint32 `protobuf:"varint,27,opt,name=decimals,proto3,oneof" json:"decimals,omitempty"`
+	// For cash: by how much the two sides of an instruction may differ.
+	Tolerance *uint64 `protobuf:"varint,28,opt,name=tolerance,proto3,oneof" json:"tolerance,omitempty"`
+	// For a bond: whether the venue knows which of its payments are settled.
+	Tracked *bool `protobuf:"varint,29,opt,name=tracked,proto3,oneof" json:"tracked,omitempty"`
+	// For a tracked bond that is not redeemed: its first payment date that is not settled.
+	Due           *string `protobuf:"bytes,30,opt,name=due,proto3,oneof" json:"due,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +942,34 @@ func (x *AssetRecord) GetCycle() string {
 	return ""
 }
 
+func (x *AssetRecord) GetDecimals() uint32 {
+	if x != nil && x.Decimals != nil {
+		return *x.Decimals
+	}
+	return 0
+}
+
+func (x *AssetRecord) GetTolerance() uint64 {
+	if x != nil && x.Tolerance != nil {
+		return *x.Tolerance
+	}
+	return 0
+}
+
+func (x *AssetRecord) GetTracked() bool {
+	if x != nil && x.Tracked != nil {
+		return *x.Tracked
+	}
+	return false
+}
+
+func (x *AssetRecord) GetDue() string {
+	if x != nil && x.Due != nil {
+		return *x.Due
+	}
+	return ""
+}
+
 type AssetsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest asset to list.
@@ -984,7 +1030,9 @@ type AssetsReply struct {
 	Seq    uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
 	Assets []*AssetRecord         `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
 	// Only if there are more: the `from` to go on with.
-	Next          *uint32 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Next *uint32 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// The business date then.
+	Date          string `protobuf:"bytes,4,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1088,13 @@ func (x *AssetsReply) GetNext() uint32 {
 	return 0
 }
 
+func (x *AssetsReply) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
 var File_books_proto protoreflect.FileDescriptor
 
 const file_books_proto_rawDesc = "" +
@@ -1068,21 +1123,23 @@ const file_books_proto_rawDesc = "" +
 	"\x03_toB\a\n" +
 	"\x05_dateB\b\n" +
 	"\x06_limitB\r\n" +
-	"\v_generation\"\x85\x03\n" +
+	"\v_generation\"\xbc\x03\n" +
 	"\tStatement\x12\x16\n" +
 	"\x04from\x18\x01 \x01(\x04B\x020\x01R\x04from\x12\x12\n" +
 	"\x02to\x18\x02 \x01(\x04B\x020\x01R\x02to\x12=\n" +
 	"\aopening\x18\x03 \x03(\v2#.keelhaul.v1.Statement.OpeningEntryR\aopening\x120\n" +
 	"\x05lines\x18\x04 \x03(\v2\x1a.keelhaul.v1.StatementLineR\x05lines\x12=\n" +
 	"\aclosing\x18\x05 \x03(\v2#.keelhaul.v1.Statement.ClosingEntryR\aclosing\x12\x1b\n" +
-	"\x04next\x18\x06 \x01(\x04B\x020\x01H\x00R\x04next\x88\x01\x01\x1a:\n" +
+	"\x04next\x18\x06 \x01(\x04B\x020\x01H\x00R\x04next\x88\x01\x01\x12%\n" +
+	"\vprovisional\x18\a \x01(\bH\x01R\vprovisional\x88\x01\x01\x1a:\n" +
 	"\fOpeningEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a:\n" +
 	"\fClosingEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\xb9\x01\n" +
+	"\x05_nextB\x0e\n" +
+	"\f_provisional\"\xb9\x01\n" +
 	"\rStatementLine\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x12\n" +
@@ -1111,7 +1168,8 @@ const file_books_proto_rawDesc = "" +
 	"\x04used\x18\x04 \x01(\x04B\x020\x01R\x04usedB\b\n" +
 	"\x06_limit\"$\n" +
 	"\fAssetRequest\x12\x14\n" +
-	"\x05asset\x18\x01 \x01(\rR\x05asset\"\xe3\b\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\"\x90\n" +
+	"\n" +
 	"\vAssetRecord\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06symbol\x18\x02 \x01(\tR\x06symbol\x12\x12\n" +
@@ -1144,7 +1202,11 @@ const file_books_proto_rawDesc = "" +
 	"\vrecord_date\x18\x18 \x01(\tH\x13R\n" +
 	"recordDate\x88\x01\x01\x12\x1b\n" +
 	"\x06paying\x18\x19 \x01(\bH\x14R\x06paying\x88\x01\x01\x12\x19\n" +
-	"\x05cycle\x18\x1a \x01(\tH\x15R\x05cycle\x88\x01\x01B\a\n" +
+	"\x05cycle\x18\x1a \x01(\tH\x15R\x05cycle\x88\x01\x01\x12\x1f\n" +
+	"\bdecimals\x18\x1b \x01(\rH\x16R\bdecimals\x88\x01\x01\x12%\n" +
+	"\ttolerance\x18\x1c \x01(\x04B\x020\x01H\x17R\ttolerance\x88\x01\x01\x12\x1d\n" +
+	"\atracked\x18\x1d \x01(\bH\x18R\atracked\x88\x01\x01\x12\x15\n" +
+	"\x03due\x18\x1e \x01(\tH\x19R\x03due\x88\x01\x01B\a\n" +
 	"\x05_cashB\t\n" +
 	"\a_issuerB\b\n" +
 	"\x06_priceB\v\n" +
@@ -1171,15 +1233,22 @@ const file_books_proto_rawDesc = "" +
 	"\b_forwardB\x0e\n" +
 	"\f_record_dateB\t\n" +
 	"\a_payingB\b\n" +
-	"\x06_cycle\"K\n" +
+	"\x06_cycleB\v\n" +
+	"\t_decimalsB\f\n" +
+	"\n" +
+	"_toleranceB\n" +
+	"\n" +
+	"\b_trackedB\x06\n" +
+	"\x04_due\"K\n" +
 	"\rAssetsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x1b\n" +
 	"\x06symbol\x18\x02 \x01(\tH\x00R\x06symbol\x88\x01\x01B\t\n" +
-	"\a_symbol\"w\n" +
+	"\a_symbol\"\x8b\x01\n" +
 	"\vAssetsReply\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x120\n" +
 	"\x06assets\x18\x02 \x03(\v2\x18.keelhaul.v1.AssetRecordR\x06assets\x12\x17\n" +
-	"\x04next\x18\x03 \x01(\rH\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x04next\x18\x03 \x01(\rH\x00R\x04next\x88\x01\x01\x12\x12\n" +
+	"\x04date\x18\x04 \x01(\tR\x04dateB\a\n" +
 	"\x05_nextB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
 
 var (

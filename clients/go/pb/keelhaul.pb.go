@@ -3647,7 +3647,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"\b_expiresB\n" +
 	"\n" +
-	"\b_auditor2\xf0\x10\n" +
+	"\b_auditor2\xa9\x10\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +
@@ -3668,8 +3668,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"ListAssets\x12\x1a.keelhaul.v1.AssetsRequest\x1a\x18.keelhaul.v1.AssetsReply\x12K\n" +
 	"\rListPositions\x12\x1d.keelhaul.v1.PositionsRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12G\n" +
 	"\vListHolders\x12\x1b.keelhaul.v1.HoldersRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12H\n" +
-	"\fListAccounts\x12\x1c.keelhaul.v1.AccountsRequest\x1a\x1a.keelhaul.v1.AccountsReply\x12E\n" +
-	"\vListCoupons\x12\x1b.keelhaul.v1.CouponsRequest\x1a\x19.keelhaul.v1.CouponsReply\x12T\n" +
+	"\fListAccounts\x12\x1c.keelhaul.v1.AccountsRequest\x1a\x1a.keelhaul.v1.AccountsReply\x12T\n" +
 	"\x10ListInstructions\x12 .keelhaul.v1.InstructionsRequest\x1a\x1e.keelhaul.v1.InstructionsReply\x12Q\n" +
 	"\x0eGetInstruction\x12\x1f.keelhaul.v1.InstructionRequest\x1a\x1e.keelhaul.v1.InstructionRecord\x12T\n" +
 	"\x10ListReservations\x12 .keelhaul.v1.AccountItemsRequest\x1a\x1e.keelhaul.v1.ReservationsReply\x12H\n" +
@@ -3759,21 +3758,19 @@ var file_keelhaul_proto_goTypes = []any{
 	(*PositionsRequest)(nil),    // 56: keelhaul.v1.PositionsRequest
 	(*HoldersRequest)(nil),      // 57: keelhaul.v1.HoldersRequest
 	(*AccountsRequest)(nil),     // 58: keelhaul.v1.AccountsRequest
-	(*CouponsRequest)(nil),      // 59: keelhaul.v1.CouponsRequest
-	(*InstructionsRequest)(nil), // 60: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 61: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 62: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 63: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 64: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 65: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 66: keelhaul.v1.AssetsReply
-	(*PositionsReply)(nil),      // 67: keelhaul.v1.PositionsReply
-	(*AccountsReply)(nil),       // 68: keelhaul.v1.AccountsReply
-	(*CouponsReply)(nil),        // 69: keelhaul.v1.CouponsReply
-	(*InstructionsReply)(nil),   // 70: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 71: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 72: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 73: keelhaul.v1.OrdersReply
+	(*InstructionsRequest)(nil), // 59: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 60: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 61: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 62: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 63: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 64: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 65: keelhaul.v1.AssetsReply
+	(*PositionsReply)(nil),      // 66: keelhaul.v1.PositionsReply
+	(*AccountsReply)(nil),       // 67: keelhaul.v1.AccountsReply
+	(*InstructionsReply)(nil),   // 68: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 69: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 70: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 71: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
 	49, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
@@ -3823,54 +3820,52 @@ var file_keelhaul_proto_depIdxs = []int32{
 	56, // 44: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
 	57, // 45: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
 	58, // 46: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
-	59, // 47: keelhaul.v1.Keelhaul.ListCoupons:input_type -> keelhaul.v1.CouponsRequest
-	60, // 48: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	61, // 49: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	62, // 50: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	62, // 51: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	26, // 52: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	30, // 53: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	32, // 54: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	34, // 55: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	36, // 56: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	38, // 57: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	39, // 58: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	40, // 59: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	42, // 60: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	43, // 61: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 62: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 63: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 64: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 65: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 66: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	24, // 67: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	25, // 68: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 69: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	24, // 70: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	63, // 71: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	64, // 72: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	65, // 73: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	66, // 74: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	67, // 75: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
-	67, // 76: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
-	68, // 77: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
-	69, // 78: keelhaul.v1.Keelhaul.ListCoupons:output_type -> keelhaul.v1.CouponsReply
-	70, // 79: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	71, // 80: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	72, // 81: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	73, // 82: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	27, // 83: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	31, // 84: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	33, // 85: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	35, // 86: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	37, // 87: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	44, // 88: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	44, // 89: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	41, // 90: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	44, // 91: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	41, // 92: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	62, // [62:93] is the sub-list for method output_type
-	31, // [31:62] is the sub-list for method input_type
+	59, // 47: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	60, // 48: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	61, // 49: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	61, // 50: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	26, // 51: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	30, // 52: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	32, // 53: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	34, // 54: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	36, // 55: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	38, // 56: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	39, // 57: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	40, // 58: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	42, // 59: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	43, // 60: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 61: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 62: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 63: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 64: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 65: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	24, // 66: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	25, // 67: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 68: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	24, // 69: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	62, // 70: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	63, // 71: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	64, // 72: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	65, // 73: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	66, // 74: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
+	66, // 75: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
+	67, // 76: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
+	68, // 77: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	69, // 78: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	70, // 79: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	71, // 80: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	27, // 81: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	31, // 82: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	33, // 83: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	35, // 84: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	37, // 85: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	44, // 86: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	44, // 87: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	41, // 88: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	44, // 89: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	41, // 90: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	61, // [61:91] is the sub-list for method output_type
+	31, // [31:61] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name

@@ -37,7 +37,6 @@ const (
 	Keelhaul_ListPositions_FullMethodName    = "/keelhaul.v1.Keelhaul/ListPositions"
 	Keelhaul_ListHolders_FullMethodName      = "/keelhaul.v1.Keelhaul/ListHolders"
 	Keelhaul_ListAccounts_FullMethodName     = "/keelhaul.v1.Keelhaul/ListAccounts"
-	Keelhaul_ListCoupons_FullMethodName      = "/keelhaul.v1.Keelhaul/ListCoupons"
 	Keelhaul_ListInstructions_FullMethodName = "/keelhaul.v1.Keelhaul/ListInstructions"
 	Keelhaul_GetInstruction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetInstruction"
 	Keelhaul_ListReservations_FullMethodName = "/keelhaul.v1.Keelhaul/ListReservations"
@@ -96,8 +95,6 @@ type KeelhaulClient interface {
 	ListHolders(ctx context.Context, in *HoldersRequest, opts ...grpc.CallOption) (*PositionsReply, error)
 	// The accounts that the caller carried at one moment.
 	ListAccounts(ctx context.Context, in *AccountsRequest, opts ...grpc.CallOption) (*AccountsReply, error)
-	// For `keelhaul open-day`: how far each asset's coupons are settled, and what others have declared since.
-	ListCoupons(ctx context.Context, in *CouponsRequest, opts ...grpc.CallOption) (*CouponsReply, error)
 	// The caller's open instructions.
 	ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error)
 	// One of them.
@@ -308,16 +305,6 @@ func (c *keelhaulClient) ListAccounts(ctx context.Context, in *AccountsRequest, 
 	return out, nil
 }
 
-func (c *keelhaulClient) ListCoupons(ctx context.Context, in *CouponsRequest, opts ...grpc.CallOption) (*CouponsReply, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CouponsReply)
-	err := c.cc.Invoke(ctx, Keelhaul_ListCoupons_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *keelhaulClient) ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InstructionsReply)
@@ -500,8 +487,6 @@ type KeelhaulServer interface {
 	ListHolders(context.Context, *HoldersRequest) (*PositionsReply, error)
 	// The accounts that the caller carried at one moment.
 	ListAccounts(context.Context, *AccountsRequest) (*AccountsReply, error)
-	// For `keelhaul open-day`: how far each asset's coupons are settled, and what others have declared since.
-	ListCoupons(context.Context, *CouponsRequest) (*CouponsReply, error)
 	// The caller's open instructions.
 	ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error)
 	// One of them.
@@ -587,9 +572,6 @@ func (UnimplementedKeelhaulServer) ListHolders(context.Context, *HoldersRequest)
 }
 func (UnimplementedKeelhaulServer) ListAccounts(context.Context, *AccountsRequest) (*AccountsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListAccounts not implemented")
-}
-func (UnimplementedKeelhaulServer) ListCoupons(context.Context, *CouponsRequest) (*CouponsReply, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListCoupons not implemented")
 }
 func (UnimplementedKeelhaulServer) ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListInstructions not implemented")
@@ -924,24 +906,6 @@ func _Keelhaul_ListAccounts_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Keelhaul_ListCoupons_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CouponsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(KeelhaulServer).ListCoupons(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Keelhaul_ListCoupons_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(KeelhaulServer).ListCoupons(ctx, req.(*CouponsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Keelhaul_ListInstructions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InstructionsRequest)
 	if err := dec(in); err != nil {
@@ -1256,10 +1220,6 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListAccounts",
 			Handler:    _Keelhaul_ListAccounts_Handler,
-		},
-		{
-			MethodName: "ListCoupons",
-			Handler:    _Keelhaul_ListCoupons_Handler,
 		},
 		{
 			MethodName: "ListInstructions",

@@ -590,247 +590,6 @@ func (x *CarriedAccount) GetBroker() uint32 {
 	return 0
 }
 
-type CouponsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The lowest asset to list.
-	From uint32 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	// Only the transactions after this one count.
-	Since uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
-	// Only those up to this one do. Unless given, that is all that was acknowledged before.
-	At            *uint64 `protobuf:"varint,3,opt,name=at,proto3,oneof" json:"at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CouponsRequest) Reset() {
-	*x = CouponsRequest{}
-	mi := &file_moments_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CouponsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CouponsRequest) ProtoMessage() {}
-
-func (x *CouponsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_moments_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CouponsRequest.ProtoReflect.Descriptor instead.
-func (*CouponsRequest) Descriptor() ([]byte, []int) {
-	return file_moments_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *CouponsRequest) GetFrom() uint32 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *CouponsRequest) GetSince() uint64 {
-	if x != nil {
-		return x.Since
-	}
-	return 0
-}
-
-func (x *CouponsRequest) GetAt() uint64 {
-	if x != nil && x.At != nil {
-		return *x.At
-	}
-	return 0
-}
-
-// In order, the assets that have had a `declare`, or an `announce` of `keelhaul open-day`'s.
-type CouponsReply struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	At    uint64                 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	// There may be few or none, even if more follow.
-	Assets []*CouponHistory `protobuf:"bytes,2,rep,name=assets,proto3" json:"assets,omitempty"`
-	// Unless this is the last page: the `from` to go on with.
-	Next          *uint32 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CouponsReply) Reset() {
-	*x = CouponsReply{}
-	mi := &file_moments_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CouponsReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CouponsReply) ProtoMessage() {}
-
-func (x *CouponsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_moments_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CouponsReply.ProtoReflect.Descriptor instead.
-func (*CouponsReply) Descriptor() ([]byte, []int) {
-	return file_moments_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *CouponsReply) GetAt() uint64 {
-	if x != nil {
-		return x.At
-	}
-	return 0
-}
-
-func (x *CouponsReply) GetAssets() []*CouponHistory {
-	if x != nil {
-		return x.Assets
-	}
-	return nil
-}
-
-func (x *CouponsReply) GetNext() uint32 {
-	if x != nil && x.Next != nil {
-		return *x.Next
-	}
-	return 0
-}
-
-type CouponHistory struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Asset uint32                 `protobuf:"varint,1,opt,name=asset,proto3" json:"asset,omitempty"`
-	// The business date up to which `keelhaul open-day` owes nothing, unless it has never dealt with this asset.
-	SettledThrough *string `protobuf:"bytes,2,opt,name=settled_through,json=settledThrough,proto3,oneof" json:"settled_through,omitempty"`
-	// The transaction of that command's which shows it.
-	SettledBy *uint64 `protobuf:"varint,3,opt,name=settled_by,json=settledBy,proto3,oneof" json:"settled_by,omitempty"`
-	// The latest 16 declares by anybody else since it last settled a payment, in order.
-	OtherDeclares []*OtherDeclare `protobuf:"bytes,4,rep,name=other_declares,json=otherDeclares,proto3" json:"other_declares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CouponHistory) Reset() {
-	*x = CouponHistory{}
-	mi := &file_moments_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CouponHistory) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CouponHistory) ProtoMessage() {}
-
-func (x *CouponHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_moments_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CouponHistory.ProtoReflect.Descriptor instead.
-func (*CouponHistory) Descriptor() ([]byte, []int) {
-	return file_moments_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *CouponHistory) GetAsset() uint32 {
-	if x != nil {
-		return x.Asset
-	}
-	return 0
-}
-
-func (x *CouponHistory) GetSettledThrough() string {
-	if x != nil && x.SettledThrough != nil {
-		return *x.SettledThrough
-	}
-	return ""
-}
-
-func (x *CouponHistory) GetSettledBy() uint64 {
-	if x != nil && x.SettledBy != nil {
-		return *x.SettledBy
-	}
-	return 0
-}
-
-func (x *CouponHistory) GetOtherDeclares() []*OtherDeclare {
-	if x != nil {
-		return x.OtherDeclares
-	}
-	return nil
-}
-
-type OtherDeclare struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seq           uint64                 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OtherDeclare) Reset() {
-	*x = OtherDeclare{}
-	mi := &file_moments_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OtherDeclare) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OtherDeclare) ProtoMessage() {}
-
-func (x *OtherDeclare) ProtoReflect() protoreflect.Message {
-	mi := &file_moments_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OtherDeclare.ProtoReflect.Descriptor instead.
-func (*OtherDeclare) Descriptor() ([]byte, []int) {
-	return file_moments_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *OtherDeclare) GetSeq() uint64 {
-	if x != nil {
-		return x.Seq
-	}
-	return 0
-}
-
 var File_moments_proto protoreflect.FileDescriptor
 
 const file_moments_proto_rawDesc = "" +
@@ -907,27 +666,7 @@ const file_moments_proto_rawDesc = "" +
 	"\x05_next\"B\n" +
 	"\x0eCarriedAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x16\n" +
-	"\x06broker\x18\x02 \x01(\rR\x06broker\"V\n" +
-	"\x0eCouponsRequest\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\rR\x04from\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x13\n" +
-	"\x02at\x18\x03 \x01(\x04H\x00R\x02at\x88\x01\x01B\x05\n" +
-	"\x03_at\"x\n" +
-	"\fCouponsReply\x12\x12\n" +
-	"\x02at\x18\x01 \x01(\x04B\x020\x01R\x02at\x122\n" +
-	"\x06assets\x18\x02 \x03(\v2\x1a.keelhaul.v1.CouponHistoryR\x06assets\x12\x17\n" +
-	"\x04next\x18\x03 \x01(\rH\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"\xe0\x01\n" +
-	"\rCouponHistory\x12\x14\n" +
-	"\x05asset\x18\x01 \x01(\rR\x05asset\x12,\n" +
-	"\x0fsettled_through\x18\x02 \x01(\tH\x00R\x0esettledThrough\x88\x01\x01\x12&\n" +
-	"\n" +
-	"settled_by\x18\x03 \x01(\x04B\x020\x01H\x01R\tsettledBy\x88\x01\x01\x12@\n" +
-	"\x0eother_declares\x18\x04 \x03(\v2\x19.keelhaul.v1.OtherDeclareR\rotherDeclaresB\x12\n" +
-	"\x10_settled_throughB\r\n" +
-	"\v_settled_by\"$\n" +
-	"\fOtherDeclare\x12\x14\n" +
-	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seqB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
+	"\x06broker\x18\x02 \x01(\rR\x06brokerB P\x01Z\x1ckeelhaul.example/keelhaul/pbb\x06proto3"
 
 var (
 	file_moments_proto_rawDescOnce sync.Once
@@ -941,7 +680,7 @@ func file_moments_proto_rawDescGZIP() []byte {
 	return file_moments_proto_rawDescData
 }
 
-var file_moments_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_moments_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_moments_proto_goTypes = []any{
 	(*PositionsRequest)(nil), // 0: keelhaul.v1.PositionsRequest
 	(*HoldersRequest)(nil),   // 1: keelhaul.v1.HoldersRequest
@@ -950,23 +689,17 @@ var file_moments_proto_goTypes = []any{
 	(*AccountsRequest)(nil),  // 4: keelhaul.v1.AccountsRequest
 	(*AccountsReply)(nil),    // 5: keelhaul.v1.AccountsReply
 	(*CarriedAccount)(nil),   // 6: keelhaul.v1.CarriedAccount
-	(*CouponsRequest)(nil),   // 7: keelhaul.v1.CouponsRequest
-	(*CouponsReply)(nil),     // 8: keelhaul.v1.CouponsReply
-	(*CouponHistory)(nil),    // 9: keelhaul.v1.CouponHistory
-	(*OtherDeclare)(nil),     // 10: keelhaul.v1.OtherDeclare
-	nil,                      // 11: keelhaul.v1.PositionsReply.MarksEntry
+	nil,                      // 7: keelhaul.v1.PositionsReply.MarksEntry
 }
 var file_moments_proto_depIdxs = []int32{
-	3,  // 0: keelhaul.v1.PositionsReply.positions:type_name -> keelhaul.v1.Position
-	11, // 1: keelhaul.v1.PositionsReply.marks:type_name -> keelhaul.v1.PositionsReply.MarksEntry
-	6,  // 2: keelhaul.v1.AccountsReply.accounts:type_name -> keelhaul.v1.CarriedAccount
-	9,  // 3: keelhaul.v1.CouponsReply.assets:type_name -> keelhaul.v1.CouponHistory
-	10, // 4: keelhaul.v1.CouponHistory.other_declares:type_name -> keelhaul.v1.OtherDeclare
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3, // 0: keelhaul.v1.PositionsReply.positions:type_name -> keelhaul.v1.Position
+	7, // 1: keelhaul.v1.PositionsReply.marks:type_name -> keelhaul.v1.PositionsReply.MarksEntry
+	6, // 2: keelhaul.v1.AccountsReply.accounts:type_name -> keelhaul.v1.CarriedAccount
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_moments_proto_init() }
@@ -979,16 +712,13 @@ func file_moments_proto_init() {
 	file_moments_proto_msgTypes[2].OneofWrappers = []any{}
 	file_moments_proto_msgTypes[4].OneofWrappers = []any{}
 	file_moments_proto_msgTypes[5].OneofWrappers = []any{}
-	file_moments_proto_msgTypes[7].OneofWrappers = []any{}
-	file_moments_proto_msgTypes[8].OneofWrappers = []any{}
-	file_moments_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_moments_proto_rawDesc), len(file_moments_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,6 +61,54 @@ fn a_proof_of_a_dates_close_has_all_of_that_day_and_nothing_of_the_next() {
 }
 
 #[test]
+fn after_a_close_day_a_proof_of_that_date_is_of_that_moment_or_is_refused() {
+    let (dir, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let options = Options { slot_ms: Some(200), ..Options::default() };
+    let cluster = LocalCluster::start(Path::new(PROGRAM), dir.path(), options).unwrap();
+    let _context = runtime.enter();
+    let mut options = keelhaul_client::Options::of(&cluster.manifest());
+    options.on_refusal = keelhaul_client::OnRefusal::Retry;
+    let client = Client::new(options).unwrap();
+    let finalize = |lines: &[&str]| {
+        let parse = |line| json::parse(format!(r#"{{"by":0,"op":{line}}}"#).as_bytes(), None).unwrap();
+        let results = runtime.block_on(client.submit(lines.iter().map(parse).collect())).unwrap();
+        assert!(results.iter().all(|(_, outcome)| outcome.status.name() == "ok"), "{results:?}");
+        let last = results.last().unwrap().0.0;
+        common::until("all is final", || {
+            runtime.block_on(client.status()).is_ok_and(|it| it.r#final() >= last)
+        });
+    };
+    let check = |date: &str| {
+        for (what, wanted) in [
+            ("--account=0 --asset=1", "held 9 of asset 1 after transaction 9"),
+            ("--item=reservation/0/1", "held 2 of asset 1"),
+            ("--item=reservation/0/2", "changed between the close"),
+        ] {
+            let mut prove = Command::new(PROGRAM);
+            prove.args(["prove", "--cluster=cluster.json", "--date", date]).args(what.split(' '));
+            let output = prove.current_dir(&dir).output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(text.contains(wanted) && output.status.success() == wanted.starts_with("held"), "{text}");
+        }
+    };
+    finalize(&[r#""set_date","date":"2027-01-29""#, r#""set_feature_level","level":4"#]);
+    finalize(&[
+        r#""list_asset","asset":1,"symbol":"USD","kind":"cash""#,
+        r#""open_accounts","first":1,"broker":1"#,
+        r#""issue","asset":1,"first":0,"amount":9"#,
+        r#""reserve","account":0,"ref":1,"to":1,"asset":1,"amount":2"#,
+        r#""reserve","account":0,"ref":2,"to":1,"asset":1,"amount":3"#,
+        r#""close_day","date":"2027-01-29""#,
+        r#""release","account":0,"ref":2"#,
+    ]);
+    check("2027-01-29");
+    finalize(&[r#""release","account":0,"ref":1"#]);
+    finalize(&[r#""set_date","date":"2027-02-01""#, r#""issue","asset":1,"first":0,"amount":50"#]);
+    check("2027-01-29");
+    check("2027-01-31");
+}
+
+#[test]
 fn an_accounts_new_broker_gets_no_proof_from_before_the_move() {
     use keelhaul_clearing::{AccountId, AssetId};
     let (dir, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());

@@ -1,6 +1,5 @@
 """What the books-*.py scripts add to store.py: a small venue at feature level 2, and a back office's calls."""
 
-import json
 import os
 import subprocess
 
@@ -48,13 +47,6 @@ def get(venue, path, broker=0, body=None):
 
 def balance(venue, account, asset=CASH):
     return int(get(venue, "/v1/query", 0, {"accounts": [account]})["accounts"][0]["balances"].get(str(asset), 0))
-
-
-def open_day(venue, date):
-    """Its exit status, and its payments."""
-    done = command(venue, "open-day", date, "--confirm", "--json")
-    need(done.returncode in (0, 2), f"open-day failed: {done.stderr}")
-    return done.returncode, json.loads(done.stdout)["payments"]
 
 
 def begin(venue, date, settings=(), slot_ms=300, level=2):

@@ -70,13 +70,17 @@ class Line:
 
 @dataclass(frozen=True)
 class Statement:
-    """A page of a statement: the balances before `first`, the lines, and the balances after `last`."""
+    """A page of a statement: the balances before `first`, the lines, and the balances after `last`.
+
+    If any page is `provisional`, its day had not closed, so lines may follow and `closing` may change.
+    """
 
     first: int
     last: int
     opening: dict[int, int]
     lines: list[Line]
     closing: dict[int, int]
+    provisional: bool = False
 
 
 @dataclass(frozen=True)
@@ -104,7 +108,7 @@ class Account:
 
 @dataclass(frozen=True)
 class Asset:
-    """An asset. `price` is its mark, and `terms` has the rest of what `list_asset` and `set_rule` gave it."""
+    """An asset. `price` is its mark, and `terms` has the rest of its record, such as `decimals` and `due`."""
 
     asset: int
     symbol: str
@@ -222,7 +226,8 @@ def statement(body: dict[str, Any]) -> Statement:
         Line(int(it["seq"]), _time(it["time"]), it["kind"], it["asset"], int(it["amount"]), it.get("counterparty"))
         for it in body["lines"]
     ]
-    return Statement(int(body["from"]), int(body["to"]), _by_asset(body["opening"]), lines, _by_asset(body["closing"]))
+    opening, closing = _by_asset(body["opening"]), _by_asset(body["closing"])
+    return Statement(int(body["from"]), int(body["to"]), opening, lines, closing, body.get("provisional", False))
 
 
 def account(body: dict[str, Any]) -> Account:
@@ -235,7 +240,8 @@ def account(body: dict[str, Any]) -> Account:
 
 
 def asset(body: dict[str, Any]) -> Asset:
-    terms: dict[str, Any] = body | {name: int(body[name]) for name in ("param", "charge_max") if name in body}
+    amounts = ("param", "charge_max", "tolerance")
+    terms: dict[str, Any] = body | {name: int(body[name]) for name in amounts if name in body}
     listed = terms.pop("asset"), terms.pop("symbol"), terms.pop("kind")
     return Asset(*listed, int(terms.pop("supply")), _optional(terms.pop("price", None)), terms)
 

@@ -1,4 +1,4 @@
-"""The brokers' transactions, and all of feature level 2. Any other is a dict as in docs/reference/transactions.md."""
+"""The brokers' transactions, and all of the later levels. Any other is a dict as in docs/reference/transactions.md."""
 
 from collections.abc import Mapping
 from datetime import date
@@ -147,10 +147,25 @@ def announce(asset: int, *, record_date: date | str | None) -> Transaction:
 
 
 def declare(
-    asset: int, *, rate: Units, per: Units | None = None, retire_ppm: int = 0, next: date | str | None = None
+    asset: int,
+    *,
+    rate: Units,
+    per: Units | None = None,
+    retire_ppm: int = 0,
+    next: date | str | None = None,
+    extra: bool = False,
 ) -> Transaction:
-    """For the issuer's agent: owes all holders `rate` for each `per` units, or 10**12. `next` is a record date."""
-    return _given(op="declare", asset=asset, rate=rate, per=per, retire_ppm=retire_ppm, next=next)
+    """For the issuer's agent: owes all holders `rate` for each `per` units, or 10**12. `next` is a record date.
+
+    For a tracked bond, `extra` must say that this is not one of its coupons.
+    """
+    terms = {"rate": rate, "per": per, "retire_ppm": retire_ppm, "next": next, "extra": extra or None}
+    return _given(op="declare", asset=asset, **terms)
+
+
+def coupon(asset: int, *, date: date | str, outside: bool = False) -> Transaction:
+    """For the issuer's agent: settles a bond's payment of one date. With `outside` the venue says that it was paid."""
+    return {"op": "coupon", "asset": asset, "date": date, "outside": outside}
 
 
 def pay_holders(asset: int, *, first: int, count: int = 1) -> Transaction:
@@ -171,3 +186,23 @@ def set_asset(asset: int, *, suspended: bool | None = None, forward: bool | None
 def set_open_limit(broker: int, *, limit: int) -> Transaction:
     """For the venue: limits a broker's open reservations, instructions and orders."""
     return {"op": "set_open_limit", "broker": broker, "limit": limit}
+
+
+def track(asset: int, *, due: date | str) -> Transaction:
+    """For the venue: gives a bond from before feature level 4 its first payment date that is not settled."""
+    return {"op": "track", "asset": asset, "due": due}
+
+
+def close_day(date: date | str) -> Transaction:
+    """For the venue: closes the business date. No balance changes until the date moves."""
+    return {"op": "close_day", "date": date}
+
+
+def set_decimals(asset: int, *, decimals: int) -> Transaction:
+    """For the venue: says, once, what power of ten of an asset's smallest units make a whole one."""
+    return {"op": "set_decimals", "asset": asset, "decimals": decimals}
+
+
+def set_tolerance(asset: int, *, amount: Units) -> Transaction:
+    """For the venue: says by how much of this cash the two sides of an instruction may differ."""
+    return {"op": "set_tolerance", "asset": asset, "amount": amount}

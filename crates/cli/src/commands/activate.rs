@@ -1,6 +1,11 @@
 //! `keelhaul activate`.
 
-use std::time::{Duration, Instant};
+mod tracks;
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::{BrokerId, FeatureLevel, Operation};
 use keelhaul_client::{Client, rpc::NodeStatus};
@@ -14,19 +19,26 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// Switch on the new behaviour of a feature level, once every node has been upgraded
 ///
 /// It cannot be undone. From then on, a node or an auditor whose release does not know the level stops.
+///
+/// At level 4, each older bond needs a `track`. This writes a file of those for you to check and submit, and does so
+/// again if it is repeated.
 #[derive(clap::Args)]
 pub struct Args {
     /// The level, as docs/reference/formats.md lists them
     level: u16,
+    /// Where to write the `track` lines, if any are needed
+    #[arg(long, value_name = "FILE", default_value = "track.jsonl")]
+    out: PathBuf,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
-pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
+pub fn run(Args { level, out, cluster }: Args) -> anyhow::Result<()> {
     cluster.run(async |client, status| {
         if status.feature_level >= level.into() {
             say!("The venue is at feature level {} already.", status.feature_level);
-            return await_note(&client, FeatureLevel(level)).await;
+            await_note(&client, FeatureLevel(level)).await?;
+            return tracks::write(&client, FeatureLevel(level), &out).await;
         }
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
         let (seq, _) = submit_alone(&client, BrokerId::VENUE, operation).await?;
@@ -37,7 +49,8 @@ pub fn run(Args { level, cluster }: Args) -> anyhow::Result<()> {
         for node in status.nodes.iter().filter(|node| !node.up) {
             remark!("keelhaul: warning: {} is down; upgrade it before you start it", node.name);
         }
-        await_note(&client, FeatureLevel(level)).await
+        await_note(&client, FeatureLevel(level)).await?;
+        tracks::write(&client, FeatureLevel(level), &out).await
     })
 }
 

@@ -11,7 +11,10 @@ use keelhaul_node::{LocalCluster, interrupt_flag};
 use keelhaul_workload::{Lane, Params, Workload};
 use tokio::net::TcpListener;
 
-use super::up::{self, announce, watch};
+use super::{
+    open_day::bonds::{Bonds, by_venue},
+    up::{self, announce, watch},
+};
 
 /// Funded in a moment, and no burden on a laptop's memory.
 const ACCOUNTS: u32 = 100_000;
@@ -67,6 +70,11 @@ pub fn run(mut args: Args) -> anyhow::Result<()> {
             Options { on_refusal: OnRefusal::Retry, timeout: SET_UP_TIMEOUT, ..Options::of(&manifest) };
         let patient = Client::new(patient)?;
         keelhaul_demo::open_depository(&patient).await.context("the set-up failed")?;
+        // The workload's bonds are listed at level 1.
+        let tracks = Bonds::read(&patient).await?.to_track();
+        if !tracks.is_empty() {
+            patient.submit(by_venue(tracks)).await.context("the set-up failed")?;
+        }
         if args.rate > 0 {
             tokio::spawn(keelhaul_demo::run_depository(patient, duration));
         }

@@ -44,6 +44,21 @@ enum Action {
         /// The next event's record date
         #[arg(long, value_name = "YYYY-MM-DD")]
         next: Option<Date>,
+        /// For a tracked bond: say that this is none of its coupons
+        #[arg(long)]
+        extra: bool,
+    },
+    /// Settle one of a bond's own payments, as `open-day` does. A repeat gets `already_paid`
+    Coupon {
+        /// The bond
+        #[arg(long)]
+        asset: AssetId,
+        /// The payment's date, which must be the bond's `due`
+        #[arg(long, value_name = "YYYY-MM-DD")]
+        date: Date,
+        /// For the venue: pay nothing, and record that it is paid by other means
+        #[arg(long)]
+        outside: bool,
     },
     /// Where no clerk runs: pay those in a range of accounts who are entitled
     Pay {
@@ -66,10 +81,17 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
                 if clear { "cleared" } else { "announced" }
             })
         }
-        Action::Declare { asset, rate, retire_ppm, next } => cluster
-            .submit_and_say(Operation::declare(asset, rate, retire_ppm, next), |pot| {
-                format!("declared, with {pot} reserved")
-            }),
+        Action::Declare { asset, rate, retire_ppm, next, extra } => {
+            let extra = extra.then_some(true);
+            let operation = Operation::Declare { asset, rate, retire_ppm, next, per: None, extra };
+            cluster.submit_and_say(operation, |pot| format!("declared, with {pot} reserved"))
+        }
+        Action::Coupon { asset, date, outside } => {
+            cluster.submit_and_say(Operation::Coupon { asset, date, outside }, |pot| match outside {
+                true => "recorded as paid".to_owned(),
+                false => format!("declared, with {pot} reserved"),
+            })
+        }
         Action::Pay { asset, first, count } => cluster
             .submit_and_say(Operation::PayHolders { asset, first, count }, |cash| format!("paid {cash}")),
     }

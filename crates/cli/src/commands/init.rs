@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use keelhaul_clearing::FeatureLevel;
 use keelhaul_node::{Options, PublicCertificate, StoreChange};
 use keelhaul_protocol::Role;
 
@@ -86,7 +87,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let dir = args.dir.display();
     say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
-    say!("If the venue is new, then run `keelhaul bootstrap --dir {dir}`.");
+    say!("If the venue is new, then run these, the last with its first business date:\n");
+    say!("    keelhaul bootstrap --dir {dir}");
+    say!("    keelhaul activate {} --cluster {dir}/cluster.json", FeatureLevel::SUPPORTED);
+    say!("    keelhaul open-day YYYY-MM-DD --confirm --cluster {dir}/cluster.json\n");
     say!("Clients take --cluster {dir}/cluster.json. Keep {dir}/plan.json secret, and keep a copy of it.");
     for id in plan.leaving() {
         say!(
@@ -94,9 +98,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     if plan.manifest().nodes.iter().all(|node| node.role != Role::Clerk) {
-        say!(
-            "The list has no `clerk`, so at feature level 2 nothing will settle, or be paid or filled, unasked."
-        );
+        say!("The list has no `clerk`, so nothing will settle, or be paid or filled, unasked.");
     }
     if let Some(shards) = plan.better_shards().filter(|_| !has_chosen_shards) {
         say!(

@@ -1,26 +1,32 @@
-//! `keelhaul open-day`: moves the business date, and declares what the bonds' terms make due.
+//! `keelhaul open-day`: moves the business date, and sends each `coupon` that is then due.
 //!
-//! It keeps nothing of its own. The venue's history says up to which date this command has settled each bond, and whether anybody
-//! else has declared anything since. If so, only the operator can say whether that was the coupon.
+//! It keeps nothing, and needs no history. Each bond's `due` says what is unpaid, and a `coupon` names the one date that
+//! it settles. So a repeat or a rival can only get `already_paid`.
 
-mod history;
-mod holders;
-mod missed;
+pub mod bonds;
 mod plan;
 mod report;
-mod stream;
-mod surplus;
 
-use std::process::ExitCode;
+use std::{
+    collections::BTreeSet,
+    process::ExitCode,
+    time::{Duration, Instant},
+};
 
-use anyhow::{Context, ensure};
-use history::{Answer, Answers, Question};
-use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Status};
+use anyhow::{Context, bail, ensure};
+use bonds::{Bond, Bonds, by_venue};
+use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Status};
 use keelhaul_client::Client;
+use keelhaul_protocol::Role;
 use plan::{Plan, State};
-use stream::DayStream;
 
-use crate::cluster::ClusterArgs;
+use crate::cluster::{ClusterArgs, submit_alone};
+
+/// Brokers' transactions wait behind a request, so it is kept well below the largest.
+const REQUEST_TRANSACTIONS: usize = 2_000;
+/// A bond pays one event at a time. The clerks are waited for until none has ended for this long.
+const CLERKS_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Open a business day: move the date, and declare the coupons and redemptions that fall due
 ///
@@ -37,49 +43,37 @@ pub struct Args {
     /// Print every payment and every short issuer, as JSON
     #[arg(long)]
     json: bool,
-    /// Record that these payments were made by hand, in full, and pay nothing more. A redemption still retires its bond
-    #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',')]
-    paid: Vec<Question>,
-    /// Declare these payments, though they are in doubt. Add :DATE for each unpaid date, if the question's others are paid
-    #[arg(long, value_name = "ASSET/SEQ", value_delimiter = ',', value_parser = history::parse_unpaid)]
-    unpaid: Vec<(Question, Answer)>,
-    /// Put this before the name of the stream that keeps two runs apart. Give it only if a recovery has closed that stream
-    #[arg(long, value_name = "NAME")]
-    stream: Option<String>,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let mut answers = Answers::new();
-    for (question, answer) in args.paid.iter().map(|&it| (it, Answer::Paid)).chain(args.unpaid.clone()) {
-        let before = answers.insert(question.asset, (question, answer));
-        ensure!(before.is_none(), "asset {} has two answers: give one", question.asset);
-    }
     let mut is_complete = true;
     args.cluster.run(async |client, status| {
         ensure!(status.broker == u32::from(BrokerId::VENUE.0), "only the venue's key can open a day");
-        // The stream's position is read first, so that whatever another run sends from now on conflicts with this plan.
-        let stream = DayStream::open(&client, args.stream.as_deref()).await?;
-        let today = client.business_date().await?;
+        let Bonds { at, today, list: bonds } = Bonds::read(&client).await?;
         ensure_can_move(&client, today, args.date).await?;
-        if status.feature_level < FeatureLevel::SECOND.0.into() {
-            remark!("warning: coupons and redemptions are declared only after `keelhaul activate 2`");
-        } else {
-            history::ensure_served(&status)?;
+        let level = FeatureLevel(status.feature_level.try_into()?);
+        if level == FeatureLevel::FIRST {
+            remark!("warning: coupons and redemptions are declared only after `keelhaul activate 4`");
         }
-        let mut plan = Plan::make(&client, &status, today, args.date, &mut answers).await?;
-        for (question, _) in answers.values() {
-            remark!("warning: the answer to {question} is not used, as that asset owes nothing");
-        }
+        ensure_none_is_missed(&bonds, level, today, args.date)?;
+        let mut plan = Plan::new(today, args.date);
+        plan.add(&client, &bonds, at).await?;
         if !args.json {
             report::before(&plan);
         }
         if args.confirm {
-            carry_out(&client, &mut plan, &stream)
-                .await
-                .context("stopped part of the way: run this again to go on")?;
-            is_complete = plan.payments.iter().all(|it| it.state.is_done());
+            if args.date > today {
+                let moved = submit_alone(&client, BrokerId::VENUE, Operation::SetDate { date: args.date });
+                moved.await.context("cannot move the date")?;
+            }
+            if level >= FeatureLevel::FOURTH {
+                let has_clerks = status.nodes.iter().any(|node| node.role == Role::Clerk.to_string());
+                let declared = declare_all(&client, &mut plan, bonds, has_clerks);
+                declared.await.context("stopped part of the way: run this again to go on")?;
+            }
+            is_complete = plan.payments.values().all(|it| it.state.is_done());
         }
         match (args.json, args.confirm) {
             (true, _) => say!("{}", serde_json::to_string(&plan)?),
@@ -93,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Result<()> {
     ensure!(date >= today, "the business date is {today} already, and never goes back");
-    let tried = client.dry_run(&stream::by_venue([Operation::SetDate { date }])).await?;
+    let tried = client.dry_run(&by_venue([Operation::SetDate { date }])).await?;
     ensure!(
         tried.results.iter().all(|result| result.status != Status::DateTooFar.name()),
         "{date} is further from {today} than the venue's date limit allows. If it is right, raise that with set_date_limit"
@@ -101,50 +95,78 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
     Ok(())
 }
 
-async fn carry_out(client: &Client, plan: &mut Plan, stream: &DayStream) -> anyhow::Result<()> {
-    let announcements = |are_missed| {
-        Vec::from_iter(
-            plan.payments.iter().filter(|it| it.is_missed == are_missed).filter_map(|it| it.announcement()),
-        )
-    };
-    // On the stream, a bond's first announcement says that nothing was owed before it.
-    for missed in announcements(true).chunks(stream::REQUEST_TRANSACTIONS) {
-        client.submit(stream::by_venue(missed.to_vec())).await?;
-    }
-    let mut opening = announcements(false);
-    opening.extend((plan.date > plan.today).then_some(Operation::SetDate { date: plan.date }));
-    // What follows settles a bond up to the business date at that moment, so it waits until the date has moved.
-    let opened = stream.send(opening.into_iter()).await?;
-    ensure!(
-        opened.iter().all(|(_, it)| it.status == Status::Ok),
-        "somebody else has moved the date or its limit"
-    );
-    if !plan.payments.is_empty() {
-        plan.hold_unsettled(client).await?;
-        // Anybody's `declare` after this look takes the record date away, so that this run's fails.
-        let now = Seq(client.query_at(&[], None).await?.seq);
-        let since_the_plan = history::read(client, plan.at, now).await?;
-        let is_own = |seq| opened.binary_search_by_key(&seq, |it| it.0).is_ok();
-        for payment in &mut plan.payments {
-            since_the_plan.get(&payment.asset).inspect(|history| payment.doubt(history, is_own));
+/// Nothing would suspend or pay an untracked bond, so the date must not pass one of its payments.
+fn ensure_none_is_missed(bonds: &[Bond], level: FeatureLevel, today: Date, date: Date) -> anyhow::Result<()> {
+    let untracked = Vec::from_iter(bonds.iter().filter_map(|it| Some((it.asset, it.due_to_track(today)?))));
+    if level < FeatureLevel::FOURTH {
+        if let Some((asset, due)) = untracked.iter().find(|&&(_, due)| due <= date) {
+            bail!(
+                "bond {asset} has a payment on {due}, and payments need feature level 4: run `keelhaul activate 4`"
+            );
         }
-        // A late bond that only this run has suspended could be traded since the plan.
-        plan.compare_holders(client, now, |it| it.state == State::Ready && it.announcement().is_some())
-            .await?;
-        plan.check_rounding(client, now).await?;
-    }
-    let paid = plan.payments.iter().filter(|it| it.state == State::Paid && !it.is_paid_redemption());
-    stream.send(paid.flat_map(|it| it.receipt())).await?;
-    let mut ready = Vec::from_iter(
-        plan.payments.iter_mut().filter(|it| it.state == State::Ready || it.is_paid_redemption()),
-    );
-    let declared = stream.send(ready.iter().map(|it| it.declaration())).await?;
-    for (payment, (_, outcome)) in ready.iter_mut().zip(declared) {
-        (payment.state, payment.amount) = match outcome.status {
-            Status::Ok if payment.state == State::Paid => continue,
-            Status::Ok => (State::Declared, outcome.amount),
-            status => (State::Held(status), payment.amount),
-        };
+    } else if let Some((asset, _)) = untracked.first() {
+        bail!(
+            "the venue does not know what is paid of {} bonds, of which the first is {asset}: \
+             run `keelhaul activate 4`, and submit the file that it writes",
+            untracked.len()
+        );
     }
     Ok(())
+}
+
+/// Tries each payment once its bond is free, and leaves in the plan what came of it.
+async fn declare_all(
+    client: &Client,
+    plan: &mut Plan,
+    bonds: Vec<Bond>,
+    has_clerks: bool,
+) -> anyhow::Result<()> {
+    let mut tried = BTreeSet::new();
+    declare_next(client, plan, &bonds, &mut tried).await?;
+    // A bond may have been listed since the plan was made. From now on none can fall due by this date.
+    let Bonds { at, list: mut bonds, .. } = Bonds::read(client).await?;
+    let is_new = |bond: &&Bond| bond.due.is_some_and(|due| !plan.payments.contains_key(&(due, bond.asset)));
+    plan.add(client, &Vec::from_iter(bonds.iter().filter(is_new).cloned()), at).await?;
+    let mut progressed_at = Instant::now();
+    loop {
+        bonds.retain(|bond| bond.due.is_some_and(|due| due <= plan.date));
+        plan.follow(&bonds);
+        bonds.retain(|bond| bond.due.is_some_and(|due| !tried.contains(&(due, bond.asset))));
+        if declare_next(client, plan, &bonds, &mut tried).await? {
+            progressed_at = Instant::now();
+        } else if bonds.is_empty() || !has_clerks || progressed_at.elapsed() > CLERKS_TIMEOUT {
+            return Ok(());
+        } else {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        let unsettled = plan.payments.values().filter(|it| !it.state.is_done()).map(|it| it.asset);
+        bonds = Bonds::read_some(client, &unsettled.collect()).await?;
+    }
+}
+
+/// Sends the `coupon` of each of these bonds that is due and not paying, and says whether there was any.
+async fn declare_next(
+    client: &Client,
+    plan: &mut Plan,
+    bonds: &[Bond],
+    tried: &mut BTreeSet<plan::Key>,
+) -> anyhow::Result<bool> {
+    let free = bonds.iter().filter(|bond| !bond.is_paying).filter_map(|bond| Some((bond.due?, bond.asset)));
+    let mut keys = Vec::from_iter(free.filter(|key| plan.payments.contains_key(key)));
+    keys.sort_unstable();
+    for keys in keys.chunks(REQUEST_TRANSACTIONS) {
+        let coupons = keys.iter().map(|&(date, asset)| Operation::Coupon { asset, date, outside: false });
+        let results = client.submit(by_venue(coupons)).await?;
+        for (key, (_, outcome)) in keys.iter().zip(results.iter()) {
+            let payment = plan.payments.get_mut(key).expect("only planned payments are sent");
+            (payment.state, payment.amount) = match outcome.status {
+                Status::Ok => (State::Declared, outcome.amount.0.into()),
+                status => (State::Held(status), payment.amount),
+            };
+            if outcome.status != Status::StillPaying {
+                tried.insert(*key);
+            }
+        }
+    }
+    Ok(!keys.is_empty())
 }

@@ -138,7 +138,11 @@ fn closing_proof(args: &Args, date: Date, ledger: &mut dyn LedgerSource) -> anyh
         None => Audit::start(ledger)?,
     }
     .with_bodies(args.ledger.bodies(&args.bodies, args.auditor_key.as_deref())?);
-    let (batch, proven) = audit.prove_at_close(date, |serial| prove(args, serial))?;
+    // No balance changes in a closed day.
+    let keys = args.item.map_or(Vec::new(), |item| item.keys());
+    let rows =
+        |serial: &Serial| Vec::from_iter(keys.iter().map(|&key| serial.state().row(key).map(Vec::from)));
+    let (batch, proven) = audit.prove_at_close(date, rows, |serial| prove(args, serial))?;
     proven.map(|(fact, proof)| Claim { fact, batch, proof })
 }
 

@@ -4,7 +4,7 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation};
 
 use crate::cluster::PaymentArgs;
 
-/// For the venue: move an account to another broker, suspend an asset, or limit a broker's open items
+/// For the venue: move an account to another broker, suspend an asset, give it decimals or a tolerance, or limit a broker's open items
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -37,6 +37,18 @@ enum What {
         #[arg(long, group = "change")]
         forward: Option<bool>,
     },
+    /// Say how many of the smallest units of cash or a fund make a whole one. It can be said only once
+    Decimals {
+        asset: AssetId,
+        /// As a power of ten: 2 for euros in cents
+        decimals: u8,
+    },
+    /// Let two sides of an instruction match though their amounts of this cash differ. The seller's is then paid
+    Tolerance {
+        asset: AssetId,
+        /// By how much at most, in its smallest units
+        amount: Amount,
+    },
     /// Limit how many reservations, instructions and orders a broker may have open
     OpenLimit {
         broker: BrokerId,
@@ -50,6 +62,8 @@ pub fn run(Args { what, cluster }: Args) -> anyhow::Result<()> {
     let operation = match what {
         What::Account { account, broker, class } => Operation::SetAccount { account, broker, class },
         What::Asset { asset, suspended, forward } => Operation::SetAsset { asset, suspended, forward },
+        What::Decimals { asset, decimals } => Operation::SetDecimals { asset, decimals },
+        What::Tolerance { asset, amount } => Operation::SetTolerance { asset, amount },
         What::OpenLimit { broker, limit } => Operation::SetOpenLimit { broker, limit },
     };
     cluster.submit_and_say(operation, |_| "set")

@@ -13,7 +13,7 @@ use crate::{cluster::ClusterArgs, output::print};
 pub struct Args {
     /// The account
     account: u32,
-    /// Only this business day
+    /// Only this business day. Until that has closed, the statement says that it is provisional
     #[arg(long, value_name = "YYYY-MM-DD")]
     date: Option<Date>,
     /// The first transaction [default: 1]
@@ -50,8 +50,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let (mut is_first, mut separator) = (true, "");
         // Where the next statement begins, if the account leaves this broker and comes back.
         let mut returns_at = None;
+        let mut provisional = None;
         loop {
-            let page = match client.statement(request.clone()).await {
+            let mut page = match client.statement(request.clone()).await {
                 Err(Failure { code: Code::Forbidden, next: Some(next), .. }) if returns_at.is_none() => {
                     (request.to, request.generation, returns_at) = (Some(next - 1), None, Some(next));
                     continue;
@@ -59,6 +60,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 page => page?,
             };
             request.generation = None;
+            // The end that is fixed below may lie before a close that comes between two pages.
+            provisional = provisional.or(page.provisional);
+            page.provisional = provisional;
             print(&if args.json {
                 json(&page, is_first, &mut separator)?
             } else {
@@ -93,8 +97,9 @@ fn json(page: &Statement, is_first: bool, separator: &mut &str) -> serde_json::R
         text += &format!("{}\n    {}", std::mem::replace(separator, ","), serde_json::to_string(line)?);
     }
     if page.next.is_none() {
-        text +=
-            &format!("\n  ],\n  \"to\": \"{}\",\n  \"closing\": {}\n}}\n", page.to, quoted(&page.closing)?);
+        let (to, closing) = (page.to, quoted(&page.closing)?);
+        let provisional = if page.provisional() { ",\n  \"provisional\": true" } else { "" };
+        text += &format!("\n  ],\n  \"to\": \"{to}\",\n  \"closing\": {closing}{provisional}\n}}\n");
     }
     Ok(text)
 }
@@ -120,6 +125,9 @@ fn table(page: &Statement, is_first: bool, symbols: &BTreeMap<u32, String>) -> S
     }
     if page.next.is_none() {
         text += &format!("{}Up to transaction {}.\n", balances("closing", &page.closing), page.to);
+        if page.provisional() {
+            text += "This is provisional: the day has not closed.\n";
+        }
     }
     text
 }

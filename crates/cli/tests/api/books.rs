@@ -138,7 +138,7 @@ async fn statements_add_up(seller: &Caller, buyer: &Caller) {
         json!(lines),
         "a transaction is never cut in two"
     );
-    assert_eq!(statement("date=2030-01-01").await["lines"], json!([]));
+    assert_refused(seller.get("/v1/accounts/20/statement?date=2030-01-01").await, 404, "not_found");
 
     assert_refused(seller.get("/v1/accounts/20/statement?date=tomorrow").await, 400, "malformed");
     for path in ["20/statement", "999/statement", "20", "999"] {

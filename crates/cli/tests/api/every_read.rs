@@ -174,7 +174,6 @@ async fn walk(caller: &Caller, news: &News) -> BTreeMap<String, Answer> {
         list_positions PositionsRequest { date: Some(DAY.into()) }
         list_holders HoldersRequest { asset: ASSET, at: Some(7) }
         list_accounts AccountsRequest { date: Some(DAY.into()) }
-        list_coupons CouponsRequest {}
         list_instructions InstructionsRequest {}
         get_instruction InstructionRequest { seller: ACCOUNT, buyer: 10, r#ref: 1 }
         list_reservations AccountItemsRequest { account: ACCOUNT }
@@ -342,7 +341,7 @@ async fn every_position_from_another_generation_gets_recovered() {
     let paths = format!(
         "log?from=3 feed?from=3 feed/next?from=3 accounts/10/statement?from=3 accounts/10/statement?to=3 \
          accounts/10/statement?from=1&to=3 positions?at=3 positions?after=3-0-0-all accounts?at=3 assets/1/holders?at=3 \
-         coupons?at=3 coupons?since=3 transactions/{seq} batches/{batch} bodies/{batch}"
+         transactions/{seq} batches/{batch} bodies/{batch}"
     );
     for path in paths.split_whitespace() {
         let status = until(async || {
@@ -373,7 +372,6 @@ async fn every_position_from_another_generation_gets_recovered() {
         list_positions PositionsRequest { at: Some(3) }
         list_holders HoldersRequest { asset: 1, at: Some(3) }
         list_accounts AccountsRequest { at: Some(3) }
-        list_coupons CouponsRequest { since: 3 }
         get_transaction TransactionRequest { seq: seq }
         get_batch BatchRequest { number: batch }
     }

@@ -290,7 +290,7 @@ async fn a_request_of_level_2_is_replayed_without_a_majority_by_a_gateway_that_h
 }
 
 /// These tests settle by hand.
-fn without_clerks() -> Venue {
+pub fn without_clerks() -> Venue {
     let dir = TempDir::new().unwrap();
     let options = Options {
         counts: [(Role::Executor, 1)].into(),

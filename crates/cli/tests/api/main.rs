@@ -14,6 +14,7 @@ mod gateways;
 mod ids;
 mod inputs;
 mod level_2;
+mod level_4;
 mod memory;
 mod moments;
 mod open_day;

@@ -207,22 +207,6 @@ fn every_kept_venue_is_tested() {
     }
 }
 
-/// Both venues have the same transactions, and only the later one has a table of coupons.
-#[test]
-fn the_coupons_in_a_store_without_their_table_are_found() {
-    let [searched, indexed] = ["2b2a973a", "0.5.0"].map(|build| {
-        let dir = unpack(&keelhaul_golden::folder().join(format!("venue-{build}.tar.gz")));
-        let cluster = start(&dir, Options { slot_ms: Some(120), ..Options::default() });
-        let Connection { client, threads } = &Connection::new(&cluster.manifest());
-        let pages: Vec<_> = threads
-            .block_on(futures_util::TryStreamExt::try_collect(client.coupons(Default::default())))
-            .unwrap();
-        Vec::from_iter(pages.into_iter().flat_map(|page| page.assets))
-    });
-    assert!(!indexed.is_empty());
-    assert_eq!(searched, indexed);
-}
-
 #[test]
 fn the_folders_of_an_older_format_are_refused_and_left_as_they_are() {
     let [old, new] = [(); 2].map(|()| TempDir::new().unwrap());

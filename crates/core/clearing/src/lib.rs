@@ -45,7 +45,7 @@ pub use profile::Scope;
 pub use reason::Reason;
 pub use records::{Account, Accrual, Authority, Coupon, DayCount, Listing, Security, Write};
 pub use row::{Row, RowKey, RowValue, Table};
-pub use schedule::{Payment, Rate, Schedule};
+pub use schedule::{Rate, Schedule};
 pub use shard::{PARTITIONS, Shard};
 pub use tables::{
     Cycle, Entitlement, Event, Instruction, Lifecycle, OpenItems, Order, Record, Reservation, Reserved,

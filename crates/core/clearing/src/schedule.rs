@@ -2,7 +2,7 @@
 
 use num_integer::Integer;
 
-use crate::{Accrual, Amount, AssetId, Coupon, Date, Operation, WHOLE_PPM, calendar::YearFraction, pricing};
+use crate::{Accrual, Amount, Coupon, Date, WHOLE_PPM, calendar::YearFraction, pricing};
 
 /// All the terms that decide a bond's payments.
 #[derive(Clone, Copy, Debug)]
@@ -22,19 +22,6 @@ impl Rate {
     pub fn of(self, quantity: Amount) -> u128 {
         pricing::scale(quantity.0, self.cash.0, self.units.0)
     }
-}
-
-/// The payments of a stretch of days, as one event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Payment {
-    /// The date of the first.
-    pub due: Date,
-    /// Exactly what it pays for `units`.
-    pub cash: Amount,
-    /// The fewest units that are owed a whole amount.
-    pub units: Amount,
-    /// The date of the next payment. There is none if this one redeems the bond.
-    pub next: Option<Date>,
 }
 
 impl Schedule {
@@ -72,89 +59,8 @@ impl Schedule {
         Rate { cash: Amount(cash / factor), units: Amount(units / factor) }
     }
 
-    /// The dates of its payments after one date, up to and including another.
-    pub fn dates(self, after: Date, through: Date) -> impl Iterator<Item = Date> {
-        let all = std::iter::successors(self.next_after(after), move |&date| self.next_after(date));
-        all.take_while(move |&date| date <= through)
-    }
-
-    /// All that falls due after one date, up to and including another.
-    pub fn due(&self, after: Date, through: Date) -> Option<Payment> {
-        self.joined(&Vec::from_iter(self.dates(after, through)), through)
-    }
-
-    /// The payments of some of its dates, which must be in order, as one that is made `through` a later date.
-    pub fn joined(&self, dates: &[Date], through: Date) -> Option<Payment> {
-        let (&due, &last) = dates.first().zip(dates.last())?;
-        let (next, whole) = (self.next_after(through), u64::from(WHOLE_PPM));
-        let (mut cash, mut units) = (u64::from(self.next_after(last).is_none()), 1);
-        for &date in dates {
-            let YearFraction { days, days_a_year } = self.0.paid_on(date, self.1.first_coupon);
-            // Only a first coupon's year can differ from the others', so the common denominator stays small.
-            let its_units = whole * u64::from(days_a_year);
-            let common = its_units.lcm(&units);
-            cash = cash * (common / units) + self.yearly_ppm() * u64::from(days) * (common / its_units);
-            units = common;
-        }
-        let factor = cash.gcd(&units);
-        Some(Payment { due, cash: Amount(cash / factor), units: Amount(units / factor), next })
-    }
-
     fn yearly_ppm(&self) -> u64 {
         100 * u64::from(self.0.rate_bps) + u64::from(self.1.coupon_hundredths)
-    }
-}
-
-impl Payment {
-    /// The cash that it takes for this many units, unless that is more than an amount can be.
-    pub fn pot(&self, entitled: Amount) -> Option<Amount> {
-        pricing::payout(entitled, self.cash, self.units).ok()
-    }
-
-    /// What several payments of one bond come to, each for its own holding. It is rounded once, as a joined `declare` is.
-    pub fn total(parts: &[(Self, Amount)]) -> u64 {
-        let units = parts.iter().fold(1, |units, (it, _)| it.units.0.lcm(&units));
-        let scaled = |(it, held): &(Self, Amount)| {
-            (u128::from(it.cash.0) * u128::from(units / it.units.0)).saturating_mul(held.0.into())
-        };
-        let sum = parts.iter().map(scaled).fold(0, u128::saturating_add);
-        u64::try_from(sum / u128::from(units)).unwrap_or(u64::MAX)
-    }
-
-    /// The same at its rounded rate, whose `declare` needs no `per`.
-    #[must_use]
-    pub fn rounded(&self) -> Self {
-        Self { cash: self.rate(), units: Amount(pricing::RATE_UNITS), ..*self }
-    }
-
-    /// The cash for 1,000,000,000,000 units, rounded up.
-    pub fn rate(&self) -> Amount {
-        Amount(self.scaled_cash().div_ceil(self.units.0.into()) as u64)
-    }
-
-    fn scaled_cash(&self) -> u128 {
-        u128::from(self.cash.0) * u128::from(pricing::RATE_UNITS)
-    }
-
-    /// The `declare` that pays each holding of a bond with this supply its exact share, rounded down.
-    ///
-    /// It states `per` only where the rounded rate could pay too much, since programs that read the log may not know that field.
-    pub fn declaration(&self, asset: AssetId, supply: Amount) -> Operation {
-        let (rate, next) = (self.rate(), self.next);
-        let retire_ppm = if next.is_none() { WHOLE_PPM } else { 0 };
-        // An exact share lies at least 1 / `units` below the next whole amount, and the rounding must add less than that.
-        let excess = u128::from(rate.0) * u128::from(self.units.0) - self.scaled_cash();
-        match excess * u128::from(supply.0) < pricing::RATE_UNITS.into() {
-            true => Operation::declare(asset, rate, retire_ppm, next),
-            false => Operation::Declare {
-                asset,
-                rate: self.cash,
-                retire_ppm,
-                next,
-                per: self.units.0.try_into().ok(),
-                extra: None,
-            },
-        }
     }
 }
 
@@ -176,12 +82,15 @@ mod tests {
         Schedule(coupon, Accrual { coupon_hundredths: 50, first_coupon: first_coupon.map(date) })
     }
 
-    fn paid(bond: Schedule, after: &str, through: &str) -> Option<u64> {
-        bond.due(date(after), date(through)).map(|it| it.pot(Amount(300_000_000)).unwrap().0)
+    /// The coupons after one date and up to another, if there are any.
+    fn paid(bond: Schedule, after: &str, through: &str) -> Option<u128> {
+        let dates = std::iter::successors(bond.next_after(date(after)), |&day| bond.next_after(day));
+        let due = dates.take_while(|&day| day <= date(through));
+        due.map(|day| bond.coupon(day).of(Amount(300_000_000))).reduce(|sum, next| sum + next)
     }
 
     #[test]
-    fn first_coupons_are_short_or_long_by_their_day_count_and_the_last_comes_with_the_face_value() {
+    fn first_coupons_are_short_or_long_by_their_day_count() {
         let (year, half) = (12_375_000, 6_187_500);
         for (day_count, stub) in [(ActAct, half * 61 / 181), (Thirty360, year * 60 / 360)] {
             let (short, long) =
@@ -192,7 +101,7 @@ mod tests {
             assert_eq!(paid(short, "2028-01-14", "2028-01-17"), Some(half));
             assert_eq!(paid(long, "2027-07-14", "2027-07-15"), None);
             assert_eq!(paid(long, "2028-01-14", "2028-01-17"), Some(stub + half));
-            assert_eq!(paid(long, "2029-07-14", "2030-02-01"), Some(300_000_000 + year));
+            assert_eq!(paid(long, "2029-07-14", "2030-02-01"), Some(year));
             assert_eq!(paid(long, "2030-01-15", "2031-01-15"), None);
         }
     }
@@ -210,41 +119,20 @@ mod tests {
     fn a_bond_without_coupons_pays_only_at_maturity() {
         let bill = Schedule(Coupon::new(0, 2, date("2030-01-15")), Accrual::default());
         assert_eq!(paid(bill, "2027-01-01", "2030-01-14"), None);
-        assert_eq!(paid(bill, "2030-01-14", "2030-01-15"), Some(300_000_000));
+        assert_eq!(paid(bill, "2030-01-14", "2030-01-15"), Some(0));
     }
 
     proptest! {
         #[test]
-        fn a_bond_pays_the_same_in_all_however_its_days_are_opened(
-            frequency in prop::sample::select(vec![1u8, 2, 4, 12]),
-            (dated, maturity) in (0..400u32, 800..1_500u32),
-            is_long: bool,
-            step in 1..100u32,
-        ) {
-            let coupon = Coupon { dated: Some(Date(dated)), ..Coupon::new(10_000, frequency, Date(maturity)) };
-            let first_coupon = coupon.next_after(coupon.next_after(Date(dated)).unwrap()).filter(|_| is_long);
-            let bond = Schedule(coupon, Accrual { coupon_hundredths: 99, first_coupon });
-            let days = (0..maturity).step_by(step as usize);
-            let payments = Vec::from_iter(days.filter_map(|day| bond.due(Date(day), Date(day + step))));
-            let held = Amount(payments.iter().fold(1, |held, it| it.units.0.lcm(&held)));
-            let total: u64 = payments.iter().map(|it| it.pot(held).unwrap().0).sum();
-            prop_assert_eq!(total, bond.due(Date(0), Date(maturity)).unwrap().pot(held).unwrap().0);
-        }
-
-        #[test]
-        fn a_declared_coupon_pays_a_holding_of_any_size_its_exact_share_rounded_down(
+        fn a_coupon_pays_a_holding_of_any_size_its_exact_share_rounded_down(
             (bps, days) in (1..2_000u16, 1..181u32),
             (held, shift) in (0..=Amount::MAX.0, 0..50u32),
         ) {
             let (day, held) = (date("2027-07-15"), Amount(held >> shift));
             let coupon = Coupon { dated: Some(Date(day.0 - days)), ..Coupon::new(bps, 2, date("2030-01-15")) };
-            let payment = Schedule(coupon, Accrual::default()).due(Date(0), day).unwrap();
-            let (rate, per) = match payment.declaration(AssetId(2), held) {
-                Operation::Declare { rate, per, .. } => (rate, Amount(per.map_or(pricing::RATE_UNITS, u64::from))),
-                other => panic!("{other:?}"),
-            };
+            let rate = Schedule(coupon, Accrual::default()).coupon(day);
             let owed = u128::from(held.0) * u128::from(bps) * u128::from(days) / (10_000 * 2 * 181);
-            prop_assert_eq!(pricing::payout(held, rate, per), Ok(Amount(owed as u64)));
+            prop_assert_eq!(rate.of(held), owed);
         }
     }
 }

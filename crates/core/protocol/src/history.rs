@@ -134,6 +134,11 @@ impl Entry<'_> {
         self.detail.as_ref().map_or(&[], Detail::parties)
     }
 
+    /// Whether it closed the business day.
+    pub fn closes_day(&self) -> bool {
+        matches!((&self.transaction.operation, self.outcome.status), (Operation::CloseDay { .. }, Status::Ok))
+    }
+
     /// The bond or fund that it listed, if any.
     pub fn listed(&self) -> Option<(AssetId, Terms)> {
         let (asset, listing) =
@@ -236,8 +241,6 @@ pub struct StatementQuery {
     pub from: Seq,
     /// The last. It must have been executed.
     pub to: Seq,
-    /// Narrows the range to this business day.
-    pub date: Option<Date>,
     /// The most lines, unless the first transaction alone has more.
     pub limit: u32,
 }

@@ -294,8 +294,8 @@ pub enum ReadResult {
     Account(Option<Box<AccountDetails>>),
     /// One for each transaction, or fewer if there was too much work.
     DryRun(Vec<Rehearsed>),
-    /// Those that are listed.
-    Assets(Vec<(AssetId, Asset)>),
+    /// Those that are listed, the business date and the feature level. A bond is given the `decimals` of its cash.
+    Assets(Vec<(AssetId, Asset, Lifecycle)>, Date, FeatureLevel),
     /// Their digest, and each asset with its rule and its `cost_max`.
     Rules(u64, Vec<(AssetId, RuleId, u32)>),
     /// The reader does not carry this one of the accounts that it asked for, so none was read.
@@ -306,8 +306,6 @@ pub enum ReadResult {
     OpenItems(ItemPage),
     /// From feature level 2 on, this answers [`Read::Accounts`]. It adds what is reserved, in the same order.
     AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
-    /// And this stands for [`Self::Assets`]. It adds the lifecycle of each, and the business date.
-    AssetsWithLifecycles(Vec<(AssetId, Asset)>, Vec<Lifecycle>, Date),
     /// One page for each account, and whether the venue's level has reservations.
     Balances(Vec<AccountPage>, bool),
     /// Those assets.
@@ -320,18 +318,6 @@ pub enum ReadResult {
 
 /// What is reserved of some balances.
 pub type ReservedAmounts = Vec<(AccountId, AssetId, Amount)>;
-
-impl ReadResult {
-    /// The answer to a read of assets, each with its lifecycle and the date if the venue's level has those.
-    pub fn into_assets(self) -> impl ExactSizeIterator<Item = (AssetId, Asset, Option<(Lifecycle, Date)>)> {
-        let (assets, lifecycles, date) = match self {
-            Self::AssetsWithLifecycles(assets, lifecycles, date) => (assets, lifecycles, date),
-            other => (other.unwrap_assets(), Vec::new(), Date(0)),
-        };
-        let mut lifecycles = lifecycles.into_iter().map(move |lifecycle| (lifecycle, date));
-        assets.into_iter().map(move |(asset, record)| (asset, record, lifecycles.next()))
-    }
-}
 
 /// Ids that were made at some times may have been called expired.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -144,7 +144,7 @@ impl<'a> Audit<'a> {
             if outline.flaw().is_some() { BatchNumber(0) } else { outline.watermarks().published.batch };
         while let Some(manifest) = find_snapshot(snapshots, through)? {
             let auditor = Audit::start_range(source, &outline, snapshots, Some(&manifest), None)?.auditor;
-            if auditor.serial.state().date() <= date {
+            if auditor.serial.state().date() <= date && !auditor.serial.state().is_day_closed() {
                 return Self::new(source, auditor);
             }
             through = BatchNumber(manifest.batch().0 - 1);
@@ -379,31 +379,51 @@ impl<'a> Audit<'a> {
         Ok(prove(&mut self.auditor.serial))
     }
 
-    /// Executes until the business date has moved beyond `date`, and gives the batch that ended just before that, with a
-    /// proof under that batch's root.
-    pub fn prove_at_close<Proof>(
+    /// Executes until `date` has closed, and gives the first batch that ends at or after that moment, with a proof under
+    /// that batch's root. A `close_day` ends no batch, so what `read` finds must not have changed in between.
+    pub fn prove_at_close<Fact: PartialEq, Proof>(
         &mut self,
         date: Date,
+        read: impl Fn(&Serial) -> Fact,
         prove: impl Fn(&mut Serial) -> Proof,
     ) -> Result<(BatchNumber, Proof), Error> {
         let mut is_at_batch_end = self.auditor.verified.batch > BatchNumber(0);
+        let (mut at_close_day, mut proven) = (None, None);
         loop {
             let (batch, serial) = (self.auditor.verified.batch, &mut self.auditor.serial);
-            let proven = is_at_batch_end.then(|| (batch, prove(serial)));
+            if !serial.state().is_day_closed() {
+                (at_close_day, proven) = (None, None);
+            } else if at_close_day.is_none() {
+                (at_close_day, proven) = (Some(read(serial)), None);
+            }
+            if is_at_batch_end && proven.is_none() {
+                proven = Some((batch, read(serial), prove(serial)));
+            }
+            if at_close_day.is_some() && proven.is_some() && serial.state().date() == date {
+                break;
+            }
             let not_closed = || unchecked(format!("{date} has not closed in any final batch"));
             is_at_batch_end = self.step()?.ok_or_else(not_closed)?.ends_batch;
             if self.auditor.serial.state().date() > date {
                 // Only the end of its batch vouches for the transaction that moved the date.
-                self.run_to(BatchNumber(batch.0 + 1))?;
                 let next = batch.0 + 1;
-                let within = || {
-                    format!(
+                self.run_to(BatchNumber(next))?;
+                if proven.is_none() {
+                    return Err(unchecked(format!(
                         "no batch ended at the close of {date}, which is within batch {next}: use --batch"
-                    )
-                };
-                return proven.ok_or_else(|| unchecked(within()));
+                    )));
+                }
+                break;
             }
         }
+        let (batch, fact, proof) = proven.expect("the loop ends with a proof");
+        if at_close_day.is_some_and(|before| before != fact) {
+            return Err(unchecked(format!(
+                "this changed between the close of {date} and the end of its batch, {}: use --batch",
+                batch.0
+            )));
+        }
+        Ok((batch, proof))
     }
 
     /// Where the audit stands.

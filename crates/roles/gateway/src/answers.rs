@@ -44,7 +44,7 @@ pub(crate) fn fits_read(read: &Read, found: &ReadResult) -> bool {
         }
         ReadResult::Account(_) => matches!(read, Read::Account(_)),
         ReadResult::DryRun(results) => matches!(read, Read::DryRun(asked, _) if results.len() <= asked.len()),
-        ReadResult::Assets(_) | ReadResult::AssetsWithLifecycles(..) => {
+        ReadResult::Assets(..) => {
             matches!(read, Read::Assets(_) | Read::AssetsFrom { .. } | Read::AssetsNamed { .. })
         }
         ReadResult::OpenItems(page) => {
@@ -97,12 +97,11 @@ fn is_whole(ExecutedBundle { requests, transactions, outcomes, particulars, .. }
 
 fn fits_moment(query: &MomentQuery, found: &MomentResult) -> bool {
     match found {
-        MomentResult::Close(_) => matches!(query, MomentQuery::Close { .. }),
+        MomentResult::Day(_) => matches!(query, MomentQuery::Day { .. }),
         MomentResult::Accounts(accounts, _) => matches!(query, MomentQuery::Accounts(_)) && decodes(accounts),
         MomentResult::Positions(positions, marks, _) => {
             matches!(query, MomentQuery::Positions { .. }) && decodes(positions) && decodes(marks)
         }
-        MomentResult::Coupons(..) => matches!(query, MomentQuery::Coupons { .. }),
     }
 }
 

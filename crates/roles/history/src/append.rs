@@ -21,7 +21,6 @@ use crate::{
         Manifest, Span,
         brokers::{Brokers, Gatherer, Opening},
         catalog::{Catalog, commit},
-        coupons::{self, Coupons},
         fingerprint,
         holdings::{Holdings, UnsortedHoldings},
         lines::{Lines, UnsortedLines},
@@ -123,7 +122,7 @@ fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog
             new.insert(asset, listed);
             run.listed.push((asset, listed));
         }
-        if std::mem::replace(&mut date, entry.date) != entry.date {
+        if std::mem::replace(&mut date, entry.date) != entry.date || entry.closes_day() {
             run.dates.push((entry.seq, date));
         }
         run.opened.extend(Opening::of(&entry));
@@ -156,14 +155,13 @@ fn encode(
     let (mut transactions, mut legs) =
         (transactions::Writer::new(store).with_annexes(annexes(span)), legs::Writer::new());
     let mut brokers = Gatherer::new(&catalog.carriers);
-    let (mut marks, mut coupons, mut holdings) = (Vec::new(), Vec::new(), UnsortedHoldings::default());
+    let (mut marks, mut holdings) = (Vec::new(), UnsortedHoldings::default());
     for entry in tail.entries(span) {
         if transactions.push(&entry) {
             references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
         }
         brokers.note_entry(&entry);
         marks.extend(marks::row_of(&entry));
-        coupons.extend(coupons::row_of(&entry));
         let take = |leg| {
             legs.push(&entry, &leg);
             brokers.note_leg(&entry, &leg);
@@ -185,13 +183,7 @@ fn encode(
             Some(encode_table::<Marks, _>(store, span, marks, &mut others)),
             Some(encode_table::<Holdings, _>(store, span, holdings.into_sorted(), &mut others)),
             None,
-            None,
         ];
-    }
-    // Only feature level 2 has any, and 0.4 cannot read its transactions in either format.
-    if !formats.is_old() || !coupons.is_empty() {
-        coupons.sort_unstable();
-        run.optional_parts[3] = Some(encode_table::<Coupons, _>(store, span, coupons, &mut others));
     }
     Draft { run, transactions, others }
 }

@@ -46,7 +46,7 @@ use keelhaul_protocol::{
     Formats, Hash, Report, Time,
     archive::{Lookup, LookupResult},
     chain::another_history,
-    history::{ExecutedBundle, Move, StatementQuery, moment::MomentQuery},
+    history::{ExecutedBundle, Move, moment::MomentQuery},
     timing::log_limited,
 };
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
@@ -210,21 +210,22 @@ impl Historian {
     /// Takes in a question for entries, a statement, a reference, a stream or a moment. It may never be answered.
     pub fn ask(&mut self, asker: Asker, mut lookup: Lookup, now: Time) {
         // While storing lags by more than the tail holds, a statement stops where the tail does.
-        if let Lookup::Statement(query @ StatementQuery { date: None, .. }) = &mut lookup
+        if let Lookup::Statement(query) = &mut lookup
             && !self.has_room()
             && query.from <= self.tail.end()
         {
             query.to = query.to.min(self.tail.end());
         }
         // A date whose close is stored need not wait for what has come since.
-        if let Lookup::Moment { query: MomentQuery::Close { date, through }, .. } = &mut lookup
+        if let Lookup::Moment { query: MomentQuery::Day { date, through }, .. } = &mut lookup
             && let Some((seq, _)) = self.writer.catalog().and_then(|it| it.dates().find(|it| it.1 > *date))
         {
             *through = seq.min(*through);
         }
         assert!(readers::reach(&lookup).is_some(), "a historian is asked only about history");
-        let readers =
-            if matches!(lookup, Lookup::Moment { .. }) { &mut self.scanners } else { &mut self.readers };
+        let is_scan =
+            matches!(lookup, Lookup::Moment { query, .. } if !matches!(query, MomentQuery::Day { .. }));
+        let readers = if is_scan { &mut self.scanners } else { &mut self.readers };
         readers.ask(asker, lookup, now);
     }
 

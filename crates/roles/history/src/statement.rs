@@ -2,7 +2,7 @@
 
 use std::io;
 
-use keelhaul_clearing::{Amount, AssetId, Date, Seq};
+use keelhaul_clearing::{Amount, AssetId, Seq};
 use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, StatementQuery};
 
 use crate::{
@@ -42,7 +42,8 @@ impl Page {
 
 /// The view must reach the query's `to`.
 pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result<Statement> {
-    let (from, to) = range(view, query);
+    // If there is no transaction to cover, the last is the one before the first.
+    let (from, to) = (query.from.clamp(Seq(1), Seq(query.to.0 + 1)), query.to);
     let mut page =
         Page { lines: Vec::new(), limit: query.limit.min(STATEMENT_LINES_MAX) as usize, to, has_more: false };
     let mut sums = Sums::default();
@@ -97,18 +98,6 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
     page.lines.iter().for_each(|line| add(&mut sums, line.asset, line.amount));
     let Page { lines, to, has_more, .. } = page;
     Ok(Statement { from, to, opening, lines, closing: balances(&sums)?, has_more })
-}
-
-/// The first and the last transaction to cover. If there is none, the last is the one before the first.
-fn range(view: &HistoryView, query: StatementQuery) -> (Seq, Seq) {
-    let (mut from, mut to) = (query.from.max(Seq(1)), query.to);
-    if let Some(day) = query.date {
-        from = from.max(view.first_from(day).unwrap_or(Seq(u64::MAX)));
-        if let Some(next_day) = view.first_from(Date(day.0 + 1)) {
-            to = to.min(Seq(next_day.0 - 1));
-        }
-    }
-    (from.min(Seq(to.0 + 1)), to)
 }
 
 fn balances(sums: &Sums) -> io::Result<Vec<(AssetId, Amount)>> {

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    index::{Span, coupons, marks},
+    index::{Span, marks},
     tail_legs::LegsByAccount,
 };
 
@@ -31,7 +31,6 @@ pub(crate) struct Unstored {
 struct Digest {
     is_administrative: bool,
     sets_marks: bool,
-    coupons: Vec<coupons::Row>,
     /// When the oldest of its ids was made.
     oldest_id_ms: Option<u64>,
 }
@@ -39,15 +38,11 @@ struct Digest {
 impl Unstored {
     fn digest(&self) -> &Digest {
         self.digest.get_or_init(|| {
-            let (mut digest, mut has_events) = (Digest::default(), false);
+            let mut digest = Digest::default();
             for transaction in self.bundle.transactions.iter() {
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
                 digest.sets_marks |= marks::set_by(&transaction, self.bundle.first).is_some();
-                has_events |= coupons::may_have_row(&transaction);
-            }
-            if has_events {
-                digest.coupons.extend(self.bundle.entries().filter_map(|entry| coupons::row_of(&entry)));
             }
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
             digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
@@ -55,7 +50,7 @@ impl Unstored {
         })
     }
 
-    /// Whether it may list, issue or retire an asset, or move the date.
+    /// Whether it may list, issue or retire an asset, or move or close the date.
     pub fn is_administrative(&self) -> bool {
         self.digest().is_administrative
     }
@@ -63,11 +58,6 @@ impl Unstored {
     /// Whether it may give an asset a mark.
     pub fn sets_marks(&self) -> bool {
         self.digest().sets_marks
-    }
-
-    /// Its rows of the table of coupons, in order of sequence.
-    pub fn coupons(&self) -> &[coupons::Row] {
-        &self.digest().coupons
     }
 
     /// Whether it has an id that was made at this time or before.

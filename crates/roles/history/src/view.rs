@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Seq};
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     RequestId,
     api::REQUEST_TRANSACTIONS_MAX,
@@ -48,15 +48,6 @@ impl HistoryView {
     /// The bonds and funds that were listed in the tail.
     pub fn unstored_listings(&self) -> Listings {
         self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()).collect()
-    }
-
-    /// The first transaction after which the business date was this one or later.
-    pub fn first_from(&self, day: Date) -> Option<Seq> {
-        let unstored = self.unstored(Unstored::is_administrative);
-        let unstored =
-            unstored.filter(|entry| matches!(entry.transaction.operation, Operation::SetDate { .. }));
-        let dates = [(Seq(1), Date::default())].into_iter().chain(self.catalog.dates());
-        dates.chain(unstored.map(|it| (it.seq, it.date))).find(|&(_, date)| date >= day).map(|(seq, _)| seq)
     }
 
     /// The first moves of accounts in a span, in order, and the transaction up to which those are all.

@@ -141,10 +141,15 @@ impl<'a> MeteredRules<'a> {
     }
 
     /// The status that a transaction would have if it were next, unless this pass has no time left for its rule.
+    /// A closed day counts last here, since brokers need to see overnight what else stops their instructions.
     pub fn try_alone(&mut self, transaction: &Transaction) -> Option<Status> {
         let mut view = Overlay { exact: self.exact, changes: Changes::default() };
-        let (outcome, _) = execute_in_detail(transaction, &mut view, self);
-        (!self.is_cut_short).then_some(outcome.status)
+        view.reopen_day();
+        let status = match execute_in_detail(transaction, &mut view, self).0.status {
+            Status::Ok if self.exact.is_day_closed() => Status::DayClosed,
+            status => status,
+        };
+        (!self.is_cut_short).then_some(status)
     }
 
     /// Makes a call, or goes on with it. `None` leaves it to a later pass.

@@ -1,6 +1,6 @@
 //! Transactions and assets, as the API's typed messages.
 
-use keelhaul_clearing::{Asset, AssetId, Date, Lifecycle, Transaction, json};
+use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, Lifecycle, Transaction, json};
 
 use crate as rpc;
 
@@ -12,13 +12,16 @@ pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
     rpc::Transaction { by: Some(transaction.by.0.into()), operation: Some(operation) }
 }
 
-/// An asset's terms, mark, supply and rule, and from level 2 on its lifecycle on a business date.
+/// An asset's terms, mark, supply and rule, and what the feature level adds to those, on a business date.
 pub fn asset_record(
-    (asset, record, lifecycle): (AssetId, Asset, Option<(Lifecycle, Date)>),
+    (asset, record, lifecycle): &(AssetId, Asset, Lifecycle),
+    date: Date,
+    level: FeatureLevel,
 ) -> rpc::AssetRecord {
     let security = record.listing.security;
     let (has_rule, coupon) = (security.is_some(), security.and_then(|it| it.coupon));
-    let (lifecycle, date) = lifecycle.filter(|_| has_rule).unzip();
+    let lifecycle = (has_rule && level >= FeatureLevel::SECOND).then_some(lifecycle);
+    let has_level_4 = level >= FeatureLevel::FOURTH;
     let accrual = coupon.and(lifecycle).map(|it| it.accrual);
     rpc::AssetRecord {
         asset: asset.0,
@@ -42,12 +45,16 @@ pub fn asset_record(
         day_count: coupon.map(|it| <&str>::from(it.day_count).to_owned()),
         coupon_hundredths: accrual.map(|it| it.coupon_hundredths.into()),
         first_coupon: accrual.and_then(|it| it.first_coupon).map(|date| date.to_string()),
-        suspended: lifecycle.zip(date).map(|(it, date)| it.is_suspended(&record, date)),
+        suspended: lifecycle.map(|it| it.is_suspended(record, date)),
         forward: lifecycle.map(|it| it.forward),
         record_date: lifecycle.and_then(|it| it.record_date).map(|date| date.to_string()),
         paying: lifecycle.map(|it| it.event.is_some()),
         cycle: lifecycle
             .filter(|it| it.closed.is_some())
             .map(|it| if it.strike.is_some() { "struck" } else { "closed" }.to_owned()),
+        decimals: record.decimals.map(u32::from),
+        tolerance: (has_level_4 && security.is_none()).then_some(record.tolerance.0),
+        tracked: (has_level_4 && coupon.is_some()).then_some(record.tracking.is_some()),
+        due: record.due().map(|date| date.to_string()),
     }
 }

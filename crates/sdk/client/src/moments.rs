@@ -43,18 +43,6 @@ impl Client {
         )
     }
 
-    /// For the venue: the pages of how far `keelhaul open-day` has settled each asset's coupons.
-    pub fn coupons(
-        &self,
-        request: rpc::CouponsRequest,
-    ) -> impl Stream<Item = Result<rpc::CouponsReply, Failure>> {
-        self.pages(
-            request,
-            |mut rpc: Rpc, request| async move { rpc.list_coupons(request).await },
-            |request, page| Some(rpc::CouponsRequest { from: page.next?, at: Some(page.at), ..request }),
-        )
-    }
-
     /// Faults are ridden out as usual, but a moment that lies ahead is not waited for: a date may close in hours.
     fn pages<Message: Clone, Page, Call: Future<Output = Result<Response<Page>, Status>>>(
         &self,

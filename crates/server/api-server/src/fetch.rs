@@ -63,7 +63,8 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carr
     directory.add_moves(entries[0].seq..=last, entries.iter().filter_map(Entry::moved));
     learn_moves(service, last).await?;
     for assets in directory.unknown_assets(entries).chunks(READ_ASSETS_MAX) {
-        let found = service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.into_assets();
+        let found =
+            service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.unwrap_assets().0.into_iter();
         if found.len() != assets.len() {
             return Err(Code::Unavailable.because("a resolver lacks an asset that has moved"));
         }

@@ -132,7 +132,6 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "ListPositions" => one!(moments::positions),
         "ListHolders" => one!(moments::holders),
         "ListAccounts" => one!(moments::accounts),
-        "ListCoupons" => one!(moments::coupons),
         "ListInstructions" => one!(open_items::instructions),
         "GetInstruction" => one!(open_items::instruction),
         "ListReservations" => one!(open_items::reservations),

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Packed, Packer, Transaction};
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Packed, Packer, Transaction};
 use keelhaul_client::Code;
 use keelhaul_workload::Lane;
 
@@ -220,6 +220,10 @@ impl Sender<'_> {
     }
 
     fn push(&mut self, transaction: &Transaction, due: Duration) {
+        // Feature level 4 takes it only at the head of a request.
+        if matches!(transaction.operation, Operation::SetDate { .. }) {
+            self.submit();
+        }
         let place = self.place(transaction.by);
         let desk = &mut self.desks[usize::from(place)];
         if desk.due.is_empty() {

@@ -62,13 +62,14 @@ async fn submit_once<Setup: Iterator<Item = Transaction>>(
     submit(&client.fresh_stream(&name, next), setup().skip(next as usize - 1), progress).await
 }
 
-fn in_requests(
-    mut transactions: impl Iterator<Item = Transaction>,
-) -> impl Iterator<Item = Packed<Transaction>> {
+/// A `set_date` begins a request, as feature level 4 demands.
+fn in_requests(transactions: impl Iterator<Item = Transaction>) -> impl Iterator<Item = Packed<Transaction>> {
+    let mut transactions = transactions.peekable();
     std::iter::from_fn(move || {
         let (mut request, mut held) = (Packer::default(), 0);
         while held < REQUEST_WEIGHT
-            && let Some(transaction) = transactions.next()
+            && let Some(transaction) =
+                transactions.next_if(|it| held == 0 || !matches!(it.operation, Operation::SetDate { .. }))
         {
             held += weight(&transaction);
             request.push(&transaction);

@@ -1,4 +1,4 @@
-//! The demo's business at feature level 2, slow enough to watch: instructions, a pledge, coupons and a fund's cycles.
+//! The demo's business at feature level 4, slow enough to watch: instructions, a pledge, payouts and a fund's cycles.
 //!
 //! It only agrees and declares. The clerks settle, pay and fill.
 
@@ -20,13 +20,13 @@ const HOLDERS: u64 = 1_000;
 const ACCOUNTS_A_BROKER: u64 = 500;
 
 const STEP: Duration = Duration::from_millis(500);
-/// Each round has one coupon and one cycle of the fund.
+/// Each round has one payout and one cycle of the fund.
 const ROUND_STEPS: u64 = 40;
 /// The steps after which the buyer agrees to an instruction, and after which whatever still stops it is mended.
 const MATCH_STEPS: u64 = 4;
 const MEND_STEPS: u64 = 24;
 
-/// Activates level 2 and lists the assets. A demo that resumes has done so already.
+/// Activates level 4 and lists the assets. A demo that resumes has done so already.
 pub async fn open_depository(client: &Client) -> anyhow::Result<()> {
     let issue = |asset| json!({"op": "issue", "asset": asset, "first": FIRST_HOLDER, "count": HOLDERS, "amount": 10_000_000});
     let set_up = [
@@ -38,10 +38,13 @@ pub async fn open_depository(client: &Client) -> anyhow::Result<()> {
         issue(BOND),
         issue(FUND),
     ];
-    // A folder from 0.4 cannot set the level and use it in one request.
-    for (stream, lines) in
-        [("demo-level", &[json!({"op": "set_feature_level", "level": 2})][..]), ("demo-assets", &set_up)]
-    {
+    let cash = [json!({"op": "set_decimals", "asset": CASH, "decimals": 2})];
+    // No request can both set the level and use it.
+    for (stream, lines) in [
+        ("demo-level-4", &[json!({"op": "set_feature_level", "level": 4})][..]),
+        ("demo-assets", &set_up),
+        ("demo-cash", &cash),
+    ] {
         if client.stream_next(stream).await? == 1 {
             client.stream(stream, 1).submit(packed(lines)).await?;
         }
@@ -145,14 +148,14 @@ fn routine(step: u64, today: Date) -> Vec<Value> {
     let round = step / ROUND_STEPS;
     match step % ROUND_STEPS {
         0 => {
-            // The demo's date stands still, so each coupon needs a new bond whose coupon date is today.
+            // The demo's date stands still, so no coupon falls due. A new bond makes an extra payment instead.
             let (asset, four_years_on) = (u64::from(FUND) + round, Date(today.0 + 1_461).to_string());
             vec![
                 json!({"op": "list_asset", "asset": asset, "symbol": format!("NOTE-{round}"), "kind": "bond", "cash": CASH,
                     "issuer": ISSUER, "price": 1_000_000, "coupon_bps": 400, "frequency": 2, "maturity": four_years_on}),
                 json!({"op": "issue", "asset": asset, "first": FIRST_HOLDER, "count": HOLDERS, "amount": 100_000}),
                 json!({"op": "announce", "asset": asset, "record_date": today.to_string()}),
-                json!({"op": "declare", "asset": asset, "rate": 20_000_000_000_u64}),
+                json!({"op": "declare", "asset": asset, "rate": 20_000_000_000_u64, "extra": true}),
                 json!({"op": "reserve", "by": broker(FIRST_HOLDER), "account": FIRST_HOLDER, "ref": round,
                     "to": FIRST_HOLDER + HOLDERS, "asset": asset, "amount": 40_000}),
             ]

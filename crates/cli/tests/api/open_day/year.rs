@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::*;
 
 const HOLDERS: [u32; 3] = [20, 21, 22];
-/// A month's 4% of this is whole, so it makes no difference which coupons are joined.
-const LOT: u64 = 3_000_000_000;
+/// A month's 4% of this is not whole, so each coupon is rounded.
+const LOT: u64 = 3_000_000_001;
 const PLENTY: u64 = 1 << 44;
 
 /// A bond that has an issuer and a currency to itself.
@@ -43,38 +43,43 @@ impl Bond {
         let Self { asset, issuer, cash, .. } = *self;
         let (one, lots) = (random.random_range(0..3), LOT * random.random_range(1..9));
         let (other, soon) = ((one + 1) % 3, Date(today.0 + random.random_range(1..9)).to_string());
-        match random.random_range(0..14) {
+        match random.random_range(0..17) {
             0 => {
                 _ = venue
-                    .attempt(json!({"op": "sweep", "from": issuer, "to": 19, "asset": cash, "keep": 0}))
+                    .takes(json!({"op": "sweep", "from": issuer, "to": 19, "asset": cash, "keep": 0}))
                     .await
             }
             1..=3 => venue.apply(&[issue(cash, issuer, PLENTY)]).await,
             4 => {
-                _ = venue
-                    .attempt(json!({"op": "announce", "by": 1, "asset": asset, "record_date": soon}))
-                    .await
+                _ = venue.takes(json!({"op": "announce", "by": 1, "asset": asset, "record_date": soon})).await
             }
-            5 => _ = venue.attempt(json!({"op": "announce", "by": 1, "asset": asset})).await,
+            5 => _ = venue.takes(json!({"op": "announce", "by": 1, "asset": asset})).await,
             6..=9 => {
                 let mut declare = json!({"op": "declare", "by": 1, "asset": asset, "rate": one * 1_000_000});
                 if random.random() {
                     declare["next"] = soon.into();
                 }
-                if venue.attempt(declare).await {
+                if random.random_ratio(3, 4) {
+                    declare["extra"] = true.into();
+                }
+                if venue.takes(declare).await {
                     (0..3)
                         .for_each(|holder| self.earned[holder] += self.held[holder] * one as u64 / 1_000_000);
                 }
             }
             10 if !self.has_matured(today) => {
-                self.held[one] += lots * u64::from(venue.attempt(issue(asset, HOLDERS[one], lots)).await)
+                self.held[one] += lots * u64::from(venue.takes(issue(asset, HOLDERS[one], lots)).await)
+            }
+            11..=13 => {
+                // The agent sends last month's coupon, this month's or the next, whether or not it is due.
+                let month = Date(today.0 + 30 * one as u32 - 30).to_string();
+                let date = format!("{}{}", &month[..8], &self.maturity[8..]);
+                _ = venue.takes(json!({"op": "coupon", "by": 1, "asset": asset, "date": date})).await
             }
             _ => {
                 let (from, to) = (HOLDERS[one], HOLDERS[other]);
                 if venue
-                    .attempt(
-                        json!({"op": "transfer", "from": from, "to": to, "asset": asset, "amount": lots}),
-                    )
+                    .takes(json!({"op": "transfer", "from": from, "to": to, "asset": asset, "amount": lots}))
                     .await
                 {
                     self.held[one] -= lots;
@@ -83,40 +88,20 @@ impl Bond {
             }
         }
     }
-
-    /// Does what the guide says about a payment in doubt, and gives the answer.
-    async fn answer(&self, venue: &Venue, payment: &Value) -> String {
-        let question = payment["question"].as_str().unwrap();
-        let Some(owed) = payment["owed"].as_array() else {
-            let dates = payment["dates"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
-            return format!(" --unpaid {question}:{}", Vec::from_iter(dates).join(":"));
-        };
-        let (from, cash) = (self.issuer, self.cash);
-        let pay = |it: &Value| json!({"op": "transfer", "from": from, "to": it["account"], "asset": cash, "amount": it["amount"]});
-        venue
-            .apply(&Vec::from_iter([issue(cash, from, PLENTY)].into_iter().chain(owed.iter().map(pay))))
-            .await;
-        format!(" --paid {question}")
-    }
 }
 
 impl Venue {
-    async fn attempt(&self, tx: Value) -> bool {
-        let answer = self.broker(0, 0).submit("test", self.next_of("test").await, json!([tx])).await.unwrap();
-        answer["results"][0]["status"] == "ok"
+    async fn takes(&self, tx: Value) -> bool {
+        self.attempt(tx).await == "ok"
     }
 
-    /// The payments that are left. A killed run's last request may land meanwhile, and then the command stops once.
-    fn left_after(&self, words: &str) -> Vec<Value> {
-        let run = || {
-            self.command(&format!("open-day {words} --confirm --json --cluster cluster.json"))
-                .output()
-                .unwrap()
-        };
-        let output = Some(run()).filter(|it| it.status.code() != Some(1)).unwrap_or_else(run);
+    /// The payments that are left.
+    fn left_after(&self, date: Date) -> Vec<Value> {
+        let words = format!("open-day {date} --confirm --json --cluster cluster.json");
+        let output = self.command(&words).output().unwrap();
         let plan: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
         let mut left = plan["payments"].as_array().unwrap().clone();
-        left.retain(|it| it["state"] != "declared" && it["state"] != "paid");
+        left.retain(|it| it["state"] != "declared" && it["state"] != "already_paid");
         assert_eq!(output.status.code(), Some(if left.is_empty() { 0 } else { 2 }));
         left
     }
@@ -167,7 +152,8 @@ async fn in_a_year_of_days_each_holder_gets_exactly_its_due_or_the_payment_is_li
     for (number, maturity) in (0..).zip(["2030-01-15", "2030-01-16", "2028-05-03", "2028-11-28"]) {
         let (asset, issuer, cash) = (2 + number, 10 + number, 100 + number);
         let terms = json!({"cash": cash, "coupon_bps": 400, "coupon_hundredths": 0, "frequency": 12, "maturity": maturity});
-        let currency = json!({"op": "list_asset", "asset": cash, "symbol": "C", "kind": "cash"});
+        let currency =
+            json!({"op": "list_asset", "asset": cash, "symbol": format!("C{cash}"), "kind": "cash"});
         venue.apply(&[currency, bond(asset, issuer, terms)[0].clone()]).await;
         venue.apply(&HOLDERS.map(|account| issue(asset, account, 900 * LOT))).await;
         bonds.push(Bond { asset, issuer, cash, maturity, held: [900 * LOT; 3], earned: [0; 3] });
@@ -187,11 +173,10 @@ async fn in_a_year_of_days_each_holder_gets_exactly_its_due_or_the_payment_is_li
                 }
             }
             1 | 2 => {
-                let before = venue.next_of(OPEN_DAY_STREAM).await;
                 let mut command =
                     venue.command(&format!("open-day {today} --confirm --cluster cluster.json"));
                 let mut run = command.stdout(Stdio::null()).spawn().unwrap();
-                while run.try_wait().unwrap().is_none() && venue.next_of(OPEN_DAY_STREAM).await == before {
+                while run.try_wait().unwrap().is_none() && venue.today().await != today.to_string() {
                     tokio::time::sleep(Duration::from_millis(1)).await;
                 }
                 _ = (run.kill(), run.wait());
@@ -210,35 +195,15 @@ async fn in_a_year_of_days_each_holder_gets_exactly_its_due_or_the_payment_is_li
             venue.recover_from_its_disks();
         }
 
-        let (mut left, mut answers) = (venue.left_after(&today.to_string()), String::new());
+        let left = venue.left_after(today);
         venue.check(&mut bonds, &left, today).await;
-        for payment in left.iter().filter(|it| it["state"] == "in_doubt" || it["state"] == "not_due") {
-            if random.random_ratio(1, 3) {
-                answers += &bonds
-                    .iter()
-                    .find(|it| payment["asset"] == it.asset)
-                    .unwrap()
-                    .answer(&venue, payment)
-                    .await;
-            }
-        }
-        if !answers.is_empty() {
-            left = venue.left_after(&format!("{today}{answers}"));
-            venue.check(&mut bonds, &left, today).await;
-        }
         for bond in &mut bonds {
             bond.meddle(&venue, today, random).await;
         }
     }
 
-    // Once every issuer has the cash and every question its answer, nothing is left.
-    let (left, mut answers) = (venue.left_after(&today.to_string()), String::new());
-    venue.check(&mut bonds, &left, today).await;
-    for payment in &left {
-        let bond = bonds.iter().find(|it| payment["asset"] == it.asset).unwrap();
-        venue.apply(&[issue(bond.cash, bond.issuer, PLENTY)]).await;
-        answers += &bond.answer(&venue, payment).await;
-    }
-    assert_eq!(venue.left_after(&format!("{today}{answers}")), Vec::<Value>::new());
+    // Once every issuer has the cash, nothing is left.
+    venue.apply(&Vec::from_iter(bonds.iter().map(|bond| issue(bond.cash, bond.issuer, PLENTY)))).await;
+    assert_eq!(venue.left_after(today), Vec::<Value>::new());
     venue.check(&mut bonds, &[], today).await;
 }

@@ -6,19 +6,17 @@ use serde::{Deserialize, Serialize};
 /// The most items in an archive's answer. They take about 3 MB.
 pub const PAGE_ITEMS_MAX: u32 = 1 << 18;
 
-/// What `open-day` sends is known by this name, with which each of the venue's streams that it uses ends.
-pub const OPEN_DAY_STREAM: &str = "keelhaul-open-day";
-/// How many of an asset's other declares are named.
-pub const OTHER_DECLARES_MAX: usize = 16;
-
-/// What the history says of an asset's coupons.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CouponHistory {
-    /// The transaction, and its business date, up to which `open-day` owes nothing. It is that command's last `declare` or
-    /// removal of the record date, or else its first `announce`.
-    pub settled: Option<(Seq, Date)>,
-    /// The latest declares by anybody else since that `declare` or removal, or else ever, in order.
-    pub other_declares: Vec<Seq>,
+/// How a date stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum Day {
+    /// It is after the business date, `today`.
+    ToCome { today: Date },
+    /// It is the business date, since the transaction `first`.
+    Open { first: Seq },
+    /// It has these transactions for good. The `last` is its `close_day`, or else the one before the date moved past it.
+    /// A holiday has the `last` of the business day before, and a `first` after that.
+    Closed { first: Seq, last: Seq },
 }
 
 /// A place in the order of accounts, and then of assets.
@@ -70,22 +68,19 @@ pub struct PageQuery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum MomentQuery {
-    /// The last transaction before the business date moved past `date`, if it did so `through` a transaction.
-    Close { date: Date, through: Seq },
+    /// How a `date` stood after the transaction `through`.
+    Day { date: Date, through: Seq },
     /// The accounts that were open, with their brokers.
     Accounts(PageQuery),
     /// The balances above 0, of one `asset` or of all, and perhaps the marks of the page's assets.
     Positions { page: PageQuery, asset: Option<AssetId>, with_marks: bool },
-    /// The coupons of up to `limit` assets `from` one on, by the transactions after `since` and up to `at`.
-    Coupons { from: AssetId, since: Seq, at: Seq, limit: u32 },
 }
 
 impl MomentQuery {
     /// The last transaction that the answer depends on.
     pub fn reach(&self) -> Seq {
         match *self {
-            Self::Close { through, .. } => through,
-            Self::Coupons { at, .. } => at,
+            Self::Day { through, .. } => through,
             Self::Accounts(page) | Self::Positions { page, .. } => page.at,
         }
     }
@@ -104,8 +99,7 @@ pub struct NextPage {
 #[derive(Clone, Debug, Serialize, Deserialize, derive_more::Unwrap)]
 #[expect(missing_docs, reason = "they mirror `MomentQuery`")]
 pub enum MomentResult {
-    Close(Option<Seq>),
+    Day(Day),
     Accounts(Packed<(AccountId, BrokerId)>, Option<NextPage>),
     Positions(Packed<(AccountId, AssetId, Amount)>, Packed<(AssetId, Price)>, Option<NextPage>),
-    Coupons(Vec<(AssetId, CouponHistory)>, Option<AssetId>),
 }

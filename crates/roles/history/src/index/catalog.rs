@@ -31,7 +31,7 @@ impl Catalog {
         self.runs.last().map_or(Seq(0), |run| run.span.last)
     }
 
-    /// Each transaction that moved the business date, with the new date.
+    /// The [dates](Manifest::dates) of all its runs.
     pub fn dates(&self) -> impl DoubleEndedIterator<Item = (Seq, Date)> {
         self.runs.iter().flat_map(|run| run.dates.iter().copied())
     }

@@ -18,7 +18,6 @@ use keelhaul_store::if_intact;
 use super::{
     Manifest, Span,
     brokers::Brokers,
-    coupons::Coupons,
     holdings::Holdings,
     lines::Lines,
     marks::Marks,
@@ -54,7 +53,7 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         merge_table::<References, _>(&files, &runs, Vec::new()).await?,
         merge_table::<Brokers, _>(&files, &runs, Vec::new()).await?,
     ];
-    let mut tables = [None, None, None, None];
+    let mut tables = [None, None, None];
     // If any has marks the formats are switched, and the older ones get theirs now.
     if runs.iter().any(|run| run.has(Marks::NUMBER)) {
         if let Some(unindexed) = if_intact(unindexed_marks(&files, &runs))? {
@@ -67,11 +66,6 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
             tables[2] = Some(write_totals(&files, &merged).await?);
         }
     }
-    if runs.iter().any(|run| run.optional_parts.iter().any(Option::is_some))
-        && let Some(unindexed) = if_intact(unindexed_coupons(&files, &runs))?
-    {
-        tables[3] = Some(merge_table::<Coupons, _>(&files, &runs, unindexed).await?);
-    }
     merged.optional_parts = tables;
     Ok(merged)
 }
@@ -81,14 +75,6 @@ fn unindexed_marks(files: &ParquetFiles, runs: &[Arc<Manifest>]) -> io::Result<V
     let of_run = |run: &Arc<Manifest>| {
         let unindexed = run.file_spans().filter(|_| !run.has(Marks::NUMBER));
         sorted(unindexed.map(|file| search::marks(files, file.first, file.last)))
-    };
-    runs.iter().map(of_run).collect()
-}
-
-/// The same for coupons.
-fn unindexed_coupons(files: &ParquetFiles, runs: &[Arc<Manifest>]) -> io::Result<Vec<Rows<4, 0>>> {
-    let of_run = |run: &Arc<Manifest>| {
-        sorted(run.files_with_unindexed_coupons().map(|file| search::coupons(files, file)))
     };
     runs.iter().map(of_run).collect()
 }

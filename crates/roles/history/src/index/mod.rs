@@ -1,5 +1,5 @@
 //! The index: all history sorted by account, for statements; by reference, for lookups; by broker, for feeds; and by
-//! asset, for holders, marks and coupons.
+//! asset, for holders and marks.
 //!
 //! It is a log-structured merge tree in the store. Each range that is stored adds one *sorted run*, and whenever
 //! enough runs of one level have gathered they are merged into one of the next. So the number of runs grows with
@@ -10,7 +10,6 @@
 
 pub(crate) mod brokers;
 pub(crate) mod catalog;
-pub(crate) mod coupons;
 pub(crate) mod holdings;
 mod layers;
 pub(crate) mod lines;
@@ -30,7 +29,8 @@ use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
-const TABLES: [&str; 7] = ["lines", "references", "brokers", "marks", "holdings", "totals", "coupons"];
+/// Stored manifests may name a seventh, `coupons`, which is not read. So a new table must be the eighth.
+const TABLES: [&str; 6] = ["lines", "references", "brokers", "marks", "holdings", "totals"];
 /// Every run has the first so many.
 const REQUIRED_TABLES: usize = 3;
 
@@ -74,7 +74,8 @@ pub(crate) struct Manifest {
     pub files: Vec<Seq>,
     /// The bonds and funds that were listed in its span.
     pub listed: Vec<(AssetId, Terms)>,
-    /// Each transaction in its span that moved the business date, with the new date.
+    /// Each transaction in its span that moved the business date or closed its day, with the date after it. So a date
+    /// that is the same as the one before stands for a `close_day`.
     pub dates: Vec<(Seq, Date)>,
     /// The accounts that were opened in its span.
     pub opened: Vec<brokers::Opening>,
@@ -99,13 +100,6 @@ impl Manifest {
 
     pub fn has(&self, table: usize) -> bool {
         self.parts_of(table).is_some()
-    }
-
-    /// The files whose coupons are in no table. A run from before the switch of formats has no coupons.
-    pub fn files_with_unindexed_coupons(&self) -> impl Iterator<Item = Span> {
-        let lacks_table = !self.has(<coupons::Coupons as sorted::Table<4>>::NUMBER)
-            && self.optional_parts.iter().any(Option::is_some);
-        lacks_table.then(|| self.file_spans()).into_iter().flatten()
     }
 
     /// The transactions of each of its files.

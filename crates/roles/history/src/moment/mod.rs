@@ -4,7 +4,7 @@
 //! pages, and any archive can give the next. docs/internals/moments.md has the design.
 
 mod accounts;
-mod coupons;
+mod day;
 mod marks;
 mod positions;
 mod selection;
@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{Date, Seq};
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::moment::{MomentQuery, MomentResult, NextPage, PositionKey};
 use keelhaul_store::Store;
 
@@ -31,11 +31,7 @@ use crate::{
 /// The view must [reach](MomentQuery::reach) far enough.
 pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<MomentResult> {
     Ok(match query {
-        MomentQuery::Close { date, through } => {
-            let next_day = view.first_from(Date(date.0.saturating_add(1))).filter(|&first| first <= through);
-            MomentResult::Close(next_day.map(|first| Seq(first.0 - 1)))
-        }
-        MomentQuery::Coupons { from, since, at, limit } => coupons::page(view, from, since, at, limit)?,
+        MomentQuery::Day { date, through } => MomentResult::Day(day::find(view, date, through)),
         MomentQuery::Accounts(page) => {
             let carriers = carriers(view, page.at);
             let (accounts, from) = accounts::page(view, &carriers, page)?;

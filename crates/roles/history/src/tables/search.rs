@@ -9,7 +9,7 @@ use parquet::data_type::ByteArray;
 
 use super::transactions::{self, Table};
 use crate::{
-    index::{Span, coupons, marks},
+    index::marks,
     parquet_file::{ParquetFiles, damaged},
 };
 
@@ -24,8 +24,6 @@ pub(crate) struct Searches {
     /// Each asset's last mark.
     #[default(Mutex::new(lazy_cache()))]
     pub marks: Mutex<LruCache<Seq, Arc<[marks::Row]>>>,
-    #[default(Mutex::new(lazy_cache()))]
-    pub coupons: Mutex<LruCache<Seq, Arc<[coupons::Row]>>>,
 }
 
 /// It takes no memory until it is used.
@@ -51,21 +49,6 @@ pub(crate) fn marks(files: &ParquetFiles, first: Seq, last: Seq) -> io::Result<V
         rows.extend(marks::set_by(&text.and_then(parse).ok_or_else(unreadable)?, seq));
     }
     rows.sort_unstable();
-    Ok(rows)
-}
-
-/// The rows of coupons in a file, in order of sequence.
-pub(crate) fn coupons(files: &ParquetFiles, span: Span) -> io::Result<Vec<coupons::Row>> {
-    let (file, mut rows, mut read_through) = (transactions::open(files, span.first)?, Vec::new(), Seq(0));
-    for (seq, _) in successes(files, span.first, span.last, &["announce", "declare"], false)? {
-        if seq <= read_through {
-            continue;
-        }
-        for bundle in transactions::read(&file, seq, usize::MAX)? {
-            rows.extend(bundle.entries().filter_map(|entry| coupons::row_of(&entry)));
-            read_through = bundle.last();
-        }
-    }
     Ok(rows)
 }
 

@@ -1,7 +1,6 @@
 //! Historians against one-at-a-time execution, with a store that fails and historians that crash.
 
 mod book;
-mod coupons;
 mod damage;
 mod merging;
 mod moments;
@@ -49,7 +48,7 @@ fn statement(rig: &mut Rig, rank: usize, query: StatementQuery) -> Option<Statem
 }
 
 fn whole(account: AccountId, to: Seq) -> StatementQuery {
-    StatementQuery { account, from: Seq(1), to, date: None, limit: u32::MAX }
+    StatementQuery { account, from: Seq(1), to, limit: u32::MAX }
 }
 
 fn assert_tables_are_whole(rig: &Rig) {
@@ -93,14 +92,8 @@ fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
 
             let account = *accounts.choose(rng).unwrap();
             let (from, to) = (Seq(rng.random_range(1..=rig.executed.0)), rig.executed);
-            let date = rng
-                .random_bool(0.3)
-                .then(|| Date(rig.book.dates.choose(rng).unwrap().0 + rng.random_range(0..2)));
-            let mut query = StatementQuery { account, from, to, date, limit: rng.random_range(1..400) };
-            let is_covered = |seq: Seq| {
-                (from..=to).contains(&seq)
-                    && date.is_none_or(|date| rig.book.dates[seq.0 as usize - 1] == date)
-            };
+            let mut query = StatementQuery { account, from, to, limit: rng.random_range(1..400) };
+            let is_covered = |seq: Seq| (from..=to).contains(&seq);
             let all = rig.book.lines.get(&account).into_iter().flatten();
             let expected: Vec<_> = all.filter(|line| is_covered(line.seq)).copied().collect();
             let mut lines = Vec::new();

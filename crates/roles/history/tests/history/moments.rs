@@ -6,7 +6,7 @@ use keelhaul_clearing::{AccountId, AssetId, BrokerId, Date, Seq, Transaction, Vi
 use keelhaul_protocol::{
     Formats,
     archive::Lookup,
-    history::moment::{MomentQuery, MomentResult, NextPage, PageQuery, PositionKey},
+    history::moment::{Day, MomentQuery, MomentResult, NextPage, PageQuery, PositionKey},
 };
 use keelhaul_state::{Serial, State};
 use keelhaul_store::Store;
@@ -116,10 +116,11 @@ fn read_as_it_grows(transactions: Vec<Transaction>, switch: u64, rng: &mut ChaCh
         check(&mut rig, now, present.state(), rng);
         check(&mut rig, Seq(past), earlier.state(), rng);
 
-        let date = *rig.book.dates.choose(rng).unwrap();
-        let close =
-            rig.book.dates[..now.0 as usize].iter().position(|&it| it > date).map(|it| Seq(it as u64));
-        assert_eq!(ask(&mut rig, MomentQuery::Close { date, through: now }).unwrap_close(), close);
+        for later in 0..3 {
+            let date = Date(rig.book.dates.choose(rng).unwrap().0 + later);
+            let found = ask(&mut rig, MomentQuery::Day { date, through: now }).unwrap_day();
+            assert_eq!(found, day_of(&rig, date, now), "{date}");
+        }
         assert!(before >= switch || rig.store.list("index/marks").unwrap().is_empty());
     }
     rig
@@ -142,4 +143,20 @@ fn positions_and_marks_follow_every_operation_of_both_levels() {
     read_as_it_grows(conflict::random(0, 2_000), 0, rng);
     read_as_it_grows(conflict::level_2(1, 4_000), 0, rng);
     read_as_it_grows(conflict::level_2(2, 3_000), 2_000, rng);
+}
+
+/// The same as the historian should find, by looking at every transaction.
+fn day_of(rig: &Rig, date: Date, through: Seq) -> Day {
+    let entries = rig.book.bundles_from(Seq(1)).iter().flat_map(|bundle| bundle.entries());
+    let entries = Vec::from_iter(entries.take(through.0 as usize));
+    let Some(first) = entries.iter().find(|it| it.date >= date).map(|it| it.seq) else {
+        return Day::ToCome { today: entries.last().unwrap().date };
+    };
+    let (until, later) = entries.split_at(entries.partition_point(|it| it.date <= date));
+    let last_day = until.iter().filter(|it| it.date == until.last().unwrap().date);
+    match (last_day.into_iter().find(|it| it.closes_day()), later) {
+        (Some(close), _) => Day::Closed { first, last: close.seq },
+        (None, []) => Day::Open { first },
+        (None, _) => Day::Closed { first, last: Seq(until.len() as u64) },
+    }
 }

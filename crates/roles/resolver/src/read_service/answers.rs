@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, FeatureLevel, Lifecycle, View};
+use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, Lifecycle, View};
 use keelhaul_protocol::{
     Io,
     keys::Keyring,
@@ -166,9 +166,11 @@ fn as_whole_accounts(accounts: &[AccountId], found: ReadResult) -> ReadResult {
 }
 
 fn with_lifecycles(assets: Vec<(AssetId, Asset)>, state: &State) -> ReadResult {
-    if state.feature_level() == FeatureLevel::FIRST {
-        return ReadResult::Assets(assets);
-    }
-    let lifecycles = assets.iter().map(|&(asset, _)| Lifecycle::of(state, asset)).collect();
-    ReadResult::AssetsWithLifecycles(assets, lifecycles, state.date())
+    let complete = |(asset, mut record): (AssetId, Asset)| {
+        if let Some(bond) = record.listing.security.filter(|it| it.coupon.is_some()) {
+            record.decimals = state.asset(bond.cash).and_then(|cash| cash.decimals);
+        }
+        (asset, record, Lifecycle::of(state, asset))
+    };
+    ReadResult::Assets(assets.into_iter().map(complete).collect(), state.date(), state.feature_level())
 }

@@ -3,15 +3,15 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Date, Seq};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
-    history::{Line, STATEMENT_LINES_MAX, StatementQuery, moment::MomentQuery},
+    history::{Line, STATEMENT_LINES_MAX, StatementQuery, moment::Day},
     results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
 };
 
-use super::{reads::not_carried, status::executed};
+use super::{moments::day, reads::not_carried, status::executed_with_doubt};
 use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
 const ALL_TIME: RangeInclusive<Seq> = Seq(1)..=Seq(u64::MAX);
@@ -90,24 +90,13 @@ async fn within_tenure(
     query: StatementQuery,
     end: Seq,
 ) -> Result<StatementQuery, Failure> {
-    let StatementQuery { account, mut from, mut to, .. } = query;
+    let StatementQuery { account, from, to, .. } = query;
     let tenures = tenures(service, caller, account, end).await?;
     if tenures.is_empty() {
         return Err(not_carried(account.0));
     }
     if tenures == [ALL_TIME] {
         return Ok(query);
-    }
-    if let Some(date) = query.date {
-        let close = async |date| {
-            let query = MomentQuery::Close { date, through: end };
-            let found = service.look_up(Lookup::Moment { reader: caller.broker, query }).await?;
-            Ok::<_, Failure>(found.unwrap_moment().unwrap_close().unwrap_or(end))
-        };
-        if date > Date::default() {
-            from = from.max(Seq(close(Date(date.0 - 1)).await?.0 + 1));
-        }
-        to = to.min(close(date).await?);
     }
     // An empty range still shows the balances after `to`.
     let (first, last) = (from.min(to), to.max(Seq(1)));
@@ -141,14 +130,28 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     let wanted = Seq(request.to.unwrap_or(u64::MAX));
 
     // The past can be stated without a majority, but "everything acknowledged" cannot.
-    let end = executed(&caller.service, wanted).await?;
+    let (end, doubt) = executed_with_doubt(&caller.service, wanted).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    let query = StatementQuery { account, from, to: wanted.min(end), date, limit };
+    let (mut query, mut provisional) = (StatementQuery { account, from, to: wanted.min(end), limit }, None);
+    if let Some(date) = date {
+        let (first, last) = match day(service, caller.broker, date, end).await? {
+            Day::Closed { first, last } => (first, last),
+            Day::Open { first } => {
+                provisional = Some(true);
+                (first, end)
+            }
+            Day::ToCome { today } => {
+                let message = format_args!("{date} has no statement yet: the business date is {today}");
+                return Err(doubt.unwrap_or_else(|| Code::NotFound.because(message)));
+            }
+        };
+        (query.from, query.to) = (query.from.max(first), query.to.min(last));
+    }
     let query = within_tenure(service, caller, query, end).await?;
     caller.expect_items(limit as usize)?;
     let page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
     // An archive whose storing lags far behind may cover less than it was asked for.
-    let stops_early = page.has_more || (date.is_none() && page.to < query.to);
+    let stops_early = page.has_more || page.to < query.to;
     let line = |line: &Line| rpc::StatementLine {
         seq: line.seq.0,
         time: line.time.to_string(),
@@ -166,6 +169,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
             lines: page.lines.iter().map(line).collect(),
             closing: by_asset(&page.closing),
             next: stops_early.then_some(page.to.0 + 1),
+            provisional,
         })
     })
     .await
@@ -208,8 +212,9 @@ pub async fn asset(
     rpc::AssetRequest { asset }: rpc::AssetRequest,
 ) -> Result<rpc::AssetRecord, Failure> {
     let service = &caller.with_permit(Work::ReadingLatest(1)).await?;
-    let mut found = service.read(Read::Assets(vec![AssetId(asset)]), None).await?.1.into_assets();
-    let record = found.next().map(typed::asset_record);
+    let (found, date, level) =
+        service.read(Read::Assets(vec![AssetId(asset)]), None).await?.1.unwrap_assets();
+    let record = found.first().map(|it| typed::asset_record(it, date, level));
     record.ok_or_else(|| Code::NotFound.because(format_args!("there is no asset {asset}")))
 }
 
@@ -226,12 +231,14 @@ pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc:
     let service = &caller.with_permit(work).await?;
     caller.expect_items(PAGE_ASSETS as usize)?;
     let (seq, found) = service.read(read, None).await?;
-    let mut assets = found.into_assets().map(typed::asset_record);
-    build(caller, assets.len(), move || {
+    let (found, date, level) = found.unwrap_assets();
+    build(caller, found.len(), move || {
+        let mut assets = found.iter().map(|it| typed::asset_record(it, date, level));
         Ok(rpc::AssetsReply {
             seq: seq.0,
             assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),
             next: assets.next().map(|record| record.asset),
+            date: date.to_string(),
         })
     })
     .await

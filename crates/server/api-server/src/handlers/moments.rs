@@ -1,4 +1,4 @@
-//! The book as of one moment: positions, an asset's holders, accounts and coupons. The archives answer, so no payment waits.
+//! The book as of one moment: positions, an asset's holders and accounts. The archives answer, so no payment waits.
 
 use std::{fmt, str::FromStr};
 
@@ -7,7 +7,7 @@ use keelhaul_clearing::{AssetId, BrokerId, Date, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
-    history::moment::{MomentQuery, MomentResult, NextPage, PAGE_ITEMS_MAX, PageQuery, PositionKey},
+    history::moment::{Day, MomentQuery, MomentResult, NextPage, PAGE_ITEMS_MAX, PageQuery, PositionKey},
     results::{Read, ReadResult, balances::BalanceQuery},
 };
 
@@ -80,6 +80,17 @@ fn yet_to_come(what: fmt::Arguments, end: Seq) -> Failure {
         .with_next(end.0 + 1)
 }
 
+/// How a date stood after the transaction `through`. Every call that takes a `date` goes by this.
+pub(super) async fn day(
+    service: &Service,
+    reader: BrokerId,
+    date: Date,
+    through: Seq,
+) -> Result<Day, Failure> {
+    let query = MomentQuery::Day { date, through };
+    Ok(service.look_up(Lookup::Moment { reader, query }).await?.unwrap_moment().unwrap_day())
+}
+
 impl Reading {
     async fn begin(caller: &Caller, paging: Paging, limit_max: u32) -> Result<Self, Failure> {
         let date = paging.date.as_deref().map(Date::from_str).transpose();
@@ -110,12 +121,15 @@ impl Reading {
                 return Err(yet_to_come(format_args!("there is no transaction {at} yet"), end));
             }
             (Some(at), _) => at,
-            (None, Some(date)) => {
-                let close = reading.ask(MomentQuery::Close { date, through: end }).await?.unwrap_close();
-                close.ok_or_else(|| {
-                    yet_to_come(format_args!("the business date {date} has not closed yet"), end)
-                })?
-            }
+            (None, Some(date)) => match day(&reading.service, reader, date, end).await? {
+                Day::Closed { last, .. } => last,
+                Day::Open { .. } | Day::ToCome { .. } => {
+                    return Err(yet_to_come(
+                        format_args!("the business date {date} has not closed yet"),
+                        end,
+                    ));
+                }
+            },
             (None, None) => end,
         };
         reading.service.ensure_informed(reading.cursor.at).await?;
@@ -153,7 +167,7 @@ impl Reading {
         let (service, at) = (&self.service, self.cursor.at);
         let (seq, found) = service.read(Read::Assets(vec![asset]), Some(self.end)).await?;
         let unlisted = || Code::NotFound.because(format_args!("there is no asset {asset}"));
-        let security = found.into_assets().next().ok_or_else(unlisted)?.1.listing.security;
+        let security = found.unwrap_assets().0.first().ok_or_else(unlisted)?.1.listing.security;
         let Some(issuer) = security.map(|it| it.issuer).filter(|_| self.reader != BrokerId::VENUE) else {
             return Ok(false);
         };
@@ -231,31 +245,6 @@ pub async fn accounts(caller: &Caller, request: rpc::AccountsRequest) -> Result<
             .iter()
             .map(|(account, broker)| rpc::CarriedAccount { account: account.0, broker: broker.0.into() });
         Ok(rpc::AccountsReply { at, accounts: shown.collect(), next, done_bps })
-    })
-    .await
-}
-
-pub async fn coupons(caller: &Caller, request: rpc::CouponsRequest) -> Result<rpc::CouponsReply, Failure> {
-    caller.ensure_kept(None, request.since).await?;
-    caller.require_venue()?;
-    let paging = Paging { at: request.at, date: None, after: None, limit: None, generation: None };
-    let reading = Reading::begin(caller, paging, LIMIT_MAX).await?;
-    let (at, limit) = (reading.cursor.at, reading.limit);
-    caller.expect_items(limit as usize)?;
-    let query = MomentQuery::Coupons { from: AssetId(request.from), since: Seq(request.since), at, limit };
-    let (histories, next) = reading.ask(query).await?.unwrap_coupons();
-    build(caller, histories.len(), move || {
-        let shown = histories.into_iter().map(|(asset, history)| rpc::CouponHistory {
-            asset: asset.0,
-            settled_through: history.settled.map(|(_, date)| date.to_string()),
-            settled_by: history.settled.map(|(seq, _)| seq.0),
-            other_declares: history
-                .other_declares
-                .iter()
-                .map(|seq| rpc::OtherDeclare { seq: seq.0 })
-                .collect(),
-        });
-        Ok(rpc::CouponsReply { at: at.0, assets: shown.collect(), next: next.map(|asset| asset.0) })
     })
     .await
 }

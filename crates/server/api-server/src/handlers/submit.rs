@@ -93,7 +93,7 @@ impl CheckedRequest {
         if self.is_dry_run
             && self.demands.misplace_date(FeatureLevel::SUPPORTED)
             && (self.demands.misplace_date(FeatureLevel::FIRST)
-                || Box::pin(level::is_in_force(service, FeatureLevel(4))).await?)
+                || Box::pin(level::is_in_force(service, FeatureLevel::FOURTH)).await?)
         {
             return Err(Failure::misplaced_date());
         }

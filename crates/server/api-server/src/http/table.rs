@@ -186,16 +186,6 @@ table! {
         generation: Option<String>
     ) => moments::accounts(AccountsRequest { at, date, after, limit, generation }) -> AccountsReply;
 
-    /// For `keelhaul open-day`: how far each asset's coupons are settled, and what others have declared since.
-    coupons: get "/v1/coupons" () (
-        /// The lowest asset to list. 0 unless given.
-        from: Option<u32>,
-        /// Only the transactions after this one count. 0 unless given.
-        since: Option<u64>,
-        /// Only those up to this one do. Unless given, it is everything that was acknowledged before.
-        at: Option<u64>
-    ) => moments::coupons(CouponsRequest { from: from.unwrap_or(0), since: since.unwrap_or(0), at }) -> CouponsReply;
-
     /// The caller's open instructions, with what each is waiting for.
     instructions: get "/v1/instructions" () (
         /// Only those that are `matched`, `unmatched` or `ready`, or that have this as `waiting_for`.
