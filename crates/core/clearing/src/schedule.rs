@@ -59,6 +59,12 @@ impl Schedule {
         Rate { cash: Amount(cash / factor), units: Amount(units / factor) }
     }
 
+    /// The dates of its payments after one date, up to and including another.
+    pub fn dates(self, after: Date, through: Date) -> impl Iterator<Item = Date> {
+        let all = std::iter::successors(self.next_after(after), move |&date| self.next_after(date));
+        all.take_while(move |&date| date <= through)
+    }
+
     fn yearly_ppm(&self) -> u64 {
         100 * u64::from(self.0.rate_bps) + u64::from(self.1.coupon_hundredths)
     }
@@ -84,8 +90,7 @@ mod tests {
 
     /// The coupons after one date and up to another, if there are any.
     fn paid(bond: Schedule, after: &str, through: &str) -> Option<u128> {
-        let dates = std::iter::successors(bond.next_after(date(after)), |&day| bond.next_after(day));
-        let due = dates.take_while(|&day| day <= date(through));
+        let due = bond.dates(date(after), date(through));
         due.map(|day| bond.coupon(day).of(Amount(300_000_000))).reduce(|sum, next| sum + next)
     }
 

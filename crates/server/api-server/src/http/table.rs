@@ -109,7 +109,7 @@ table! {
         from: Option<u64>,
         /// The last. Unless given, it is everything that was acknowledged before.
         to: Option<u64>,
-        /// Only this business day. Give it again with each `from` that a page's `next` names.
+        /// Only this business day, which must not be after the business date. Give it again with each `from` that a page's `next` names.
         #[param(format = Date)]
         date: Option<String>,
         /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
