@@ -14,14 +14,19 @@ announce() {
     fi
 }
 
+# in_turn COMMAND...: runs an installer that cannot run twice at once, as the stages of .ci/run would have it.
+in_turn() {
+    if has flock; then flock --close tools/setup.sh "$@"; else "$@"; fi
+}
+
 # install_package PACKAGE: installs a Debian package, or fails.
 install_package() {
     has apt-get || return
     local as_root=()
     [ "$(id -u)" = 0 ] || as_root=(sudo)
     announce "the system package $1, with ${as_root[*]:+sudo }apt-get"
-    "${as_root[@]}" apt-get update -qq &&
-        "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$1"
+    in_turn "${as_root[@]}" apt-get update -qq &&
+        in_turn "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$1"
 }
 
 # need COMMAND PACKAGE: installs the package unless the command is there.
@@ -41,12 +46,12 @@ need_python() {
     local environment=$PWD/target/python package
     if [ ! -x "$environment/bin/pip" ]; then
         python3 -c 'import ensurepip' 2> /dev/null || install_package python3-venv
-        python3 -m venv "$environment"
+        in_turn python3 -m venv "$environment"
     fi
     for package in "$@"; do
         "$environment/bin/pip" show --quiet "$package" 2> /dev/null && continue
         announce "the Python package $package, into $environment"
-        "$environment/bin/pip" install --quiet --constraint tools/python-versions.txt "$package"
+        in_turn "$environment/bin/pip" install --quiet --constraint tools/python-versions.txt "$package"
     done
     export PATH="$environment/bin:$PATH"
 }

@@ -22,9 +22,11 @@
 
 use std::{
     collections::HashMap,
+    env, fs,
     path::Path,
     process::Stdio,
     sync::{Mutex, OnceLock},
+    thread,
     time::Duration,
 };
 
@@ -40,6 +42,7 @@ use crate::{programs::find_or_skip, rust_driver, venue::TIMEOUT};
 
 pub const CLIENTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
 const GO_DRIVER: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/go-driver");
+const JAVA_COPY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/java-driver");
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Language {
@@ -50,42 +53,62 @@ pub enum Language {
 }
 
 impl Language {
-    /// Those whose tools are installed. Their drivers are built when this is first called.
+    /// Those whose tools are installed. Their drivers are built when a run of the tests first calls this.
     pub fn all() -> &'static [Self] {
-        static BUILT: OnceLock<Vec<Language>> = OnceLock::new();
-        BUILT.get_or_init(|| {
-            let builds = [
-                (Self::Python, "python", ["python3", "-c", "import aiohttp"].as_slice()),
-                (Self::Java, "java", &["mvn", "--quiet", "--batch-mode", "clean", "package"]),
-                (Self::Go, "go", &["go", "build", "-o", GO_DRIVER, "./internal/driver"]),
-            ];
-            let started = builds.map(|(language, folder, command)| {
-                let program = find_or_skip(&command[..1], &format!("the {language:?} client"))?;
-                let mut build = std::process::Command::new(program);
-                Some((
-                    language,
-                    build.args(&command[1..]).current_dir(Path::new(CLIENTS).join(folder)).spawn(),
-                ))
+        static FOUND: OnceLock<Vec<Language>> = OnceLock::new();
+        FOUND.get_or_init(|| {
+            let tools = [(Self::Python, "python3"), (Self::Java, "mvn"), (Self::Go, "go")].into_iter();
+            let found = tools.filter_map(|(language, tool)| {
+                find_or_skip(&[tool], &format!("the {language:?} client")).map(|_| language)
             });
-            let built = started.into_iter().flatten().map(|(language, build)| {
-                let is_built = build.unwrap().wait().unwrap().success();
-                assert!(is_built, "the {language:?} client cannot be built; ./test installs what it needs");
-                language
+            let found = Vec::from_iter(found);
+            once_in_a_run(|| {
+                thread::scope(|scope| found.iter().for_each(|it| _ = scope.spawn(|| it.build())))
             });
-            [Self::Rust].into_iter().chain(built).collect()
+            [Self::Rust].into_iter().chain(found).collect()
         })
     }
 
+    fn build(self) {
+        let line = match self {
+            Self::Rust => return,
+            Self::Python => "python3 -c 'import aiohttp'",
+            // The guides' test builds in the client's own folder meanwhile, so this builds a copy.
+            Self::Java => {
+                r#"rm -rf "$0" && mkdir -p "$0/clients/java" && cp -R java/pom.xml java/src "$0/clients/java" &&
+                ln -s "$PWD/../crates" "$0" && mvn --quiet --batch-mode --file "$0/clients/java" package"#
+            }
+            Self::Go => r#"go -C go build -o "$1" ./internal/driver"#,
+        };
+        let mut shell = std::process::Command::new("sh");
+        let status = shell.args(["-c", line, JAVA_COPY, GO_DRIVER]).current_dir(CLIENTS).status().unwrap();
+        assert!(status.success(), "the {self:?} client cannot be built; ./test installs what it needs");
+    }
+
     fn command(self) -> Command {
+        let classes =
+            format!("{JAVA_COPY}/clients/java/target/*:{JAVA_COPY}/clients/java/target/test-classes");
         let words = match self {
             Self::Rust => unreachable!("the Rust client runs in this process"),
             Self::Python => ["python3", "-B", "python/tests/driver.py"].as_slice(),
-            Self::Java => &["java", "--class-path", "java/target/*:java/target/test-classes", "Driver"],
+            Self::Java => &["java", "--class-path", &classes, "Driver"],
             Self::Go => &[GO_DRIVER],
         };
         let mut command = Command::new(words[0]);
         command.args(&words[1..]).current_dir(CLIENTS).env("PYTHONPATH", "python/src");
         command
+    }
+}
+
+/// Under nextest each test is a process, and the others wait while the first one builds.
+fn once_in_a_run(build: impl FnOnce()) {
+    let stamp = Path::new(env!("CARGO_TARGET_TMPDIR")).join("drivers-built-in");
+    let lock = fs::File::create(stamp.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    let run = env::var("NEXTEST_RUN_ID").unwrap_or_else(|_| rand::random::<u64>().to_string());
+    if !fs::read_to_string(&stamp).is_ok_and(|last| last == run) {
+        build();
+        fs::write(stamp, run).unwrap();
     }
 }
 

@@ -3,14 +3,7 @@
 //! A venue claims its ports only while it runs. If another test took them once it was dead, `recover` would find
 //! them open, and would rightly refuse whenever that test's nodes hung or were just being killed.
 
-use std::{
-    fs,
-    path::Path,
-    sync::{
-        LazyLock,
-        atomic::{AtomicU16, Ordering},
-    },
-};
+use std::{collections::VecDeque, fs, iter, net::UdpSocket, path::Path, sync::Mutex};
 
 use keelhaul_node::Options;
 use serde_json::Value;
@@ -22,14 +15,27 @@ const BLOCKS: u16 = 250;
 const DEFAULT_NODES: u16 = 20;
 const NODE_PORTS: u16 = 2;
 
-/// The first port of a block that no other test has had lately.
+/// A process that runs many tests gives its oldest blocks back beyond this many.
+const CLAIMS_MAX: usize = 100;
+
+/// The first port of a block that no other test has, in this process or in another.
 pub fn next_block() -> u16 {
     next_blocks(1)
 }
 
+/// A block is claimed by binding its second UDP port. A venue binds the even ones.
 fn next_blocks(count: u16) -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..BLOCKS).into());
-    FIRST + NEXT.fetch_add(count, Ordering::Relaxed) % BLOCKS * BLOCK
+    static CLAIMS: Mutex<VecDeque<Vec<UdpSocket>>> = Mutex::new(VecDeque::new());
+    let claim = |first: u16| {
+        let sockets = (0..count).map(|block| UdpSocket::bind(("127.0.0.1", first + block * BLOCK + 1)).ok());
+        Some((first, sockets.collect::<Option<_>>()?))
+    };
+    let candidates = iter::repeat_with(|| FIRST + rand::random_range(0..=BLOCKS - count) * BLOCK);
+    let (first, sockets) = candidates.take(10_000).find_map(claim).expect("all blocks of ports are taken");
+    let mut claims = CLAIMS.lock().unwrap();
+    claims.push_front(sockets);
+    claims.truncate(CLAIMS_MAX);
+    first
 }
 
 /// Gives a new venue as many blocks as it can fill. One that resumes keeps its ports.

@@ -185,12 +185,22 @@ fn a_bad_sector_beyond_the_tables_end_stops_a_recovery_only_if_it_may_hide_more(
     Ok(())
 }
 
+/// Each folder takes half a minute of a core, so each gets a thread.
+fn for_each_refused_folder(check: fn(&'static str) -> Result<(), Violation>) -> Result<(), Violation> {
+    std::thread::scope(|scope| {
+        let checks = REFUSED_FOLDERS.map(|folder| scope.spawn(move || check(folder)));
+        checks.into_iter().try_for_each(|check| check.join().unwrap())
+    })
+}
+
 #[test]
 fn whichever_folder_is_refused_a_recovery_names_it_or_does_as_well_without() -> Result<(), Violation> {
+    for_each_refused_folder(recover_without)
+}
+
+fn recover_without(folder: &'static str) -> Result<(), Violation> {
     let mut recovered_cases = Vec::new();
-    for (folder, call, has_logs) in REFUSED_FOLDERS.into_iter().flat_map(|folder| {
-        READS.into_iter().flat_map(move |call| [false, true].map(|has_logs| (folder, call, has_logs)))
-    }) {
+    for (call, has_logs) in READS.into_iter().flat_map(|call| [(call, false), (call, true)]) {
         let (mut run, case) = (Run::pruned()?, format!("{call:?} of `{folder}`, with logs: {has_logs}"));
         run.stop_roles(|role| role != Role::Ledger)?;
         let survivors = if has_logs { run.cluster.of(Role::Sequencer) } else { Vec::new() };
@@ -213,18 +223,18 @@ fn whichever_folder_is_refused_a_recovery_names_it_or_does_as_well_without() -> 
                 run.is_trading = true;
                 run.pass(Duration::from_secs(8))?;
                 run.assert_unharmed(&tables, &case)?;
-                recovered_cases.push((folder, call, has_logs));
+                recovered_cases.push((call, has_logs));
             }
         }
     }
-    let old_file_is_cold = (REFUSED_FOLDERS[2], Call::Read, false);
-    assert!(recovered_cases.contains(&old_file_is_cold), "{recovered_cases:?}");
+    let is_a_cold_old_file = folder == REFUSED_FOLDERS[2];
+    assert!(!is_a_cold_old_file || recovered_cases.contains(&(Call::Read, false)), "{recovered_cases:?}");
     Ok(())
 }
 
 #[test]
 fn whichever_folder_is_refused_a_live_venue_trades_on_and_harms_nothing() -> Result<(), Violation> {
-    for folder in REFUSED_FOLDERS {
+    for_each_refused_folder(|folder| {
         let mut run = Run::pruned()?;
         for (call, fault) in READS.into_iter().flat_map(|it| [(it, Fault::Refused), (it, Fault::Passing)]) {
             let (tables, case) = (run.tables(), format!("{fault:?} for {call:?} of `{folder}`"));
@@ -242,8 +252,8 @@ fn whichever_folder_is_refused_a_live_venue_trades_on_and_harms_nothing() -> Res
             run.trade_until("executed_seq", run.highest("executed_seq") + 100)?;
             run.assert_unharmed(&tables, &case)?;
         }
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]
