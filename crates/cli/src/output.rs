@@ -1,20 +1,24 @@
 //! Where commands read and write: files, the terminal, and a progress bar.
 
+mod descriptors;
+mod draft;
+
 use std::{
-    fs::{File, Permissions},
+    fs::File,
     io::{self, BufReader, BufWriter, Seek, SeekFrom, Write},
-    os::{
-        fd::{AsFd, BorrowedFd, RawFd},
-        unix::fs::{MetadataExt, PermissionsExt},
-    },
-    path::{Path, PathBuf},
+    os::unix::fs::MetadataExt,
+    path::Path,
     sync::OnceLock,
 };
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_clearing::{Transaction, files};
-use tempfile::TempPath;
+
+use self::{
+    descriptors::{descriptor_at, inherited_file, standard_stream_at},
+    draft::Draft,
+};
 
 /// Files are read and written in pieces of this size.
 const BUFFER_BYTES: usize = 1 << 18;
@@ -58,10 +62,21 @@ pub fn progress_bar(total: Option<u64>) -> ProgressBar {
         .with_style(style.expect("the template is valid"))
 }
 
+/// Opens a file to read it. A descriptor's is read from that one's position, which is left as it is, for a rerun.
+pub fn open_input(path: &Path) -> anyhow::Result<File> {
+    let open = || {
+        let (inherited, mut file) = (inherited_file(path)?, File::open(path)?);
+        if let Some(mut inherited) = inherited {
+            file.seek(SeekFrom::Start(inherited.stream_position()?))?;
+        }
+        io::Result::Ok(file)
+    };
+    open().with_context(|| format!("cannot open {}", path.display()))
+}
+
 /// The transactions in a file, with errors that name it.
 pub fn read_transactions(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(read_lines(file, path).map(|line| line.map(|(_, transaction)| transaction)))
+    Ok(read_lines(open_input(path)?, path).map(|line| line.map(|(_, transaction)| transaction)))
 }
 
 /// The same for a file that is open, with the number of each one's line.
@@ -98,95 +113,56 @@ pub fn ensure_apart<'a>(
     Ok(())
 }
 
-/// Standard output or error, if it is this very file. Opened anew, the file would be emptied, and get a second position from
-/// which each writer overwrites the other.
-fn standard_stream_at(path: &Path) -> Option<File> {
-    let target = path.metadata().ok()?;
-    let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
-    let mut streams = streams.into_iter().flatten().map(File::from);
-    streams.find(|it| {
-        it.metadata().is_ok_and(|it| it.is_file() && (it.dev(), it.ino()) == (target.dev(), target.ino()))
-    })
-}
-
-/// The descriptor that it names or links to, as `/dev/fd/3` does.
-fn descriptor_at(path: &Path) -> Option<RawFd> {
-    const LINKS_MAX: usize = 40;
-    let descriptors = Path::new("/dev/fd").canonicalize().ok()?;
-    let follow = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
-    let mut paths = std::iter::successors(std::path::absolute(path).ok(), follow).take(LINKS_MAX);
-    let is_in_folder =
-        |path: &PathBuf| path.parent().is_some_and(|it| it.canonicalize().is_ok_and(|it| it == descriptors));
-    paths.find(is_in_folder)?.file_name()?.to_str()?.parse().ok()
-}
-
-/// A duplicate of the descriptor that it names, if that is a regular file's. Opened anew, the file would have another position.
-#[expect(unsafe_code, reason = "the standard library gives only the three standard descriptors")]
-pub fn inherited_file(path: &Path) -> io::Result<Option<File>> {
-    let Some(number) = descriptor_at(path).filter(|_| path.is_file()) else { return Ok(None) };
-    // SAFETY: its path leads to a file, so the descriptor is open, and nothing closes one that was inherited.
-    Ok(Some(unsafe { BorrowedFd::borrow_raw(number) }.try_clone_to_owned()?.into()))
-}
-
-/// Whoever opened a descriptor has emptied its file, or means to keep its lines, and may write more at its position.
-fn open_output(path: &Path) -> io::Result<File> {
-    match inherited_file(path)? {
+/// Opens a file to write it. Whoever opened a descriptor has emptied its file, or means to keep its lines, and may write more
+/// at its position.
+pub fn open_output(path: &Path) -> anyhow::Result<File> {
+    let open = || match inherited_file(path)? {
         Some(mut file) => file.seek(SeekFrom::End(0)).map(|_| file),
         None if descriptor_at(path).is_some() => File::options().append(true).open(path),
         None => File::create(path),
-    }
+    };
+    standard_stream_at(path)
+        .map_or_else(open, Ok)
+        .with_context(|| format!("cannot create {}", path.display()))
 }
 
 /// A file whose errors name it.
 pub struct Output<'a> {
     path: &'a Path,
     writer: BufWriter<File>,
-    /// The draft that is being written, and the file that it is to replace. Dropping it deletes the draft.
-    draft: Option<(TempPath, PathBuf)>,
+    draft: Option<Draft>,
 }
 
 impl<'a> Output<'a> {
     /// Writes straight into the file, for lines that are worth having even if the command fails later.
     pub fn create(path: &'a Path) -> anyhow::Result<Self> {
-        let file = standard_stream_at(path)
-            .map_or_else(|| open_output(path), Ok)
-            .with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: None })
+        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, open_output(path)?), draft: None })
     }
 
-    /// Writes a draft beside the file, so that whatever is there now stays whole until [`Self::finish`].
+    /// Writes a draft, so that whatever is there now stays whole until [`Self::finish`].
     pub fn replace(path: &'a Path) -> anyhow::Result<Self> {
-        let old = path.metadata().ok();
         // A pipe or a terminal has no contents to lose, and must not be renamed over.
-        if old.as_ref().is_some_and(|old| !old.is_file())
+        if path.metadata().is_ok_and(|old| !old.is_file())
             || descriptor_at(path).is_some()
             || standard_stream_at(path).is_some()
         {
             return Self::create(path);
         }
-        let begin = || {
-            // The file behind a symbolic link is replaced, and not the link.
-            let target = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-            let permissions = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-            let folder = target.parent().expect("a file is in a folder");
-            let draft =
-                tempfile::Builder::new().prefix(".keelhaul-").permissions(permissions).tempfile_in(folder)?;
-            io::Result::Ok((draft.into_parts(), target))
-        };
-        let ((file, draft), target) = begin().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: Some((draft, target)) })
+        let begun = Draft::begin(path).and_then(|draft| Ok((draft.file.try_clone()?, draft)));
+        let (file, draft) = begun.with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(Self { path, writer: BufWriter::with_capacity(BUFFER_BYTES, file), draft: Some(draft) })
     }
 
-    /// Where its draft is, if it has one.
+    /// A folder on its own disk for temporary files, if there is one.
     pub fn folder(&self) -> Option<&Path> {
-        self.draft.as_ref()?.1.parent()
+        self.draft.as_ref()?.folder()
     }
 
     /// Puts the complete file in its place.
     pub fn finish(self) -> anyhow::Result<()> {
-        let Some((draft, target)) = self.draft else { return Ok(()) };
-        let replaced = self.writer.get_ref().sync_data().and_then(|()| Ok(draft.persist(target)?));
-        replaced.with_context(|| format!("cannot write {}", self.path.display()))
+        self.draft
+            .map_or(Ok(()), Draft::finish)
+            .with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     pub fn write_all<T>(

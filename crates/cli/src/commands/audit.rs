@@ -123,10 +123,7 @@ fn check(args: &Args, corrections: &mut Corrections) -> anyhow::Result<ExitCode>
     let threads = args.threads.or((!must_keep_up).then_some(NonZeroUsize::MIN));
     let mut audit = audit.with_bodies(bodies).with_speculator(speculator(threads)?);
     crate::output::ensure_apart([&*args.ledger.cluster], args.transactions.as_deref())?;
-    let create =
-        |path: &PathBuf| File::create(path).with_context(|| format!("cannot write {}", path.display()));
-    let out = args.transactions.as_ref().map(create).transpose()?;
-    let mut listing = out.map(|file| Listing { out: BufWriter::new(file), vouched_bytes: 0 });
+    let mut listing = args.transactions.as_deref().map(Listing::create).transpose()?;
     let (mut saved, mut shown) = (Instant::now(), None);
     loop {
         let outcome = catch_up(&mut audit, args, &mut saved, listing.as_mut())?;
@@ -245,6 +242,12 @@ struct Listing {
 }
 
 impl Listing {
+    fn create(path: &std::path::Path) -> anyhow::Result<Self> {
+        let mut file = crate::output::open_output(path)?;
+        // A descriptor's file keeps what it had.
+        Ok(Self { vouched_bytes: file.stream_position().unwrap_or(0), out: BufWriter::new(file) })
+    }
+
     fn push(&mut self, executed: &Executed) -> io::Result<()> {
         files::write_transaction(&mut self.out, &executed.transaction)?;
         if executed.ends_batch {
@@ -259,6 +262,7 @@ impl Drop for Listing {
         // All that is vouched for has been written, so a failure here loses nothing, and must not prevent the cut.
         _ = io::Write::flush(&mut self.out);
         _ = self.out.get_ref().set_len(self.vouched_bytes);
+        _ = self.out.get_ref().seek(io::SeekFrom::End(0));
     }
 }
 

@@ -1,9 +1,6 @@
 //! `keelhaul replay`: the right answer for a file, with no cluster.
 
-use std::{
-    fs::File,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use keelhaul_clearing::{
@@ -12,7 +9,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_state::Serial;
 
-use crate::output::{Output, ensure_apart, read_lines};
+use crate::output::{Output, ensure_apart, open_input, read_lines};
 
 /// Transactions parsed before any is executed, so that their accounts can be fetched ahead.
 const CHUNK_TRANSACTIONS: usize = 1024;
@@ -71,7 +68,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 /// The transactions of a file, each of which must be of the feature level that the lines before it have set.
 fn read_from_genesis(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+    let file = open_input(path)?;
     let mut level = FeatureLevel::FIRST;
     Ok(read_lines(file, path).map(move |line| {
         let (line, transaction) = line?;

@@ -1,13 +1,13 @@
 //! `keelhaul rule`.
 
-use std::{fs, io::Read, path::PathBuf};
+use std::{io::Read, path::PathBuf};
 
 use anyhow::{Context, anyhow, bail};
 use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, RuleId, Transaction, View, answer, files};
 use keelhaul_rules::{Arguments, HostCall, Module, Returned, limits::COST_MAX};
 use keelhaul_state::Serial;
 
-use crate::output::read_transactions;
+use crate::output::{open_input, read_transactions};
 
 /// Checks an issuer's rule, calls it once, and shows what it asked, what it decided and what that cost
 #[derive(clap::Args)]
@@ -70,8 +70,8 @@ enum Op {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let name = args.file.display();
     let mut source = Vec::new();
-    fs::File::open(&args.file)
-        .and_then(|file| keelhaul_environment::decoded(file).read_to_end(&mut source))
+    keelhaul_environment::decoded(open_input(&args.file)?)
+        .read_to_end(&mut source)
         .with_context(|| format!("cannot read {name}"))?;
     let wasm = wat::Parser::new().parse_bytes(Some(&args.file), &source)?.into_owned();
     keelhaul_rules::validate(&wasm).with_context(|| format!("{name} is not a valid rule"))?;

@@ -13,7 +13,7 @@ use keelhaul_clearing::{BrokerId, Packer, Transaction};
 use keelhaul_protocol::log::StreamId;
 
 use super::levels::Levels;
-use crate::output::{inherited_file, read_lines};
+use crate::output::{open_input, read_lines};
 
 /// A transaction, and the number of its line.
 pub type Line = anyhow::Result<(u64, Transaction)>;
@@ -21,7 +21,7 @@ pub type Line = anyhow::Result<(u64, Transaction)>;
 /// A file as it was when the command began.
 pub struct Snapshot<'a> {
     pub path: &'a Path,
-    /// Whoever passed the file as a descriptor had read this many bytes. That position is left as it is, for a rerun.
+    /// Whoever passed the file as a descriptor had read this many bytes.
     start: u64,
     stamp: Option<(u64, SystemTime)>,
     copy: File,
@@ -51,8 +51,9 @@ pub struct Survey {
 impl<'a> Snapshot<'a> {
     pub fn take(path: &'a Path) -> anyhow::Result<Self> {
         let (stamp, mut copy) = (stamp(path), tempfile::tempfile().context("cannot make a temporary file")?);
-        let start = inherited_file(path)?.map_or(Ok(0), |mut file| file.stream_position())?;
-        let size = io::copy(&mut open_at(path, start)?, &mut copy)
+        let mut file = open_input(path)?;
+        let start = file.stream_position()?;
+        let size = io::copy(&mut file, &mut copy)
             .with_context(|| format!("cannot copy {} to a temporary file", path.display()))?;
         ensure!(size > 0 || start == 0, "{} is at the end of its file, so nothing was sent", path.display());
         Ok(Self { path, start, stamp, copy })
@@ -68,8 +69,9 @@ impl<'a> Snapshot<'a> {
         if stamp(self.path).is_none_or(|now| Some(now) == self.stamp) {
             return Ok(());
         }
-        let now =
-            Survey::of(read_lines(open_at(self.path, self.start)?, self.path).take(survey.count as usize));
+        let mut file = open_input(self.path)?;
+        file.seek(SeekFrom::Start(self.start))?;
+        let now = Survey::of(read_lines(file, self.path).take(survey.count as usize));
         ensure!(
             now.is_ok_and(|now| now.contents == survey.contents),
             "{} has changed since this command read it: is it still being written?",
@@ -93,18 +95,6 @@ impl Survey {
         }
         Ok(Self { count, contents: hasher.finalize(), first_by, levels })
     }
-}
-
-pub fn open(path: &Path) -> anyhow::Result<File> {
-    File::open(path).with_context(|| format!("cannot open {}", path.display()))
-}
-
-fn open_at(path: &Path, start: u64) -> anyhow::Result<File> {
-    let mut file = open(path)?;
-    if start > 0 {
-        file.seek(SeekFrom::Start(start))?;
-    }
-    Ok(file)
 }
 
 /// The lines of a file. One that its stream would not take is an error.

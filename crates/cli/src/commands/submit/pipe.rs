@@ -20,7 +20,7 @@ pub struct Pipe {
 
 impl Pipe {
     pub fn open(path: &Path, stream: StreamId) -> anyhow::Result<Self> {
-        let (file, path) = (input::open(path)?, path.to_owned());
+        let (file, path) = (crate::output::open_input(path)?, path.to_owned());
         let ((sender, lines), waiting) =
             (mpsc::sync_channel(REQUEST_TRANSACTIONS_MAX), Arc::<AtomicUsize>::default());
         let counted = waiting.clone();

@@ -1,4 +1,4 @@
-//! Files that are given as descriptors, or that a command replaces.
+//! Files that are given as descriptors.
 
 use super::*;
 
@@ -85,4 +85,41 @@ async fn nothing_is_paid_if_the_descriptor_for_the_results_is_not_open() {
     let output = shell.output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("is not open"), "{output:?}");
     assert_eq!(venue.paid().await, 0);
+}
+
+#[tokio::test]
+async fn the_calling_shells_descriptor_is_refused_by_its_path_in_proc_and_the_commands_own_is_taken() {
+    let venue = Venue::funded().await;
+    let shell = |script: String| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_keelhaul")]).current_dir(venue.dir.path());
+        shell.output().unwrap()
+    };
+    venue.write_payments(&[100, 1]);
+    for (path, is_own) in
+        [("/proc/$$/fd/3", false), ("/proc/$$/task/$$/fd/3", false), ("/proc/thread-self/fd/3", true)]
+    {
+        let check = |output: std::process::Output| {
+            assert_eq!(output.status.success(), is_own, "{output:?}");
+            assert!(
+                is_own || String::from_utf8_lossy(&output.stderr).contains("give /dev/fd/3"),
+                "{output:?}"
+            );
+        };
+        for command in
+            [submit(&format!("{path} --stream day --as 1")), format!("replay {path} --results told")]
+        {
+            check(shell(format!(r#"exec 3<file; read -r skipped <&3; "$0" {command}; exit $?"#)));
+        }
+        assert_eq!(venue.paid().await, u64::from(is_own));
+        assert!(!is_own || venue.read("told") == b"1 unknown_asset 0\n");
+        for words in ["export results", "audit --transactions", "submit /dev/null --stream none --results"] {
+            let run = format!(r#""$0" {words} {path} --cluster cluster.json"#);
+            let output =
+                shell(format!("exec 3>book; echo before >&3; {run}; code=$?; echo after >&3; exit $code"));
+            let book = String::from_utf8(venue.read("book")).unwrap();
+            assert!(book.starts_with("before\n") && book.ends_with("\nafter\n"), "{words} {path}: {book:?}");
+            check(output);
+        }
+    }
 }
