@@ -8,6 +8,6 @@
 
 **Fix.** `recover` reads that note too, and reports the end as damaged.
 
-**Test.** `a_recovery_hears_of_a_damaged_end_that_a_start_has_cut_off`, in [doubted_end.rs](../../crates/platform/replicated-log/src/log/doubted_end.rs). It failed before the fix.
+**Test.** `a_recovery_hears_of_a_damaged_end_that_a_start_has_cut_off`, in doubted_end.rs. It failed before the fix.
 
 **Cost.** Such a recovery can void keys after a write that was only torn.

@@ -16,12 +16,9 @@ pub struct Args {
     /// Have them go on; without this it only says what it found
     #[arg(long)]
     confirm: bool,
-    /// Take logs that 0.5.0 or 0.4 wrote last to have their ends, which nothing in them can show
-    #[arg(long)]
-    trust_old_folders: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    say!("{}", keelhaul_node::resume(&args.dir, args.confirm, args.trust_old_folders)?);
+    say!("{}", keelhaul_node::resume(&args.dir, args.confirm)?);
     Ok(())
 }

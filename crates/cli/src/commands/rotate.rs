@@ -2,7 +2,7 @@
 
 use std::{fs, path::PathBuf};
 
-use keelhaul_node::{Plan, RotationStep};
+use keelhaul_node::RotationStep;
 
 /// Replaces a cluster's certificates and secrets, while it runs
 ///
@@ -27,14 +27,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let before = authorities();
     keelhaul_node::rotate(&args.dir, args.certificates, args.days, |step| {
         announce(&args, step);
-        if step == RotationStep::AcceptNew
-            && Plan::open(&args.dir).is_ok_and(|plan| plan.rotation_keeps_signing_key())
-        {
-            say!(
-                "This rotation keeps the archives' signing key: 0.4 began the venue, and no sequencer in reach says that it \
-                 is activated. Rotate again once one does."
-            );
-        }
         if step == RotationStep::Renewed && authorities() != before {
             say!(
                 "An authority had expired. Give every client the new ca.pem, and every auditor ledger-ca.pem."

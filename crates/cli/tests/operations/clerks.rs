@@ -2,13 +2,18 @@
 
 use std::fs;
 
-use keelhaul_manifest::Manifest;
 use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::Role;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::{broker::Connection, kept_venues::unpack, process::keelhaul, start, until, upgraded::submit};
+use crate::{
+    broker::Connection,
+    kept_venues::{migrate, unpack},
+    process::keelhaul,
+    start, until,
+    upgraded::submit,
+};
 
 /// Far from the accounts and assets of the kept venue. The fund and the buyer have the next ids.
 const BASE: u32 = 7_000_000;
@@ -35,11 +40,11 @@ fn assert_clerks_settle(dir: &TempDir, cluster: &LocalCluster) {
 }
 
 #[test]
-fn a_venue_from_0_4_gains_clerks_once_it_is_activated_and_they_outlast_rotate_and_recover() {
+fn a_venue_from_0_4_gains_clerks_and_they_outlast_rotate_and_recover() {
     let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
+    migrate(&dir);
     let options = || Options { slot_ms: Some(120), ..Options::default() };
     let cluster = start(&dir, options());
-    assert_eq!(clerks(&cluster), 0);
     let connection = Connection::new(&cluster.manifest());
     let last = 4
         + submit(
@@ -53,15 +58,7 @@ fn a_venue_from_0_4_gains_clerks_once_it_is_activated_and_they_outlast_rotate_an
             ],
         );
     until("the activation is final", || connection.status().r#final() >= last);
-    drop(cluster);
-
-    let cluster = start(&dir, options());
     assert_eq!(clerks(&cluster), 2);
-    // Programs of 0.4 reject a file that has a role among its `nodes` which they do not know.
-    let path = dir.path().join("cluster.json");
-    let file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    assert!(file["nodes"].as_array().unwrap().iter().all(|node| node["role"] != "clerk"));
-    assert_eq!(Manifest::read(&path).unwrap().nodes.len(), cluster.nodes().len());
     for step in 1..=3 {
         keelhaul(&dir, "rotate --dir .");
         let log = |id| fs::read_to_string(cluster.log_path(id)).unwrap();

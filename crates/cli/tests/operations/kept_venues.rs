@@ -21,12 +21,20 @@ use crate::{
     PROGRAM,
     broker::Connection,
     ports,
-    process::{failure, keelhaul},
+    process::{failure, keelhaul, paths_under},
     start, until,
 };
 
 /// What `keelhaul export` gave before the venue was stopped.
 const EXPORTS: [&str; 4] = ["log", "results", "balances", "legs"];
+
+/// The venues that 0.4 began, and that never saw `activate 2`.
+const UNSWITCHED: [&str; 4] = [
+    "venue-0.4.0.tar.gz",
+    "venue-48b8ed49-failures.tar.xz",
+    "venue-48b8ed49-backlog.tar.xz",
+    "venue-48b8ed49-run-by-998d44d5.tar.xz",
+];
 
 fn tar(dir: &TempDir, mode: &str, archive: &Path, members: &[&str]) {
     assert!(
@@ -39,6 +47,22 @@ pub fn unpack(archive: &Path) -> TempDir {
     tar(&dir, "-xf", archive, &[]);
     ports::move_to_next_block(dir.path());
     dir
+}
+
+/// Takes over a venue that 0.4 began and that was never activated, by the command with which `up` refuses it.
+pub fn migrate(dir: &TempDir) {
+    let kept = || files_under(&dir.path().join("data"));
+    let before = kept();
+    let refusal = failure(Command::new(PROGRAM).args(["up", "--dir", "."]).current_dir(dir));
+    assert!(kept() == before, "a refusal changes nothing");
+    let command = refusal.lines().find_map(|line| line.strip_prefix("keelhaul recover ")).expect(&refusal);
+    let report: serde_json::Value =
+        serde_json::from_str(&keelhaul(dir, &format!("recover {command} --json"))).unwrap();
+    assert_eq!(report["may_have_lost"], "nothing");
+}
+
+fn files_under(dir: &Path) -> Vec<(Vec<u8>, PathBuf)> {
+    paths_under(dir).into_iter().map(|path| (fs::read(&path).unwrap(), path)).collect()
 }
 
 fn export(dir: &TempDir, what: &str, to: &str) {
@@ -155,10 +179,19 @@ fn assert_knows_the_request(dir: &TempDir, cluster: &LocalCluster) {
 
 fn assert_opens_from_its_disks(archive: &str) {
     let dir = unpack(&keelhaul_golden::folder().join(archive));
+    if UNSWITCHED.contains(&archive) {
+        migrate(&dir);
+    }
     let mut cluster = assert_resumes(&dir);
     assert_knows_the_request(&dir, &cluster);
     assert_eq!(cluster.ended(), []);
     assert_eq!(Connection::new(&cluster.manifest()).metric("", "damaged_files_total"), 0);
+    // The earlier releases refuse any other format than their own.
+    for node in cluster.nodes() {
+        let names = fs::read_dir(cluster.data_dir(node)).unwrap().map(|file| file.unwrap().file_name());
+        assert!(names.into_iter().all(|name| !name.to_string_lossy().ends_with(".format-4")), "{node}");
+    }
+    assert!(fs::read_to_string(dir.path().join("plan.json")).unwrap().contains(r#""format": 7"#));
 }
 
 fn assert_opens_from_its_store(archive: &str) {
@@ -186,13 +219,38 @@ macro_rules! kept {
 
 kept! {
     of_0_4: "venue-0.4.0.tar.gz",
+    of_0_4_with_failures: "venue-48b8ed49-failures.tar.xz",
     of_0_4_with_a_backlog: "venue-48b8ed49-backlog.tar.xz",
     of_0_4_run_by_998d44d5: "venue-48b8ed49-run-by-998d44d5.tar.xz",
     of_0_4_activated_behind_a_backlog: "venue-48b8ed49-activated-backlog.tar.xz",
     of_2b2a973a: "venue-2b2a973a.tar.gz",
+    of_2b2a973a_with_a_backlog: "venue-2b2a973a-backlog.tar.xz",
     of_0_5: "venue-0.5.0.tar.gz",
     of_998d44d5: "venue-998d44d5.tar.xz",
     of_998d44d5_with_a_backlog: "venue-998d44d5-backlog.tar.xz",
+}
+
+#[test]
+fn a_sequencer_refuses_a_folder_that_was_never_activated() {
+    let dir = unpack(&keelhaul_golden::folder().join("venue-48b8ed49-backlog.tar.xz"));
+    let node = ["node", "--config", "config/sequencer-0.toml", "--data-dir", "data/sequencer-0"];
+    let before = files_under(&dir.path().join("data"));
+    let said = failure(Command::new(PROGRAM).args(node).current_dir(&dir));
+    assert!(said.contains("keelhaul recover --dir PLAN_FOLDER --confirm --folders current"), "{said}");
+    assert!(files_under(&dir.path().join("data")) == before);
+}
+
+#[test]
+fn the_nodes_files_of_every_earlier_release_load() {
+    for archive in KEPT.iter().filter(|name| name.ends_with(".xz")) {
+        let dir = unpack(&keelhaul_golden::folder().join(archive));
+        for path in paths_under(&dir.path().join("config"))
+            .iter()
+            .filter(|it| it.extension() == Some("toml".as_ref()))
+        {
+            keelhaul_node::Config::read(path).unwrap();
+        }
+    }
 }
 
 #[test]

@@ -98,6 +98,8 @@ fn a_history_from_0_4_is_read_at_any_moment_before_and_after_a_recovery() {
     for is_recovered in [false, true] {
         if is_recovered {
             recover_from_store(&dir);
+        } else {
+            crate::kept_venues::migrate(&dir);
         }
         let _cluster = start(&dir, Options { slot_ms: Some(120), ..Options::default() });
         let log = log_of(&dir);

@@ -119,7 +119,6 @@ fn restart_all_nodes(operator: &mut Operator) {
     operator.machines.clone().iter().for_each(|(host, _)| operator.restart_and_await(host));
 }
 
-/// One release cannot show more than this. `tests/upgrade/run` does the rest with two.
 fn switch_new_behaviour_on(operator: &mut Operator) {
     keelhaul(&operator.dir, "activate 1 --cluster venue/cluster.json");
     let mut activate = std::process::Command::new(crate::PROGRAM);

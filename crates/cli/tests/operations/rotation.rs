@@ -191,11 +191,9 @@ fn a_local_cluster_undoes_no_step_of_a_rotation_and_still_reaches_its_nodes() {
 }
 
 #[test]
-fn a_venue_from_0_4_replaces_its_signing_key_once_it_is_activated_and_can_then_be_recovered() {
-    let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
+fn a_venue_from_0_4_replaces_its_signing_key_and_can_then_be_recovered() {
+    let dir = unpack(&keelhaul_golden::folder().join("venue-48b8ed49-activated-backlog.tar.xz"));
     let options = || Options { slot_ms: Some(120), ..Options::default() };
-    let read = |name| fs::read_to_string(dir.path().join(name)).unwrap();
-    let format = || serde_json::from_str::<Value>(&read("plan.json")).unwrap()["format"].take();
     let key_after = |account: u32| {
         let connection = Connection::new(&manifest(&dir));
         let seq =
@@ -206,27 +204,18 @@ fn a_venue_from_0_4_replaces_its_signing_key_once_it_is_activated_and_can_then_b
         audit["archives_key"].take()
     };
 
-    // Until then 0.4 may be put back, so it must be able to read every file.
-    assert!(keelhaul(&dir, "rotate --dir .").contains("keeps the archives' signing key"));
-    (2..=3).for_each(|_| drop(keelhaul(&dir, "rotate --dir .")));
     let mut cluster = start(&dir, options());
     cluster.wait_until_ready(&cluster.nodes()).unwrap();
     let rotate = |step| {
         keelhaul(&dir, "rotate --dir .");
         await_credentials(&cluster, step);
     };
-    (1..=3).for_each(rotate);
-    assert!(format() == 4 && !read("config/archive-0.toml").contains("signing_seed"));
-
-    keelhaul(&dir, "activate 2 --cluster cluster.json");
-    key_after(7_000_000);
     let first_key = key_after(7_000_001);
-    rotate(4);
+    rotate(1);
     assert!(first_key.is_string() && key_after(7_000_002) == first_key);
-    (5..=6).for_each(rotate);
+    (2..=3).for_each(rotate);
     let second_key = key_after(7_000_003);
     assert_ne!(second_key, first_key);
-    assert_eq!(format(), 6, "0.5.0 would give the archives their old key back");
     drop(cluster);
 
     keelhaul(&dir, "recover --dir . --confirm");

@@ -7,7 +7,7 @@ use keelhaul_node::{LocalCluster, Options};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::{broker::Connection, kept_venues::unpack, node, start, until, upgraded::submit};
+use crate::{broker::Connection, node, start, until, upgraded::submit};
 
 /// Far from the accounts, assets and rules of the kept venue.
 const BASE: u32 = 7_000_000;
@@ -76,12 +76,5 @@ fn most_calls_waiting(mut cluster: LocalCluster, fails_resolver: bool) -> f64 {
 fn calls_in_the_log_are_bounded_if_a_resolver_dies_before_it_has_objected() {
     let dir = TempDir::new().unwrap();
     let most = most_calls_waiting(start(&dir, Options::default()), true);
-    assert!(most <= CALLS_MAX, "{most}");
-}
-
-#[test]
-fn calls_in_the_log_are_bounded_in_a_venue_from_0_4_before_its_switch() {
-    let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
-    let most = most_calls_waiting(start(&dir, Options { slot_ms: Some(120), ..Options::default() }), false);
     assert!(most <= CALLS_MAX, "{most}");
 }

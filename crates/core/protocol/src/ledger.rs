@@ -186,9 +186,9 @@ pub enum Request {
     /// Posts a note, or finds the one with the same author and body. `stamp` is the proof of work that
     /// the public must bring while the board is busy, and otherwise anything.
     Post { body: Bytes, stamp: u64 },
-    /// From a poster of 0.4, which publishes nothing until this is `Posted`. Only 0.4 reads it from the log.
+    /// It is in logs that 0.4 wrote, and changes nothing.
     Memo(Bytes),
-    /// A replica of 0.4 may pass this on. It is rejected.
+    /// Nothing sends this. It keeps the next variant at its place in the logs.
     Memos { from: u64, limit: u32 },
     /// A `Rewrite` that is safe to repeat: it takes nothing unless the head has just this count of `rewrites`.
     RewriteOnce { rewrite: Rewrite, rewrites: u64 },
@@ -236,9 +236,6 @@ pub enum Rejection {
     /// The board is busy, and the stamp must show this many bits of work.
     #[error("the notice board is busy: bring a stamp of {0} bits, or wait for a slot")]
     NeedsWork(u8),
-    /// The request needs the formats of 0.5. This never passes between nodes.
-    #[error("a venue from 0.4 takes `rewrites` only after `activate 2`: leave it out")]
-    NotActivated,
 }
 
 /// A reply, and the head just after it.

@@ -57,7 +57,7 @@ pub enum Command {
     EndRange,
     /// A challenge of this batch was upheld: no later transaction is taken.
     Halt(BatchNumber),
-    /// From here on the venue writes the [`Formats`](crate::Formats) of 0.5. A leader that knows so begins its term with it.
+    /// From here on the venue writes the [`Formats`](crate::Formats) of 0.5. Every leader begins its term with it.
     SwitchFormats,
     /// What the resolvers have agreed about earlier entries. There is none before the switch.
     Ruling(Ruling),
@@ -523,9 +523,6 @@ pub enum LogMessage {
     AskClock(Time),
     /// The answer, with that same uptime.
     Clock(Time, ClockReading),
-    /// From an archive of a venue that 0.4 began, each second: the log has switched to the formats of 0.5. Sequencers pass it
-    /// on to the ledgers.
-    Switched,
     /// From a resolver, and relayed like a halt: append this, unless another ruling may follow that committed entry.
     ProposeRuling(LogIndex, Ruling),
     /// From a resolver to the others, again and again while it objects. Sequencers pass it on, in case those are cut apart.

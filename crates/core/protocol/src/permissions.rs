@@ -126,14 +126,12 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
         LogMessage::Time(.., is_borne_out) => {
             link.is(&[Sequencer], &[Gateway, Resolver]) || link.is(&[Resolver], &[Gateway]) && !is_borne_out
         }
-        // A sequencer of 0.4 asks the resolvers too.
         LogMessage::AskClock(_) => link.is(&[Sequencer], &[Sequencer, Resolver]),
         LogMessage::Clock(..) => link.is(&[Sequencer], &[Sequencer]),
         LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
         LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),
         LogMessage::Witness { store_end: None, .. } => link.is(&[Archive, Resolver, Executor], &[Sequencer]),
         LogMessage::Release(_) => link.is(&[Archive], &[Sequencer]),
-        LogMessage::Switched => link.is(&[Archive], &[Sequencer]) || link.is(&[Sequencer], &[Ledger]),
     }
 }
 
@@ -262,10 +260,10 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
         LedgerMessage::Request { request: Request::Append(_), .. } => {
             link.is(&[Archive], &[Poster]) || link.is(&[Poster], &[Ledger])
         }
-        LedgerMessage::Request { request: Request::Memo(_), .. } => link.is(&[Poster], &[Ledger]),
         // With rewrites, a thief could keep every entry from becoming final.
         LedgerMessage::Request {
-            request: Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memos { .. },
+            request:
+                Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memo(_) | Request::Memos { .. },
             ..
         } => false,
         LedgerMessage::Response { .. } => {

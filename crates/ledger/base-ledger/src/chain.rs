@@ -15,8 +15,8 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, NOTE_BYTES_MAX, PAGE_ENTRIES_MAX,
-    Rejection, Reply, Request, Response, Rewrite,
+    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, PAGE_ENTRIES_MAX, Rejection, Reply,
+    Request, Response, Rewrite,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,14 +50,10 @@ impl Chain {
             Request::Head => Ok(Reply::Head),
             Request::Entries { from, limit, pending } => Ok(Reply::Entries(self.page(from, limit, pending))),
             Request::Notes { from, limit } => Ok(Reply::Notes(self.board.page(from, limit))),
-            Request::Memos { .. } => Err(Rejection::Forbidden),
-            Request::Append(_) | Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memo(_)
-                if !may_write(author) =>
-            {
+            Request::Memo(_) | Request::Memos { .. } => Err(Rejection::Forbidden),
+            Request::Append(_) | Request::Rewrite(_) | Request::RewriteOnce { .. } if !may_write(author) => {
                 Err(Rejection::Forbidden)
             }
-            Request::Memo(body) if body.len() > NOTE_BYTES_MAX => Err(Rejection::TooLarge),
-            Request::Memo(_) => Ok(Reply::Posted(0)),
             Request::Append(append) => self.append(append).map(Reply::Accepted),
             Request::RewriteOnce { rewrites, .. } if rewrites != self.rewrites => Ok(Reply::Rewritten(0)),
             Request::Rewrite(rewrite) | Request::RewriteOnce { rewrite, .. } => {
@@ -137,13 +133,11 @@ impl Chain {
     /// Whether serving a request would change anything. If not, it need not be replicated.
     pub(crate) fn would_change(&self, author: Author, request: &Request) -> bool {
         match request {
-            Request::Head | Request::Entries { .. } | Request::Notes { .. } | Request::Memos { .. } => false,
-            Request::Append(_) | Request::Rewrite(_) | Request::RewriteOnce { .. } | Request::Memo(_)
-                if !may_write(author) =>
-            {
+            Request::Head | Request::Entries { .. } | Request::Notes { .. } => false,
+            Request::Memo(_) | Request::Memos { .. } => false,
+            Request::Append(_) | Request::Rewrite(_) | Request::RewriteOnce { .. } if !may_write(author) => {
                 false
             }
-            Request::Memo(body) => body.len() <= NOTE_BYTES_MAX,
             Request::Append(append) => self.check_append(append).is_ok(),
             Request::RewriteOnce { rewrites, .. } if *rewrites != self.rewrites => false,
             Request::Rewrite(rewrite) | Request::RewriteOnce { rewrite, .. } => {

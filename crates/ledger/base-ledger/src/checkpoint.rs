@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::Chain;
 
 const CHECKPOINT: &str = "checkpoint-2";
-/// It also counts the memos. It is left as it is, so that 0.4, if it is put back, finds the later ones in the log.
+/// It also counts the memos, and is read until there is another.
 const CHECKPOINT_OF_0_4: &str = "checkpoint";
 const NOTES: &str = "notes";
 const FINAL_ENTRIES: &str = "final-entries";

@@ -16,8 +16,8 @@ use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     lease::LeaseMessage,
-    ledger::{Author, Head, LedgerMessage, Rejection, Reply, Request, Response},
-    log::{LogIndex, LogMessage},
+    ledger::{Author, Head, LedgerMessage, Request, Response},
+    log::LogIndex,
 };
 use keelhaul_replicated_log::{
     Replica,
@@ -125,12 +125,15 @@ impl Ledger {
         settings: Settings,
         disk: Box<dyn Disk>,
     ) -> Result<Self, Fatal> {
+        let (disk_watch, mut state) = (DiskWatch::new(&*disk), StateMachine::open(disk.share())?);
+        let mut replica = Replica::open(id, topology, log_settings(), disk)?;
+        replica.compare_from(state.last_append()?);
         Ok(Self {
             settings,
             slot: topology.slot,
-            disk_watch: DiskWatch::new(&*disk),
-            state: StateMachine::open(disk.share())?,
-            replica: Replica::open(id, topology, log_settings(), disk)?,
+            disk_watch,
+            state,
+            replica,
             leadership: None,
             slot_end: topology.slot,
             forwarded: BTreeMap::new(),
@@ -146,10 +149,6 @@ impl Ledger {
         callback: impl FnOnce(Response) + Send + 'static,
         io: &mut dyn Io,
     ) {
-        // A replica of 0.4 could read it neither in a message nor in the log.
-        if matches!(request, Request::RewriteOnce { .. }) && self.replica.formats().is_old() {
-            return callback(Response { head: self.head(), reply: Reply::Rejected(Rejection::NotActivated) });
-        }
         self.route(author, request, Caller::Local(Box::new(callback)), io);
     }
 
@@ -331,7 +330,6 @@ impl Node for Ledger {
             (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
                 self.enqueue(author, request, Caller::Node(from, id));
             }
-            (_, Message::Log(LogMessage::Switched)) => self.replica.switch_formats()?,
             // A replica forgets its leader as soon as it takes part in a later term.
             (Role::Ledger, Message::Ledger(LedgerMessage::ConfirmLeader { round, life }))
                 if self.replica.leader() == Some(from) && !self.replica.is_outlived(from, life) =>

@@ -77,6 +77,17 @@ impl StateMachine {
         &self.state.chain
     }
 
+    /// The last append that it has applied, or else the log's first entry. An append names its parent, and so the whole chain.
+    pub fn last_append(&mut self) -> Result<LogIndex, Fatal> {
+        let (mut found, mut height) =
+            (self.state.appends.values().max().copied(), self.chain().head().finalized.height);
+        while found.is_none() && height.0 > 0 {
+            found = self.files.read_final_entry(height)?.and_then(|entry| entry.append);
+            height.0 -= 1;
+        }
+        Ok(found.unwrap_or(LogIndex(1)))
+    }
+
     /// Applies the log's next command, and gives the answer if it was a request.
     pub fn apply(&mut self, command: Command) -> Result<Option<Response>, Fatal> {
         let state = &mut self.state;

@@ -1,5 +1,8 @@
 //! Three replicas in the simulation, with a venue that appends whenever it can.
 
+#[path = "../../../platform/replicated-log/tests/log/older_release.rs"]
+mod older_release;
+
 use std::{collections::BTreeMap, sync::mpsc, time::Duration};
 
 use keelhaul_base_ledger::{Ledger, Settings};
@@ -7,8 +10,8 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
     ledger::{
-        Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerMessage, NOTE_BYTES_MAX, Rejection,
-        Reply, Request, Response, Rewrite,
+        Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerMessage, Rejection, Reply, Request,
+        Response, Rewrite,
     },
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -51,7 +54,7 @@ impl Cluster {
             nodes: (0..3).map(replica).collect(),
             shards: 1,
             slot: SLOT,
-            formats: keelhaul_sim_world::formats::under_test(),
+            formats: keelhaul_protocol::Formats::V0_5,
             ..Topology::default()
         };
         Ledger::new(replica(index), &topology, self.settings.clone(), Box::new(disk)).unwrap()
@@ -339,18 +342,10 @@ fn a_restart_reads_only_the_end_of_a_long_log_before_it_takes_part() {
 }
 
 #[test]
-fn a_memo_from_a_poster_of_0_4_is_acknowledged_and_stays_off_the_notice_board() {
-    let mut cluster = Cluster::new(7, NO_REWRITES);
-    let answer = cluster.ask(Request::Memo(vec![1; NOTE_BYTES_MAX].into()));
-    assert!(matches!(answer.reply, Reply::Posted(_)) && answer.head.notes == 0);
-}
-
-#[test]
 fn damage_to_any_file_of_the_checkpoint_changes_no_answer() {
     for name in ["checkpoint-2", "final-entries", "notes"] {
         let mut cluster = Cluster::new(6, Settings { rewrite_one_in: 6, rewrite_seed: 6 });
         cluster.ask(Request::Post { body: "hello".into(), stamp: 0 });
-        cluster.ask(Request::Memo("to myself".into()));
         cluster.post_for(60 * SLOT);
         let notes = |cluster: &mut Cluster| cluster.ask(Request::Notes { from: 1, limit: 9 }).reply;
         let before = (cluster.final_chain(), notes(&mut cluster));
@@ -382,22 +377,22 @@ fn a_checkpoint_beyond_the_end_of_the_log_is_given_up() {
 
 #[test]
 fn a_disk_of_another_history_is_noticed_even_if_both_end_in_idle_slots() {
-    assert_another_history_is_noticed(Cluster::new(5, NO_REWRITES));
+    assert_another_history_is_noticed(Cluster::new(5, NO_REWRITES), |_| {}, [40, 20]);
 }
 
-/// It fails, as docs/known-issues.md says under "Folders of older releases hide some faults". Their entries have no time,
-/// and clocks that stand at zero make them just as alike.
+/// Their entries have no time, and clocks that stand at zero make them just as alike.
 #[test]
-#[should_panic(expected = "the other history went unnoticed: None")]
 fn a_disk_of_another_history_is_noticed_even_if_older_releases_wrote_both() {
-    let mut cluster = Cluster::new(5, NO_REWRITES);
-    (0..3).for_each(|index| cluster.world.set_wall_clock_error(replica(index), i64::MIN));
-    assert_another_history_is_noticed(cluster);
+    for slots in [[40, 20], [20, 40], [90, 80]] {
+        let mut cluster = Cluster::new(5, NO_REWRITES);
+        (0..3).for_each(|index| cluster.world.set_wall_clock_error(replica(index), i64::MIN));
+        assert_another_history_is_noticed(cluster, older_release::as_of_an_older_release, slots);
+    }
 }
 
-fn assert_another_history_is_noticed(mut cluster: Cluster) {
+fn assert_another_history_is_noticed(mut cluster: Cluster, age: fn(&mut SimulatedDisk), slots: [u32; 2]) {
     let copies = cluster.disks.each_ref().map(SimulatedDisk::snapshot);
-    let [foreign, _] = [("rehearsal", 40), ("true", 20)].map(|(payload, slots)| {
+    let [foreign, _] = [("rehearsal", slots[0]), ("true", slots[1])].map(|(payload, slots)| {
         (0..3).for_each(|index| cluster.world.kill(replica(index)));
         cluster.disks.iter().zip(&copies).for_each(|(disk, copy)| disk.restore(copy));
         (0..3).for_each(|index| cluster.start(index));
@@ -413,6 +408,7 @@ fn assert_another_history_is_noticed(mut cluster: Cluster) {
     });
     (0..3).for_each(|index| cluster.world.kill(replica(index)));
     cluster.disks[0].restore(&foreign);
+    cluster.disks.iter_mut().for_each(age);
     (0..3).for_each(|index| cluster.start(index));
     cluster.world.run_for(TIMEOUT);
     let reason = cluster.world.report(replica(0)).unwrap().not_ready;
@@ -420,9 +416,4 @@ fn assert_another_history_is_noticed(mut cluster: Cluster) {
         reason.as_ref().is_some_and(|it| it.contains("has another history")),
         "the other history went unnoticed: {reason:?}"
     );
-}
-
-#[test]
-fn every_test_also_passes_in_the_formats_of_0_4() {
-    keelhaul_sim_world::formats::rerun_in_old();
 }

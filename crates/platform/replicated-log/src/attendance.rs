@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{Formats, Io, timing::Periodic};
+use keelhaul_protocol::{Io, timing::Periodic};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -31,8 +31,6 @@ pub struct Sightings {
 
 #[derive(Debug)]
 pub struct Attendance {
-    /// The log is given no roster under the old ones, as 0.4 cannot read any.
-    pub formats: Formats,
     silence_max: Duration,
     heard_at: BTreeMap<Peer, Duration>,
     /// When each peer last said something that it says only once it has joined.
@@ -44,9 +42,8 @@ pub struct Attendance {
 }
 
 impl Attendance {
-    pub fn new(settings: &Settings, formats: Formats) -> Self {
+    pub fn new(settings: &Settings) -> Self {
         Self {
-            formats,
             silence_max: Duration::from_millis(settings.excuse_ms),
             heard_at: BTreeMap::new(),
             present_at: BTreeMap::new(),
@@ -82,9 +79,6 @@ impl Attendance {
 
     /// Reports to the leader, or as the leader takes the next step.
     pub fn advance(&mut self, member: &Member, proposals: &mut Proposals, io: &mut dyn Io) {
-        if self.formats.is_old() {
-            return;
-        }
         if !member.is_leader() {
             if member.raft.leader_id != raft::INVALID_ID && self.report_timer.due(member.now()) {
                 member.send(

@@ -29,7 +29,6 @@ mod resumptions;
 mod roster;
 mod settings;
 mod stopped;
-mod switch;
 mod timers;
 mod wire;
 
@@ -38,4 +37,3 @@ pub use resumptions::Resumptions;
 pub use roster::REPLICAS_MAX;
 pub use settings::Settings;
 pub use stopped::StoppedLog;
-pub use switch::SWITCH_NOTE;

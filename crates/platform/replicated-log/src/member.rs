@@ -48,6 +48,8 @@ pub struct Member {
     pub absent: Peers,
     /// How far the witnesses have come, if its owner asks any. Within one history, no log is pruned beyond them.
     pub witnessed: u64,
+    /// An entry that vouches for all before it, if not every entry does.
+    pub compared_from: Option<u64>,
     /// The voters that it counts on an operator's word, until the roster changes.
     vouched: Peers,
     pub lives: Lives,
@@ -98,6 +100,7 @@ impl Member {
             roster: founders,
             absent: Peers::NONE,
             witnessed: u64::MAX,
+            compared_from: None,
             vouched: Peers::NONE,
             lives,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,

@@ -24,8 +24,8 @@ use crate::{
 pub struct Survey {
     pub(crate) incarnation: Incarnation,
     pub(crate) stage: Stage,
-    /// Whether an older release wrote its log last. A replica of such a release does not say.
-    pub(crate) is_unmarked: Option<bool>,
+    /// Whether an older release wrote its log last.
+    pub(crate) is_unmarked: bool,
     /// The term and the index of its last entry.
     pub last: (u64, LogIndex),
     /// Why it cannot help to commit, if it cannot.
@@ -36,8 +36,7 @@ pub struct Survey {
     pub objection: Option<Outage>,
     /// Why its owner does not go by the clocks, if it keeps the time and does not.
     pub clock_doubt: Option<ClockDoubt>,
-    /// The voters by its log. A replica of 0.4 names none.
-    #[serde(default)]
+    /// The voters by its log.
     pub voters: Vec<NodeId>,
     /// Those that a cold start from its log would wait for, if the log keeps a roster.
     pub awaited: Option<Vec<NodeId>>,
@@ -56,7 +55,7 @@ impl Survey {
 
     /// Whether its log may have lost its end with no sign, as older releases kept no record of that.
     pub fn may_hide_a_lost_end(&self) -> bool {
-        self.stage == Stage::Whole && self.is_unmarked != Some(false)
+        self.stage == Stage::Whole && self.is_unmarked
     }
 
     fn order(&self, decision: Decision) -> Order {
@@ -91,8 +90,6 @@ pub(crate) enum Decision {
     GoOnWithout(Vec<NodeId>),
     /// Most clocks are right. This is for the replica's owner.
     ConfirmClocks,
-    /// A log that an older release wrote last has not lost its end.
-    TrustEnd,
 }
 
 /// Every replica of one log, with its survey if it answered.
@@ -125,11 +122,6 @@ pub fn bootstrap(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
 
 /// The orders that let the replicas which answer go on without the others. There are none if the log is at work.
 pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
-    resume_trusting(surveys, false)
-}
-
-/// The same, but if it `trusts_old_folders`, a log that an older release wrote last is taken to have its end.
-pub fn resume_trusting(surveys: &Surveys, trusts_old_folders: bool) -> Result<Vec<(NodeId, Order)>, Refusal> {
     if has_started(surveys).is_ok() {
         return Ok(Vec::new());
     }
@@ -153,19 +145,17 @@ pub fn resume_trusting(surveys: &Surveys, trusts_old_folders: bool) -> Result<Ve
     let is_proven = is_covered(best, surveys)
         || roster_of(best, &voters).can_spare_one_of(unmarked, those(surveys, Survey::is_whole));
     if let Some((id, _)) = answers(surveys).find(|(_, it)| it.may_hide_a_lost_end())
-        && !(is_proven || trusts_old_folders)
+        && !is_proven
     {
         return Err(Refusal::NotYet(format!(
             "an older release wrote the log of {id} last, so nothing would show if it had lost acknowledged entries at \
-             its end. Bring a missing disk back. If you cannot, and none of these had a file damaged, cut short or \
-             deleted, add --trust-old-folders. Otherwise stop the venue, and run `keelhaul recover`"
+             its end. The first start after an upgrade needs every replica, so bring the missing disk back. If it is \
+             lost, see docs/operators/upgrading.md"
         )));
     }
-    let trusted = answers(surveys).filter(|(_, it)| trusts_old_folders && it.is_unmarked == Some(true));
-    let trusted = trusted.map(|(id, survey)| (id, survey.order(Decision::TrustEnd)));
     let unlisted = best.awaited.as_ref().unwrap_or(&voters).iter().filter(|id| !surveys.contains_key(id));
     let decision = Decision::GoOnWithout(silent(surveys).into_iter().chain(unlisted.copied()).collect());
-    Ok(trusted.chain(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone())))).collect())
+    Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
 }
 
 /// Whether the replicas that answer could all restart without the others. It holds too if they keep no roster, and so never will.

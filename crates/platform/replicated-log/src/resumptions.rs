@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use keelhaul_protocol::{NodeId, log::LogIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::operator::{Order, Refusal, Survey, Surveys, answers, resume_trusting, silent, voters_by};
+use crate::operator::{Order, Refusal, Survey, Surveys, answers, resume, silent, voters_by};
 
 /// What earlier orders to resume demand of a disk that is to be admitted. Of two copies, the greater is the newer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,17 +26,13 @@ pub struct Resumptions {
 }
 
 impl Resumptions {
-    /// The orders of [`resume_trusting`], without the disks that may have copied a replica that was left out.
+    /// The orders of [`resume`], without the disks that may have copied a replica that was left out.
     ///
     /// It notes them, and must be saved before they are given, as the operator may not see their outcome.
-    pub fn resume(
-        &mut self,
-        surveys: &Surveys,
-        trusts_old_folders: bool,
-    ) -> Result<Vec<(NodeId, Order)>, Refusal> {
+    pub fn resume(&mut self, surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
         let heeded: Surveys =
             surveys.iter().map(|(&id, it)| (id, it.clone().filter(|it| !self.rules_out(it)))).collect();
-        let orders = resume_trusting(&heeded, trusts_old_folders).map_err(|refusal| {
+        let orders = resume(&heeded).map_err(|refusal| {
             let Some((id, _)) = answers(surveys).find(|(_, it)| self.rules_out(it)) else { return refusal };
             let missing = Vec::from_iter(silent(surveys).iter().map(NodeId::to_string)).join(" or ");
             let remedy = if missing.is_empty() { missing } else { format!("Bring back {missing}. ") };

@@ -197,7 +197,6 @@ fn flaw_at_end(log: &Log, original: &mut dyn Disk) -> io::Result<Option<String>>
         Some(file) if file.ends_in_rubbish() => {
             Some(format!("what follows entry {} cannot be read", log.last().index))
         }
-        _ if log.is_in_doubt() => Some(format!("what followed entry {} could not be read", log.last().index)),
         _ => (!log.has_its_end()).then(|| format!("it once reached entry {}", log.high_water().index)),
     })
 }

@@ -56,7 +56,7 @@ pub enum PeerMessage {
     Outlived,
     /// To the leader.
     Sightings(Sightings),
-    /// Goes in front of a message that has rosters. So a replica of 0.4, which would lose them, can read none of it.
+    /// Goes in front of a message that has rosters. Few have any, so entries need no field for one.
     Rosters {
         /// The one that a log ends with, or that a pruned stretch did.
         base: Option<Roster>,

@@ -67,16 +67,15 @@ impl Frames {
 
     /// Takes the first frame, if all of it is here. After an error the stream is of no further use.
     pub fn pop<T: DeserializeOwned>(&mut self, payload_bytes_max: usize) -> io::Result<Option<T>> {
-        self.pop_leniently(payload_bytes_max, usize::MAX)?.transpose().map_err(invalid)
+        self.pop_metered(payload_bytes_max, usize::MAX)
     }
 
-    /// As [`Self::pop`], but an intact frame that holds no `T` is an inner error, after which the stream goes on.
-    /// So is one that has more than `item_bytes_max` outside its strings.
-    pub fn pop_leniently<T: DeserializeOwned>(
+    /// As [`Self::pop`], but a frame may have only `item_bytes_max` outside its strings.
+    pub fn pop_metered<T: DeserializeOwned>(
         &mut self,
         payload_bytes_max: usize,
         item_bytes_max: usize,
-    ) -> io::Result<Option<postcard::Result<T>>> {
+    ) -> io::Result<Option<T>> {
         let Some((mut header, rest)) = self.bytes().split_at_checked(HEADER_BYTES) else { return Ok(None) };
         let (length, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
         if length > payload_bytes_max {
@@ -91,7 +90,7 @@ impl Frames {
             item_bytes_max,
         )));
         self.consume(HEADER_BYTES + length);
-        Ok(Some(value))
+        value.map(Some).map_err(invalid)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use keelhaul_protocol::{
-    Formats, Io, NodeId, Time, Timestamp, Topology,
+    Io, NodeId, Time, Timestamp, Topology,
     chain::{ChainHash, ChainKey},
     clocks::Skew,
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal, rulings::Ruling},
@@ -90,8 +90,8 @@ struct Cut {
 pub struct Leadership {
     term: u64,
     pub chain: ChainEnd,
-    /// What this term has said of them in the log.
-    formats: Formats,
+    /// Whether this term has its [`Command::SwitchFormats`].
+    has_announced: bool,
     /// No ruling is at this index or later. A new leader does not know where the last one is, so it assumes the worst.
     unruled_from: LogIndex,
     /// The ends of batches, and those of ranges.
@@ -108,7 +108,7 @@ impl Leadership {
         Self {
             term,
             chain,
-            formats: Formats::V0_4,
+            has_announced: false,
             unruled_from: next_index,
             cuts,
             channels: BTreeMap::new(),
@@ -120,11 +120,10 @@ impl Leadership {
         self.term
     }
 
-    /// Appends [`Command::SwitchFormats`] once, if it is due. While the queue has no room for it, it has none for a bundle.
-    pub fn announce(&mut self, formats: Formats, replica: &mut Replica) {
-        if self.formats < formats && self.chain.append(&Command::SwitchFormats, replica).is_some() {
-            self.formats = formats;
-        }
+    /// Appends [`Command::SwitchFormats`] once. While the queue has no room for it, it has none for a bundle.
+    pub fn announce(&mut self, replica: &mut Replica) {
+        self.has_announced =
+            self.has_announced || self.chain.append(&Command::SwitchFormats, replica).is_some();
     }
 
     /// Appends a ruling only if its proposer, who had `seen` the log up to some entry, knew of all the earlier ones.

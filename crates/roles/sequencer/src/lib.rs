@@ -175,10 +175,6 @@ impl Sequencer {
                     leadership.check_subscriber(from, have, &mut self.replica);
                 }
             }
-            LogMessage::Switched => {
-                self.replica.switch_formats()?;
-                io.send_each(self.topology.of(Role::Ledger), message);
-            }
             LogMessage::Status(status) => self.attester.hear_doubt(from, status),
             LogMessage::AskTime(asked_at) => self.clocks.tell(from, asked_at, io),
             LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
@@ -319,7 +315,7 @@ impl Node for Sequencer {
         self.clocks.advance(self.leadership.is_some(), self.replica.leader().is_some(), io);
         self.attester.advance(&mut self.replica, io.uptime())?;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !self.attester.is_contradicted()) {
-            leadership.announce(self.replica.formats(), &mut self.replica);
+            leadership.announce(&mut self.replica);
             if let Some(stamp) = self.clocks.stamp() {
                 let until = self.clocks.stamp_serves_until(io);
                 self.bundles_appended +=
@@ -366,11 +362,6 @@ impl Node for Sequencer {
             .not_ready_if(fork.is_some(), fork.unwrap_or_default())
             .not_ready_if(!self.catch_up.is_current(), "it is behind its leader")
             .not_ready_if(trouble.is_some(), trouble.unwrap_or_default())
-            .gauge(
-                "has_old_formats",
-                "Whether it has yet to note the switch to the formats of 0.5.",
-                self.replica.formats().is_old(),
-            )
             .gauge(
                 "clock_skew_seconds",
                 "How far most clocks are ahead of the venue's time.",

@@ -44,7 +44,7 @@ impl Scene {
             nodes: nodes.collect(),
             shards: 1,
             slot: Duration::from_millis(6 * BATCH_PERIOD_MS),
-            formats: keelhaul_sim_world::formats::under_test(),
+            formats: keelhaul_protocol::Formats::V0_5,
             ..Topology::default()
         };
         let (mut world, heard) = (World::new(0), Rc::<RefCell<Vec<_>>>::default());
@@ -183,7 +183,7 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     let time = |command| if let Command::Bundle(bundle) = command { Some(bundle.time.0) } else { None };
     let times: Vec<_> = entries(heard).into_iter().filter_map(time).collect();
     assert!(0 < times[0] && times[0] < times[1], "the leader stamped {times:?}");
-    let mut expected = vec![
+    let expected = [
         "SwitchFormats",
         "Seal",
         "EndRange",
@@ -195,7 +195,6 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
         "Seal",
         "EndRange",
     ];
-    expected.retain(|&command| command != "SwitchFormats" || !scene.topology.formats.is_old());
     assert_eq!(log, expected);
     assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [""; 0], "an idle log grew");
 }
@@ -1301,11 +1300,6 @@ fn newcomers_that_have_not_started_are_not_needed_to_tell_the_time() {
     scene.world.kill(leader);
     scene.wait(5_000);
     assert!(scene.commit(0));
-}
-
-#[test]
-fn every_test_also_passes_in_the_formats_of_0_4() {
-    keelhaul_sim_world::formats::rerun_in_old();
 }
 
 #[test]

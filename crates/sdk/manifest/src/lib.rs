@@ -65,13 +65,6 @@ pub struct NodeEntry {
     pub address: String,
 }
 
-/// A file's second list of nodes. Programs of 0.4 skip it, where they would reject these roles among `nodes`.
-#[derive(Serialize, Deserialize)]
-struct LaterNodes {
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    later_nodes: Vec<NodeEntry>,
-}
-
 impl Manifest {
     /// Whom to trust for the gateways' URLs. A file that was written by hand may name just one authority.
     pub fn gateway_authority(&self) -> Option<&str> {
@@ -95,34 +88,11 @@ impl Manifest {
             let advice = "start a cluster with `keelhaul up`, or name another file with --cluster";
             io::Error::new(error.kind(), format!("cannot read {}: {error}; {advice}", path.display()))
         })?;
-        Self::parse(&text).map_err(|error| {
+        serde_json::from_str(&text).map_err(|error| {
             io::Error::new(
                 io::ErrorKind::InvalidData,
                 format!("{} is not a cluster file: {error}", path.display()),
             )
-        })
-    }
-
-    fn parse(text: &str) -> serde_json::Result<Self> {
-        let mut manifest: Self = serde_json::from_str(text)?;
-        manifest.nodes.extend(serde_json::from_str::<LaterNodes>(text)?.later_nodes);
-        Ok(manifest)
-    }
-
-    /// The file's text, laid out so that the commands and the Rust client of 0.4 can read it too.
-    pub fn to_json_for_0_4(&self) -> serde_json::Result<String> {
-        #[derive(Serialize)]
-        struct File {
-            #[serde(flatten)]
-            known: Manifest,
-            #[serde(flatten)]
-            later: LaterNodes,
-        }
-        let (later_nodes, nodes) =
-            self.nodes.iter().cloned().partition(|node| matches!(node.role, Role::Mirror | Role::Clerk));
-        serde_json::to_string_pretty(&File {
-            known: Self { nodes, ..self.clone() },
-            later: LaterNodes { later_nodes },
         })
     }
 }

@@ -57,7 +57,7 @@ pub struct Config {
     /// For each earlier generation, the last transaction of its tables that the recoveries since have kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tables_kept: Vec<u64>,
-    /// Those with which this generation began. 0.4 cannot read a file that names them.
+    /// Those with which this generation began. A file that 0.4 wrote does not name them.
     #[serde(default, skip_serializing_if = "Formats::is_old")]
     pub formats: Formats,
     /// Which bodies go to the base ledger.
@@ -67,8 +67,9 @@ pub struct Config {
     pub store: String,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
     pub store_key: Option<String>,
-    /// For a poster of 0.4, which may be put back until the switch of formats. This release does not use it.
-    pub memo_key: Option<String>,
+    /// A poster's file from 0.4 has this, and still loads.
+    #[serde(default, skip_serializing)]
+    pub memo_key: serde::de::IgnoredAny,
     /// The sequencers and the ledgers that the venue began with, once it has had others.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founders: Vec<NodeId>,

@@ -57,12 +57,8 @@ impl<'a> ResumeRecord<'a> {
         record
     }
 
-    pub fn resume(
-        &mut self,
-        surveys: &Surveys,
-        trusts_old_folders: bool,
-    ) -> Result<Vec<(NodeId, Order)>, Refusal> {
-        let orders = self.resumptions.resume(surveys, trusts_old_folders);
+    pub fn resume(&mut self, surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
+        let orders = self.resumptions.resume(surveys);
         orders.map_err(|(Refusal::NotYet(reason) | Refusal::Never(reason))| {
             Refusal::NotYet(format!(
                 "{reason}. If no later disk is left, delete {} and the store's {KEY}, which accepts the loss of final entries",

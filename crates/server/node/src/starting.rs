@@ -51,7 +51,7 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
 /// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
 /// or else by the time that most sequencers' clocks show. It never does both, as whoever has come to resume a log may not
 /// know that the clocks have jumped.
-pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyhow::Result<String> {
+pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
     let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
     let (mut doubt, mut record) = (None, None);
@@ -59,10 +59,10 @@ pub fn resume(dir: &Path, is_confirmed: bool, trusts_old_folders: bool) -> anyho
         let mut surveys = Surveys::new();
         let decision = decide(SURVEY_TIMEOUT, || {
             surveys = survey(&plan, role);
-            let orders = operator::resume_trusting(&surveys, trusts_old_folders)?;
+            let orders = operator::resume(&surveys)?;
             if role == Role::Ledger && !orders.is_empty() {
                 let record = record.get_or_insert_with(|| ResumeRecord::read(&plan));
-                return record.resume(&surveys, trusts_old_folders);
+                return record.resume(&surveys);
             }
             Ok(orders)
         });
@@ -147,11 +147,6 @@ pub(crate) fn have_started(plan: &Plan) -> Result<(), Refusal> {
     [Role::Sequencer, Role::Ledger]
         .into_iter()
         .try_for_each(|role| operator::has_started(&survey(plan, role)))
-}
-
-/// Whether a sequencer answers that its log has the formats of 0.5. Only such a log keeps a roster.
-pub(crate) fn have_switched(plan: &Plan) -> bool {
-    survey(plan, Role::Sequencer).values().flatten().any(|survey| survey.awaited.is_some())
 }
 
 /// Those of the leaving replicas that their logs are known to have let go.

@@ -19,7 +19,7 @@ use crate::{
     gateway_host::CallId,
     ids::Ids,
     reading::{self, Next},
-    scenario::{Traffic, endless, is_set_date, pick},
+    scenario::{Traffic, is_set_date, pick},
     stream::Stream,
 };
 
@@ -110,22 +110,8 @@ impl Clients {
         self.streams.iter().all(Stream::is_settled) && self.pending.is_empty()
     }
 
-    /// Asks for level 2 until the formats have switched, and only then uses it.
-    fn activate(&mut self, cluster: &mut Cluster) {
-        if let Some((_, later)) = self.traffic.after_switch.take_if(|_| cluster.has_switched()) {
-            self.traffic.endless = endless(later.into_iter().cycle());
-        } else if let Some((from, later)) = &self.traffic.after_switch
-            && cluster.world.now() >= *from
-            && self.rng.random_ratio(1, 8)
-        {
-            let transactions = later.iter().take(1).cloned().collect();
-            self.send(Request::Submit(Submit { reference: None, transactions }, None), cluster);
-        }
-    }
-
     /// Sends a submit or a read.
     pub fn act(&mut self, cluster: &mut Cluster) {
-        self.activate(cluster);
         let place = self.rng.random_range(0..self.streams.len());
         let count = pick(&mut self.rng, &[1, 1, 2, 3, 5, 8, 30]);
         let is_level_4 = cluster.scenario.traffic == "level-4";

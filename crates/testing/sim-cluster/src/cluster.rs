@@ -154,15 +154,6 @@ impl Cluster {
         topology.nodes.iter().chain(leaving).copied().collect()
     }
 
-    /// Whether the formats of 0.5 are known to be in force. Only then do the resolvers keep a roster.
-    pub fn has_switched(&self) -> bool {
-        !self.scenario.topology.formats.is_old()
-            || self
-                .of(Role::Resolver)
-                .into_iter()
-                .any(|id| self.world.report(id).is_some_and(|it| it.metric("on_roster") > 0))
-    }
-
     pub fn drive(&mut self, id: NodeId) -> &mut FaultyDisk {
         self.drives.entry(id).or_default()
     }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{AccountId, Detail, Outcome, Seq, Transaction, Unopened, View};
+use keelhaul_clearing::{AccountId, Outcome, Seq, Transaction, Unopened, View};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_history_checker::{Check, Violation};
 use keelhaul_protocol::{
@@ -99,7 +99,6 @@ pub(crate) fn check(
     let (mut serial, mut time, mut references) =
         (Serial::new(), Timestamp::default(), Vec::<(Reference, Seq)>::new());
     let mut line_counts = BTreeMap::<AccountId, usize>::new();
-    let mut has_switched = !cluster.scenario.topology.formats.is_old();
     let mut next = Seq(1);
     while next <= end {
         let bundles = match ask(
@@ -115,10 +114,7 @@ pub(crate) fn check(
                 continue;
             };
             let (_, mut detail) = serial.execute_in_detail(transaction);
-            has_switched |= matches!(entry.detail, Some(Detail::Unopened(_)));
-            if has_switched {
-                Unopened::note(transaction, outcome.status, serial.state(), &mut detail);
-            }
+            Unopened::note(transaction, outcome.status, serial.state(), &mut detail);
             let shown = (entry.seq, &entry.transaction, entry.outcome, &entry.detail, entry.date);
             if shown != (next, transaction, *outcome, &detail, serial.state().date()) || entry.time < time {
                 return Err(Check::Serial.fails(format!("entry {next}, after {time}, is {entry:?}")));

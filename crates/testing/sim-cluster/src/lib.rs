@@ -89,7 +89,7 @@ pub const FIRST_MIRROR_SEED: u64 = 1_500_000_000;
 pub const FIRST_STRIKE_SEED: u64 = 3_000_000_000;
 /// From this one on they have clerks as well.
 pub const FIRST_STRUCK_CLERK_SEED: u64 = 3_500_000_000;
-/// From this one on, level 2, clerks and strikes meet mirrors, resizing, the switch of formats and damaged ends of logs.
+/// From this one on, level 2, clerks and strikes meet mirrors, resizing and damaged ends of logs.
 pub const FIRST_MIXED_SEED: u64 = 4_000_000_000;
 /// From this one on they do so with every role's default settings, and slots of 12 s.
 pub const FIRST_DEFAULTS_SEED: u64 = 4_500_000_000;

@@ -53,8 +53,6 @@ pub(crate) struct Traffic {
     pub setup: Vec<Transaction>,
     pub endless: Endless,
     pub accounts: Vec<AccountId>,
-    /// When a venue of 0.4 begins to activate level 2, and what replaces `endless` once it has.
-    pub after_switch: Option<(Duration, Vec<Transaction>)>,
 }
 
 pub(crate) type Endless = std::iter::Peekable<Box<dyn Iterator<Item = Transaction>>>;
@@ -204,16 +202,8 @@ impl Scenario {
                 // A request with any of the venue's own operations is never struck.
                 rest.chunks_mut(100).for_each(|some| some.sort_by_key(|it| !it.operation.is_venue_only()));
             }
-            let mut after_switch = None;
-            if self.is_mixed && self.topology.formats.is_old() {
-                // The venue trades at level 1 first, so that the switch falls among the faults.
-                after_switch = Some((Duration::from_secs(1 + seed % 7), [setup, rest].concat()));
-                setup = conflict::random(seed, CONFLICT_TRANSACTIONS);
-                rest = setup.split_off(CONFLICT_SETUP_TRANSACTIONS);
-                rest.retain(|it| !it.operation.is_venue_only());
-            }
             let endless = endless(rest.into_iter().cycle());
-            return Traffic { setup, after_switch, endless, accounts: conflict::accounts().collect() };
+            return Traffic { setup, endless, accounts: conflict::accounts().collect() };
         }
         let params = Params {
             param: Some(5),
@@ -223,12 +213,7 @@ impl Scenario {
         };
         let workload = Workload::new(params);
         let accounts = AccountId(0).range(ACCOUNTS_FEW).collect();
-        Traffic {
-            setup: workload.setup().collect(),
-            endless: endless(workload.traffic()),
-            accounts,
-            after_switch: None,
-        }
+        Traffic { setup: workload.setup().collect(), endless: endless(workload.traffic()), accounts }
     }
 }
 

@@ -127,7 +127,6 @@ fn every_promise_holds_and_the_venue_comes_to_rest_when_all_mechanisms_meet() {
         "requests struck",
         "ends of logs damaged",
         "refusals to resume beside a damaged end",
-        "switches of formats",
         "chains with certificates: overflow",
     ];
     for name in resizings.into_iter().chain(others) {

@@ -171,7 +171,6 @@ impl From<Rejection> for Failure {
             Rejection::Stale => (StatusCode::CONFLICT, "stale"),
             Rejection::QueueFull => (StatusCode::TOO_MANY_REQUESTS, "queue_full"),
             Rejection::BadDepth => (StatusCode::BAD_REQUEST, "bad_depth"),
-            Rejection::NotActivated => (StatusCode::BAD_REQUEST, "malformed"),
             Rejection::NeedsWork(_) => (StatusCode::TOO_MANY_REQUESTS, "needs_work"),
         };
         Self { status, code, message: rejection.to_string() }

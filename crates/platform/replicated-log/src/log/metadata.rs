@@ -31,7 +31,7 @@ pub struct Metadata {
     pub roster: Option<Roster>,
     /// Whether this disk has ever held all that it had to, as it does when its replica joins.
     pub is_whole: bool,
-    /// Whether it then got a high-water mark. Older releases read this as part of `is_whole`, and clear it.
+    /// Whether it then got a high-water mark. Releases up to 0.5.0 kept none.
     pub has_mark: bool,
     pub lives: BTreeMap<Peer, Life>,
 }

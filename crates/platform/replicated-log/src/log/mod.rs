@@ -4,7 +4,6 @@
 //! and memory holds two numbers for each other file, so neither depends much on the log's length.
 //! Every method that writes has synced by the time it returns, unless the log has been told to [`Log::write_behind`].
 
-mod doubted_end;
 mod high_water;
 mod metadata;
 mod mirrored;
@@ -72,7 +71,6 @@ pub struct Log {
     segment_bytes: u64,
     metadata: Metadata,
     high_water: HighWater,
-    doubted_end: Position,
     filled: Option<Position>,
     /// The files, by their first indexes.
     segments: BTreeMap<u64, Name>,
@@ -88,15 +86,13 @@ pub struct Log {
     /// Entries that were found without a header. While one is a hole, it hides the rest of its file.
     lost_headers: BTreeSet<u64>,
     scrubber: Scrubber,
+    /// Those of several entries, by the first and the last. Peers ask for the same ones again and again.
+    checksums: BTreeMap<(u64, Position), u32>,
 }
 
 impl Log {
     pub fn open(disk: Box<dyn Disk>, settings: &Settings) -> io::Result<Self> {
         let mut log = Self::list(disk, settings)?;
-        if log.is_unmarked() {
-            let last_file = log.segment_of(u64::MAX);
-            log.doubted_end = doubted_end::find(&mut log.disk, last_file)?;
-        }
         let end = log.replace_lost_segments()?;
         // Once the files after a loss are gone, nothing else would show it.
         if end.is_some() && std::mem::take(&mut log.metadata.is_whole) {
@@ -108,9 +104,6 @@ impl Log {
     /// Opens a view of a log that Raft will never see. It keeps the files after any loss, as they show what was committed.
     pub fn inspect_remains(disk: Box<dyn Disk>) -> io::Result<Self> {
         let mut log = Self::list(Box::new(OverlayDisk::new(disk)), &Settings::default())?;
-        if !log.metadata.has_mark {
-            log.doubted_end = doubted_end::find(&mut log.disk, None)?;
-        }
         log.replace_lost_segments()?;
         let start = Position { index: log.pruned().index + 1, ..log.pruned() };
         if log.segment_of(start.index).is_none() {
@@ -130,7 +123,6 @@ impl Log {
         Ok(Self {
             scrubber: Scrubber::new(&*disk, segments.keys().next_back().copied()),
             high_water,
-            doubted_end: Position::default(),
             filled: position_file::load(&mut *disk, FILLED_FILE)?,
             disk: WriteBehind::new(disk),
             handed_over: None,
@@ -145,6 +137,7 @@ impl Log {
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
             lost_headers: BTreeSet::new(),
+            checksums: BTreeMap::new(),
         })
     }
 
@@ -223,11 +216,6 @@ impl Log {
         self.was_whole() && self.sound_end() >= self.high_water()
     }
 
-    /// Whether it lacks entries that an older release may or may not have synced.
-    pub fn is_in_doubt(&self) -> bool {
-        self.sound_end() < self.doubted_end
-    }
-
     /// Whether an older release wrote it last. It then has no high-water mark, and may have lost its end with no sign.
     pub fn is_unmarked(&self) -> bool {
         self.metadata.is_whole && !self.metadata.has_mark
@@ -283,9 +271,6 @@ impl Log {
         self.raise_high_water()?;
         if self.metadata.is_whole && self.metadata.has_mark {
             return Ok(());
-        }
-        if std::mem::take(&mut self.doubted_end) != Position::default() {
-            self.disk.remove(doubted_end::FILE)?;
         }
         if self.filled.take().is_some() {
             self.disk.remove(FILLED_FILE)?;
@@ -371,6 +356,23 @@ impl Log {
             entries.push(Entry { position, payload, roster });
         }
         Ok(entries)
+    }
+
+    /// The checksum of some entries, unless one is pruned, damaged or beyond the end.
+    pub fn checksum(&mut self, first: u64, last: u64) -> io::Result<Option<u32>> {
+        let Some(end) = self.position(last) else { return Ok(None) };
+        if let Some(&known) = self.checksums.get(&(first, end)) {
+            return Ok(Some(known));
+        }
+        let mut hasher = crc32fast::Hasher::new();
+        for index in first..=last {
+            let Some(entry) = self.read(index, index, 0)?.pop() else { return Ok(None) };
+            hasher.update(&(entry.payload.len() as u64).to_le_bytes());
+            hasher.update(&entry.payload);
+        }
+        let checksum = hasher.finalize();
+        self.checksums.extend((first < last).then_some(((first, end), checksum)));
+        Ok(Some(checksum))
     }
 
     /// The last entry up to `through` that is not empty, or else an empty entry 0. There is no answer if it is pruned or damaged.

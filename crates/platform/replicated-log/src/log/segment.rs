@@ -158,12 +158,6 @@ impl Segment {
         self.name.first.index + self.slots.len() as u64
     }
 
-    /// The same, if all that lies beyond that and is not zeros was entries.
-    pub fn end_index_max(&self) -> u64 {
-        let last = self.hidden().find(|hidden| hidden.ends_file);
-        last.map_or(self.end_index() + self.stray_bytes.div_ceil(HEADER_BYTES) as u64, |last| last.index + 1)
-    }
-
     /// Whether it has every entry before `end`, and nothing needs mending.
     pub fn is_sound_before(&self, end: u64) -> bool {
         let is_sound = |slot: &Slot| slot.payload.is_some() && !slot.has_damaged_header;

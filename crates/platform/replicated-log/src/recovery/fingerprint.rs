@@ -2,16 +2,14 @@
 //!
 //! Raft takes two entries with the same position to be equal. But if most disks were once put back, two histories have
 //! used the same terms. So replicas compare what their entries hold. If each payload carries a hash of all before it, as
-//! a sequencer's does, then one entry vouches for the log up to there.
+//! a sequencer's does, then one entry vouches for the log up to there. Older releases gave every idle slot of the
+//! base ledger the same entry, so in a log that they wrote last a sample reaches back to one that does vouch.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    log::{Entry, Position},
-    member::Member,
-};
+use crate::{log::Position, member::Member};
 
 /// Two entries of a log, neither of them consensus's own. One that is pruned or damaged is left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,21 +22,21 @@ pub struct Fingerprint {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Sample {
+    /// The checksum is of the entries from this index up to the position.
+    first: u64,
     position: Position,
     checksum: u32,
-}
-
-impl Sample {
-    fn of(entry: Entry) -> Self {
-        Self { position: entry.position, checksum: crc32fast::hash(&entry.payload) }
-    }
 }
 
 impl Fingerprint {
     pub fn of(member: &Member) -> io::Result<Self> {
         let sample = |through| -> io::Result<_> {
-            let entry = member.log_mut().last_proposed(through)?;
-            Ok(entry.filter(|entry| entry.position.index > 0).map(Sample::of))
+            let mut log = member.log_mut();
+            let entry = log.last_proposed(through)?.filter(|entry| entry.position.index > 0);
+            let Some(position) = entry.map(|entry| entry.position) else { return Ok(None) };
+            let first = member.compared_from.filter(|_| log.is_unmarked()).unwrap_or(u64::MAX);
+            let first = first.min(position.index);
+            Ok(log.checksum(first, position.index)?.map(|checksum| Sample { first, position, checksum }))
         };
         Ok(Self { committed: sample(member.committed())?, last: sample(u64::MAX)? })
     }
@@ -52,8 +50,7 @@ impl Fingerprint {
             let must_match = is_committed && index <= member.committed()
                 || member.log().position(index) == Some(theirs.position);
             if must_match
-                && let Some(ours) = member.log_mut().read(index, index, 0)?.pop()
-                && Sample::of(ours).checksum != theirs.checksum
+                && member.log_mut().checksum(theirs.first, index)?.is_some_and(|ours| ours != theirs.checksum)
             {
                 return Ok(Some(index));
             }

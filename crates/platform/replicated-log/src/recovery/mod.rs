@@ -40,8 +40,6 @@ pub struct Recovery {
     outvoted: Outvoted,
     /// Whether an operator has told it to go on.
     pub is_admitted: bool,
-    /// Whether an operator has said that an older release's log has its end.
-    pub is_end_trusted: bool,
     /// Our log is known to match the source's up to this index.
     copied: u64,
     /// The peer whose log is being copied.
@@ -78,7 +76,6 @@ impl Recovery {
             && !self.is_in_doubt(member)
             && self.target.warm().is_none()
             && self.foreign_at().is_none()
-            && !self.is_unproven(member)
             && holds(member, self.target.cold)
     }
 
@@ -93,7 +90,7 @@ impl Recovery {
     /// Whether so many disks are known to be empty that there can be no majority.
     pub fn lacks_whole_disks(&self, member: &Member) -> bool {
         let empty = self.peers.iter().filter(|(_, state)| state.stage == Stage::Empty).map(|(&peer, _)| peer);
-        let is_empty = !member.log().is_whole() || self.is_in_doubt(member) || self.is_unproven(member);
+        let is_empty = !member.log().is_whole() || self.is_in_doubt(member) && self.target.cold.is_some();
         let empty: Peers = empty.chain(is_empty.then_some(member.raft.id)).collect();
         let voters = self.roster(member).voters;
         !(voters - empty).are_most_of(voters) && !self.target.is_covered
@@ -108,16 +105,9 @@ impl Recovery {
             || self.peers.values().any(|it| it.stage >= Stage::Whole && it.last >= member.log().high_water())
     }
 
-    /// Whether the damaged end of an older release's log may have held the only copy in reach of an acknowledged entry.
+    /// Whether an older release wrote this log last, and too few peers have answered to do without any end that it has lost.
     pub fn is_in_doubt(&self, member: &Member) -> bool {
-        member.log().is_in_doubt() && !self.target.settles_doubt && self.target.warm().is_none()
-    }
-
-    /// Whether a census has a majority only if this log has its end, though an older release left nothing to show that.
-    fn is_unproven(&self, member: &Member) -> bool {
-        member.log().is_unmarked()
-            && self.target.cold.is_some()
-            && !(self.target.settles_doubt || self.target.warm().is_some() || self.is_end_trusted)
+        member.log().is_unmarked() && !self.target.settles_doubt && self.target.warm().is_none()
     }
 
     /// A stranger that is still awaited, and the index at which its log differs.

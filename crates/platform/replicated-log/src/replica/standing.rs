@@ -67,7 +67,6 @@ impl Replica {
                         None => self.give_up_the_absent(),
                     }
                 }
-                Decision::TrustEnd => self.recovery.iter_mut().for_each(|it| it.is_end_trusted = true),
                 Decision::ConfirmClocks => {}
             }
         }
@@ -75,12 +74,11 @@ impl Replica {
         Ok(Survey {
             incarnation,
             stage: match self.stage() {
-                _ if self.is_in_doubt() => Stage::Empty,
                 // The order to go on makes it so.
                 Stage::Empty if self.member.log().is_filled() => Stage::Whole,
                 stage => stage,
             },
-            is_unmarked: Some(self.member.log().is_unmarked()),
+            is_unmarked: self.member.log().is_unmarked(),
             last,
             outage: self
                 .outage()
@@ -90,7 +88,7 @@ impl Replica {
             objection: self.objection(),
             clock_doubt: None,
             voters: self.member.nodes_of(self.member.roster.voters),
-            awaited: (!self.formats().is_old()).then(|| self.member.nodes_of(self.member.roster.awaited)),
+            awaited: Some(self.member.nodes_of(self.member.roster.awaited)),
             roster_since: LogIndex(self.member.roster.since),
             filled_to: self.member.log().filled_to().map(|end| (end.term, LogIndex(end.index))),
         })

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_disk::{Disk, SimulatedDisk};
-use keelhaul_protocol::{Formats, NodeId, Role, Topology, log::LogIndex};
+use keelhaul_protocol::{NodeId, Role, Topology, log::LogIndex};
 use keelhaul_replicated_log::{Replica, Settings, StoppedLog};
 use keelhaul_sim_world::{World, twin_of};
 use rand::Rng;
@@ -46,20 +46,26 @@ impl Cluster {
         Self::with_settings(size, seed, small_settings())
     }
 
-    /// One that keeps no roster, as in a venue that has not switched its formats.
+    /// One that excuses nobody unless an operator says so.
     pub fn with_settings(size: usize, seed: u64, settings: Settings) -> Self {
-        Self::begin(size, seed, settings, Formats::V0_4)
+        Self::begin(size, seed, Settings { excuse_ms: 1_000_000_000, ..settings })
     }
 
     /// One that excuses a replica after this much silence.
     pub fn with_roster(size: usize, seed: u64, excuse_ms: u64) -> Self {
-        Self::begin(size, seed, Settings { excuse_ms, ..small_settings() }, Formats::V0_5)
+        Self::begin(size, seed, Settings { excuse_ms, ..small_settings() })
     }
 
-    fn begin(size: usize, seed: u64, settings: Settings, formats: Formats) -> Self {
+    fn begin(size: usize, seed: u64, settings: Settings) -> Self {
         let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
         let nodes: Vec<_> = (0..size).map(node).collect();
-        let topology = Topology { founders: nodes.clone(), nodes, shards: 1, formats, ..Topology::default() };
+        let topology = Topology {
+            founders: nodes.clone(),
+            nodes,
+            shards: 1,
+            formats: keelhaul_protocol::Formats::V0_5,
+            ..Topology::default()
+        };
         let mut cluster =
             Self { world: World::new(seed), disks, history: Rc::default(), settings, topology, proposals: 0 };
         cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(disk.share()).unwrap());

@@ -1,11 +1,12 @@
 //! A log that has lost synced entries proves nothing by lacking them.
 
-use keelhaul_disk::{Disk, SimulatedDisk, record};
+use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_replicated_log::{Settings, StoppedLog, operator};
 
 use crate::{
     cluster::{Cluster, node},
     host::Host,
+    older_release::as_of_an_older_release,
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -182,17 +183,6 @@ fn a_log_without_its_end_does_not_take_the_word_of_one_replica_that_has_restarte
     cluster.assert_stands_still();
 }
 
-/// Takes away the high-water mark, and the metadata's note that there is one.
-fn as_of_an_older_release(disk: &mut SimulatedDisk) {
-    disk.remove("high-water").unwrap();
-    for name in ["head-0", "head-1"] {
-        let (mut save, numbers) = (Vec::new(), disk.read(name, record::HEADER_BYTES as u64, 40).unwrap());
-        record::append(&mut save, &[&numbers[..], &1u64.to_le_bytes()].concat());
-        disk.write(name, 0, &save.repeat(2)).unwrap();
-    }
-    assert!(StoppedLog::open(disk.share()).unwrap().has_taken_part());
-}
-
 #[test]
 fn an_older_releases_log_with_a_damaged_end_makes_no_majority_with_one_that_lagged() {
     for damage in [Damage::FlippedBit, Damage::Rubbish] {
@@ -253,22 +243,7 @@ fn an_older_releases_logs_start_by_themselves_though_a_power_cut_has_torn_them_a
 }
 
 #[test]
-fn an_older_releases_logs_go_on_without_a_lost_disk_once_an_operator_trusts_them() {
-    for is_replaced in [false, true] {
-        let mut cluster = Cluster::with_settings(3, 0, Settings::default());
-        cluster.all().for_each(|index| cluster.world.kill(node(index)));
-        cluster.disks.iter_mut().for_each(as_of_an_older_release);
-        cluster.disks[2].wipe();
-        (0..2 + usize::from(is_replaced)).for_each(|index| cluster.start(index));
-        cluster.assert_stands_still();
-        let orders = operator::resume_trusting(&cluster.survey(), true).unwrap();
-        cluster.give(orders);
-        cluster.settle();
-    }
-}
-
-#[test]
-fn an_older_releases_logs_need_no_trust_if_a_majority_is_left_without_any_one() {
+fn an_older_releases_logs_resume_if_a_majority_is_left_without_any_one() {
     let mut cluster = Cluster::with_settings(5, 0, Settings::default());
     cluster.all().for_each(|index| cluster.world.kill(node(index)));
     cluster.disks.iter_mut().for_each(as_of_an_older_release);

@@ -9,6 +9,7 @@ mod failover;
 mod forks;
 mod host;
 mod lost_ends;
+mod older_release;
 mod operator;
 mod restarts;
 mod resumptions;

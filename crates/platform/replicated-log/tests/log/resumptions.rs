@@ -13,7 +13,7 @@ fn resume(cluster: &mut Cluster, record: &mut Resumptions, cut_off: Option<usize
     let mut surveys = cluster.survey();
     surveys.extend(cut_off.map(|index| (node(index), None)));
     if !operator::resume(&surveys).unwrap().is_empty() {
-        cluster.give(record.resume(&surveys, false)?);
+        cluster.give(record.resume(&surveys)?);
     }
     cluster.load_for(2_000);
     Ok(())
@@ -75,7 +75,7 @@ fn a_resume_that_was_interrupted_before_its_orders_can_be_repeated() {
         let mut record = Resumptions::default();
         cluster.restart_empty(emptied);
         cluster.load_for(2_000);
-        record.resume(&cluster.survey(), false).unwrap();
+        record.resume(&cluster.survey()).unwrap();
         if has_returned {
             cluster.start(excused);
         }
@@ -114,7 +114,7 @@ fn a_replica_that_heard_of_the_new_term_but_not_of_the_new_roster_admits_no_empt
     surveys.insert(node(left_out), None);
     surveys.values_mut().flatten().for_each(|survey| survey.last.0 -= 1);
     let mut record = Resumptions::default();
-    cluster.give(record.resume(&surveys, false).unwrap());
+    cluster.give(record.resume(&surveys).unwrap());
     cluster.load_for(2_000);
 
     cluster.world.kill(node(excused));

@@ -189,17 +189,6 @@ fn after_the_loss_of_a_minority_power_cuts_in_mid_write_need_no_operator() {
 }
 
 #[test]
-fn a_log_that_has_not_switched_its_formats_excuses_nobody() {
-    let mut cluster = Cluster::new(3, 0);
-    cluster.world.kill(node(2));
-    cluster.load_for(5_000);
-    assert_eq!(cluster.metric(0, "log_excused_voters"), 0);
-    cluster.start(1);
-    cluster.load_for(10);
-    cluster.assert_stands_still();
-}
-
-#[test]
 fn a_replica_that_is_only_silent_is_excused_late_and_counts_again_as_soon_as_it_is_heard() {
     let mut cluster = Cluster::with_roster(3, 0, EXCUSE_MS);
     let [leader, _, silent] = cluster.ranks();

@@ -151,14 +151,9 @@ impl Connection {
     pub fn decode(&mut self, arrivals: &mut Inbox) -> io::Result<()> {
         while let Stage::Open(peer) = self.stage
             && let Some(message) =
-                self.inbox.pop_leniently(payload_bytes_max(peer.role), Message::item_bytes_max(peer.role))?
+                self.inbox.pop_metered(payload_bytes_max(peer.role), Message::item_bytes_max(peer.role))?
         {
-            match message {
-                Ok(message) => arrivals.push_back((peer, message)),
-                // A later release must do without an answer to a new message until every node has been upgraded.
-                Err(_) if self.introduction.as_ref().is_some_and(|(hello, _)| hello.is_newer()) => {}
-                Err(error) => return Err(invalid(error)),
-            }
+            arrivals.push_back((peer, message));
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! TLS has shown each end the other's key. The caller then sends a [`Hello`], and is answered with one. Each must give
 //! the name under which that key is listed, and the same terms.
 
-use std::{collections::BTreeMap, io, ops::RangeInclusive};
+use std::{collections::BTreeMap, io};
 
 use keelhaul_protocol::{Hash, NodeId, Role};
 use serde::{Deserialize, Serialize};
@@ -14,10 +14,9 @@ use crate::{
     node_key::Sessions,
 };
 
-/// Raise it in each release that adds a message. docs/reference/formats.md says what else such a release must keep to.
-const WIRE_VERSION: u32 = 8;
-/// A release works with the one before and the one after, so that nodes can be upgraded one at a time.
-const WIRE_VERSIONS_ACCEPTED: RangeInclusive<u32> = WIRE_VERSION - 1..=WIRE_VERSION + 1;
+/// Raise it in each release. A node runs only beside its own, so messages may change freely, but for the start of a [`Hello`].
+/// 0.5 spoke 8, and took 9 too.
+const WIRE_VERSION: u32 = 10;
 /// The only terms that count on a link with a ledger. The base ledger outlives every generation of the venue, and an old
 /// one must still reach it, to learn that it has been replaced.
 const LEDGER_TERMS: [&str; 3] = ["venue", "slot_ms", "nodes"];
@@ -31,13 +30,6 @@ pub struct Hello {
     /// Drawn at the start. It tells apart two processes that run from copies of one file.
     pub process: u64,
     terms: BTreeMap<String, Hash>,
-}
-
-impl Hello {
-    /// Whether the peer runs a later release, and so may send messages that this one does not know.
-    pub fn is_newer(&self) -> bool {
-        self.version > WIRE_VERSION
-    }
 }
 
 /// All that a handshake needs: who this node is, and who the others are.
@@ -69,9 +61,11 @@ impl Membership {
         if !self.lists(*from, key) {
             return Err(invalid(format!("it claims to be {from}, and has shown another node's key")));
         }
-        if !WIRE_VERSIONS_ACCEPTED.contains(version) {
+        if *version != WIRE_VERSION {
+            let age = if *version < WIRE_VERSION { "an older" } else { "a later" };
             return Err(invalid(format!(
-                "{from} runs a release of Keelhaul that cannot work with this one: it speaks version {version}, not {WIRE_VERSION}"
+                "{from} runs {age} release of Keelhaul (protocol {version}, not {WIRE_VERSION}), and nodes run only beside their \
+                 own: stop every node, install one release everywhere, and start them all"
             )));
         }
         if *from == self.identity.id || dialed.is_some_and(|dialed| dialed != *from) {
@@ -95,4 +89,20 @@ impl Membership {
 #[test]
 fn the_format_is_pinned() {
     keelhaul_golden::Schema::default().with::<Hello>("the first frame").assert_pinned("handshake");
+}
+
+#[test]
+fn a_node_of_another_release_is_refused_and_told_apart() {
+    let (key, [own, peer]) =
+        (|seed| crate::NodeKey::new(&[seed; 32]), [0, 1].map(|index| NodeId { role: Role::Ledger, index }));
+    let listings = [(peer, Listing { address: String::new(), keys: vec![key(1).fingerprint()] })].into();
+    let membership =
+        Membership::new(Identity { id: own, key: key(0), terms: BTreeMap::new(), tls: None }, listings, 0);
+    let check = |version| {
+        let hello = Hello { version, from: peer, process: 1, terms: BTreeMap::new() };
+        membership.check(&hello, &key(1).fingerprint(), None).map_err(|error| error.to_string())
+    };
+    assert_eq!(check(WIRE_VERSION), Ok(()));
+    assert!(check(WIRE_VERSION - 1).unwrap_err().contains("ledger-1 runs an older release"));
+    assert!(check(WIRE_VERSION + 1).unwrap_err().contains("ledger-1 runs a later release"));
 }

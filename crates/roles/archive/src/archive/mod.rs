@@ -324,9 +324,6 @@ impl Archive {
         {
             io.send_each(self.topology.of(Role::Sequencer), LogMessage::Release(index));
         }
-        if self.storage.registry.formats() > self.topology.formats {
-            io.send_each(self.topology.of(Role::Sequencer), LogMessage::Switched);
-        }
         Ok(())
     }
 

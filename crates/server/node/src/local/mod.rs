@@ -25,7 +25,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_disk::or_missing;
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{NodeId, Role, Topology};
-use keelhaul_replicated_log::{SWITCH_NOTE, operator::Refusal};
+use keelhaul_replicated_log::operator::Refusal;
 use keelhaul_runtime::Faults;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -67,14 +67,18 @@ impl LocalCluster {
         let mut plan = Plan::open(&dir)?;
         let is_local = plan.endpoints().values().all(|place| is_loopback(&place.host));
         ensure!(is_local, "{} holds a cluster for other machines; use another folder", dir.display());
+        for id in plan.nodes(Role::Sequencer) {
+            crate::process::DataDir::ensure_switched(
+                &dir.join(format!("data/{id}")),
+                &plan.config(id),
+                dir.display(),
+            )?;
+        }
         or_missing(fs::remove_file(plan.manifest_path()))?;
         reaper::kill_all(&dir);
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
-        let has_note = |id| dir.join(format!("data/{id}/disk/{SWITCH_NOTE}")).exists();
-        let has_switched = plan.endpoints().into_keys().any(has_note);
-        let (novelties, store_before) = (plan.novelties(), plan.store());
-        options.apply(&mut plan, &mut ports, has_switched)?;
-        plan.ensure_no_early_novelty(novelties, || has_switched)?;
+        let store_before = plan.store();
+        options.apply(&mut plan, &mut ports)?;
         if plan.is_new() {
             plan.found_store()?;
         } else if store_before != plan.store() {

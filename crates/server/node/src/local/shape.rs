@@ -20,16 +20,13 @@ fn default_count(role: Role) -> u16 {
 
 impl Options {
     /// Applies these options to a plan, and puts every node on ports that were claimed for it.
-    pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports, has_switched: bool) -> anyhow::Result<()> {
+    pub(super) fn apply(&self, plan: &mut Plan, ports: &mut Ports) -> anyhow::Result<()> {
         let (places, mut before) = (plan.endpoints(), plan.endpoints());
         before.retain(|id, _| !plan.leaving().contains(id));
         let mut counts = self.counts.clone();
         counts.extend(self.mirrors.map(|count| (Role::Mirror, count)));
         plan.clerks = self.clerks.or(counts.get(&Role::Clerk).copied()).or(plan.clerks);
-        // 0.4 cannot read a file that names a clerk, so there are none by default while it may be put back.
-        let usual_clerks =
-            if has_switched || !plan.formats().is_old() { default_count(Role::Clerk) } else { 0 };
-        counts.insert(Role::Clerk, plan.clerks.unwrap_or(usual_clerks));
+        counts.insert(Role::Clerk, plan.clerks.unwrap_or(default_count(Role::Clerk)));
         let mut nodes = Vec::new();
         for role in Role::ALL {
             let numbered = |count| (0..count).map(|index| NodeId { role, index }).collect::<Vec<_>>();

@@ -5,7 +5,6 @@
 //! `listen=10.0.0.7` names the one interface that their nodes listen on.
 
 use std::{
-    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv6Addr},
     path::Path,
@@ -78,7 +77,6 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
     let before = plan.clone();
-    let has_switched = LazyCell::new(|| !before.formats().is_old() || starting::have_switched(&before));
     // It is the first replicas that `auto` places, and later ones are named.
     let were_free = plan.auto_hosts.replace(list.free_hosts.clone()).unwrap_or_else(|| {
         let is_first =
@@ -104,9 +102,10 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     );
     let unlisted = usize::from(plan.mirrors.unwrap_or(0)).saturating_sub(listed);
     list.add_beside(Role::Archive, Role::Mirror, unlisted, &before.endpoints());
-    plan.clerks = options.clerks.or(plan.clerks).or_else(|| {
-        (!list.free_hosts.is_empty() && *has_switched).then_some(placement::TRADING_SITES as u16)
-    });
+    plan.clerks = options
+        .clerks
+        .or(plan.clerks)
+        .or_else(|| (!list.free_hosts.is_empty()).then_some(placement::TRADING_SITES as u16));
     let (listed, wanted) = (list.hosts_of(Role::Clerk).len(), plan.clerks.unwrap_or(0).into());
     ensure!(
         listed == 0 || listed == wanted || options.clerks.is_none(),
@@ -140,8 +139,6 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
             list.interfaces.get(&member.place.host).copied().or(member.listen).or(inherited.flatten());
     }
     plan.tune(options)?;
-    plan.ensure_no_early_novelty(before.novelties(), || *has_switched)
-        .context("no sequencer in reach says that the venue is activated")?;
     // A venue that has lost a site is better off with its nodes in the two that are left than without them.
     if plan.is_new() {
         plan.check_sites()?;

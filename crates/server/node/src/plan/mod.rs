@@ -6,6 +6,7 @@
 mod authority;
 mod lock;
 mod machines;
+mod migration;
 mod options;
 mod placement;
 mod rotation;
@@ -46,12 +47,8 @@ use secrets::Secrets;
 pub(crate) use sites::VOTING_ROLES;
 pub use store::StoreChange;
 
-/// The format of a plan whose venue this release began or recovered.
-const FORMAT: u32 = 5;
-/// That of a plan whose venue 0.4 began.
-const FORMAT_OF_0_4: u32 = 4;
-/// The same once it has founders or a new signing key, which earlier releases would drop. They refuse this number.
-const FORMAT_OF_0_4_ACTIVATED: u32 = 6;
+/// Raise it whenever an earlier release would drop or misread a field. That release refuses any number but its own.
+const FORMAT: u32 = 7;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 pub(crate) const NEW_MARK: &str = "awaits-bootstrap";
 /// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.
@@ -100,6 +97,8 @@ pub struct Plan {
     #[serde(skip)]
     pub(crate) faults: Faults,
     format: u32,
+    /// Those with which this generation of the venue began.
+    pub(crate) formats: Formats,
     tls: bool,
     /// Where the ports of nodes that are added later begin.
     pub(crate) base_port: Option<u16>,
@@ -198,9 +197,10 @@ impl Plan {
     }
 
     fn parse(text: &[u8]) -> anyhow::Result<Self> {
-        let json: serde_json::Value = serde_json::from_slice(text)?;
+        let mut json: serde_json::Value = serde_json::from_slice(text)?;
+        migration::bring_up_to_date(&mut json);
         ensure!(
-            [FORMAT, FORMAT_OF_0_4, FORMAT_OF_0_4_ACTIVATED].iter().any(|&known| json["format"] == known),
+            json["format"] == FORMAT,
             "it was written by a release of Keelhaul whose format {} cannot read; run that release, or use a new folder",
             env!("CARGO_PKG_VERSION")
         );
@@ -221,6 +221,7 @@ impl Plan {
     fn blank() -> Self {
         let mut plan = Self {
             format: FORMAT,
+            formats: Formats::V0_5,
             store_key: hex::encode(rand::random::<[u8; 32]>()),
             secrets: Secrets::generate(),
             ..Self::default()
@@ -247,16 +248,6 @@ impl Plan {
             self.draw_keys(brokers);
         }
         Ok(())
-    }
-
-    /// The formats with which this generation of the venue began.
-    pub(crate) fn formats(&self) -> Formats {
-        if self.format == FORMAT { Formats::V0_5 } else { Formats::V0_4 }
-    }
-
-    /// For a recovery, whose generation begins with this release's formats.
-    pub(crate) fn switch_formats(&mut self) {
-        self.format = FORMAT;
     }
 
     /// Whether the venue has yet to be bootstrapped.
@@ -329,26 +320,6 @@ impl Plan {
         &self.leaving
     }
 
-    /// Whether it has roles that 0.4 lacks, and whether it has changed its replicas, if 0.4 began the venue.
-    pub(crate) fn novelties(&self) -> [bool; 2] {
-        let has_later_roles = self.members.keys().any(|id| matches!(id.role, Role::Clerk | Role::Mirror));
-        [has_later_roles, !self.founders.is_empty()].map(|has| has && self.formats().is_old())
-    }
-
-    /// Until the switch of formats, 0.4 may run or be put back, and no log keeps a roster.
-    pub(crate) fn ensure_no_early_novelty(
-        &self,
-        before: [bool; 2],
-        has_switched: impl FnOnce() -> bool,
-    ) -> anyhow::Result<()> {
-        ensure!(
-            self.novelties().iter().zip(&before).all(|(has, had)| has <= had) || has_switched(),
-            "0.4 began this venue, so it can get clerks, mirrors, or another number of sequencers or ledgers, only after \
-             `keelhaul activate 2`"
-        );
-        Ok(())
-    }
-
     fn has_begun(&self) -> bool {
         !self.is_new() && !self.awaits_bootstrap()
     }
@@ -375,11 +346,7 @@ impl Plan {
     }
 
     fn save_as(&self, name: &str) -> anyhow::Result<()> {
-        let is_activated = self.formats().is_old()
-            && (!self.founders.is_empty() || self.accepted_secrets().any(|it| it.follow_activation));
-        let plan =
-            Self { format: if is_activated { FORMAT_OF_0_4_ACTIVATED } else { self.format }, ..self.clone() };
-        write_private(&self.dir.join(name), &serde_json::to_string_pretty(&plan)?)?;
+        write_private(&self.dir.join(name), &serde_json::to_string_pretty(self)?)?;
         // The secrets cannot be made again, so their file's name must be durable too.
         Ok(fs::File::open(&self.dir)?.sync_all()?)
     }
@@ -411,7 +378,7 @@ impl Plan {
         let Member { place, credential, listen } = &self.members[&id];
         let fingerprints =
             |id| self.accepted_secrets().map(|it| it.node_keys[id].fingerprint.clone()).collect();
-        let signing_seed = |it: &Secrets| self.signing_seed(it).filter(|_| id.role == Role::Archive);
+        let signing_seed = |it: &Secrets| it.signing_seed.clone().filter(|_| id.role == Role::Archive);
         Config {
             name: id,
             http_port: place.port,
@@ -425,12 +392,11 @@ impl Plan {
             generation_name: self.generation_name,
             ledger_name: self.ledger_name.filter(|_| id.role == Role::Ledger),
             tables_kept: self.tables_kept.clone(),
-            formats: self.formats(),
+            formats: self.formats,
             publish: self.publish,
             store: self.store(),
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
-            memo_key: (id.role == Role::Poster && self.formats().is_old())
-                .then(|| hex::encode(blake3::derive_key("keelhaul memo key", self.store_key.as_bytes()))),
+            memo_key: serde::de::IgnoredAny,
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),
             node_keys: self.members.keys().map(|id| (*id, fingerprints(id))).collect(),
@@ -562,11 +528,7 @@ impl Plan {
         ] {
             pem.iter().try_for_each(|pem| write_private(&self.dir.join(name), pem))?;
         }
-        let text = match self.formats() {
-            Formats::V0_4 => manifest.to_json_for_0_4()?,
-            Formats::V0_5 => serde_json::to_string_pretty(manifest)?,
-        };
-        write_private(&self.manifest_path(), &text)
+        write_private(&self.manifest_path(), &serde_json::to_string_pretty(manifest)?)
     }
 }
 

@@ -15,7 +15,6 @@ use super::{
     authority::{CERTIFICATE_DAYS, RENEWAL_PERIOD, authority_of, tls_host},
     secrets::Secrets,
 };
-use crate::starting;
 
 /// A rotation that is under way, with the secrets that are accepted but not used.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,9 +68,7 @@ impl Plan {
     fn advance_rotation(&mut self) -> RotationStep {
         let step = match self.rotation.take() {
             None => {
-                let is_activated = self.formats().is_old()
-                    && (self.secrets.follow_activation || starting::have_switched(self));
-                self.rotation = Some(Rotation::Next(Secrets::generate_next(is_activated)));
+                self.rotation = Some(Rotation::Next(Secrets::generate_next()));
                 RotationStep::AcceptNew
             }
             Some(Rotation::Next(next)) => {
@@ -135,16 +132,6 @@ impl Plan {
     /// The secrets that the next step will bring into use.
     pub(super) fn next_secrets(&self) -> Option<&Secrets> {
         self.other_secrets().filter(|_| matches!(self.rotation, Some(Rotation::Next(_))))
-    }
-
-    /// The seed for the archives' files. 0.4 cannot read a file that has one, so there is none while it may be put back.
-    pub(super) fn signing_seed(&self, secrets: &Secrets) -> Option<String> {
-        secrets.signing_seed.clone().filter(|_| secrets.follow_activation || !self.formats().is_old())
-    }
-
-    /// Whether the rotation that has just begun will leave the archives' signing key as it is.
-    pub fn rotation_keeps_signing_key(&self) -> bool {
-        self.next_secrets().is_some_and(|next| self.signing_seed(next).is_none())
     }
 
     pub(super) fn accepted_secrets(&self) -> impl Iterator<Item = &Secrets> {

@@ -21,9 +21,6 @@ pub(super) struct Secrets {
     /// The seed of the archives' key. Until the first rotation that key comes from the store's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signing_seed: Option<String>,
-    /// Whether 0.4 began the venue, and it was known to be activated when these were made.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub follow_activation: bool,
     pub node_keys: BTreeMap<NodeId, KeyPair>,
     pub authorities: BTreeMap<String, Credential>,
 }
@@ -46,9 +43,9 @@ impl Secrets {
     }
 
     /// Those that replace earlier ones.
-    pub fn generate_next(follow_activation: bool) -> Self {
+    pub fn generate_next() -> Self {
         let signing_seed = Some(hex::encode(rand::random::<[u8; 32]>()));
-        Self { signing_seed, follow_activation, ..Self::generate() }
+        Self { signing_seed, ..Self::generate() }
     }
 
     /// Gives a node whichever it lacks of a key, and of an authority that has not expired. Says whether the authority is new.

@@ -81,8 +81,7 @@ fn the_interface_to_listen_on_comes_from_the_list_and_one_in_a_file_is_not_dropp
 fn no_node_is_given_an_api_key_an_authoritys_key_or_another_nodes() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, MACHINES, &[]).unwrap();
-    let Secrets { root, ledger_token, signing_seed: _, follow_activation: _, node_keys, authorities } =
-        &plan.secrets;
+    let Secrets { root, ledger_token, signing_seed: _, node_keys, authorities } = &plan.secrets;
     for &id in plan.members.keys() {
         let text = fs::read_to_string(plan.config_path(id)).unwrap();
         let others = node_keys.iter().filter(|(other, _)| **other != id).map(|(_, key)| &key.secret);
@@ -870,15 +869,6 @@ fn a_mirror_leaves_a_listed_machine_for_a_new_site_only_once_it_is_named_there()
 }
 
 #[test]
-fn clerks_do_not_show_that_a_venue_from_0_4_is_activated() {
-    let dir = TempDir::new().unwrap();
-    let plan = Plan { format: 4, ..try_init(&dir, &with_sequencers(3, "clerk"), &[]).unwrap() };
-    plan.write().and_then(|()| Ok(plan.mark_begun()?)).unwrap();
-    try_init(&dir, &with_sequencers(3, "clerk executor"), &[]).unwrap();
-    assert!(try_init(&dir, &with_sequencers(5, "clerk"), &[]).is_err_and(|it| it.contains("activate 2")));
-}
-
-#[test]
 fn a_store_that_refuses_its_mark_is_owed_it_until_a_later_init() {
     let dir = TempDir::new().unwrap();
     let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
@@ -892,33 +882,29 @@ fn a_store_that_refuses_its_mark_is_owed_it_until_a_later_init() {
     assert_eq!(old.open_store().unwrap().standing().unwrap(), keelhaul_store::Standing::Left);
 }
 
-fn begin_with_0_4(dir: &TempDir) -> Plan {
-    let plan = Plan { format: 4, ..try_init(dir, &with_sequencers(3, ""), &[]).unwrap() };
-    plan.write().unwrap();
-    plan.mark_begun().unwrap();
-    plan
-}
-
 #[test]
-fn nothing_that_0_4_cannot_read_is_written_until_its_venue_is_known_to_be_activated() {
+fn a_plan_from_0_4_keeps_only_the_signing_seeds_that_its_archives_were_given() {
     let dir = TempDir::new().unwrap();
-    let before = read(&begin_with_0_4(&dir), "gateway-0");
-    for list in [with_sequencers(3, "clerk"), with_sequencers(3, "mirror*2"), with_sequencers(2, "")] {
-        let refusal = try_init(&dir, &list, &[]).map(drop).unwrap_err();
-        assert!(refusal.contains("keelhaul activate 2"), "{refusal}");
+    try_init(&dir, MACHINES, &[]).unwrap();
+    (0..2).for_each(|_| rotate(dir.path(), false, None, |_| {}).unwrap());
+    let path = dir.path().join("plan.json");
+    let mut json: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    json.as_object_mut().unwrap().remove("formats");
+    json["rotation"]["previous"]["signing_seed"] = json["secrets"]["signing_seed"].clone();
+    for (format, follows_activation, has_seeds) in
+        [(4, false, [false, false]), (6, true, [true, false]), (5, false, [true, true])]
+    {
+        let mut json = json.clone();
+        json["format"] = format.into();
+        if follows_activation {
+            json["secrets"]["follow_activation"] = true.into();
+        }
+        fs::write(&path, json.to_string()).unwrap();
+        let plan = Plan::open(dir.path()).unwrap();
+        assert_eq!(Vec::from_iter(plan.accepted_secrets().map(|it| it.signing_seed.is_some())), has_seeds);
+        plan.write().unwrap();
+        assert_eq!(Plan::open(dir.path()).unwrap().formats.is_old(), format != 5);
     }
-    assert!(read(&try_init(&dir, &with_sequencers(3, ""), &[]).unwrap(), "gateway-0") == before);
-    try_init(&dir, &with_sequencers(3, "executor\n127.0.9.2 auto"), &[]).unwrap();
-}
-
-#[test]
-fn a_plan_whose_founders_0_4_would_drop_has_a_format_that_it_refuses() {
-    let dir = TempDir::new().unwrap();
-    let plan = begin_with_0_4(&dir);
-    assert_eq!(Plan::open(dir.path()).unwrap().format, 4);
-    Plan { founders: plan.nodes(Role::Sequencer).collect(), ..plan }.save().unwrap();
-    let plan = Plan::open(dir.path()).unwrap();
-    assert!(plan.format != 4 && plan.formats().is_old());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A node's data folder. It belongs to one node of one cluster, and to one process at a time.
 
 use std::{
+    fmt::Display,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -12,23 +13,23 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
 use keelhaul_protocol::{NodeId, Role, settlement::GenerationName};
-use keelhaul_replicated_log::{SWITCH_NOTE, StoppedLog};
+use keelhaul_replicated_log::StoppedLog;
 use rustix::fs::{Mode, OFlags, openat};
 
-use crate::{
-    Config,
-    files::{POLL_PERIOD, lock_folder},
-    plan::VOTING_ROLES,
-};
+use crate::{Config, files::lock_folder, plan::VOTING_ROLES};
 
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
-/// Change it whenever the same log would give other files, as replicas repair each other byte for byte.
-const FORMAT: &str = ".format-4";
+/// Change it whenever an earlier release would misread the files. That release then refuses every folder that this one has used.
+const FORMAT: &str = ".format-5";
+/// That of 0.4 and 0.5, whose folders are stamped anew.
+const EARLIER_FORMAT: &str = ".format-4";
+/// In a venue that 0.4 began, 0.5 left this in a sequencer's folder once its log had passed `activate 2`.
+const SWITCH_NOTE: &str = "disk/switched";
 
 /// An empty file too, whose name says how many sequencers, archives and ledgers the venue began with.
 const VOTERS_PREFIX: &str = "voters.";
-/// A second such name makes 0.4 refuse the folder. It would take a log with rosters for a damaged one, and cut it.
+/// 0.5 then added this second such name.
 const ROSTER_MARK: &str = "a-roster-that-needs-0.5";
 /// Another, whose name says that a ledger's folder is of the base ledger that a recovery began.
 const LEDGER_PREFIX: &str = "ledger.";
@@ -46,6 +47,7 @@ impl DataDir {
     /// Takes the folder, which may be missing or empty, for this process.
     pub fn claim(path: &Path, config: &Config) -> anyhow::Result<Self> {
         let folder = Arc::new(lock_folder(path)?);
+        Self::ensure_switched(path, config, "PLAN_FOLDER")?;
         let check = || Self::check_owner(path, config).and_then(|()| Self::check_voters(path, config));
         if check().is_err() && is_unused(path)? {
             clear(path).with_context(|| format!("cannot empty {}", path.display()))?;
@@ -63,27 +65,47 @@ impl DataDir {
         let stamps = Vec::from_iter(
             [format!("{STAMP_PREFIX}{}", owner(config))].into_iter().chain(voters).chain(ledger),
         );
+        if let Some(stamp) = read_stamp(path)? {
+            fs::rename(path.join(format!("{STAMP_PREFIX}{stamp}")), path.join(&stamps[0]))
+                .with_context(unwritable)?;
+        }
         for name in &stamps {
             File::create(path.join(name)).with_context(unwritable)?;
         }
+        folder.sync_all().with_context(unwritable)?;
         Ok(Self { path: path.to_owned(), folder, stamps })
     }
 
-    /// Makes the stamps again if they are deleted. In a venue that 0.4 began, it also closes a replica's folder to that
-    /// release as soon as the replica has noted the switch.
-    pub fn keep_stamps(&self, config: &Config) {
-        self.stamps.iter().for_each(|name| keep_stamp(&self.folder, name.clone(), || true));
-        if config.formats.is_old() && matches!(config.name.role, Role::Sequencer | Role::Ledger) {
-            let note = self.path.join("disk").join(SWITCH_NOTE);
-            keep_stamp(&self.folder, format!("{VOTERS_PREFIX}{ROSTER_MARK}"), move || note.exists());
-        }
+    /// Makes the stamps again if they are deleted.
+    pub fn keep_stamps(&self) {
+        self.stamps.iter().for_each(|name| keep_stamp(&self.folder, name.clone()));
+    }
+
+    /// Fails at a sequencer's folder whose log is still in the formats of 0.4. Only a recovery takes that over.
+    pub fn ensure_switched(path: &Path, config: &Config, plan_dir: impl Display) -> anyhow::Result<()> {
+        let stamp = owner(config).replace(FORMAT, EARLIER_FORMAT);
+        let is_unswitched = config.name.role == Role::Sequencer
+            && config.formats.is_old()
+            && path.join(format!("{STAMP_PREFIX}{stamp}")).exists()
+            && !path.join(SWITCH_NOTE).exists();
+        ensure!(
+            !is_unswitched || is_unused(path)?,
+            "{} is of a venue that 0.4 began, and has not seen `activate 2`. If the venue was activated while this node was \
+             down, empty this folder. Otherwise, if each sequencer's folder is as its node last left it, stop the venue and run:\n\
+             keelhaul recover --dir {plan_dir} --confirm --folders current",
+            path.display()
+        );
+        Ok(())
     }
 
     fn check_owner(path: &Path, config: &Config) -> anyhow::Result<()> {
         let owner = owner(config);
-        let Some(other) = read_stamp(path)?.filter(|other| *other != owner) else { return Ok(()) };
+        let Some(other) = read_stamp(path)?.filter(|other| without_format(other) != without_format(&owner))
+        else {
+            return Ok(());
+        };
         ensure!(
-            other.ends_with(FORMAT),
+            without_format(&other).is_some(),
             "{} was written by a release of Keelhaul whose format {} cannot read; run that release, or give this node an empty folder",
             path.display(),
             env!("CARGO_PKG_VERSION")
@@ -142,14 +164,11 @@ impl DataDir {
     }
 }
 
-/// Makes an empty file once it is due, and again whenever it is missing, for as long as the folder is claimed. It goes by
+/// Makes an empty file again whenever it is missing, for as long as the folder is claimed. It goes by
 /// the open folder, so that another which has taken its path is never stamped.
-fn keep_stamp(folder: &Arc<File>, name: String, is_due: impl Fn() -> bool + Send + 'static) {
+fn keep_stamp(folder: &Arc<File>, name: String) {
     let claim = Arc::downgrade(folder);
     thread::spawn(move || {
-        while !is_due() {
-            thread::sleep(POLL_PERIOD);
-        }
         let stamp = |folder: Arc<File>| {
             openat(&folder, &name, OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?;
             folder.sync_all()
@@ -169,8 +188,7 @@ fn keep_stamp(folder: &Arc<File>, name: String, is_due: impl Fn() -> bool + Send
 fn is_unused(path: &Path) -> io::Result<bool> {
     let (stamps, disk) = (names_after(STAMP_PREFIX, path)?, path.join("disk"));
     let [stamp] = &stamps[..] else { return Ok(false) };
-    let Some(id) = stamp.strip_suffix(FORMAT).and_then(|it| it.split('.').next()?.parse::<NodeId>().ok())
-    else {
+    let Some(id) = without_format(stamp).and_then(|it| it.split('.').next()?.parse::<NodeId>().ok()) else {
         return Ok(false);
     };
     let files = files_on_disk(path)?;
@@ -213,6 +231,11 @@ fn owner(config: &Config) -> String {
     format!("{}.{}.{generation}{FORMAT}", config.name, config.venue)
 }
 
+/// The rest of such a name, if this release reads that format.
+fn without_format(stamp: &str) -> Option<&str> {
+    stamp.strip_suffix(FORMAT).or(stamp.strip_suffix(EARLIER_FORMAT))
+}
+
 /// The name that a folder bears, if any. Several are joined into one that is no node's.
 pub fn read_stamp(path: &Path) -> io::Result<Option<String>> {
     let stamps = names_after(STAMP_PREFIX, path)?;
@@ -231,7 +254,7 @@ fn names_after(prefix: &str, path: &Path) -> io::Result<Vec<String>> {
 
 /// The node and the generation in such a name, unless it is of another venue or format.
 pub fn parse_stamp(stamp: &str, venue: &str) -> Option<(NodeId, u32)> {
-    let (node, generation) = stamp.strip_suffix(FORMAT)?.split_once(&format!(".{venue}."))?;
+    let (node, generation) = without_format(stamp)?.split_once(&format!(".{venue}."))?;
     Some((node.parse().ok()?, generation.split('-').next()?.parse().ok()?))
 }
 
@@ -244,12 +267,12 @@ fn a_running_nodes_stamps_are_made_again_if_they_are_deleted() {
     let plan = crate::init(&machines, &dir.path().join("venue"), &options).unwrap();
     let (config, path) = (plan.config("sequencer-0".parse().unwrap()), dir.path().join("data"));
     let data = DataDir::claim(&path, &config).unwrap();
-    data.keep_stamps(&config);
+    data.keep_stamps();
     let (stamps, began) = (names_after("", &path).unwrap(), std::time::Instant::now());
     assert_eq!(stamps.len(), 2);
     stamps.iter().for_each(|name| fs::remove_file(path.join(name)).unwrap());
     while names_after("", &path).unwrap() != stamps {
         assert!(began.elapsed() < 15 * STAMP_CHECK_PERIOD, "the folder stays unstamped");
-        thread::sleep(POLL_PERIOD);
+        thread::sleep(crate::files::POLL_PERIOD);
     }
 }

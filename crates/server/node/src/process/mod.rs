@@ -58,7 +58,7 @@ pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let data = DataDir::claim(data_dir, &config)?;
-    data.keep_stamps(&config);
+    data.keep_stamps();
     let watcher = ConfigWatcher::new(config_path, config.clone())?;
     roles::start(&Process { config, data, watcher, exits_on_sigterm, stopping: Stopping::default() })
 }

@@ -17,7 +17,7 @@ use keelhaul_runtime::Handle;
 /// A turn takes about a millisecond, so a node that needs this long is stuck, or still opening its disk.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// Where `recover` asks whose a node is. Those of 0.4 answer here too.
+/// Where `recover` asks whose a node is.
 pub const VENUE_PATH: &str = "/generation";
 
 /// Anyone may ask for these pages, so however many do, the role's thread is asked only now and then.

@@ -28,7 +28,7 @@ pub fn ensure_all_need_the_lease(plan: &Plan) -> anyhow::Result<()> {
     let runs_on = |&id: &NodeId| {
         ask(&plan.config(id)).is_ok_and(|it| it["venue"] == plan.venue && it["has_stopped"] == false)
     };
-    match plan.nodes(Role::Sequencer).filter(|_| plan.formats().is_old()).find(runs_on) {
+    match plan.nodes(Role::Sequencer).filter(|_| plan.formats.is_old()).find(runs_on) {
         Some(id) => bail!("{id} runs 0.4 without its store, and so cannot be shut out: stop it first"),
         None => Ok(()),
     }

@@ -114,7 +114,7 @@ pub fn recover(
         .context(unfinished)?;
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
     (plan.generation_name, plan.ledger_name) = (Some(recovered.name), recovered.ledger_name);
-    plan.switch_formats();
+    plan.formats = keelhaul_protocol::Formats::V0_5;
     plan.adopt_keys(&recovered.keys);
     plan_lock.write(&plan).and_then(|()| renew_manifest(&plan)).context(unfinished)?;
     replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
@@ -171,8 +171,6 @@ fn gather<'a>(
 ) -> anyhow::Result<Sources<'a>> {
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     let archive = archive_config(plan)?;
-    let mut switched = plan.clone();
-    switched.switch_formats();
     Ok(Sources {
         store: archive.open_store()?.patient(),
         ledger,
@@ -185,7 +183,7 @@ fn gather<'a>(
             seed: rand::random(),
         },
         slot: archive.topology().slot,
-        signing_key: archive_config(&switched)?.signing_keys()?.0,
+        signing_key: archive.signing_keys()?.0,
         successor: GenerationName(rand::random()),
         assurances,
         progress,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_clearing::Seq;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_history_checker::Violation;
-use keelhaul_protocol::{Formats, NodeId, Role, mirror::Publish};
+use keelhaul_protocol::{NodeId, Role, mirror::Publish};
 use rand::{Rng, SeedableRng};
 
 use super::Run;
@@ -30,7 +30,7 @@ impl Scenario {
         self.resolver.cross_check = true;
         let mut publish = pick(rng, &[Publish::Overflow, Publish::Overflow, Publish::Never]);
         if rng.random_ratio(1, 3) {
-            (self.topology.formats, publish) = (Formats::V0_4, Publish::Overflow);
+            publish = Publish::Overflow;
         }
         if rng.random_ratio(3, 4) {
             self.add_mirrors(pick(rng, &[2, 3, 3, 4]), publish);
@@ -63,11 +63,7 @@ impl Run {
 
     /// At most once in a storm, three sequencers become five, or five become three.
     pub(super) fn maybe_resize(&mut self) {
-        // Only a log that has switched its formats keeps a roster.
-        if self.cluster.has_switched()
-            && self.cluster.scenario.topology.founders.is_empty()
-            && self.rng.random_ratio(1, 4)
-        {
+        if self.cluster.scenario.topology.founders.is_empty() && self.rng.random_ratio(1, 4) {
             let size = if self.cluster.of(Role::Sequencer).len() == 3 { 5 } else { 3 };
             self.resize(size);
             count(&mut self.coverage, format_args!("logs resized to {size}"), 1);
@@ -115,10 +111,7 @@ impl Run {
         let size = |role| self.cluster.of(role).len() as u64;
         let rosters =
             LOG_ROLES.map(|role| [(role, "log_voters", size(role)), (role, "log_excused_voters", 0)]);
-        let others = [
-            (Role::Resolver, "on_roster", self.cluster.has_switched().into()),
-            (Role::Archive, "backup_seq", end.0),
-        ];
+        let others = [(Role::Resolver, "on_roster", 1), (Role::Archive, "backup_seq", end.0)];
         for (role, metric, wanted) in rosters.into_iter().flatten().chain(others) {
             if let Some(found) = self.metrics(role, metric).find(|&found| found != wanted) {
                 return Err(format!("one {role} has {found} for {metric}, not {wanted}"));

@@ -156,7 +156,7 @@ impl Run {
             self.make_mistake(mistake)?;
             self.heal()?;
         }
-        if self.cluster.scenario.is_mixed && self.cluster.has_switched() {
+        if self.cluster.scenario.is_mixed {
             self.raise_level_behind_a_strike()?;
             self.resume_beside_a_damaged_end()?;
         }
@@ -383,11 +383,6 @@ impl Run {
         if self.cluster.scenario.is_mixed {
             self.await_rest()?;
             count(&mut self.coverage, "ends of logs damaged", self.nemesis.damaged_ends);
-            count(
-                &mut self.coverage,
-                "switches of formats",
-                (self.cluster.scenario.topology.formats.is_old() && self.cluster.has_switched()).into(),
-            );
         }
         self.await_clerks()?;
         let end = self.await_finality()?;

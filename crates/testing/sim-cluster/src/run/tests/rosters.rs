@@ -1,6 +1,5 @@
 //! The whole venue, while its logs excuse replicas, take them back and change their size.
 
-use keelhaul_protocol::{Formats, log::LogMessage};
 use keelhaul_replicated_log::operator;
 
 use super::*;
@@ -94,25 +93,5 @@ fn both_logs_grow_and_shrink_under_load_while_replicas_crash_and_one_disk_goes_b
         run.heal()?;
         run.check()?;
     }
-    Ok(())
-}
-
-#[test]
-fn a_venue_that_began_with_the_old_formats_excuses_replicas_only_once_it_has_switched()
--> Result<(), Violation> {
-    let mut run = Run::new(0);
-    run.cluster.scenario.topology.formats = Formats::V0_4;
-    run.store_faults.end(&run.cluster.store);
-    run.heal()?;
-    let [gone, kept] = [0, 1].map(|index| LOG_ROLES.map(|role| NodeId { role, index }));
-    let excused = |run: &Run| kept.map(|id| run.cluster.report(id).metric("log_excused_voters"));
-    run.nemesis.keep_down(&gone, &mut run.cluster);
-    run.pass(Duration::from_secs(5))?;
-    assert_eq!(excused(&run), [0, 0]);
-    for id in run.cluster.of(Role::Sequencer) {
-        run.cluster.world.send(archive(0), id, LogMessage::Switched.into());
-    }
-    run.pass(Duration::from_secs(2))?;
-    assert_eq!(excused(&run), [1, 1]);
     Ok(())
 }
