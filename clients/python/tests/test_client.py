@@ -6,10 +6,10 @@ import multiprocessing
 import signal
 import subprocess
 import sys
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from threading import Event
-from unittest import expectedFailure
 from unittest.mock import patch
 from urllib.parse import parse_qs
 
@@ -36,6 +36,16 @@ if (child := os.fork()) == 0:
 os.waitpid(child, 0)
 client.query([10])
 """
+
+
+def interrupt_at_its_end(method: Callable[[list[tx.Transaction]], object], txs: list[tx.Transaction]) -> None:
+    def interrupted(call: Coroutine[None, None, object]) -> None:
+        with suppress(Refused):
+            _run(call)
+        raise KeyboardInterrupt
+
+    with patch("keelhaul.blocking._run", interrupted), suppress(KeyboardInterrupt):
+        method(txs)
 
 
 class Calls(ClusterTest):
@@ -128,20 +138,38 @@ class Calls(ClusterTest):
                 resender.submit(stream.resend, txs).result()
         self.assertEqual(self.client().stream("pool").next, 3)
 
-    @expectedFailure
     def test_resend_gives_the_results_of_a_submit_that_was_interrupted_just_as_it_ended(self) -> None:
         stream, txs = self.client().stream("interrupted"), [tx.set_authority(26, broker=2, allowed=False)]
 
-        def interrupted(call: Coroutine[None, None, object]) -> None:
-            _run(call)
-            raise KeyboardInterrupt
-
-        with patch("keelhaul.blocking._run", interrupted):
-            self.assertRaises(KeyboardInterrupt, stream.submit, txs)
+        interrupt_at_its_end(stream.submit, txs)
+        interrupt_at_its_end(stream.resend, txs)
         self.assertRaises(ValueError, stream.resend, txs * 2)
         self.assertEqual(stream.resend(txs)[0].seq, self.client().stream_entry("interrupted", 1).seq)
         self.assertRaises(ValueError, stream.resend)
         self.assertEqual(stream.next, 2)
+
+    def test_resend_gives_the_refusal_that_an_interrupted_submit_missed(self) -> None:
+        stream, txs = self.client().stream("interrupted-refusal"), [tx.transfer(10, 11, asset=1, amount=0)]
+        interrupt_at_its_end(stream.submit, txs)
+        self.assertRaisesRegex(Refused, "malformed", stream.resend, txs)
+        self.assertRaises(ValueError, stream.resend, txs)
+
+    def test_missed_results_never_stand_in_for_a_later_equal_request(self) -> None:
+        stream, txs = self.client().stream("interrupted-twice"), [tx.set_authority(26, broker=2, allowed=False)]
+
+        def never_start(call: Coroutine[None, None, object]) -> None:
+            call.close()
+            raise KeyboardInterrupt
+
+        with ThreadPoolExecutor(1) as other:
+            other.submit(interrupt_at_its_end, stream.submit, txs).result()
+        with patch("keelhaul.blocking._run", never_start):
+            self.assertRaises(KeyboardInterrupt, stream.submit, txs)
+        seqs = [stream.resend(txs)[0].seq for _ in range(2)]
+        self.assertEqual(seqs, [self.client().stream_entry("interrupted-twice", number).seq for number in (2, 1)])
+        interrupt_at_its_end(stream.submit, txs)
+        stream.submit(txs)
+        self.assertRaises(ValueError, stream.resend, txs)
 
     def test_pages_grow_only_as_far_as_the_line_bears(self) -> None:
         now = 0.0

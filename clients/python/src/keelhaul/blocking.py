@@ -14,9 +14,10 @@ from uuid import UUID
 from . import answers, moments, open_items
 from .answers import Account, Asset, Balances, Entry, Result, Statement, Status
 from .client import AsyncClient
+from .errors import Error
 from .open_items import Instruction, Order, Reservation
 from .options import BaseClient
-from .stream import AsyncStream
+from .stream import AsyncStream, Receipt
 from .tx import Transaction
 
 T = TypeVar("T")
@@ -83,11 +84,23 @@ class Stream:
 
     def submit(self, txs: Iterable[Transaction], *, legs: bool = False) -> list[Result]:
         """Sequences transactions in their order, and returns their results. See `AsyncStream.submit`."""
-        return _run(self._inner.submit(list(txs), legs=legs))
+        receipt = Receipt()
+        return self._hear(self._inner._begin(list(txs), legs, receipt), receipt)
 
     def resend(self, txs: Iterable[Transaction] | None = None) -> list[Result]:
         """Finishes a `submit` whose outcome is unknown, and returns its results. See `AsyncStream.resend`."""
-        return _run(self._inner.resend(None if txs is None else list(txs)))
+        receipt = Receipt()
+        return self._hear(self._inner._resend(None if txs is None else list(txs), receipt), receipt)
+
+    def _hear(self, call: Coroutine[Any, Any, list[Result]], receipt: Receipt) -> list[Result]:
+        """The loop's thread may settle a call just as this one is interrupted. Its verdict then waits for `resend`."""
+        try:
+            return _run(call)
+        except BaseException as ending:
+            is_verdict = receipt.settled is not None and ending is receipt.settled.failure
+            if not is_verdict and not isinstance(ending, Error):
+                self._inner._missed.append(receipt)
+            raise
 
 
 class Client(BaseClient):

@@ -4,6 +4,7 @@ import asyncio
 import threading
 import time
 from collections.abc import Coroutine, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -24,6 +25,8 @@ class Submission:
     results: list[Result] = field(default_factory=list)
     # Whether its caller is still in `submit`, and so is not the one who calls `resend`.
     is_awaited: bool = False
+    # What it ended with, if not with its results.
+    failure: Exception | None = None
 
 
 def _caller() -> object:
@@ -32,6 +35,14 @@ def _caller() -> object:
         return asyncio.current_task()
     except RuntimeError:
         return threading.current_thread()
+
+
+@dataclass(eq=False)
+class Receipt:
+    """Shows which submission a call has settled, even if the call's thread is interrupted before it hears."""
+
+    caller: object = field(default_factory=_caller)
+    settled: Submission | None = None
 
 
 class AsyncStream:
@@ -53,6 +64,8 @@ class AsyncStream:
         # Who submitted last, and whether there were ever two callers, or two calls at once.
         self._caller: object = None
         self._is_shared = False
+        # The calls of `Stream` that were interrupted. Each is kept until a `resend`, or its caller's next `submit`.
+        self._missed: list[Receipt] = []
 
     @property
     def in_doubt(self) -> bool:
@@ -71,14 +84,20 @@ class AsyncStream:
         If the venue finds the request too costly to take whole, it is sent in pieces, in order. A failure
         after the first piece is then `OutcomeUnknown`, and `resend` goes on with the rest.
         """
-        listed, caller = list(txs), _caller()
+        return self._begin(list(txs), legs, Receipt())
+
+    def _begin(self, listed: list[Transaction], legs: bool, receipt: Receipt) -> Coroutine[Any, Any, list[Result]]:
+        caller = receipt.caller
+        for missed in list(self._missed):
+            if missed.caller is caller:
+                self._forget(missed)
         is_overlapping = any(it.is_awaited or it is not self._open for it in list(self._unsettled))
         self._is_shared |= is_overlapping or self._caller not in (None, caller)
         self._caller = caller
         # It is noted here, since a task may be cancelled before its first step.
         submission = Submission(listed, len(listed), legs)
         self._unsettled.append(submission)
-        return self._submit(submission)
+        return self._submit(submission, receipt)
 
     async def resend(self, txs: Iterable[Transaction] | None = None) -> list[Result]:
         """Finishes the `submit` of these transactions, which was in doubt or was cancelled. They are applied only once.
@@ -86,32 +105,52 @@ class AsyncStream:
         A caller that has the stream to itself may leave them out. It raises `ValueError` if there is no such `submit`,
         or if they are left out on a stream that several tasks or threads have submitted to.
         """
-        listed = None if txs is None else list(txs)
+        return await self._resend(None if txs is None else list(txs), Receipt())
+
+    async def _resend(self, listed: list[Transaction] | None, receipt: Receipt) -> list[Result]:
         async with self._lock:
             meant = [it for it in self._unsettled if not it.is_awaited and listed in (None, it.txs)]
-            if not meant:
+            missed = [(it, done) for it in list(self._missed) if (done := it.settled) and listed in (None, done.txs)]
+            if not meant and not missed:
                 raise ValueError("no such request is in doubt")
             # A caller that was interrupted just as its own request finished would take another's for it.
             if listed is None and self._is_shared:
                 raise ValueError("several callers have used this stream, so give resend() the transactions")
-            return await self._settle(self._open if self._open and self._open in meant else meant[0])
+            # What is unsent goes first, so an earlier verdict never stands in for an equal request that is still owed.
+            if meant:
+                return await self._settle(self._open if self._open and self._open in meant else meant[0], receipt)
+            earlier, done = missed[-1]
+            receipt.settled = done
+            self._forget(earlier)
+            if done.failure:
+                raise done.failure
+            return done.results
 
-    async def _submit(self, submission: Submission) -> list[Result]:
+    def _forget(self, missed: Receipt) -> None:
+        # Its own thread and the loop's may both do this.
+        with suppress(ValueError):
+            self._missed.remove(missed)
+
+    async def _submit(self, submission: Submission, receipt: Receipt) -> list[Result]:
         submission.is_awaited = True
         try:
             async with self._lock:
-                return await self._settle(submission)
+                return await self._settle(submission, receipt)
         finally:
             submission.is_awaited = False
 
-    async def _settle(self, submission: Submission) -> list[Result]:
+    async def _settle(self, submission: Submission, receipt: Receipt) -> list[Result]:
         try:
             if self._open not in (None, submission):
                 raise Refused("in_doubt", "an earlier request has no known outcome: its caller must resend it first")
             was_sent, self._open = self._may_repeat or self._open is submission, submission
             return await self._send(submission, was_sent=was_sent)
+        except Exception as failure:
+            submission.failure = None if self._open is submission else failure
+            raise
         finally:
             if self._open is not submission:
+                receipt.settled = submission
                 self._unsettled.remove(submission)
 
     async def _send(self, submission: Submission, *, was_sent: bool) -> list[Result]:
