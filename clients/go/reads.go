@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -64,6 +65,20 @@ func (c *Client) Balances(ctx context.Context, accounts ...uint32) (*pb.QueryRep
 	reply, err := c.Query(ctx, &pb.QueryRequest{Accounts: accounts, MinSeq: proto.Uint64(c.seen.Load())})
 	c.note(reply.GetSeq())
 	return reply, err
+}
+
+// BalanceIn gives one balance from the reply to a query, and whether that query read it. The reply's maps leave out a
+// balance of 0, but also those that Assets, AfterAsset or Limit excluded.
+func BalanceIn(query *pb.QueryRequest, reply *pb.QueryReply, account, asset uint32) (amount uint64, wasRead bool) {
+	if len(query.Assets) > 0 && !slices.Contains(query.Assets, asset) || query.AfterAsset != nil && asset <= *query.AfterAsset {
+		return 0, false
+	}
+	for _, held := range reply.GetAccounts() {
+		if held.Account == account && (held.Next == nil || asset <= *held.Next) {
+			return held.Balances[asset], true
+		}
+	}
+	return 0, false
 }
 
 // DryRun gives the results that transactions would have had just now, each with a Seq of 0. Nothing is sequenced.

@@ -47,6 +47,13 @@ def agree(account: int, count: int) -> str:
 def obey(command: str, *words: str) -> Iterator[str]:
     if command == "balance":
         yield str(client.query([int(words[0])])[int(words[0]), 1])
+    elif command == "part":
+        account, asset, after, limit, only = map(int, words)
+        held = client.query([account], assets=[only] if only else None, after_asset=after or None, limit=limit or None)
+        try:
+            yield str(held[account, asset])
+        except KeyError:
+            yield "unread"
     elif command == "crowd":
         counts = asyncio.run(crowd(*map(int, words)))
         # The crowd had a client of its own, whose writes this one is to read.

@@ -63,6 +63,23 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 			return err
 		}
 		say(reply.Accounts[0].Balances[1])
+	case "part":
+		account, after, limit, only := uint32(number(words[0])), uint32(number(words[2])), uint32(number(words[3])), uint32(number(words[4]))
+		query := &pb.QueryRequest{Accounts: []uint32{account}}
+		if after > 0 {
+			query.AfterAsset = &after
+		}
+		if limit > 0 {
+			query.Limit = &limit
+		}
+		if only > 0 {
+			query.Assets = []uint32{only}
+		}
+		if amount, wasRead := keelhaul.BalanceIn(query, must(client.Query(ctx, query)), account, uint32(number(words[1]))); wasRead {
+			say(amount)
+		} else {
+			say("unread")
+		}
 	case "crowd":
 		var callers sync.WaitGroup
 		var paid, malformed atomic.Uint64

@@ -122,6 +122,7 @@ class Asset:
 class Balances:
     """Some accounts after exactly `seq` transactions. `balances[account, asset]` is one amount.
 
+    That raises `KeyError` for a balance that was not read, as `assets`, `after_asset` or `limit` left it out.
     For each account that a `limit` cut short, `next` has the `after_asset` to go on with. `reserved` is shaped as
     `accounts`, and has the part of each balance that cannot be moved.
     """
@@ -130,6 +131,8 @@ class Balances:
     accounts: dict[int, dict[int, int]]
     next: dict[int, int] = field(default_factory=dict)
     reserved: dict[int, dict[int, int]] = field(default_factory=dict)
+    _assets: frozenset[int] = field(default=frozenset(), compare=False, repr=False)
+    _after_asset: int = field(default=-1, compare=False, repr=False)
 
     def available(self, account: int, asset: int) -> int:
         """A balance, less what is reserved of it."""
@@ -137,6 +140,9 @@ class Balances:
 
     def __getitem__(self, place: tuple[int, int]) -> int:
         account, asset = place
+        is_in_page = self._after_asset < asset <= self.next.get(account, asset)
+        if not is_in_page or (self._assets and asset not in self._assets):
+            raise KeyError(f"this query did not read asset {asset} of account {account}")
         return self.accounts[account].get(asset, 0)
 
 
@@ -246,11 +252,13 @@ def asset(body: dict[str, Any]) -> Asset:
     return Asset(*listed, int(terms.pop("supply")), _optional(terms.pop("price", None)), terms)
 
 
-def balances(body: dict[str, Any]) -> Balances:
+def balances(body: dict[str, Any], query: dict[str, Any]) -> Balances:
     accounts = {held["account"]: _by_asset(held["balances"]) for held in body["accounts"]}
     cuts = {held["account"]: held["next"] for held in body["accounts"] if "next" in held}
     reserved = {held["account"]: _by_asset(held["reserved"]) for held in body["accounts"] if "reserved" in held}
-    return Balances(int(body["seq"]), accounts, cuts, reserved)
+    # The API takes any number as a string too.
+    assets, after_asset = frozenset(map(int, query.get("assets", ()))), int(query.get("after_asset", -1))
+    return Balances(int(body["seq"]), accounts, cuts, reserved, assets, after_asset)
 
 
 def status(body: dict[str, Any]) -> Status:

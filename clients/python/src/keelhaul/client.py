@@ -91,7 +91,7 @@ class AsyncClient(BaseClient):
             "limit": limit,
         }
         given = {name: value for name, value in query.items() if value is not None}
-        balances = answers.balances(await self._read("/v1/query", given))
+        balances = answers.balances(await self._read("/v1/query", given), given)
         self._gateways.note(balances.seq)
         return balances
 

@@ -10,6 +10,7 @@
 //! | `crowd CALLERS EACH FROM TO`: caller N, from 0, pays N at once with the others, and EACH times | how many payments got their own amount, and how many `malformed` |
 //! | `try - FROM TO AMOUNT...`, a dry run | each status and its reason |
 //! | `balance ACCOUNT` | the amount |
+//! | `part ACCOUNT ASSET AFTER LIMIT ONLY`, with 0 for an option that is left out | the amount, or `unread` |
 //! | `statement ACCOUNT` | the number of pages, the number of lines, and the closing balance |
 //! | `book SEQ SYMBOL` | as of that transaction: the number of accounts, the sum of all balances, and that of the asset's |
 //! | `feed SEQ [GENERATION]` | each entry's sequence number, without end |

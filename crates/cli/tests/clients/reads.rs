@@ -33,3 +33,31 @@ async fn no_client_trusts_a_gateway_of_0_4_with_options_that_it_would_ignore() {
         assert_eq!(client.ask(format!("book {SET_UP} EUR")).await, "refused unavailable", "{language:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_client_calls_a_balance_zero_that_its_query_left_out() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    let list = |asset: u32| serde_json::json!({"op": "list_asset", "by": 0, "asset": asset, "symbol": format!("C{asset}"), "kind": "cash"});
+    let issue =
+        |asset: u32| serde_json::json!({"op": "issue", "by": 0, "asset": asset, "first": 7, "amount": asset});
+    venue.submit(&[list(3), issue(3), list(5), issue(5)]);
+    for &language in languages.iter() {
+        let client = Driver::patient(language, &venue.manifest);
+        client.ask("submit - 1 2 1").await;
+        // Account 7 holds assets 1, 3 and 5. The columns are the asset, and then `after_asset`, `limit` and `assets`.
+        for (words, expected) in [
+            ("9 0 0 0", "0"),
+            ("2 0 2 0", "0"),
+            ("3 0 2 0", "3"),
+            ("5 0 2 0", "unread"),
+            ("3 3 0 0", "unread"),
+            ("4 3 1 0", "0"),
+            ("9 3 1 0", "0"),
+            ("3 0 0 5", "unread"),
+            ("5 0 0 5", "5"),
+            ("4 0 0 4", "0"),
+        ] {
+            assert_eq!(client.ask(format!("part 7 {words}")).await, expected, "{language:?}: {words}");
+        }
+    }
+}

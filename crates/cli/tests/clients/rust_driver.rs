@@ -46,6 +46,16 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
             let reply = client.query(&[AccountId(account.parse().unwrap())]).await?;
             say(reply.accounts[0].balances[&1].to_string());
         }
+        ["part", account, asset, after, limit, only] => {
+            let given = |word: &str| word.parse().ok().filter(|&number| number > 0);
+            let (account, assets) =
+                (AccountId(account.parse().unwrap()), Vec::from_iter(given(only).map(AssetId)));
+            let part =
+                keelhaul_client::Part { assets, after_asset: given(after).map(AssetId), limit: given(limit) };
+            let reply = client.query_part(&[account], &part, None).await?;
+            let amount = part.balance_in(&reply, account, AssetId(asset.parse().unwrap()));
+            say(amount.map_or("unread".into(), |amount| amount.to_string()));
+        }
         ["statement", account] => {
             let mut request =
                 rpc::StatementRequest { account: account.parse().unwrap(), ..Default::default() };

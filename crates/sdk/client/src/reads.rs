@@ -64,6 +64,18 @@ pub struct Part {
     pub limit: Option<u32>,
 }
 
+impl Part {
+    /// One balance from the reply to a query for this part, or `None` if that did not read it. The reply's maps leave out
+    /// both those and the balances of 0.
+    pub fn balance_in(&self, reply: &rpc::QueryReply, account: AccountId, asset: AssetId) -> Option<Amount> {
+        let held = reply.accounts.iter().find(|held| held.account == account.0)?;
+        let is_read = (self.assets.is_empty() || self.assets.contains(&asset))
+            && self.after_asset.is_none_or(|after| asset > after)
+            && held.next.is_none_or(|last| asset.0 <= last);
+        is_read.then(|| Amount(held.balances.get(&asset.0).copied().unwrap_or(0)))
+    }
+}
+
 macro_rules! call {
     ($client:expr, $hedge:expr, $method:ident, $message:expr) => {
         $client

@@ -16,6 +16,8 @@ import keelhaul.Client;
 import keelhaul.KeelhaulException;
 import keelhaul.Options;
 import keelhaul.Request;
+import keelhaul.v1.KeelhaulGrpc;
+import keelhaul.v1.QueryRequest;
 import keelhaul.v1.Statement;
 import keelhaul.v1.StatementRequest;
 
@@ -67,6 +69,16 @@ public class Driver {
     static void obey(Client client, String[] words, Consumer<Object> say) throws KeelhaulException, InterruptedException {
         switch (words[1]) {
             case "balance" -> say.accept(client.balances(Integer.valueOf(words[2])).getAccounts(0).getBalancesOrDefault(1, 0));
+            case "part" -> {
+                int[] given = Arrays.stream(words).skip(2).mapToInt(Integer::parseInt).toArray();
+                var query = QueryRequest.newBuilder().addAccounts(given[0]);
+                IntStream.of(given[2]).filter(after -> after > 0).forEach(query::setAfterAsset);
+                IntStream.of(given[3]).filter(limit -> limit > 0).forEach(query::setLimit);
+                IntStream.of(given[4]).filter(only -> only > 0).forEach(query::addAssets);
+                var reply = client.read(KeelhaulGrpc.getQueryMethod(), query.build());
+                var amount = Amounts.balanceIn(query.build(), reply, given[0], given[1]);
+                say.accept(amount.isPresent() ? amount.getAsLong() : "unread");
+            }
             case "crowd" -> say.accept(crowd(client, Arrays.stream(words).skip(2).mapToInt(Integer::parseInt).toArray()));
             case "statement" -> {
                 var pages = new ArrayList<Statement>();
