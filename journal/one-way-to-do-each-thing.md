@@ -15,7 +15,7 @@ This entry is about the search across crates. The roles' own redesigns have entr
 | two HTTP clients for the base ledger, two sets of options for a cluster, tables of enums' names, and helpers that commands repeated | one of each, with the names derived by `strum` | −424 |
 | two lookups that read the past from an archive | `Lookup::Entries` | −104 |
 | two rigs that measured an archive and the log alone | [the benchmarks](../docs/internals/benchmarking.md) of a whole cluster | −344 |
-| a reader and a writer of JSON that each listed every operation's fields | [one table](../crates/core/clearing/src/json/operations.rs) | −175 |
+| a reader and a writer of JSON that each listed every operation's fields | [one table](../crates/core/clearing/src/operations/mod.rs) | −175 |
 | `Display`, `From` and locks written by hand, several kinds of command to the transport, and an HTTP client for probing nodes | `derive_more`, `parking_lot`, one command, and `reqwest` | −289 |
 | constructors that spelled out every default, and a `match` to unwrap each kind of reply | `smart-default` and `derive_more` | −228 |
 | a limiter of the log in each of 15 types, and settings whose defaults stood apart from their fields | [`log_limited!`](../crates/core/timing/src/log_limiter.rs), and a default beside each field | −243 |

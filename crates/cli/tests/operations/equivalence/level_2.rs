@@ -1,8 +1,8 @@
-//! Feature level 2 on a cluster of real processes: its exports, its audit, its restart and its recovery.
+//! Feature levels 2 and 4 on a cluster of real processes: its exports, its audit, its restart and its recovery.
 
 use std::{fs, process::Command};
 
-use keelhaul_clearing::files;
+use keelhaul_clearing::{BrokerId, Date, Operation, Transaction, files};
 use keelhaul_node::Options;
 use keelhaul_protocol::Role;
 use keelhaul_workload::conflict;
@@ -61,20 +61,48 @@ fn the_vectors_of_level_2_are_refused_until_it_is_activated_and_then_settle_and_
     keelhaul(&dir, "activate 2 --cluster cluster.json");
     keelhaul(&dir, "submit rest.jsonl --stream rest --cluster cluster.json");
     assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
+    assert_replay_is_vector(&dir, "level-2");
+}
+
+fn assert_replay_is_vector(dir: &TempDir, name: &str) {
     for what in EXPORTS {
-        assert!(
-            fs::read(dir.path().join(what)).unwrap()
-                == fs::read(format!("{VECTORS}/level-2.{what}")).unwrap(),
-            "{what}"
-        );
+        let expected = fs::read(format!("{VECTORS}/{name}.{what}")).unwrap();
+        assert!(fs::read(dir.path().join(what)).unwrap() == expected, "{what}");
     }
 }
 
 #[test]
+fn the_vectors_of_level_4_settle_and_audit() {
+    let dir = TempDir::new().unwrap();
+    fs::copy(format!("{VECTORS}/level-4.jsonl"), dir.path().join("all.jsonl")).unwrap();
+    let cluster = start(&dir, without_clerks());
+    keelhaul(&dir, "submit all.jsonl --stream all --cluster cluster.json");
+    assert_matches_replay(&dir, &Connection::new(&cluster.manifest()));
+    assert_replay_is_vector(&dir, "level-4");
+}
+
+#[test]
 fn a_venue_with_rows_proves_its_balances_resumes_and_is_recovered_from_backup_tables_or_ledger() {
-    let (dir, mut text) = (TempDir::new().unwrap(), Vec::new());
     // The file raises the level in its first request, and the next ones do not wait for that.
-    conflict::level_2(3, 20_000).iter().for_each(|it| files::write_transaction(&mut text, it).unwrap());
+    assert_proves_resumes_and_recovers(&conflict::level_2(3, 20_000));
+}
+
+#[test]
+fn a_venue_at_level_4_whose_day_is_closed_proves_its_balances_resumes_and_is_recovered() {
+    let date = Date(30_000);
+    let close = [
+        Operation::SetDateLimit { days: u16::MAX },
+        Operation::SetDate { date },
+        Operation::CloseDay { date },
+    ];
+    let mut transactions = conflict::level_4(3, 4_000);
+    transactions.extend(close.map(|operation| Transaction { by: BrokerId::VENUE, operation }));
+    assert_proves_resumes_and_recovers(&transactions);
+}
+
+fn assert_proves_resumes_and_recovers(transactions: &[Transaction]) {
+    let (dir, mut text) = (TempDir::new().unwrap(), Vec::new());
+    transactions.iter().for_each(|it| files::write_transaction(&mut text, it).unwrap());
     fs::write(dir.path().join("all.jsonl"), text).unwrap();
     let cluster = start(&dir, without_clerks());
     let connection = Connection::new(&cluster.manifest());

@@ -374,6 +374,19 @@ fn a_claim_funds_its_buyer_when_its_date_comes_or_its_bond_is_tracked() {
 }
 
 #[test]
+fn a_deferred_delivery_keeps_the_cash_for_its_claim() {
+    let mut book = Book::of_bonds(Duration::ZERO);
+    (1..=2).for_each(|asset| book.send(&format!("issue asset={asset} first=1 amount=10")));
+    book.pass_days(15, |_| true);
+    book.send("set_rule asset=2 rule=1 charge_max=0");
+    book.clerk.shares.charge(&[AssetId(2)], 100 * SLOW, Time::ZERO);
+    book.instruct(1, 4, "asset=2 quantity=10");
+    book.instruct(5, 1, "asset=3 quantity=1 cash_amount=10");
+    book.rest();
+    assert_eq!(book.available(AccountId(4), CASH), 10);
+}
+
+#[test]
 fn a_sale_back_does_not_keep_a_funded_part_from_settling() {
     let mut book = Book::new(Duration::ZERO);
     book.send("issue asset=2 first=1 amount=6500");
