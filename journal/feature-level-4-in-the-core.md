@@ -37,10 +37,12 @@ The number is at the end of the instruction's own row instead, and takes no byte
 
 ## What the clerks had assumed
 
-A clerk tries a `settle` with the code that executes it, so claims and overdue bonds came for free. Three of its shortcuts did not:
+A clerk tries a `settle` with the code that executes it, so claims and overdue bonds came for free. Four of its shortcuts did not:
 
 - An instruction that lacks only funds watches no date, since no date could change its legs. A claim does: the buyer needs less. Each new date, and each `track` from a past date, now wakes those that have a claim.
 - Only a rule's charge took cash from a seller. An older instruction now also keeps the cash for its claim from younger ones.
+- The search for a part guessed from the seller's securities and the buyer's cash. If a claim made the seller's cash the limit, and a rule forbade small parts, no guess worked. The 500 random books of the test missed that, and 30,000 showed it.
+  With a guess from the seller's cash, 9 of those fail instead of 13. All 9 are in the bond that has a fee, and those that we worked through need the fee's rounding. Of 30,000 books of funds, 1 fails.
 - The date was read only if the feed had not shown it. But a `set_date` to the same date leaves a closed day closed, and does not say so. It is now always read once.
 
 **A wrong guess.** The random books first had coupons of 8% a month on up to 16 units, and failed at seed 23: a part of 4 could settle, though the whole's price said that the buyer could afford less. Three coupons were each rounded, which paid for it.
@@ -53,7 +55,7 @@ That concerns the few bonds that pay on one day, for as long as a shard lags.
 
 ## The workloads
 
-The first hostile traffic of level 4 made only 32 claims in 40,000 transactions: bonds were suspended for much of the time, and the rings of level 2 seldom settle. It got a plain story of one late delivery, and longer gaps between paydays.
+The first hostile traffic of level 4 made only 32 claims in 40,000 transactions: bonds were suspended for much of the time, and the rings of level 2 seldom settle. It got a plain story of one late delivery, and its date jumps less. 240 seeds of the simulation beyond those of the tests then passed, 180 of them at level 4.
 
 `depository` declared 100 coupons on random bonds, and its date stood still. Now a day passes in each cycle. With 300,000 accounts and a cycle of 100,000 transactions, four days had 2,191 coupons, and all were `ok`.
 By its sizes a traded bond's pot would have been about 50 times its issuer's cash, as 2,000 omnibus accounts each held as much of the bond as of cash. At level 4 that would suspend it for good, so they now hold a thousandth.

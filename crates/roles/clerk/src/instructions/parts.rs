@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keelhaul_clearing::{AccountId, RuleId};
+use keelhaul_clearing::{AccountId, RuleId, WHOLE_BPS};
 use keelhaul_protocol::clerical::Fact;
 
 use super::{
@@ -36,6 +36,16 @@ impl Entry {
     /// What its buyer pays for the whole, less the claim.
     fn price(&self, facts: &Facts) -> u64 {
         self.instruction().deal.cash_amount.0.saturating_sub(self.claim(facts))
+    }
+
+    /// The most of it whose claim the seller can pay, if that and the fee are more than it gets.
+    fn most_claimable(&self, facts: &Facts) -> Option<u64> {
+        let deal = self.instruction().deal;
+        let terms = facts.asset(deal.asset)?.listing.security.as_ref()?;
+        let proceeds =
+            i128::from(deal.cash_amount.0) * i128::from(WHOLE_BPS - terms.fee_bps) / i128::from(WHOLE_BPS);
+        let cost = Some(i128::from(self.claim(facts)) - proceeds).filter(|&cost| cost > 0)?;
+        (facts.available((self.id.seller, terms.cash)) * i128::from(deal.quantity.0) / cost).try_into().ok()
     }
 
     /// No more of it is funded, whatever its rule says.
@@ -90,6 +100,7 @@ impl Instructions {
         // What a buyer gets back of the whole may be in proportion, or flat.
         let flat = entry.most_funded(price, price.saturating_sub(net_cost), facts);
         let mut guesses = vec![ceiling, flat, entry.most_funded(net_cost, 0, facts), priced, least];
+        guesses.extend(entry.most_claimable(facts));
         guesses.extend(round_lots.filter(|_| record.rule != RuleId::NONE));
         guesses.retain(|it| (least..=ceiling).contains(it));
         guesses.sort_unstable();

@@ -387,6 +387,18 @@ fn a_deferred_delivery_keeps_the_cash_for_its_claim() {
 }
 
 #[test]
+fn a_seller_delivers_the_part_whose_claim_it_can_pay_though_its_rule_allows_no_small_one() {
+    let mut book = Book::of_bonds(Duration::ZERO);
+    book.send("issue asset=1 first=1 amount=6");
+    book.send("issue asset=2 first=1 amount=9");
+    book.send("set_rule asset=2 rule=7 param=5 charge_max=0");
+    book.pass_days(15, |_| true);
+    book.instruct(1, 4, "asset=2 quantity=9 partial=true");
+    book.rest();
+    assert_eq!(book.available(AccountId(4), AssetId(2)), 6);
+}
+
+#[test]
 fn a_sale_back_does_not_keep_a_funded_part_from_settling() {
     let mut book = Book::new(Duration::ZERO);
     book.send("issue asset=2 first=1 amount=6500");
