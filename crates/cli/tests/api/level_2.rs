@@ -254,9 +254,10 @@ async fn every_statement_of_an_account_that_left_and_came_back_adds_up() {
     };
     // The 7th is a holiday.
     operator.settles(json!([day(5), moved_to(2), day(6), transfer(30, 10, 50), day(8)])).await;
-    for day in 6..=9 {
+    for day in 6..=8 {
         assert_refused(of_day(&one, day).await, 403, "forbidden");
     }
+    assert_refused(of_day(&one, 9).await, 404, "not_found");
     operator.settles(json!([moved_to(1), day(9), transfer(10, 11, 2)])).await;
     for day in [4, 9] {
         assert_eq!(of_day(&one, day).await.unwrap(), of_day(&operator, day).await.unwrap());

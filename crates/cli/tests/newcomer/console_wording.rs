@@ -80,6 +80,25 @@ fn a_brokers_coupon_shows_all_its_legs_and_nothing_withheld_and_a_matured_bond_t
 }
 
 #[test]
+fn a_bond_says_whether_it_is_tracked_and_which_payment_is_next_or_overdue() {
+    let Some(mut desk) = desk_with_bond() else { return };
+    desk.sign_in_as(2);
+    desk.find("T30");
+    for (tx, wanted) in [
+        (json!({"op": "set_feature_level", "level": 4}), "It is not tracked"),
+        (
+            json!({"op": "track", "asset": 1_002, "due": "2027-01-15"}),
+            "Its next payment is due on 2027-01-15",
+        ),
+        (json!({"op": "set_date", "date": "2027-01-15"}), "Its payment of 2027-01-15 is overdue"),
+        (json!({"op": "coupon", "asset": 1_002, "date": "2027-01-15", "outside": true}), "It is redeemed"),
+    ] {
+        desk.submit(json!([tx]));
+        desk.browser.see_text("#found .asset", wanted);
+    }
+}
+
+#[test]
 fn a_coupons_rate_is_shown_by_its_own_denominator() {
     let Some(mut desk) = desk_with_bond() else { return };
     desk.submit(json!([{"op": "set_feature_level", "level": 3}]));
