@@ -126,7 +126,7 @@ def check_record(brokers, log, anonymous=()):
             require(places.setdefault(mark, seq) == seq, f"paid twice, at {places[mark]} and at {entry}")
     require(all(a["time"] <= b["time"] for a, b in itertools.pairwise(log)), "time went back along the log")
 
-    level_2_from = next((int(e["seq"]) for e in log if e["tx"].get("level") == 2), len(log) + 1)
+    level_2_from = next((int(e["seq"]) for e in log if e["tx"].get("level", 1) >= 2), len(log) + 1)
     answers = sorted((copy.answered, last_seq(copy)) for r in brokers.requests for copy in r.acknowledgements())
     highest = [0, *itertools.accumulate((seq for _, seq in answers), max)]
 
@@ -148,7 +148,7 @@ def check_record(brokers, log, anonymous=()):
             seq, floor = int(read.body["seq"]), subject or acknowledged_before(read.sent)
             require(floor <= seq <= len(log), f"a query showed {seq}, though {floor} was acknowledged")
             true = [{"account": account, "balances": model.balances(account, seq)} for account in ACCOUNTS]
-            # At level 2 each also has `reserved`, and nothing is reserved in these accounts.
+            # From level 2 on each also has `reserved`, and nothing is reserved in these accounts.
             true = [{**account, "reserved": {}} for account in true] if seq >= level_2_from else true
             require(read.body["accounts"] == true, f"a query did not show the state after {seq}")
         elif kind == "statement":
