@@ -16,4 +16,4 @@ The archives had pruned, so `stored` fell back to 14, they were unhealthy, and t
 **Cost.** A current store can have inherited a mark, if it was copied from one that was left. After a rename, that needs `--move-store`.
 
 **What remains.** A stale copy that the venue never used bears no mark. If the plan's store is gone, `up --store` takes that copy, as it would a restored one.
-An independent test of the fix, by a model, found that the left store is also taken at the current one's path, since the check runs only if the URL changes. To run it always would refuse a current store that has inherited a mark, so the mark would first have to say which move it is from. [Its script](../../tests/known-bugs/ops-abandoned-store-is-taken-at-the-current-ones-path.py) is expected to fail.
+An independent test of the fix, by a model, found that the left store is also taken at the current one's path, since the check runs only if the URL changes. To run it always would refuse a current store that has inherited a mark, so the mark would first have to say which move it is from. Its script was expected to fail, until [stores got ids](../a-store-has-an-id.md).

@@ -25,7 +25,7 @@ pub enum Location {
 
 impl Location {
     /// Fails if objects would not lie under the prefix as it is written. Stores that exist must stay where they are.
-    pub(crate) fn ensure_is_literal(&self) -> Result<(), String> {
+    pub fn ensure_is_literal(&self) -> Result<(), String> {
         let Self::S3 { prefix, .. } = self else { return Ok(()) };
         match object_store::path::Path::from(prefix.as_str()) {
             used if used.as_ref() == prefix => Ok(()),

@@ -5,6 +5,7 @@
 //!
 //! - Empty objects under `owner/` say, by their names alone, whose store it is and which generation is the newest.
 //!   Two copies of a store can both reach a generation's number, so further ones give the generation's name.
+//!   Others give the ids that the venue has known the store by, and say which of those it has left.
 //! - A private object ends with a proof of its name and its venue, so none can stand in for another.
 //! - Each generation has a folder of its own for its backup, which the late writes of an older one cannot reach.
 //! - A file that generations share says which one wrote it, and counts only as far as recoveries have kept that one's.
@@ -19,21 +20,20 @@ use std::{
 
 use bytes::Bytes;
 
-use self::unread::IfUnread;
 pub use self::unread::Unread;
-use crate::{
-    Fault, Location, MemoryStore, Object, SharedStore, Store, damaged, in_parallel, is_damage, listing,
+use self::{
+    marks::{Marks, NO_ID},
+    unread::IfUnread,
 };
+use crate::{Fault, MemoryStore, Object, SharedStore, Store, damaged, in_parallel, is_damage, listing};
 
+mod marks;
 mod unread;
 
 pub(crate) const OWNER_FOLDER: &str = "owner";
 /// Nothing that counts lies here.
 pub(crate) const DRAFTS_FOLDER: &str = "drafts";
-const LEFT: &str = "left";
 pub(crate) const SET_ASIDE_FOLDER: &str = "set-aside";
-/// A generation is marked this many times, so that the loss of one object does not disown the store.
-const MARK_COPIES: u32 = 2;
 
 /// Shows that bytes were stored under a name by someone who holds the venue's key.
 pub type Proof = [u8; 32];
@@ -66,9 +66,16 @@ pub enum Standing {
     Outdated(u32),
     /// It is this venue's, but another has taken its place.
     #[display(
-        "the venue has moved to another store; take a fresh file or plan, or to come back here, delete {OWNER_FOLDER}/*.{LEFT}.*"
+        "the venue has moved to another store; mount that one, or take a fresh file or plan. If this one has all its history, \
+         name it with --store and --move-store"
     )]
     Left,
+    /// It is this venue's, but lacks the id of the store that is in use.
+    #[display(
+        "the store is from before the venue moved to another store, or lacks its id; mount the current one. If this one has all \
+         its history, name it with --store and --move-store"
+    )]
+    Misplaced,
     /// A recovery has given it to this later generation.
     #[display("the venue was recovered, and the store has gone to its generation {_0}")]
     Superseded(u32),
@@ -87,7 +94,7 @@ pub struct VenueStore {
     objects: SharedStore,
     owner: Owner,
     name: [u8; 16],
-    url: Arc<str>,
+    id: Option<Arc<str>>,
     tables_kept: Arc<[u64]>,
     /// Once it is known, nothing more is read: the same keys may now hold another history.
     successor: Arc<OnceLock<u32>>,
@@ -98,12 +105,12 @@ pub struct VenueStore {
 impl VenueStore {
     /// Nothing is read or written yet, so this succeeds while the store is away.
     pub fn new(objects: SharedStore, owner: Owner) -> Self {
-        let (name, url, tables_kept, successor) = Default::default();
+        let (name, id, tables_kept, successor) = Default::default();
         Self {
             objects,
             owner,
             name,
-            url,
+            id,
             tables_kept,
             successor,
             is_for_reading: false,
@@ -116,9 +123,10 @@ impl VenueStore {
         Self { objects: crate::patient(self.objects), ..self }
     }
 
-    /// The same view, but knowing the URL by which it is reached.
-    pub fn at(self, url: &str) -> Self {
-        Self { url: url.into(), ..self }
+    /// The same view, but of the store that has this id. Each move draws one, so no spelling of a URL, mount or link can
+    /// pass one store off as another. Without an id, it takes any store of the venue's that has never been left.
+    pub fn with_id(self, id: Option<&str>) -> Self {
+        Self { id: id.map(Arc::from), ..self }
     }
 
     /// The same view, but knowing its generation's name. That is zeros unless a recovery has drawn one.
@@ -135,7 +143,7 @@ impl VenueStore {
     pub fn simulated(memory: &MemoryStore) -> Self {
         let owner = Owner { venue: "simulated".to_owned(), generation: 0, key: [0; 32] };
         let store = Self::new(Arc::new(memory.clone()), owner);
-        store.marks(0).for_each(|key| memory.plant(key));
+        store.marks(store.generation_marks()).for_each(|key| memory.plant(key));
         store
     }
 
@@ -148,7 +156,10 @@ impl VenueStore {
     pub fn of_generation(&self, generation: u32) -> Self {
         let owner = Owner { generation, ..self.owner.clone() };
         let name = if generation == self.owner.generation { self.name } else { Default::default() };
-        Self::new(self.objects.clone(), owner).named(name).at(&self.url).keeping(&self.tables_kept)
+        Self::new(self.objects.clone(), owner)
+            .named(name)
+            .with_id(self.id.as_deref())
+            .keeping(&self.tables_kept)
     }
 
     /// The same view, but knowing for each generation from 0 on the last transaction of its tables that was kept.
@@ -237,26 +248,17 @@ impl VenueStore {
         if let Some(&successor) = self.successor.get() {
             return Ok(Standing::Superseded(successor));
         }
-        let (mut newest, mut other, mut marks) = (None, None, self.list_valid(OWNER_FOLDER)?);
-        let leaving_mark = self.leaving_mark();
-        let is_left = marks.extract_if(.., |mark| mark.key == leaving_mark).count() > 0;
-        let mut names = BTreeSet::new();
-        for Object { key, .. } in marks {
-            if let Some((generation, name)) = self.read_name_mark(&key) {
-                names.extend((generation == self.owner.generation).then_some(name));
-                continue;
-            }
-            let mut parts = key[OWNER_FOLDER.len() + 1..].split('.');
-            let (venue, generation) = (parts.next(), parts.next().and_then(|it| it.parse().ok()));
-            match generation.filter(|&it| self.marks(it).any(|mark| mark == key)) {
-                None => other = venue.map(str::to_owned),
-                proven => newest = newest.max(proven),
-            }
-        }
+        let Marks { newest, names, places, left, was_left_by_url, other } = self.read_marks()?;
+        let names = names.into_iter().filter(|it| it.0 == self.owner.generation).map(|it| it.1);
+        let (is_placed, is_left) = match self.id.as_deref() {
+            Some(id) if places.contains(id) => (true, left.contains(id)),
+            id => (id.is_none(), was_left_by_url || left.contains(NO_ID)),
+        };
         Ok(match newest {
             None => other.map_or(Standing::Empty, Standing::Foreign),
             Some(newest) if newest < self.owner.generation => Standing::Outdated(newest),
             Some(newest) if newest == self.owner.generation && is_left => Standing::Left,
+            Some(newest) if newest == self.owner.generation && !is_placed => Standing::Misplaced,
             Some(newest) if newest == self.owner.generation => {
                 if names.into_iter().eq(self.drawn_name()) {
                     Standing::Ours
@@ -270,36 +272,18 @@ impl VenueStore {
 
     /// The number and the name of every recovery that has taken this store, and had drawn a name.
     pub fn names(&self) -> io::Result<BTreeSet<(u32, [u8; 16])>> {
-        Ok(self.list_valid(OWNER_FOLDER)?.iter().filter_map(|mark| self.read_name_mark(&mark.key)).collect())
+        Ok(self.read_marks()?.names)
     }
 
     fn drawn_name(&self) -> Option<[u8; 16]> {
         Some(self.name).filter(|name| *name != [0; 16])
     }
 
-    /// The marks of a generation's number stay as 0.4 knows them, so that they shut its nodes out too.
-    fn name_marks(&self, generation: u32, name: [u8; 16]) -> impl Iterator<Item = String> {
-        (0..MARK_COPIES).map(move |copy| {
-            let name = u128::from_be_bytes(name);
-            let text = format!("{OWNER_FOLDER}/{}.{generation}.{copy}.{name:032x}", self.owner.venue);
-            format!("{text}.{}", blake3::Hash::from(self.prove(&text, &[])))
-        })
-    }
-
-    fn read_name_mark(&self, key: &str) -> Option<(u32, [u8; 16])> {
-        let [_, generation, _, name, _] = Vec::from_iter(key.split('.'))[..] else { return None };
-        let (generation, name) =
-            (generation.parse().ok()?, u128::from_str_radix(name, 16).ok()?.to_be_bytes());
-        self.name_marks(generation, name).any(|mark| mark == key).then_some((generation, name))
-    }
-
-    /// Makes a store that holds nothing the venue's, or takes back one that it has left. It may be repeated.
+    /// Makes a store that holds nothing the venue's, or gives a new id to one that is the venue's. It may be repeated.
     pub fn found(&self) -> io::Result<()> {
         match self.standing()? {
-            Standing::Ours => {}
-            Standing::Left => self.objects.delete(&self.leaving_mark())?,
+            Standing::Ours | Standing::Left | Standing::Misplaced => {}
             Standing::Empty => {
-                self.url.parse().iter().try_for_each(Location::ensure_is_literal).map_err(denied)?;
                 if let Some(object) = self.objects.list("")?.first() {
                     return Err(denied(format!("the store is not empty: it holds {}", object.key)));
                 }
@@ -327,35 +311,21 @@ impl VenueStore {
         deletion.map_err(explain("delete an object"))
     }
 
-    /// Shuts out the nodes whose files still name this store, or the others would take what those back up for safe.
-    pub fn leave(&self) -> io::Result<()> {
-        match self.standing()? {
-            Standing::Ours => self.objects.put(&self.leaving_mark(), Bytes::new()),
-            _ => Ok(()),
-        }
-    }
-
-    /// Whether the venue has left this store under any URL, or the one that it is a copy of.
-    pub fn bears_leaving_mark(&self) -> io::Result<bool> {
-        let prefix = format!("{}.", self.leaving_name());
-        Ok(self.list_valid(OWNER_FOLDER)?.iter().any(|mark| mark.key.starts_with(&prefix)))
-    }
-
-    fn leaving_name(&self) -> String {
-        format!("{OWNER_FOLDER}/{}.{LEFT}", self.owner.venue)
-    }
-
-    /// It is made of the URL, so it means nothing in a copy, or to those who reach the same store by another way.
-    fn leaving_mark(&self) -> String {
-        let name = self.leaving_name();
-        format!("{name}.{}", blake3::Hash::from(self.prove(&name, self.url.as_bytes())))
+    /// Whether another view leads to the same objects, and not to a copy of them. It writes only through this one.
+    pub fn is_same_as(&self, other: &Self) -> io::Result<bool> {
+        let key = format!("{DRAFTS_FOLDER}/sign-{}", RandomState::new().hash_one(()));
+        self.objects.put(&key, Bytes::new())?;
+        let is_seen = other.objects.size(&key).is_ok();
+        // A store that denies this keeps an empty draft.
+        _ = self.objects.delete(&key);
+        Ok(is_seen)
     }
 
     /// Takes the store from the venue's older generations, which can write nothing that counts from then on.
     ///
     /// It fails if a rival has taken it for this generation. The caller answers for a store whose marks are lost.
     pub fn take_over(&self) -> io::Result<()> {
-        let first_mark = self.marks(self.owner.generation).next().expect("there are some");
+        let first_mark = self.marks(self.generation_marks()).next().expect("there are some");
         match self.standing()? {
             Standing::Outdated(_) | Standing::Empty if self.claim(&first_mark)? => self.mark(),
             Standing::Foreign(venue) => Err(denied(Standing::Foreign(venue))),
@@ -367,20 +337,6 @@ impl VenueStore {
     fn claim(&self, key: &str) -> io::Result<bool> {
         let nonce = Bytes::from_iter(RandomState::new().hash_one(()).to_le_bytes());
         Ok(self.objects.create(key, nonce.clone())? || self.objects.get(key)? == nonce)
-    }
-
-    fn mark(&self) -> io::Result<()> {
-        let generation = self.owner.generation;
-        let name_marks = self.drawn_name().into_iter().flat_map(|name| self.name_marks(generation, name));
-        name_marks.chain(self.marks(generation)).try_for_each(|key| self.objects.put(&key, Bytes::new()))?;
-        self.check()
-    }
-
-    fn marks(&self, generation: u32) -> impl Iterator<Item = String> {
-        (0..MARK_COPIES).map(move |copy| {
-            let name = format!("{OWNER_FOLDER}/{}.{generation}.{copy}", self.owner.venue);
-            format!("{name}.{}", blake3::Hash::from(self.prove(&name, &[])))
-        })
     }
 
     fn check(&self) -> io::Result<()> {

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_store::{Call, Fault, MemoryStore, Owner, SharedStore, Standing, VenueStore};
+use keelhaul_store::{Call, Fault, MemoryStore, Owner, SharedStore, VenueStore};
 
 /// A bucket whose server is given the head of each request, and the connection.
 fn bucket(serve: impl Fn(&str, &mut BufReader<TcpStream>) + Send + Sync + 'static) -> SharedStore {
@@ -145,14 +145,12 @@ fn unmarked(memory: &MemoryStore) -> VenueStore {
 }
 
 #[test]
-fn a_prefix_that_would_be_rewritten_is_refused_unless_the_store_exists() {
+fn a_prefix_that_would_be_rewritten_is_not_literal() {
+    let check = |url: &str| url.parse::<keelhaul_store::Location>().unwrap().ensure_is_literal();
     for url in ["s3://bucket/zürich", "s3://bucket/a~1", "s3://bucket/a//b"] {
-        let store = unmarked(&MemoryStore::default()).at(url);
-        assert!(store.found().unwrap_err().to_string().contains("prefix"), "{url}");
-        assert_eq!(store.standing().unwrap(), Standing::Empty);
-        store.clone().at("s3://bucket/a=1/b c").found().unwrap();
-        store.found().unwrap();
+        assert!(check(url).is_err_and(|it| it.contains("prefix")), "{url}");
     }
+    check("s3://bucket/a=1/b c").unwrap();
 }
 
 #[test]

@@ -65,6 +65,8 @@ pub struct Config {
     pub publish: Publish,
     /// The object store's URL.
     pub store: String,
+    /// For an archive or a sequencer: the id that the store there must bear.
+    pub store_id: Option<String>,
     /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
     pub store_key: Option<String>,
     /// A poster's file from 0.4 has this, and still loads.
@@ -320,7 +322,7 @@ impl Config {
     pub fn open_store(&self) -> anyhow::Result<VenueStore> {
         Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?)
             .named(self.generation_name.unwrap_or_default().0)
-            .at(&self.store)
+            .with_id(self.store_id.as_deref())
             .keeping(&self.tables_kept))
     }
 

@@ -141,7 +141,7 @@ fn a_store_that_was_left_is_refused_whichever_generation_the_plan_names() {
     let views = [0, 1, 2].map(|generation| first.of_generation(generation));
     assert!(views.iter().all(|view| marked_generation(view).unwrap() == Some(1)));
 
-    second.leave().unwrap();
+    second.with_id(Some("next")).leave().unwrap();
     for view in &views {
         assert_eq!(marked_generation(view).map_err(|it| it.to_string()), Err(Standing::Left.to_string()));
     }

@@ -79,15 +79,7 @@ impl LocalCluster {
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
         let store_before = plan.store();
         options.apply(&mut plan, &mut ports)?;
-        if plan.is_new() {
-            plan.found_store()?;
-        } else if store_before != plan.store() {
-            if options.store_change.is_some() || plan.still_owns(&store_before) {
-                plan.change_store(store_before, options.store_change)?;
-            } else {
-                plan.ensure_store_was_not_left()?;
-            }
-        }
+        plan.take_up_store(&store_before, options.store_change)?;
         crate::recovery::ensure_store_is_ours(&plan)?;
         plan.leave_stores()?;
         plan_lock.write(&plan)?;

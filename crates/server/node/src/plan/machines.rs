@@ -112,7 +112,6 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         "the list has {listed} clerks, but --clerks asks for {wanted}"
     );
     list.add_beside(Role::Poster, Role::Clerk, if listed == 0 { wanted } else { 0 }, &before.endpoints());
-    let store_before = (!plan.is_new()).then(|| plan.store());
     let executors = list.nodes.iter().filter(|(_, role)| *role == Role::Executor).count();
     let shards = options.shards.unwrap_or(plan.shards_for(executors as u16));
     // A plan that names no base port shows it by its lowest.
@@ -143,12 +142,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     if plan.is_new() {
         plan.check_sites()?;
     }
-    // A venue's store that seems empty is more likely to be unmounted than to be lost.
-    match store_before {
-        None => plan.found_store()?,
-        Some(before) if before == plan.store() => {}
-        Some(before) => plan.change_store(before, options.store_change)?,
-    }
+    plan.take_up_store(&before.store(), options.store_change)?;
     plan.leave_stores()?;
     lock.write(&plan)?;
     plan.write_manifest(&plan.manifest())?;

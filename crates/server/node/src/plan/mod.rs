@@ -126,9 +126,9 @@ pub struct Plan {
     /// The stores that the venue has moved from, until they are marked as left.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     stores_to_leave: Vec<String>,
-    /// The other names that its store has had. A node that still goes by one heeds only a mark under that name.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    store_spellings: Vec<String>,
+    /// Each move draws another. An older plan has none until `init` or `up` reaches its store.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    store_id: Option<String>,
     /// It outlives every rotation, as the objects that it proves are kept for ever.
     store_key: String,
     /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.
@@ -395,6 +395,7 @@ impl Plan {
             formats: self.formats,
             publish: self.publish,
             store: self.store(),
+            store_id: self.store_id.clone().filter(|_| matches!(id.role, Role::Archive | Role::Sequencer)),
             store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
             memo_key: serde::de::IgnoredAny,
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),

@@ -85,7 +85,6 @@ impl Plan {
             self.tls = true;
             self.provide_for_members(None)?;
         }
-        // Marks are made of the URL's text, so another spelling does not replace it.
         if let Some(store) = options
             .store
             .as_ref()

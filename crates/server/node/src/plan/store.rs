@@ -1,6 +1,6 @@
 //! Making a venue's store, and giving it another.
 
-use std::{fs, thread, time::Instant};
+use std::{thread, time::Instant};
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_protocol::{
@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     timing::{LEASE_RENEWAL_PERIOD, LEASE_TERM_MIN},
 };
 use keelhaul_recovery::Leases;
-use keelhaul_store::{Location, Standing, VenueStore};
+use keelhaul_store::{Standing, VenueStore};
 
 use super::{DRAFT, Plan};
 use crate::Config;
@@ -23,97 +23,108 @@ pub enum StoreChange {
 }
 
 impl Plan {
-    /// Takes up the store that the plan now names, in the place of the one `before`.
-    pub(crate) fn change_store(&mut self, before: String, change: Option<StoreChange>) -> anyhow::Result<()> {
-        let config = self.store_config()?;
-        if change == Some(StoreChange::Move) {
-            ensure_no_archive_uses(&Config { store: before.clone(), ..config })?;
-            self.stores_to_leave.extend(self.store_spellings.drain(..).chain([before]));
+    /// Takes up the store that the plan now names, where it named the one `before`.
+    pub(crate) fn take_up_store(&mut self, before: &str, change: Option<StoreChange>) -> anyhow::Result<()> {
+        if self.is_new() {
             return self.found_store();
         }
-        let after = &config.store;
+        let (after, store) = (self.store(), self.store_at(&self.store()));
+        let standing = store.as_ref().ok().and_then(|store| store.standing().ok());
+        match change {
+            Some(StoreChange::Move) if after != before || standing != Some(Standing::Ours) => {
+                ensure_no_archive_uses(self.store_at(before), before)?;
+                self.stores_to_leave.push(before.to_owned());
+                self.found_store()
+            }
+            Some(StoreChange::Copy) if after != before => {
+                let store = store?.patient();
+                let standing = store.standing().with_context(|| format!("cannot read {after}"))?;
+                ensure!(
+                    matches!(standing, Standing::Ours | Standing::Left | Standing::Misplaced),
+                    "{after}: {standing}"
+                );
+                ensure!(
+                    !self.is_also_at(&store, before)?,
+                    "{after} is no copy, but another name for {before}"
+                );
+                self.stores_to_leave.clear();
+                self.found_store()
+            }
+            _ if after != before => self.follow_store(&store?.patient(), before),
+            _ if self.store_id.is_none() && standing == Some(Standing::Left) => {
+                bail!("{after}: {}", Standing::Left)
+            }
+            // A venue's store that seems empty is more likely to be unmounted than to be lost.
+            _ => {
+                store.iter().filter(|_| standing.is_some()).for_each(|store| self.give_first_id(store));
+                Ok(())
+            }
+        }
+    }
+
+    /// Goes on with the same store under a new name. On one machine, that is also so if the old name leads to it no longer.
+    fn follow_store(&mut self, store: &VenueStore, before: &str) -> anyhow::Result<()> {
+        let after = self.store();
+        let is_ours = |store: &VenueStore| store.standing().is_ok_and(|standing| standing == Standing::Ours);
+        if let Ok(standing @ (Standing::Left | Standing::Misplaced)) = store.standing() {
+            bail!("{after}: {standing}");
+        }
+        let has_gone = self.is_local && !self.store_at(before).is_ok_and(|old| is_ours(&old.patient()));
         ensure!(
-            change.is_some() || are_one_store(&before, after),
+            has_gone || is_ours(store) && self.is_also_at(store, before)?,
             "the venue's store is {before}, not {after}. To move it, stop the archives and add --move-store. If this \
              plan and that store are copies, as for a drill, add --store-is-copy"
         );
-        ensure!(
-            change.is_none() || !are_one_store(&before, after),
-            "{after} is no copy, but another name for {before}"
-        );
-        let store = config.open_store()?.patient();
-        let standing_at =
-            |url| store.clone().at(url).standing().with_context(|| format!("cannot read {after}"));
-        let standing = standing_at(after)?;
-        ensure!(matches!(standing, Standing::Ours | Standing::Left), "{after}: {standing}");
-        if change.is_some() {
-            self.stores_to_leave.clear();
-            self.store_spellings.clear();
-        } else {
-            // An older plan must not get past its store's mark by another spelling.
-            ensure!(standing_at(&before)? != Standing::Left, "{before}: {}", Standing::Left);
-            self.store_spellings.push(before);
-        }
-        self.found_store()
-    }
-
-    /// Whether a store is in reach and this venue's, so that a recovery could take it for the live one.
-    pub(crate) fn still_owns(&self, store: &str) -> bool {
-        let read = || {
-            anyhow::Ok(
-                Config { store: store.into(), ..self.store_config()? }.open_store()?.patient().standing()?,
-            )
-        };
-        read().is_ok_and(|standing| standing == Standing::Ours)
-    }
-
-    /// For a store that is taken for the last one under a new name. A link or a rename would hide that the venue has left it.
-    pub(crate) fn ensure_store_was_not_left(&self) -> anyhow::Result<()> {
-        let (store, url) = (self.store_config()?.open_store()?.patient(), self.store());
-        ensure!(
-            !store.bears_leaving_mark().with_context(|| format!("cannot read {url}"))?,
-            "the venue has moved to another store from {url}, or from one that it is a copy of, so it may lack history. \
-             Name the current store, or add --move-store"
-        );
+        self.give_first_id(store);
         Ok(())
     }
 
-    /// Makes the venue's store, unless the plan is wrong or the store holds something else.
-    pub(crate) fn found_store(&self) -> anyhow::Result<()> {
+    fn is_also_at(&self, store: &VenueStore, url: &str) -> anyhow::Result<bool> {
+        let Ok(other) = self.store_at(url) else { return Ok(false) };
+        store.is_same_as(&other).with_context(|| format!("cannot write to {}", self.store()))
+    }
+
+    /// A store that is away, or takes no write, gets its id from a later run. The venue works without one.
+    fn give_first_id(&mut self, store: &VenueStore) {
+        if self.store_id.is_none() {
+            self.store_id = Some(draw_id()).filter(|id| store.adopt_id(id).is_ok());
+        }
+    }
+
+    fn store_at(&self, url: &str) -> anyhow::Result<VenueStore> {
+        Config { store: url.to_owned(), ..self.store_config()? }.open_store()
+    }
+
+    /// Makes the store the venue's under a new id, unless the plan is wrong or the store holds something else.
+    pub(super) fn found_store(&mut self) -> anyhow::Result<()> {
+        self.store_id = Some(draw_id());
         let config = self.store_config()?;
         let location = config.store_location()?;
         if self.is_new() {
             self.save_as(DRAFT)?;
         }
-        let failure = || format!("cannot make the venue's store at {location}");
-        keelhaul_store::make(&location).with_context(failure)?;
-        let store = config.open_store()?.patient();
-        // A move back takes the store's mark away. Until the plan on disk names that store, it owes it another.
-        if !self.is_new() && store.standing().with_context(failure)? == Standing::Left {
-            let mut saved = Self::open(&self.dir)?;
-            saved.stores_to_leave.push(config.store.clone());
-            saved.save()?;
-        }
-        store.found().with_context(failure)
+        let found = || {
+            keelhaul_store::make(&location)?;
+            let store = config.open_store()?.patient();
+            if store.standing()? == Standing::Empty {
+                location.ensure_is_literal().map_err(anyhow::Error::msg)?;
+            }
+            anyhow::Ok(store.found()?)
+        };
+        found().with_context(|| format!("cannot make the venue's store at {location}"))
     }
 
     /// Marks the stores that the venue has moved from, once the plan on disk no longer names them. Such a store may be
     /// lost, and so the reason for the move.
     pub(crate) fn leave_stores(&mut self) -> anyhow::Result<()> {
-        if self.stores_to_leave.is_empty() {
+        if self.stores_to_leave.is_empty() || self.store_id.is_none() {
             return Ok(());
         }
-        let config = self.store_config()?;
         self.save()?;
-        let names = Vec::from_iter(self.stores_to_leave.drain(..).filter(|store| *store != config.store));
-        // A name that leads nowhere on this machine may still lead to the store on another.
-        for (way, name) in names.iter().flat_map(|way| std::iter::repeat(way).zip(&names)) {
-            let store = Config { store: way.clone(), ..config.clone() }.open_store();
-            let Ok(store) = store.map(|store| store.at(name).patient()) else { continue };
-            if store.standing().is_ok() && store.leave().is_err() {
-                self.stores_to_leave.clone_from(&names);
-            }
-        }
+        let refuses = |store: VenueStore| store.standing().is_ok() && store.leave().is_err();
+        let mut urls = std::mem::take(&mut self.stores_to_leave);
+        urls.retain(|url| self.store_at(url).map(VenueStore::patient).is_ok_and(refuses));
+        self.stores_to_leave = urls;
         Ok(())
     }
 
@@ -141,38 +152,25 @@ impl Plan {
     }
 }
 
-fn are_one_store(left: &str, right: &str) -> bool {
-    let place = |url: &str| {
-        url.parse().map(|location| match location {
-            Location::Folder(path) => Location::Folder(fs::canonicalize(&path).unwrap_or(path)),
-            Location::S3 { bucket, prefix, endpoint, .. } => {
-                let endpoint = endpoint.map(|it| it.trim_end_matches('/').to_ascii_lowercase());
-                Location::S3 { bucket, prefix, endpoint, region: None }
-            }
-        })
-    };
-    place(left) == place(right)
+fn draw_id() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
 }
 
 /// Takes until a running archive would have renewed its lease. A store that cannot be listed may be lost, and so the reason
 /// for the move. It cannot be marked as left either.
-fn ensure_no_archive_uses(config: &Config) -> anyhow::Result<()> {
-    let Some(store) = config.open_store().ok().map(VenueStore::patient).filter(|it| it.standing().is_ok())
-    else {
+fn ensure_no_archive_uses(store: anyhow::Result<VenueStore>, url: &str) -> anyhow::Result<()> {
+    let Some(store) = store.ok().map(VenueStore::patient).filter(|it| it.standing().is_ok()) else {
         return Ok(());
     };
     let read = || {
         let leases = Leases::read(&store.for_reading(0)).map(|leases| leases.of(Role::Archive));
-        leases.with_context(|| format!("cannot tell whether the archives still use {}", config.store))
+        leases.with_context(|| format!("cannot tell whether the archives still use {url}"))
     };
     let (first, end) = (read()?, Instant::now() + LEASE_TERM_MIN);
     while !first.is_empty() && Instant::now() < end {
         thread::sleep(LEASE_RENEWAL_PERIOD);
         if let Some(node) = read()?.renewed_since(&first) {
-            bail!(
-                "{node} still uses {}: stop the archives, copy the store, and run this again",
-                config.store
-            );
+            bail!("{node} still uses {url}: stop the archives, copy the store, and run this again");
         }
     }
     Ok(())

@@ -547,7 +547,7 @@ fn two_spellings_of_a_site_or_a_host_are_one() {
 }
 
 #[test]
-fn a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves_back() {
+fn a_file_from_before_a_move_of_the_store_backs_up_nothing_even_if_the_venue_moves_back() {
     let dir = TempDir::new().unwrap();
     let old = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
     let move_to = |name: &str| {
@@ -558,8 +558,8 @@ fn a_file_from_before_a_move_of_the_store_backs_up_nothing_until_the_venue_moves
     let backs_up = |config: &Config| config.open_store().unwrap().backup().put("piece", "".into()).is_ok();
     let new = move_to("other");
     assert_eq!([&old, &new].map(backs_up), [false, true]);
-    move_to("store");
-    assert_eq!([&old, &new].map(backs_up), [true, false]);
+    let back = move_to("store");
+    assert_eq!([&old, &new, &back].map(backs_up), [false, false, true]);
 
     std::os::unix::fs::symlink("store", dir.path().join("alias")).unwrap();
     assert!(backs_up(&move_to("alias")), "another way to the same store");
@@ -609,8 +609,8 @@ fn a_move_of_the_store_that_fails_and_is_given_up_leaves_the_old_one_in_use() {
         let fresh = read(&init(None).unwrap(), "archive-0");
         assert!(backs_up(&fresh), "{obstacle}");
         assert_eq!(backs_up(&old), old.store == fresh.store);
-        init_with_store(&dir, "store", Some(StoreChange::Move)).unwrap();
-        assert!(backs_up(&old), "{obstacle}");
+        let back = init_with_store(&dir, "store", Some(StoreChange::Move)).unwrap();
+        assert!(backs_up(&read(&back, "archive-0")), "{obstacle}");
     }
 }
 
@@ -780,6 +780,67 @@ fn a_store_that_was_left_is_not_taken_unasked_under_another_name() {
     old_plan.save().unwrap();
     assert!(init_with_store(&dir, "link", None).is_err_and(|it| it.contains("moved to another store")));
     assert!(up("link", None).contains("moved to another store"));
+}
+
+fn backs_up(plan: &Plan) -> bool {
+    read(plan, "archive-0").open_store().unwrap().backup().put("piece", "".into()).is_ok()
+}
+
+fn copy_store(dir: &TempDir, from: &str, to: &str) {
+    assert!(
+        std::process::Command::new("cp").args(["-R", from, to]).current_dir(dir).status().unwrap().success()
+    );
+}
+
+/// Puts each of two stores in the other's place.
+fn swap_stores(dir: &TempDir, one: &str, other: &str) {
+    for (from, to) in [(one, "between"), (other, one), ("between", other)] {
+        fs::rename(dir.path().join(from), dir.path().join(to)).unwrap();
+    }
+}
+
+#[test]
+fn no_store_from_before_a_move_is_taken_in_the_current_ones_place() {
+    let dir = TempDir::new().unwrap();
+    try_init(&dir, MACHINES, &[]).unwrap();
+    ["second", "unused"].into_iter().for_each(|name| copy_store(&dir, "store", name));
+    let plan = init_with_store(&dir, "second", Some(StoreChange::Move)).unwrap();
+    for stale in ["store", "unused"] {
+        swap_stores(&dir, stale, "second");
+        assert!(!backs_up(&plan) && !backs_up(&init_with_store(&dir, "second", None).unwrap()), "{stale}");
+        swap_stores(&dir, stale, "second");
+        assert!(backs_up(&plan));
+    }
+    // A store that was copied from one that was left has inherited its marks, and is current all the same.
+    copy_store(&dir, "store", "third");
+    assert!(backs_up(&init_with_store(&dir, "third", Some(StoreChange::Move)).unwrap()));
+}
+
+#[test]
+fn a_store_without_an_id_gets_one_unless_it_bears_the_mark_of_an_earlier_move() {
+    let dir = TempDir::new().unwrap();
+    let older = Plan { store_id: None, ..try_init(&dir, MACHINES, &[]).unwrap() };
+    for mark in fs::read_dir(dir.path().join("store/owner")).unwrap().map(|it| it.unwrap().path()) {
+        mark.to_string_lossy().contains(".place.").then(|| fs::remove_file(mark).unwrap());
+    }
+    older.write().unwrap();
+    copy_store(&dir, "store", "left");
+    fs::write(dir.path().join(format!("left/owner/{}.left.{}", older.venue, "5a".repeat(32))), "").unwrap();
+    assert!(backs_up(&older));
+
+    swap_stores(&dir, "left", "store");
+    assert!(!backs_up(&older));
+    assert!(init_with_store(&dir, "store", None).is_err_and(|it| it.contains("moved to another store")));
+    swap_stores(&dir, "left", "store");
+    let plan = init_with_store(&dir, "store", None).unwrap();
+    assert!(plan.store_id.is_some() && backs_up(&plan));
+
+    swap_stores(&dir, "left", "store");
+    assert!(!backs_up(&plan));
+    assert!(
+        backs_up(&init_with_store(&dir, "store", Some(StoreChange::Move)).unwrap()),
+        "on the operator's word"
+    );
 }
 
 fn with_sequencers(count: usize, others: &str) -> String {
