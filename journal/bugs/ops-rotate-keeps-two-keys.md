@@ -1,4 +1,6 @@
-# `rotate` left two keys as they were (the store's is open)
+# `rotate` left two keys as they were
+
+The store's key has since [got versions](../versions-of-the-stores-key.md).
 
 **Found by** [a reading of the limits against the promises](../limits-beside-the-promises.md), by a model.
 
@@ -31,4 +33,4 @@
 
 **What a fix needs.** An entry of the log that begins a key's epoch, under a new feature level. A list of the hashes of all older objects, proven with the new key. Old keys would then serve only to open old annexes.
 
-**Test.** `known_issue_a_rotation_replaces_the_stores_key`, in [the plan's tests](../../crates/server/node/src/plan/tests.rs), is expected to fail.
+**Test.** `known_issue_a_rotation_replaces_the_stores_key` was expected to fail.

@@ -6,7 +6,7 @@ use keelhaul_node::RotationStep;
 
 /// Replaces a cluster's certificates and secrets, while it runs
 ///
-/// Replacing the authorities, the certificates, the nodes' keys and the ledger's token takes three runs. Each
+/// Replacing the authorities, the certificates, the nodes' keys, the store's key and the ledger's token takes three runs. Each
 /// writes new files, which must reach every node before the next. No node needs a restart. A run that fails has not
 /// taken its step: run it again.
 #[derive(clap::Args)]
@@ -25,14 +25,20 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let authorities = || ["ca.pem", "ledger-ca.pem"].map(|name| fs::read(args.dir.join(name)).ok());
     let before = authorities();
-    keelhaul_node::rotate(&args.dir, args.certificates, args.days, |step| {
+    let store_failure = keelhaul_node::rotate(&args.dir, args.certificates, args.days, |step| {
         announce(&args, step);
         if step == RotationStep::Renewed && authorities() != before {
             say!(
                 "An authority had expired. Give every client the new ca.pem, and every auditor ledger-ca.pem."
             );
         }
-    })
+    })?;
+    if let Some(failure) = store_failure {
+        remark!(
+            "keelhaul: warning: the store's old key may stay valid: {failure:#}. Finish this rotation, and make another where the store is in reach"
+        );
+    }
+    Ok(())
 }
 
 fn announce(args: &Args, step: RotationStep) {

@@ -22,7 +22,7 @@ fn log(cluster: &LocalCluster, id: NodeId) -> String {
     fs::read_to_string(cluster.log_path(id)).unwrap()
 }
 
-fn await_credentials(cluster: &LocalCluster, times: usize) {
+pub fn await_credentials(cluster: &LocalCluster, times: usize) {
     let has_taken = |id| log(cluster, id).matches("took new credentials").count() == times;
     until("every node has taken its file", || cluster.nodes().into_iter().all(has_taken));
 }

@@ -26,7 +26,7 @@ pub use fault::{Fault, damaged, if_intact, is_damage, is_spoilt};
 pub use location::Location;
 pub use memory::{Call, Condition, MemoryStore};
 pub use retry::patient;
-pub use venue::{Owner, Proof, Standing, Unread, VenueStore};
+pub use venue::{KeyRing, KeysMarked, Owner, Proof, Standing, StoreKeys, Unread, VenueStore};
 
 /// A distant store answers in tens of milliseconds, so this many calls wait for it side by side.
 pub const PARALLEL_CALLS: usize = 16;

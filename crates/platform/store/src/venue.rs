@@ -20,13 +20,18 @@ use std::{
 
 use bytes::Bytes;
 
-pub use self::unread::Unread;
+pub use self::{
+    keys::{KeyRing, StoreKeys},
+    marks::KeysMarked,
+    unread::Unread,
+};
 use self::{
     marks::{Marks, NO_ID},
     unread::IfUnread,
 };
-use crate::{Fault, MemoryStore, Object, SharedStore, Store, damaged, in_parallel, is_damage, listing};
+use crate::{Fault, MemoryStore, Object, SharedStore, Store, in_parallel, is_damage, listing};
 
+mod keys;
 mod marks;
 mod unread;
 
@@ -45,7 +50,7 @@ pub struct Owner {
     pub venue: String,
     /// How many times it has been recovered.
     pub generation: u32,
-    /// The venue's secret for its store, which all generations share.
+    /// The venue's first secret for its store, which all generations share.
     pub key: [u8; 32],
 }
 
@@ -76,6 +81,12 @@ pub enum Standing {
          its history, name it with --store and --move-store"
     )]
     Misplaced,
+    /// It is this venue's, but a rotation lies between its key and the one in use here.
+    #[display(
+        "the store has another version of its key; take a fresh file, or mount the current store. To recover from a copy that is \
+         older than a `keelhaul rotate`, give --accept-replaced-key"
+    )]
+    OtherKey,
     /// A recovery has given it to this later generation.
     #[display("the venue was recovered, and the store has gone to its generation {_0}")]
     Superseded(u32),
@@ -95,6 +106,7 @@ pub struct VenueStore {
     owner: Owner,
     name: [u8; 16],
     id: Option<Arc<str>>,
+    keys: StoreKeys,
     tables_kept: Arc<[u64]>,
     /// Once it is known, nothing more is read: the same keys may now hold another history.
     successor: Arc<OnceLock<u32>>,
@@ -108,6 +120,7 @@ impl VenueStore {
         let (name, id, tables_kept, successor) = Default::default();
         Self {
             objects,
+            keys: StoreKeys::new(KeyRing { keys: vec![owner.key], in_use: 0, oldest_valid: 0 }),
             owner,
             name,
             id,
@@ -157,6 +170,7 @@ impl VenueStore {
         let owner = Owner { generation, ..self.owner.clone() };
         let name = if generation == self.owner.generation { self.name } else { Default::default() };
         Self::new(self.objects.clone(), owner)
+            .with_keys(self.keys.clone())
             .named(name)
             .with_id(self.id.as_deref())
             .keeping(&self.tables_kept)
@@ -200,35 +214,17 @@ impl VenueStore {
         Arc::new(Private { store: self.clone(), folder: format!("backup/{}/", self.owner.generation) })
     }
 
-    /// The proof for bytes that must stay in a public format, such as a Parquet file's footer.
-    pub fn prove(&self, name: &str, bytes: &[u8]) -> Proof {
-        let mut hasher = blake3::Hasher::new_keyed(&self.owner.key);
-        for text in [&self.owner.venue, name] {
-            hasher.update(&(text.len() as u64).to_le_bytes()).update(text.as_bytes());
-        }
-        hasher.update(bytes).finalize().into()
-    }
-
-    /// Fails with [`Fault::Damaged`] unless `proof` is that of these bytes under this name.
-    pub fn verify(&self, name: &str, bytes: &[u8], proof: &[u8]) -> io::Result<()> {
-        // Hashes are compared in constant time.
-        if blake3::Hash::from(self.prove(name, bytes)) == *proof {
-            return Ok(());
-        }
-        Err(damaged(name, "it is not what this venue stored under that name"))
-    }
-
     /// Writes several objects at once, in no order, and asks whose the store is only before and after them all.
     pub fn put_all(&self, objects: Vec<(String, Bytes)>) -> io::Result<()> {
-        self.write(|store| {
+        self.write(&names_of(&objects), |store| {
             in_parallel(store, &objects, |(key, bytes)| store.put(key, bytes.clone())).collect()
         })
     }
 
     /// As [`Self::put_all`], but one after another, and only up to the first whose key is taken. Says how many it wrote.
     pub fn create_in_order(&self, objects: Vec<(String, Bytes)>) -> io::Result<usize> {
-        self.write(|store| {
-            let created = objects.into_iter().map(|(key, bytes)| store.create(&key, bytes));
+        self.write(&names_of(&objects), |store| {
+            let created = objects.iter().map(|(key, bytes)| store.create(key, bytes.clone()));
             created.take_while(|it| !matches!(it, Ok(false))).map(|it| it.map(usize::from)).sum()
         })
     }
@@ -248,15 +244,19 @@ impl VenueStore {
         if let Some(&successor) = self.successor.get() {
             return Ok(Standing::Superseded(successor));
         }
-        let Marks { newest, names, places, left, was_left_by_url, other } = self.read_marks()?;
+        let Marks { newest, names, places, left, was_left_by_url, other, keys } = self.read_marks()?;
         let names = names.into_iter().filter(|it| it.0 == self.owner.generation).map(|it| it.1);
         let (is_placed, is_left) = match self.id.as_deref() {
             Some(id) if places.contains(id) => (true, left.contains(id)),
             id => (id.is_none(), was_left_by_url || left.contains(NO_ID)),
         };
         Ok(match newest {
+            None if other.as_ref() == Some(&self.owner.venue) => Standing::OtherKey,
             None => other.map_or(Standing::Empty, Standing::Foreign),
             Some(newest) if newest < self.owner.generation => Standing::Outdated(newest),
+            Some(newest) if newest == self.owner.generation && keys.in_use > self.keys.ring().in_use => {
+                Standing::OtherKey
+            }
             Some(newest) if newest == self.owner.generation && is_left => Standing::Left,
             Some(newest) if newest == self.owner.generation && !is_placed => Standing::Misplaced,
             Some(newest) if newest == self.owner.generation => {
@@ -349,12 +349,16 @@ impl VenueStore {
         }
     }
 
-    fn write<T>(&self, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
+    /// Makes a call that changes the store, and that writes the objects with these names.
+    fn write<T>(&self, names: &[&str], call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
         let is_skipping = matches!(self.if_unread, IfUnread::Skip(_));
         assert!(!self.is_for_reading && !is_skipping, "a view for reading is not written through");
-        self.check()?;
+        let check = || self.check().and_then(|()| self.keys.ensure_fresh(names));
+        check()?;
         let answer = call(&*self.objects)?;
-        self.check().map(|()| answer)
+        check()?;
+        self.keys.note_written(names);
+        Ok(answer)
     }
 
     fn read<T>(&self, key: &str, call: impl FnOnce(&dyn Store) -> io::Result<T>) -> io::Result<T> {
@@ -379,17 +383,21 @@ impl VenueStore {
     }
 }
 
+fn names_of(objects: &[(String, Bytes)]) -> Vec<&str> {
+    objects.iter().map(|(key, _)| key.as_str()).collect()
+}
+
 fn denied(reason: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, reason.to_string())
 }
 
 impl Store for VenueStore {
     fn put(&self, key: &str, bytes: Bytes) -> io::Result<()> {
-        self.write(|objects| objects.put(key, bytes))
+        self.write(&[key], |objects| objects.put(key, bytes))
     }
 
     fn create(&self, key: &str, bytes: Bytes) -> io::Result<bool> {
-        self.write(|objects| objects.create(key, bytes))
+        self.write(&[key], |objects| objects.create(key, bytes))
     }
 
     fn get(&self, key: &str) -> io::Result<Bytes> {
@@ -414,11 +422,11 @@ impl Store for VenueStore {
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
-        self.write(|objects| objects.delete(key))
+        self.write(&[], |objects| objects.delete(key))
     }
 
     fn keep_unread(&self, key: &str) -> io::Result<()> {
-        self.write(|objects| objects.keep_unread(key))
+        self.write(&[], |objects| objects.keep_unread(key))
     }
 
     fn is_simulated(&self) -> bool {

@@ -103,3 +103,15 @@ fn a_generation_of_the_same_number_and_another_name_cannot_use_the_store() {
     }
     assert_eq!((own.standing().unwrap(), first.names().unwrap()), (Standing::Ours, [(1, [1; 16])].into()));
 }
+
+#[test]
+fn an_object_that_was_proven_before_its_key_was_replaced_is_not_written() {
+    let ring = |in_use| keelhaul_store::KeyRing { keys: vec![[1; 32], [2; 32]], in_use, oldest_valid: 0 };
+    let (memory, keys) = (MemoryStore::default(), keelhaul_store::StoreKeys::new(ring(0)));
+    let store = view(&memory, "ours", 1).with_keys(keys.clone());
+    store.found().unwrap();
+    let early = store.with_proof("a/0", b"late");
+    keys.replace(ring(1));
+    assert!(store.put("a/0", early).is_err() && store.list("a").unwrap().is_empty());
+    store.private().put("a/0", "again".into()).unwrap();
+}

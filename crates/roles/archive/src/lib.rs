@@ -43,7 +43,7 @@ mod site_watch;
 mod stages;
 mod storage;
 
-pub use keelhaul_history::annex_key;
+pub use keelhaul_history::{annex_key, proofs_in};
 
 pub use archive::Archive;
 pub use backup::{NewBackup, check_snapshots};

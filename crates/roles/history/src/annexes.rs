@@ -12,9 +12,9 @@ use keelhaul_store::VenueStore;
 
 use crate::index::Span;
 
-/// It comes from the store's key, which no poster has, and which outlives every other secret.
+/// It comes from the store's first key, which no poster has.
 pub fn annex_key(store: &VenueStore) -> AnnexKey {
-    AnnexKey(store.prove("the key of the annexes", &[]))
+    AnnexKey(store.derive("the key of the annexes", &[]))
 }
 
 /// The annexes that one file keeps, each with its batch's transactions unless it only stands in for a lost one.

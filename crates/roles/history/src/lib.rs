@@ -50,6 +50,7 @@ use keelhaul_protocol::{
     timing::log_limited,
 };
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
+pub use parquet_file::proofs_in;
 pub use readers::Asker;
 pub use salvage::{FileRole, Tables};
 pub use stored_bodies::StoredBodies;

@@ -18,7 +18,7 @@ use keelhaul_protocol::{
     settlement::GenerationName,
 };
 use keelhaul_runtime::{ClusterView, Faults, Identity, Listing, NodeKey, Tls};
-use keelhaul_store::{Location, Owner, SharedStore, VenueStore};
+use keelhaul_store::{KeyRing, Location, Owner, SharedStore, StoreKeys, VenueStore};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::plan::VOTING_ROLES;
@@ -67,8 +67,15 @@ pub struct Config {
     pub store: String,
     /// For an archive or a sequencer: the id that the store there must bear.
     pub store_id: Option<String>,
-    /// For an archive or a sequencer: the secret by which the store's objects prove that they are this venue's.
+    /// For an archive or a sequencer: the first secret by which the store's objects prove that they are this venue's.
     pub store_key: Option<String>,
+    /// Its later versions, from 1. A running node follows changes to these and to the next two.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_store_keys: Vec<String>,
+    /// The version that it writes with, unless that is the first.
+    pub store_key_in_use: Option<usize>,
+    /// The oldest version that is not retired, unless that is the first.
+    pub oldest_valid_store_key: Option<usize>,
     /// A poster's file from 0.4 has this, and still loads.
     #[serde(default, skip_serializing)]
     pub memo_key: serde::de::IgnoredAny,
@@ -313,6 +320,21 @@ impl Config {
         Ok(Owner { venue: self.venue.clone(), generation: self.generation, key })
     }
 
+    pub(crate) fn store_keys(&self) -> anyhow::Result<KeyRing> {
+        let later = self.later_store_keys.iter().map(|key| from_hex(key).context("later_store_keys"));
+        let keys = [self.store_owner().map(|owner| owner.key)]
+            .into_iter()
+            .chain(later)
+            .collect::<Result<Vec<_>, _>>()?;
+        let [in_use, oldest_valid] =
+            [self.store_key_in_use, self.oldest_valid_store_key].map(|it| it.unwrap_or(0));
+        ensure!(
+            oldest_valid <= in_use && in_use < keys.len(),
+            "the versions of the store's key do not fit: take a fresh copy"
+        );
+        Ok(KeyRing { keys, in_use, oldest_valid })
+    }
+
     /// Opens the store as anyone might, to read what is public.
     pub fn open_public_store(&self) -> anyhow::Result<SharedStore> {
         keelhaul_store::open(&self.store_location()?).context("cannot open the store")
@@ -322,6 +344,7 @@ impl Config {
     pub fn open_store(&self) -> anyhow::Result<VenueStore> {
         Ok(VenueStore::new(self.open_public_store()?, self.store_owner()?)
             .named(self.generation_name.unwrap_or_default().0)
+            .with_keys(StoreKeys::new(self.store_keys()?))
             .with_id(self.store_id.as_deref())
             .keeping(&self.tables_kept))
     }

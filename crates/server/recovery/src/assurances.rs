@@ -17,6 +17,8 @@ pub struct Assurances {
     pub unsigned_through: u64,
     /// Whether a lost file of the tables may stay lost, if it is older than the backup and storing can go on without it.
     pub accepts_lost_tables: bool,
+    /// Whether the store is to be opened with every key that it has had, though a thief may have used one.
+    pub accepts_replaced_key: bool,
     /// Whether the base ledger is lost, so that the one among the sources is to take its place.
     pub has_lost_ledger: bool,
     /// Whether what is wrong on the base ledger is to be corrected, and a halt lifted.

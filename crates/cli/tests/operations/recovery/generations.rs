@@ -583,7 +583,8 @@ fn a_recovery_that_is_stopped_while_it_writes_the_store_or_moves_the_folders_is_
         let obstacle = venue.path(obstacle);
         fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
         std::os::unix::fs::symlink("/dev/null", &obstacle).unwrap();
-        assert!(failure(&mut recover_command(&venue.dir, " --confirm --take-over")).contains("unfinished"));
+        let said = failure(&mut recover_command(&venue.dir, " --confirm --take-over --folders current"));
+        assert!(said.contains("unfinished"), "{said}");
         failure(Command::new(PROGRAM).args(["up", "--dir"]).arg(venue.dir.path()));
         fs::remove_file(obstacle).unwrap();
     }

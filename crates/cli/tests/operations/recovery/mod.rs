@@ -11,6 +11,7 @@ mod keys;
 mod losses;
 mod new_ledger;
 mod refusals;
+mod store_key;
 mod survivors;
 mod upgraded;
 

@@ -89,7 +89,8 @@ fn it_refuses_to_drop_a_last_entry_that_most_logs_hold_though_a_gap_keeps_it_fro
 #[test]
 fn it_refuses_a_plan_whose_signing_key_was_replaced_until_that_has_new_secrets_itself() {
     let venue = Venue::new();
-    let rotate = || (0..3).for_each(|_| keelhaul_node::rotate(venue.dir.path(), false, None, drop).unwrap());
+    let rotate =
+        || (0..3).for_each(|_| _ = keelhaul_node::rotate(venue.dir.path(), false, None, drop).unwrap());
     let settle = || {
         let cluster = venue.start();
         let connection = Connection::new(&cluster.manifest());

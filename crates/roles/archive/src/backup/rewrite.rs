@@ -68,7 +68,7 @@ impl NewBackup {
         let (seq, batch) =
             earlier.last().map(|last| (last.header.last, last.header.number)).unwrap_or_default();
         // Not even a history that has every transaction may pass for one that can be followed from an empty registry.
-        let hash = ChainHash(store.prove("the start of a generation", &store.generation().to_le_bytes()));
+        let hash = ChainHash(store.derive("the start of a generation", &store.generation().to_le_bytes()));
         let start = Position { index: LogIndex(batch.0 + 1), seq, batch, hash };
         Ok(Self {
             store: store.clone(),

@@ -18,6 +18,7 @@ use parquet::{
     basic::{Compression, ZstdLevel},
     data_type::ByteArray,
 };
+pub use reader::proofs_in;
 pub(crate) use reader::{FileReader, ParquetFiles, cached};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub(crate) use writer::FileWriter;

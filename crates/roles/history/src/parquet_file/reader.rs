@@ -11,7 +11,9 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_store::{Fault, Owner, PARALLEL_CALLS, SharedStore, Store, VenueStore, in_parallel, is_damage};
+use keelhaul_store::{
+    Fault, Object, Owner, PARALLEL_CALLS, Proof, SharedStore, Store, VenueStore, in_parallel, is_damage,
+};
 use lru::LruCache;
 use parking_lot::Mutex;
 use parquet::{
@@ -195,6 +197,16 @@ impl ParquetFiles {
             .find(|entry| entry.key == name)
             .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok()))
     }
+}
+
+/// Whatever in an object of any kind may be its proof: its last bytes, and what its footer has. Nothing is checked.
+pub fn proofs_in(store: &VenueStore, object: &Object) -> io::Result<Vec<Proof>> {
+    let Some(start) = object.size.checked_sub(size_of::<Proof>() as u64) else { return Ok(Vec::new()) };
+    let last = store.get_range(&object.key, start..object.size)?;
+    let end =
+        last.ends_with(MAGIC).then(|| ParquetFiles::new(store.clone()).read_end(&object.key)).transpose()?;
+    let in_footer = end.and_then(|end| blake3::Hash::from_hex(&end[proof_place(&end)?]).ok());
+    Ok(last.last_chunk().copied().into_iter().chain(in_footer.map(Proof::from)).collect())
 }
 
 /// No lock is held while `load` runs, so two threads may both load one value.

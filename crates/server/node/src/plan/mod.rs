@@ -13,6 +13,7 @@ mod rotation;
 mod secrets;
 mod sites;
 mod store;
+mod store_key;
 #[cfg(test)]
 mod tests;
 
@@ -129,8 +130,10 @@ pub struct Plan {
     /// Each move draws another. An older plan has none until `init` or `up` reaches its store.
     #[serde(skip_serializing_if = "Option::is_none")]
     store_id: Option<String>,
-    /// It outlives every rotation, as the objects that it proves are kept for ever.
+    /// The first version. The later ones are made from it.
     store_key: String,
+    #[serde(default)]
+    store_key_versions: store_key::Versions,
     /// Whether `keelhaul up` runs the whole cluster, the base ledger too, in the plan's own folder.
     #[serde(rename = "is_store_beside")]
     pub(crate) is_local: bool,
@@ -379,6 +382,8 @@ impl Plan {
         let fingerprints =
             |id| self.accepted_secrets().map(|it| it.node_keys[id].fingerprint.clone()).collect();
         let signing_seed = |it: &Secrets| it.signing_seed.clone().filter(|_| id.role == Role::Archive);
+        let uses_store = matches!(id.role, Role::Archive | Role::Sequencer);
+        let versions = if uses_store { self.store_key_versions } else { Default::default() };
         Config {
             name: id,
             http_port: place.port,
@@ -395,8 +400,11 @@ impl Plan {
             formats: self.formats,
             publish: self.publish,
             store: self.store(),
-            store_id: self.store_id.clone().filter(|_| matches!(id.role, Role::Archive | Role::Sequencer)),
-            store_key: matches!(id.role, Role::Archive | Role::Sequencer).then(|| self.store_key.clone()),
+            store_id: self.store_id.clone().filter(|_| uses_store),
+            store_key: uses_store.then(|| self.store_key.clone()),
+            later_store_keys: self.later_store_keys(versions.newest),
+            store_key_in_use: Some(versions.in_use).filter(|&version| version > 0),
+            oldest_valid_store_key: Some(versions.oldest_valid).filter(|&version| version > 0),
             memo_key: serde::de::IgnoredAny,
             settings: self.settings.get(&id.role).cloned().unwrap_or_default(),
             nodes: self.members.iter().map(|(&id, member)| (id, member.place.peer_address())).collect(),

@@ -39,15 +39,16 @@ pub enum RotationStep {
 }
 
 /// Takes the plan in a folder one step further in replacing its authorities, all its certificates, the nodes' keys,
-/// the archives' signing key, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
+/// the archives' signing key, the store's key, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
 ///
 /// A step counts only once `announce` has told the operator what to do about it. Until then, a new run repeats it.
+/// It gives the reason if the step could not do its part for the store's key.
 pub fn rotate(
     dir: &Path,
     certificates_only: bool,
     days: Option<u32>,
     announce: impl FnOnce(RotationStep),
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<anyhow::Error>> {
     let mut lock = PlanLock::take(dir)?;
     let mut plan = Plan::open_existing(dir)?;
     let step = match plan.unfinished_step {
@@ -57,11 +58,13 @@ pub fn rotate(
     };
     let renews_all = matches!(step, RotationStep::Renewed | RotationStep::UseNew);
     plan.provide_for_members(renews_all.then_some(days.unwrap_or(CERTIFICATE_DAYS)))?;
+    let store_failure = plan.advance_store_key(step).err();
     plan.write_for_rotation(&mut lock)
         .context("the step is unfinished: copy no file out, and run this again")?;
     announce(step);
     plan.unfinished_step.take_if(|unfinished| *unfinished == step);
-    plan.save().context("the step could not be noted as finished, so the next run will repeat it")
+    plan.save().context("the step could not be noted as finished, so the next run will repeat it")?;
+    Ok(store_failure)
 }
 
 impl Plan {

@@ -28,6 +28,8 @@ impl Plan {
         if self.is_new() {
             return self.found_store();
         }
+        // A store that is away is not needed.
+        _ = self.follow_store_key(|store| store);
         let (after, store) = (self.store(), self.store_at(&self.store()));
         let standing = store.as_ref().ok().and_then(|store| store.standing().ok());
         match change {

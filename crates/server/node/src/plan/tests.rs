@@ -1039,11 +1039,77 @@ fn on_a_loopback_address_with_one_name_ca_takes_only_a_gateway_for_a_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "the store's key stays")]
-fn known_issue_a_rotation_replaces_the_stores_key() {
+fn after_a_rotation_a_stolen_store_key_proves_only_what_it_had_proven() {
     let dir = TempDir::new().unwrap();
-    let plan = try_init(&dir, MACHINES, &[]).unwrap();
-    let before = read(&plan, "archive-0").store_key;
+    let open = || read(&Plan::open(dir.path()).unwrap(), "archive-0").open_store().unwrap();
+    try_init(&dir, MACHINES, &[]).unwrap();
+    let mut thieves = Vec::new();
+    for round in 0..2 {
+        thieves.push(open());
+        open().private().put(&format!("index/{round}"), "true".into()).unwrap();
+        let mut steps = Vec::new();
+        for _ in 0..3 {
+            try_rotate(&dir, false).unwrap();
+            steps.push(open());
+            // Nodes take their files one by one.
+            for (writer, reader) in steps.iter().rev().take(2).zip(steps.iter().rev().take(2).rev()) {
+                writer.private().put("leases/any", "true".into()).unwrap();
+                assert_eq!(reader.private().get("leases/any").unwrap(), "true");
+            }
+        }
+        assert!(steps[0].private().put("leases/late", "".into()).is_err(), "it would not be listed");
+
+        let (venue, raw) =
+            (open(), read(&Plan::open(dir.path()).unwrap(), "archive-0").open_public_store().unwrap());
+        for thief in &thieves {
+            assert_eq!(thief.standing().unwrap(), keelhaul_store::Standing::OtherKey);
+            for name in ["index/new", "leases/any"] {
+                raw.put(name, thief.with_proof(name, b"false")).unwrap();
+                assert!(keelhaul_store::is_spoilt(&venue.private().get(name).unwrap_err()), "{name}");
+            }
+        }
+        (0..=round).for_each(|it| assert_eq!(venue.private().get(&format!("index/{it}")).unwrap(), "true"));
+    }
+    fs::remove_dir_all(dir.path().join("store/keys")).unwrap();
+    assert!(
+        !keelhaul_store::is_damage(&open().private().get("index/0").unwrap_err()),
+        "it must not be replaced"
+    );
+}
+
+#[test]
+fn a_thiefs_mark_of_a_later_generation_does_not_count_after_a_rotation() {
+    let dir = TempDir::new().unwrap();
+    let stolen = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");
+    copy_store(&dir, "store", "forged");
     (0..3).for_each(|_| _ = try_rotate(&dir, false).unwrap());
-    assert!(read(&plan, "archive-0").store_key != before, "the store's key stays");
+    let store = format!("file://{}/forged", dir.path().display());
+    Config { store, ..stolen }.open_store().unwrap().of_generation(1).take_over().unwrap();
+    copy_store(&dir, "forged/owner", "store");
+    assert!(backs_up(&init_with_store(&dir, "store", None).unwrap()));
+}
+
+#[test]
+fn a_rotation_goes_on_without_the_store_and_leaves_its_objects_readable() {
+    for away_in in 0..3 {
+        let dir = TempDir::new().unwrap();
+        let open = || read(&Plan::open(dir.path()).unwrap(), "archive-0").open_store().unwrap().private();
+        try_init(&dir, MACHINES, &[]).unwrap();
+        open().put("index/0", "true".into()).unwrap();
+        fs::create_dir(dir.path().join("unmounted")).unwrap();
+        for step in 0..6 {
+            let swap = || (step == away_in).then(|| swap_stores(&dir, "store", "unmounted"));
+            swap();
+            let failure = rotate(dir.path(), false, None, |_| {}).unwrap();
+            swap();
+            assert_eq!(failure.is_some(), step == away_in);
+            assert_eq!(open().get("index/0").unwrap(), "true");
+            open().put("leases/any", "".into()).unwrap();
+        }
+        let config = read(&Plan::open(dir.path()).unwrap(), "archive-0");
+        assert!(
+            config.oldest_valid_store_key.is_some()
+                && config.oldest_valid_store_key == config.store_key_in_use
+        );
+    }
 }

@@ -15,6 +15,7 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 use keelhaul_runtime::{Handle, Identity};
+use keelhaul_store::{KeyRing, StoreKeys};
 use tokio::sync::watch;
 
 use crate::{
@@ -40,6 +41,8 @@ pub(super) struct ConfigWatcher {
     pub halt_keys: HaltKeys,
     /// For an archive.
     pub signing_keys: watch::Sender<(SigningKey, Option<PublicKey>)>,
+    /// For an archive or a sequencer.
+    pub store_keys: StoreKeys,
     /// For a clerk.
     pub clerk_key: watch::Sender<Hash>,
 }
@@ -60,6 +63,7 @@ impl ConfigWatcher {
             // A role that has no halt key keeps one that nobody knows.
             halt_keys: HaltKey(rand::random()).into(),
             clerk_key: Default::default(),
+            store_keys: StoreKeys::new(KeyRing { keys: vec![rand::random()], in_use: 0, oldest_valid: 0 }),
             signing_keys: watch::Sender::new((SigningKey::derive(&rand::random()), None)),
             initial: config,
         };
@@ -79,6 +83,9 @@ impl ConfigWatcher {
         }
         if config.name.role == Role::Archive {
             self.signing_keys.send_replace(config.signing_keys()?);
+        }
+        if matches!(config.name.role, Role::Archive | Role::Sequencer) {
+            self.store_keys.replace(config.store_keys()?);
         }
         if config.name.role == Role::Clerk {
             self.clerk_key.send_replace(config.clerk_key()?);
@@ -164,6 +171,9 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
         clerk_key: written.clerk_key.clone(),
         signing_seed: written.signing_seed.clone(),
         next_signing_seed: written.next_signing_seed.clone(),
+        later_store_keys: written.later_store_keys.clone(),
+        store_key_in_use: written.store_key_in_use,
+        oldest_valid_store_key: written.oldest_valid_store_key,
         operator_hashes: written.operator_hashes.clone(),
         ..applied.clone()
     };

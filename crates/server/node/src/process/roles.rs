@@ -23,6 +23,7 @@ const COMPRESSION: Compression = Compression { has_thread: true, segment_bytes: 
 pub(super) fn start(process: &Process) -> anyhow::Result<()> {
     let Process { config, data, .. } = process;
     let (id, topology) = (config.name, config.topology());
+    let open_store = || config.open_store().map(|store| store.with_keys(process.watcher.store_keys.clone()));
     match id.role {
         Role::Gateway => {
             let store = config.open_public_store()?;
@@ -53,7 +54,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 )
                 .merge(routes)
             };
-            let (store, own_disk) = (config.open_store()?, disk.share());
+            let (store, own_disk) = (open_store()?, disk.share());
             let open = move || {
                 let sequencer = Sequencer::new(id, &topology, settings, &venue, halt_keys, disk)?;
                 Ok(Leaseholder::sequencer(sequencer, id, &topology, store, own_disk))
@@ -70,7 +71,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             .host(move || Executor::new(id, &topology).with_hashing_thread().with_rule_threads(), no_api),
         Role::Archive => {
             let (settings, disk) = (config.settings()?, data.patient_disk()?);
-            let store = config.open_store()?;
+            let store = open_store()?;
             let keys = process.watcher.signing_keys.subscribe();
             let signer = Signer {
                 key: config.signing_keys()?.0,

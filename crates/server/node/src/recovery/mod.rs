@@ -20,7 +20,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{Role, settlement::GenerationName};
 use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources, Stage};
-use keelhaul_store::Standing;
+use keelhaul_store::{Standing, VenueStore};
 
 use self::folders::Survivors;
 use crate::{
@@ -36,14 +36,15 @@ const RECORDS_PREFIX: &str = "recovery-";
 
 /// Says what a recovery of the venue in `dir` would keep, or why it would fail. It changes nothing.
 pub fn rehearse(dir: &Path, assurances: Assurances, progress: fn(Stage)) -> anyhow::Result<Report> {
-    let plan = Plan::open_existing(dir)?;
+    let mut plan = Plan::open_existing(dir)?;
+    let has_followed = choose_store_keys(&mut plan, assurances);
     let mut survivors = Survivors::find(&plan)?;
     let mut ledger = ledger::open(&plan, &mut survivors, assurances.has_lost_ledger, Instant::now())?;
     let (mut sources, others) =
         (gather(&plan, &mut survivors, ledger.as_mut(), assurances, progress)?, survivors.others);
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
-    heed_plan(&plan, &mut report);
+    heed_plan(&plan, has_followed, &mut report);
     report.warnings.extend(folders::ensure_homes_are_writable(&plan).err().map(|it| format!("{it:#}")));
     report.warnings.extend(ensure_ledger_can_record(&plan, &sources).err().map(|it| it.to_string()));
     Ok(report)
@@ -63,6 +64,7 @@ pub fn recover(
     let _folder_lock = lock_folder(&dir).context("stop the venue first")?;
     let mut plan_lock = PlanLock::in_locked_folder(&dir)?;
     let mut plan = Plan::open(&dir)?;
+    let has_followed = choose_store_keys(&mut plan, assurances);
     let mut survivors = Survivors::find(&plan)?;
     if let Some(id) = survivors.running.iter().find(|id| id.role != Role::Ledger) {
         bail!("{id} is running on its folder: stop the venue first");
@@ -78,7 +80,7 @@ pub fn recover(
         (gather(&plan, &mut survivors, ledger.as_mut(), assurances, progress)?, survivors.others);
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
-    heed_plan(&plan, &mut rehearsal.report);
+    heed_plan(&plan, has_followed, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
         return Ok((with_others(rehearsal.report, &others), dir));
     }
@@ -112,6 +114,9 @@ pub fn recover(
     write_private(&records.join("report.txt"), &report.to_string()).context(unfinished)?;
     write_private(&records.join("report.json"), &serde_json::to_string_pretty(&report)?)
         .context(unfinished)?;
+    if assurances.accepts_replaced_key {
+        sources.store.unretire_keys().context(unfinished)?;
+    }
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
     (plan.generation_name, plan.ledger_name) = (Some(recovered.name), recovered.ledger_name);
     plan.formats = keelhaul_protocol::Formats::V0_5;
@@ -150,11 +155,21 @@ fn archive_config(plan: &Plan) -> anyhow::Result<Config> {
 }
 
 /// A recovery ends by writing every node's file, which it cannot with a certificate that has expired.
-fn heed_plan(plan: &Plan, report: &mut Report) {
-    if let Err(error) = plan.store_config() {
+/// Nor can it tell damage from the objects of a later key, unless it `has_followed` the store's.
+fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, report: &mut Report) {
+    let config = plan.store_config().context("the nodes' files cannot be made from plan.json");
+    if let Err(error) = config.and(has_followed) {
         report.kept = None;
-        report.refusal.get_or_insert(format!("the nodes' files cannot be made from plan.json: {error:#}"));
+        report.refusal.get_or_insert(format!("{error:#}"));
     }
+}
+
+fn choose_store_keys(plan: &mut Plan, assurances: Assurances) -> anyhow::Result<()> {
+    let has_followed = plan.follow_store_key(VenueStore::patient);
+    if assurances.accepts_replaced_key {
+        plan.accept_replaced_store_keys();
+    }
+    has_followed
 }
 
 fn with_others(mut report: Report, others: &Report) -> Report {
