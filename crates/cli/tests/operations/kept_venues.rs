@@ -160,7 +160,7 @@ fn a_whole_backup_of_0_4_may_lack_a_confirmed_revocation_so_its_keys_await_appro
 fn a_repeated_recovery_asks_for_the_first_ones_approval_until_that_is_given() {
     let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
     recover_from_store(&dir);
-    let asks = || keelhaul(&dir, "recover --dir .").contains("keys approve");
+    let asks = || keelhaul(&dir, "recover --dir . --json").contains(r#""awaits_earlier_approval": true"#);
     assert!(asks());
     let cluster = start(&dir, Options { slot_ms: Some(120), ..Options::default() });
     keelhaul(&dir, "keys approve --cluster cluster.json");
