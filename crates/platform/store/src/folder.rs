@@ -322,7 +322,21 @@ fn make_below(root: &Path, folder: &Path) -> io::Result<()> {
     make_below(root, parent)?;
     match DirBuilder::new().mode(0o700).create(folder) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => sync(parent),
+        _ => {
+            give_to_owner(root, folder);
+            sync(parent)
+        }
+    }
+}
+
+/// A command may run as root beside nodes that do not, and those must be able to read what it writes. Only root can do
+/// this, and not on every file system.
+fn give_to_owner(root: &Path, made: &Path) {
+    if let (Ok(root), Ok(own)) = (fs::metadata(root), fs::symlink_metadata(made))
+        && own.uid() == 0
+        && root.uid() != 0
+    {
+        _ = std::os::unix::fs::lchown(made, Some(root.uid()), Some(root.gid()));
     }
 }
 
@@ -332,6 +346,7 @@ fn create_draft(root: &Path) -> io::Result<(File, PathBuf)> {
     make_below(root, &folder)?;
     let draft = folder.join(RandomState::new().hash_one(()).to_string());
     let file = File::options().write(true).create_new(true).mode(0o600).open(&draft)?;
+    give_to_owner(root, &draft);
     let now = file.metadata()?.modified()?;
     for other in fs::read_dir(folder)?.flatten() {
         if other.metadata().and_then(|it| it.modified()).is_ok_and(|at| at + DRAFT_AGE_MAX < now) {

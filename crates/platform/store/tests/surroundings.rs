@@ -166,3 +166,15 @@ fn a_store_that_cannot_delete_is_refused_when_it_is_founded() {
     memory.fail_when(|_, _| None);
     unmarked(&memory).found().unwrap();
 }
+
+#[test]
+fn what_root_writes_belongs_to_the_owner_of_the_store() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let dir = tempfile::TempDir::new().unwrap();
+    // Any other user owns the store and the object alike.
+    _ = chown(&dir, Some(1234), None);
+    let store = keelhaul_store::open(&keelhaul_store::Location::Folder(dir.path().into())).unwrap();
+    store.put("keys/0.0", "list".into()).unwrap();
+    let owner = |name| std::fs::metadata(dir.path().join(name)).unwrap().uid();
+    assert_eq!(["keys", "keys/0.0", "drafts"].map(owner), [owner(""); 3]);
+}

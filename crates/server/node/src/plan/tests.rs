@@ -947,7 +947,7 @@ fn a_store_that_refuses_its_mark_is_owed_it_until_a_later_init() {
 fn a_plan_from_0_4_keeps_only_the_signing_seeds_that_its_archives_were_given() {
     let dir = TempDir::new().unwrap();
     try_init(&dir, MACHINES, &[]).unwrap();
-    (0..2).for_each(|_| rotate(dir.path(), false, None, |_| {}).unwrap());
+    (0..2).for_each(|_| _ = rotate(dir.path(), false, None, |_| {}).unwrap());
     let path = dir.path().join("plan.json");
     let mut json: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     json.as_object_mut().unwrap().remove("formats");
