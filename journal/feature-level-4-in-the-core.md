@@ -41,7 +41,7 @@ A clerk tries a `settle` with the code that executes it, so claims and overdue b
 
 - An instruction that lacks only funds watches no date, since no date could change its legs. A claim does: the buyer needs less. Each new date, and each `track` from a past date, now wakes those that have a claim.
 - Only a rule's charge took cash from a seller. An older instruction now also keeps the cash for its claim from younger ones.
-- The search for a part guessed from the seller's securities and the buyer's cash. If a claim made the seller's cash the limit, and a rule forbade small parts, no guess worked. The 500 random books of the test missed that, and 30,000 showed it.
+- The search for a part guessed from the seller's securities and the buyer's cash. If a claim made the seller's cash the limit, and a rule forbade small parts, no guess worked. The search for a net usually finds that part instead, so a first test of it passed without the fix. The 500 random books of the test missed that, and 30,000 showed it.
   With a guess from the seller's cash, 9 of those fail instead of 13. All 9 are in the bond that has a fee, and those that we worked through need the fee's rounding. Of 30,000 books of funds, 1 fails.
 - The date was read only if the feed had not shown it. But a `set_date` to the same date leaves a closed day closed, and does not say so. It is now always read once.
 

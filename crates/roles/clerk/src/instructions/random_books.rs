@@ -286,13 +286,15 @@ const SLOW: Duration = Duration::from_millis(80);
 
 #[test]
 fn in_random_books_nothing_that_could_settle_alone_is_left_or_overtaken() {
-    judge_random_books(1_000, Book::new, |_, _| {}, |_, _| {});
+    judge_random_books(seeds(1_000), Book::new, |_, _| {}, |_, _| {});
 }
 
 #[test]
 fn in_random_books_of_late_bonds_nothing_is_left_or_overtaken() {
+    // In these, the seller can pay the claim of only a part, and the rule allows no small one.
+    let hard = [6_050, 6_181, 14_790, 29_695];
     judge_random_books(
-        500,
+        seeds(500).chain(hard),
         Book::of_bonds,
         |_, _| {},
         |book, random| match random.random_range(0..8) {
@@ -310,7 +312,7 @@ fn in_random_books_of_late_bonds_nothing_is_left_or_overtaken() {
 #[test]
 fn in_random_books_with_costly_rules_nothing_is_left_or_overtaken() {
     judge_random_books(
-        60,
+        seeds(60),
         Book::new,
         |book, random| {
             for asset in 2..=3 {
@@ -325,15 +327,18 @@ fn in_random_books_with_costly_rules_nothing_is_left_or_overtaken() {
     );
 }
 
+fn seeds(count: u64) -> std::ops::Range<u64> {
+    0..std::env::var("KEELHAUL_BOOKS").map_or(count, |count| count.parse().unwrap())
+}
+
 /// `prepare` comes before a book's first round of changes, and `meanwhile` within each.
 fn judge_random_books(
-    count: u64,
+    seeds: impl Iterator<Item = u64>,
     new: fn(Duration) -> Book,
     prepare: impl Fn(&mut Book, &mut ChaCha8Rng),
     meanwhile: impl Fn(&mut Book, &mut ChaCha8Rng),
 ) {
-    let count = std::env::var("KEELHAUL_BOOKS").map_or(count, |count| count.parse().unwrap());
-    for seed in 0..count {
+    for seed in seeds {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut book = new(if seed % 3 == 0 { SLOW } else { Duration::ZERO });
         book.story = format!("seed {seed}\n");
@@ -384,18 +389,6 @@ fn a_deferred_delivery_keeps_the_cash_for_its_claim() {
     book.instruct(5, 1, "asset=3 quantity=1 cash_amount=10");
     book.rest();
     assert_eq!(book.available(AccountId(4), CASH), 10);
-}
-
-#[test]
-fn a_seller_delivers_the_part_whose_claim_it_can_pay_though_its_rule_allows_no_small_one() {
-    let mut book = Book::of_bonds(Duration::ZERO);
-    book.send("issue asset=1 first=1 amount=6");
-    book.send("issue asset=2 first=1 amount=9");
-    book.send("set_rule asset=2 rule=7 param=5 charge_max=0");
-    book.pass_days(15, |_| true);
-    book.instruct(1, 4, "asset=2 quantity=9 partial=true");
-    book.rest();
-    assert_eq!(book.available(AccountId(4), AssetId(2)), 6);
 }
 
 #[test]
