@@ -174,7 +174,7 @@ fn what_root_writes_belongs_to_the_owner_of_the_store() {
     // Any other user owns the store and the object alike.
     _ = chown(&dir, Some(1234), None);
     let store = keelhaul_store::open(&keelhaul_store::Location::Folder(dir.path().into())).unwrap();
-    store.put("keys/0.0", "list".into()).unwrap();
+    ["owner/mark", "keys/0.0"].into_iter().for_each(|key| store.put(key, "".into()).unwrap());
     let owner = |name| std::fs::metadata(dir.path().join(name)).unwrap().uid();
     assert_eq!(["keys", "keys/0.0", "drafts"].map(owner), [owner(""); 3]);
 }
