@@ -156,10 +156,13 @@ fn a_prefix_that_would_be_rewritten_is_not_literal() {
 #[test]
 fn a_store_that_cannot_delete_is_refused_when_it_is_founded() {
     let memory = MemoryStore::default();
-    for _ in 0..2 {
-        let mut changed = std::collections::BTreeSet::new();
+    // The delete follows the write that finds the trial's key taken. In the second round, that is the first.
+    for write_count in [2, 1] {
+        let mut changes = 0;
         memory.fail_when(move |call, key| {
-            (call == Call::Change && !changed.insert(key.to_owned())).then_some(Fault::Refused)
+            let is_trial = call == Call::Change && key.starts_with("drafts/");
+            changes += usize::from(is_trial);
+            (is_trial && changes > write_count).then_some(Fault::Refused)
         });
         assert!(unmarked(&memory).found().unwrap_err().to_string().contains("delete"));
     }
