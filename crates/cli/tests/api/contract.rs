@@ -1,5 +1,11 @@
 //! The shapes and the errors that docs/reference/api.md promises.
 
+use std::{
+    io::{Read, Write},
+    net::TcpStream,
+    time::{Duration, Instant},
+};
+
 use base64::{Engine, prelude::BASE64_STANDARD};
 use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient, transaction::Operation};
 use reqwest::Method;
@@ -55,11 +61,31 @@ async fn bad_requests_are_explained_and_add_nothing(caller: &Caller) {
     for body in ["", "[]", "{\"txs\": 1}", "{\"txs\": [], \"first\": 1}", "{\"txs\": [], \"more\": 1}"] {
         assert_refused(caller.call(Method::POST, "/v1/transactions", body.into()).await, 400, "malformed");
     }
-    assert_refused(caller.call(Method::POST, "/v1/query", " ".repeat(33 << 20)).await, 413, "too_large");
+    a_body_that_is_too_large_is_read_away_and_refused(caller);
     assert_refused(caller.get("/v1/log?from=x").await, 400, "malformed");
     assert_refused(caller.get("/v1/nothing").await, 404, "not_found");
     assert_refused(caller.get("/v1/query").await, 405, "not_found");
     assert_eq!(caller.stage("sequenced").await, 6);
+}
+
+/// A client that is still sending would miss the answer, so the gateway reads on for 2 s. On busy cores that may not suffice.
+fn a_body_that_is_too_large_is_read_away_and_refused(Caller { url, key, .. }: &Caller) {
+    let body = vec![b' '; 33 << 20];
+    let head = format!(
+        "POST /v1/query HTTP/1.1\r\nhost: venue\r\nauthorization: Bearer {key}\r\nconnection: close\r\n\
+         content-length: {}\r\n\r\n",
+        body.len()
+    );
+    let (mut line, began_at) =
+        (TcpStream::connect(url.trim_start_matches("http://")).unwrap(), Instant::now());
+    line.write_all(head.as_bytes()).unwrap();
+    let sent = line.write_all(&body);
+    assert!(sent.is_ok() || began_at.elapsed() >= Duration::from_secs(2), "it was cut off early: {sent:?}");
+    // What had arrived before a reset can still be read.
+    let mut answer = Vec::new();
+    _ = line.read_to_end(&mut answer);
+    let answer = String::from_utf8(answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 413") && answer.contains(r#""code":"too_large""#), "{answer}");
 }
 
 async fn typed_grpc_means_the_same_as_json(caller: &Caller) {

@@ -76,6 +76,8 @@ fn follow(guide: &str, clone: &Path) {
 #[test]
 fn the_readme_and_the_guides_that_use_its_demo_work_as_written() {
     let clone = fresh_clone();
+    // A fresh clone has no classes that were generated from an earlier description of the API.
+    _ = fs::remove_dir_all(repository().join("clients/java/target"));
     let _demo = Demo::start(clone.path(), &server_command("README.md"));
     follow("README.md", clone.path());
     follow("docs/auditors/settlement.md", clone.path());
