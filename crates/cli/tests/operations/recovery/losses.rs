@@ -1,6 +1,7 @@
 //! What is kept when disks are lost.
 
-use keelhaul_node::{Cut, Faults};
+use std::io::Write;
+
 use keelhaul_protocol::Role;
 
 use super::*;
@@ -129,27 +130,25 @@ fn an_overruled_tail_gives_way_to_a_newer_log_and_is_left_out_without_one() {
     let leader = node(&leader.unwrap().name);
     let cut_off = [leader, node("gateway-0")];
     let others = cluster.nodes().into_iter().filter(|id| !cut_off.contains(id) && id.role <= Role::Sequencer);
-    let cuts = others.flat_map(|a| {
-        cut_off.into_iter().flat_map(move |b| [Cut { from: a, to: b }, Cut { from: b, to: a }])
-    });
-    let faults = Faults { cuts: cuts.collect(), ..Faults::default() };
-    let concerned = cluster.nodes().into_iter().filter(|id| id.role <= Role::Sequencer);
-    let logs = Vec::from_iter(concerned.map(|id| cluster.log_path(id)));
+    let links = others.flat_map(|a| cut_off.into_iter().flat_map(move |b| [(a, b), (b, a)]));
+    let cuts =
+        Vec::from_iter(links.map(|(from, to)| format!(r#"{{from = "{from}", to = "{to}"}}"#))).join(", ");
+    let concerned = Vec::from_iter(cluster.nodes().into_iter().filter(|id| id.role <= Role::Sequencer));
     deposed.transactions.swap(COMMON, COMMON + 1);
     let stream = stranded.client.fresh_stream("desk", COMMON as u64 + 1);
     fs::rename(venue.path("store"), deposed.path("store")).unwrap();
-    // A leader that hears no peer's clock appends for only 2 s. A busy disk can take as long over the other nodes' files.
-    thread::scope(|scope| {
-        scope.spawn(|| cluster.set_faults(faults).unwrap());
-        let has_taken = |log| fs::read_to_string(log).unwrap().contains("reconfigured");
-        until("the links are cut", || logs.iter().all(has_taken));
-        for transaction in &deposed.transactions[COMMON..][..OVERRULED_REQUESTS] {
-            stranded
-                .threads
-                .block_on(async { stream.submit_then([transaction].into_iter().collect(), drop) });
-            thread::sleep(REQUEST_PAUSE);
-        }
-    });
+    // A leader that hears no peer's clock appends for only 2 s. A busy disk can take as long over the syncs of `set_faults`.
+    for id in &concerned {
+        let mut config =
+            fs::File::options().append(true).open(venue.path(&format!("config/{id}.toml"))).unwrap();
+        config.write_all(format!("\n[faults]\ncuts = [{cuts}]\n").as_bytes()).unwrap();
+    }
+    let has_taken = |&id| fs::read_to_string(cluster.log_path(id)).unwrap().contains("reconfigured");
+    until("the links are cut", || concerned.iter().all(has_taken));
+    for transaction in &deposed.transactions[COMMON..][..OVERRULED_REQUESTS] {
+        stranded.threads.block_on(async { stream.submit_then([transaction].into_iter().collect(), drop) });
+        thread::sleep(REQUEST_PAUSE);
+    }
     let durable = || cluster.metric(leader, "log_durable_index").unwrap();
     until("the old leader has them", || {
         durable() > cluster.metric(leader, "log_committed_index").unwrap() + 20.0
