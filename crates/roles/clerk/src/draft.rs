@@ -26,6 +26,13 @@ pub(crate) struct Settlement {
     pub may_share: bool,
 }
 
+impl Settlement {
+    /// While a draft waits, one of its instructions may end and be made again under the same name. No `settle` can name it twice.
+    fn overlaps(&self, other: &Self) -> bool {
+        self.items.iter().any(|(_, item)| other.items.iter().any(|(_, its)| its.id == item.id))
+    }
+}
+
 /// One transaction, with what its end means for the clerk.
 pub(crate) enum Task {
     Settle(Settlement),
@@ -63,7 +70,8 @@ impl Draft {
             Some(Task::Settle(last))
                 if last.may_share
                     && settlement.may_share
-                    && last.items.len() + count <= SHARING_ITEMS_MAX =>
+                    && last.items.len() + count <= SHARING_ITEMS_MAX
+                    && !last.overlaps(&settlement) =>
             {
                 last.items.append(&mut settlement.items);
                 last.nets.append(&mut settlement.nets);

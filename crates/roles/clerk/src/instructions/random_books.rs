@@ -230,14 +230,18 @@ impl Book {
         self.matched.iter_mut().for_each(|(id, has_part)| *has_part |= is_item(*id));
     }
 
-    /// One request's worth. Each choice has its own draft, so that none shares a `settle`.
-    fn turn(&mut self) -> bool {
-        let has_work = self.clerk.has_work(&self.facts, self.clock.now.get());
+    fn read(&mut self) {
         let wanted = Vec::from_iter(self.clerk.wanted_facts(&self.facts));
         if !wanted.is_empty() {
             self.facts.learn(&wanted, self.state.writes());
             self.clerk.on_read(&wanted);
         }
+    }
+
+    /// One request's worth. Each choice has its own draft, so that none shares a `settle`.
+    fn turn(&mut self) -> bool {
+        let has_work = self.clerk.has_work(&self.facts, self.clock.now.get());
+        self.read();
         let drafts = [(); 4].map(|()| {
             let mut draft = Draft::default();
             self.clerk.fill(&mut draft, Duration::from_nanos(1), &mut self.facts, &self.clock);
@@ -389,6 +393,22 @@ fn a_deferred_delivery_keeps_the_cash_for_its_claim() {
     book.instruct(5, 1, "asset=3 quantity=1 cash_amount=10");
     book.rest();
     assert_eq!(book.available(AccountId(4), CASH), 10);
+}
+
+#[test]
+fn an_instruction_that_is_made_again_while_the_draft_waits_leaves_the_request_well_formed() {
+    let (mut book, mut draft) = (Book::new(Duration::ZERO), Draft::default());
+    for _ in 0..2 {
+        book.instruct_unjudged(5, 1, 7, "asset=2 quantity=1");
+        for _ in 0..20 {
+            book.read();
+            book.clerk.fill(&mut draft, Duration::MAX, &mut book.facts, &book.clock);
+        }
+        book.send("cancel seller=5 buyer=1 ref=7");
+    }
+    let transactions = Vec::from_iter(draft.transactions().iter());
+    assert_eq!(transactions.iter().flat_map(Transaction::items).count(), 2);
+    assert_eq!(transactions.iter().try_for_each(Transaction::check), Ok(()));
 }
 
 #[test]
