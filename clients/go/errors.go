@@ -67,10 +67,8 @@ func (e *Error) isOverload() bool {
 func (e *Error) isFault() bool { return e.kind == ErrOutcomeUnknown || e.Code == "unavailable" }
 
 // isFinal reports whether a refusal holds for every copy of the request, and not only for the one that was refused.
-// A code that passes by itself never does, even if a gateway of 0.5.0 says so.
 func (e *Error) isFinal() bool {
-	mayBeFinal := e.Code == "malformed" || e.Code == "too_large" || e.Code == "forbidden"
-	return e.final && mayBeFinal || e.Code == "expired" || e.Code == "id_conflict"
+	return e.final || e.Code == "expired" || e.Code == "id_conflict"
 }
 
 // blamesCall reports whether a call of several requests was refused for its own form, which says nothing of any of them.

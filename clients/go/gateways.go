@@ -178,9 +178,6 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	isProxied := marksProxy(metadata.Join(header, trailer), ends) || departures.Load() > 1
 	switch {
 	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
-		if failure := ensureUnderstood(c.request, header); failure != nil {
-			return isProxied, failure
-		}
 		// What a client has seen before it renews its key is not of the generation that renews it.
 		if c.method != pb.Keelhaul_RenewKey_FullMethodName {
 			g.noteGeneration(header)

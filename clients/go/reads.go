@@ -181,23 +181,6 @@ func (c *Client) feed(ctx context.Context, from uint64, generation string, marks
 	}
 }
 
-// ensureUnderstood fails if a call has options of 0.5, and its answer names no generation. 0.4 ignores such options.
-func ensureUnderstood(request proto.Message, header metadata.MD) *Error {
-	hasOptions := false
-	switch it := request.(type) {
-	case *pb.FeedRequest:
-		hasOptions = it.GetMarks()
-	case *pb.AssetsRequest:
-		hasOptions = it != nil && it.Symbol != nil
-	case *pb.QueryRequest:
-		hasOptions = it != nil && (len(it.Assets) > 0 || it.AfterAsset != nil || it.Limit != nil)
-	}
-	if hasOptions && len(header.Get(generationHeader)) == 0 {
-		return unavailable("the gateway runs 0.4, which ignores this call's options")
-	}
-	return nil
-}
-
 // listen follows one gateway's feed until that fails or falls silent, or take has had enough.
 func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from *pb.FeedRequest, take func(*pb.LogReply) bool) *Error {
 	ctx, cancel := context.WithCancel(g.signed(ctx))
@@ -214,9 +197,6 @@ func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from *pb.F
 			return failureOf(err, feed.Trailer())
 		}
 		header, _ := feed.Header()
-		if failure := ensureUnderstood(from, header); failure != nil {
-			return failure
-		}
 		if g.noteGeneration(header); !take(batch) {
 			return nil
 		}

@@ -11,8 +11,6 @@ OVERLOAD = frozenset({"overloaded", "settlement_backlog", "storage_full"})
 PASSING = OVERLOAD | {"unavailable"}
 # Refusals that hold for every copy of a request, and not only for the one that was refused.
 FINAL = frozenset({"expired", "id_conflict", "stream_conflict"})
-# A request's contents alone can cause these. No other code is `final`, even if a gateway of 0.5.0 says so.
-MAY_BE_FINAL = frozenset({"malformed", "too_large", "forbidden"})
 LASTING = FINAL | set(
     "malformed too_large unauthenticated forbidden not_found pruned out_of_order halted recovered".split()
 )
@@ -113,7 +111,7 @@ def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     failure.fits, failure.share = error.get("fits"), error.get("share")
     if code == "recovered":
         failure.generation, failure.kept_through = error["generation"], int(error["kept_through"])
-    failure.is_final |= code in MAY_BE_FINAL and error.get("final", False)
+    failure.is_final |= error.get("final", False)
     # The header is the same advice, rounded up to whole seconds.
     failure.retry_after = error["retry_after_ms"] / 1000 if "retry_after_ms" in error else float(retry_after_header)
     return failure

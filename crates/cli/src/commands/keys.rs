@@ -64,11 +64,6 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
                 Some(id) => client.add_key_once(id, request).await?,
                 None => client.add_key_with(request).await?,
             };
-            // A gateway of 0.4 ignores the field, and makes a key that reads everything.
-            if auditor && !key.auditor() {
-                client.revoke_key(&key.id).await?;
-                anyhow::bail!("this gateway's release has no auditors' keys");
-            }
             show_new(&key);
             Ok(())
         }),

@@ -1,7 +1,7 @@
 //! Reads in which a client must add something to what one gateway says.
 
-use keelhaul_clearing::{AssetId, Operation, Seq, Transaction};
-use keelhaul_client::{Code, Part};
+use keelhaul_clearing::{Operation, Transaction};
+use keelhaul_client::Code;
 
 use super::*;
 use crate::relay::Relay;
@@ -17,21 +17,6 @@ async fn the_rust_client_has_seen_the_confirmed_pieces_of_a_request_that_failed(
     relay.next().await.pass().await;
     relay.next().await.refuse(Code::Halted.because("scripted"));
     assert_eq!(answer.await.unwrap_err().progress.unwrap().confirmed[0].0, client.seen());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn no_client_trusts_a_gateway_of_0_4_with_options_that_it_would_ignore() {
-    let (languages, venue) = (Language::all(), Venue::start(1, false));
-    let old = Relay::of_release(&venue.manifest, 1, true).await;
-    let options = Options { timeout: Duration::ZERO, ..Options::of(&old.manifest) };
-    let client = Client::new(options).unwrap();
-    assert!(client.feed(Seq(1)).with_marks(true).next_entries().await.is_err());
-    let part = Part { assets: vec![AssetId(1)], ..Part::default() };
-    assert!(client.query_part(&[], &part, None).await.is_err());
-    for &language in languages.iter().filter(|it| matches!(it, Language::Go | Language::Java)) {
-        let client = Driver::start(language, &old.manifest, Duration::from_secs(3), true);
-        assert_eq!(client.ask(format!("book {SET_UP} EUR")).await, "refused unavailable", "{language:?}");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

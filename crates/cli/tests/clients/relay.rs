@@ -52,11 +52,6 @@ pub struct HeldCopy {
 
 impl Relay {
     pub async fn start(real: &Manifest, count: usize) -> Self {
-        Self::of_release(real, count, false).await
-    }
-
-    /// A gateway of 0.4 names no generation.
-    pub async fn of_release(real: &Manifest, count: usize, is_0_4: bool) -> Self {
         let (held, copies) = mpsc::unbounded_channel();
         let gateway = real.gateways[0].clone();
         let router = Router::new().fallback(async move |request: Request| {
@@ -69,11 +64,7 @@ impl Relay {
             };
             let call = Call { gateway, head, body };
             if ![["/v1/transactions", SUBMIT], SHARED].as_flattened().contains(&call.head.uri.path()) {
-                let mut response = call.deliver().await;
-                if is_0_4 {
-                    response.headers_mut().remove("keelhaul-generation");
-                }
-                return response;
+                return call.deliver().await;
             }
             let (answer, answered) = oneshot::channel();
             _ = held.send(HeldCopy { call, answer });

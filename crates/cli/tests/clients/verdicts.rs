@@ -14,21 +14,21 @@ use crate::{
     venue::{FUNDS, TIMEOUT, Venue, id_aged},
 };
 
-/// A copy was paid, and its answer lost. The next gets this code, with or without `final`, and any more get through.
+/// A copy was paid, and its answer lost. The next gets this code, and any more get through.
 /// The client must then bring the results, or say that the outcome is unknown.
-const CASES: &[(Code, &[bool], Verdict)] = &[
-    (Code::Overloaded, &[false, true], Verdict::Results),
-    (Code::SettlementBacklog, &[false, true], Verdict::Results),
-    (Code::StorageFull, &[false, true], Verdict::Results),
-    (Code::Unavailable, &[false, true], Verdict::Results),
-    (Code::OutcomeUnknown, &[false, true], Verdict::Results),
-    (Code::Halted, &[false, true], Verdict::Unknown),
-    (Code::Unauthenticated, &[false, true], Verdict::Unknown),
-    (Code::NotFound, &[false, true], Verdict::Unknown),
-    (Code::Pruned, &[false, true], Verdict::Unknown),
-    (Code::Malformed, &[false], Verdict::Unknown),
-    (Code::TooLarge, &[false], Verdict::Unknown),
-    (Code::Forbidden, &[false], Verdict::Unknown),
+const CASES: &[(Code, Verdict)] = &[
+    (Code::Overloaded, Verdict::Results),
+    (Code::SettlementBacklog, Verdict::Results),
+    (Code::StorageFull, Verdict::Results),
+    (Code::Unavailable, Verdict::Results),
+    (Code::OutcomeUnknown, Verdict::Results),
+    (Code::Halted, Verdict::Unknown),
+    (Code::Unauthenticated, Verdict::Unknown),
+    (Code::NotFound, Verdict::Unknown),
+    (Code::Pruned, Verdict::Unknown),
+    (Code::Malformed, Verdict::Unknown),
+    (Code::TooLarge, Verdict::Unknown),
+    (Code::Forbidden, Verdict::Unknown),
 ];
 
 /// These alone speak for every copy, so a gateway gives them only if none was paid.
@@ -63,7 +63,7 @@ async fn each_client_says_refused_only_if_no_copy_can_be_applied() {
         let mut relay = Relay::start(&venue.manifest, 1).await;
         let client = Driver::start(language, &relay.manifest, TIMEOUT, false);
         client.ask("balance 1").await;
-        let cases = CASES.iter().flat_map(|&(code, marks, due)| marks.iter().map(move |&it| (code, it, due)));
+        let cases = CASES.iter().map(|&(code, due)| (code, false, due));
         let refusals = REFUSALS.map(|(code, is_final)| (code, is_final, Verdict::Refused));
         let (mut paid, mut wrong) = (0, Vec::new());
         let mut check = |case: &str, answer: String, due| {
@@ -105,12 +105,12 @@ async fn each_client_says_refused_only_if_no_copy_can_be_applied() {
         assert_eq!(client.ask(format!("balance {taker}")).await, (FUNDS + paid + 1).to_string());
 
         // A refusal that outlasts the timeout is no more final than a short one.
-        for &(code, ..) in CASES.iter().filter(|case| case.2 == Verdict::Results) {
+        for &(code, ..) in CASES.iter().filter(|case| case.1 == Verdict::Results) {
             let mut relay = Relay::start(&venue.manifest, 1).await;
             let client = Driver::start(language, &relay.manifest, Duration::from_secs(2), false);
             let refuse_all = async {
                 loop {
-                    relay.next().await.refuse(Failure { is_final: true, ..code.because("scripted") });
+                    relay.next().await.refuse(code.because("scripted"));
                 }
             };
             let resend = client.ask(format!("resend {} 1 {taker} 1", id_aged(Duration::ZERO)));

@@ -65,11 +65,10 @@ impl Demands {
 
     /// The level that must be in force before them.
     ///
-    /// While the venue `may_have_old_nodes`, a request cannot both set a level and use it. A resolver that could not
-    /// decode it would leave it out, and so diverge without ever meeting the level that would have stopped it.
-    /// Any venue may have nodes that know only level 2, so that always holds for the later levels.
-    pub fn level_needed(&self, may_have_old_nodes: bool) -> FeatureLevel {
-        if may_have_old_nodes { self.highest } else { self.presumed }
+    /// No request can both set a level above 2 and use it. In a log's entries from before the switch of formats, that holds
+    /// for level 2 too.
+    pub fn level_needed(&self, is_before_switch: bool) -> FeatureLevel {
+        if is_before_switch { self.highest } else { self.presumed }
     }
 }
 

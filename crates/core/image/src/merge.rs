@@ -16,7 +16,7 @@ use crate::{
     accounts::{Holdings, Writer, take_apart},
 };
 
-/// About 12,000 writes. It is part of the format of 0.4's checkpoints.
+/// About 12,000 writes. It is part of the checkpoints' format.
 const WRITES_BYTES: usize = 128 << 10;
 
 /// The image of the section that some pieces rebuild. Their writes must all be to that section.

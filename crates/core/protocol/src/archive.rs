@@ -81,21 +81,6 @@ pub struct Delta {
     pub writes: Packed<Write>,
 }
 
-/// A page of a checkpoint, in the form of 0.4. A checkpoint is always taken at the seal of a batch whose root is known.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckpointPage {
-    /// Which checkpoint this is. If it is not the one asked for, that one is gone and this is page 0.
-    pub position: Position,
-    /// This page's number.
-    pub page: u32,
-    /// Whether it is the last.
-    pub last: bool,
-    /// Applied to the genesis state, page after page, these give the shard and the catalog.
-    pub writes: Packed<Write>,
-    /// For a resolver, after all the writes: the next of the registry's own pages.
-    pub registry: Vec<Bytes>,
-}
-
 /// An executor's part of a batch's state root.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardRoots {
@@ -224,12 +209,11 @@ pub struct ArchiveStatus {
     /// What the gateways hold the venue to.
     pub limits: Option<Limits>,
     /// The backlog by what it last knew to be published, which it gives even while it cannot tell the true one.
-    #[serde(deserialize_with = "crate::log::receipts::or_end")]
     pub backlog_bytes_max: Option<u64>,
 }
 
 impl ArchiveStatus {
-    /// The `backlog_bytes` of an archive that cannot tell yet. No transaction is so small, and it makes no older gateway refuse.
+    /// The `backlog_bytes` of an archive that cannot tell yet. No transaction is so small.
     pub const BACKLOG_UNKNOWN: u64 = 1;
 }
 
@@ -278,11 +262,8 @@ pub enum ArchiveMessage {
     GetBlocks { after: LogIndex },
     /// Consecutive blocks. None at all means that the sender no longer has those asked for.
     Blocks(Vec<Arc<Block>>),
-    /// Asks for a page of the checkpoint at `index`, or with `None` for page 0 of the newest.
-    /// An archive that has taken none answers with one empty page at the log's start.
-    GetCheckpoint { shard: Shard, index: Option<LogIndex>, page: u32 },
-    /// A page, for that shard.
-    Checkpoint(Shard, CheckpointPage),
+    /// Asks for page 0 of the newest checkpoint. An archive that has taken none answers with one empty page at the log's start.
+    GetCheckpoint(Shard),
     /// From an executor: what happened to my shard after this entry?
     GetDeltas { shard: Shard, after: LogIndex },
     /// Consecutive deltas. None at all means that they are gone, and a checkpoint must be loaded.
@@ -304,8 +285,8 @@ pub enum ArchiveMessage {
     Status(Box<ArchiveStatus>),
     /// Asks for a page of a checkpoint of which a [`Page`] has come. Several may be asked for at once.
     GetPage { shard: Shard, checkpoint: CheckpointId, number: u32 },
-    /// A page, for that shard. After the switch of formats, it also answers `GetCheckpoint` from a node that can read it.
+    /// A page, for that shard.
     Page(Shard, Box<Page>),
-    /// From a gateway, after the switch of formats: an answer waits until the backup holds this entry.
+    /// From a gateway: an answer waits until the backup holds this entry.
     AwaitBackup(LogIndex),
 }

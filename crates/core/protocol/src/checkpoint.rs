@@ -7,9 +7,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Shard, archive::Position, log::LogIndex};
 
-/// Asked for as the number of the newest checkpoint's first page, this says that a [`Page`] would be understood.
-/// An archive of 0.4 ignores the number there.
-pub const FIRST_PAGE_IN_ANY_FORM: u32 = u32::MAX;
 /// About what an account or a balance takes as a write.
 const WRITE_BYTES: u64 = 16;
 
@@ -97,7 +94,7 @@ pub struct CheckpointId {
     pub layout: u32,
 }
 
-/// A page of a shard's part of a checkpoint.
+/// A page of a shard's part of a checkpoint, which is always taken at the seal of a batch whose root is known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     /// Which checkpoint this is.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Timestamp, clocks::StoreTime, ledger::Request};
+use crate::{clocks::StoreTime, ledger::Request};
 
 /// A question about the lease, or its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -13,17 +13,9 @@ pub enum LeaseMessage {
     /// To the archives and the other sequencers, with a random id.
     Ask(u64),
     /// For how much longer the sender's own confirmation lasts, and what the store's clock shows, if it has just read that.
-    Answer {
-        id: u64,
-        left: Duration,
-        /// One moment of `store_time`, which is all that older releases send or read.
-        store_clock: Option<Timestamp>,
-        #[serde(deserialize_with = "crate::log::receipts::or_end")]
-        store_time: Option<StoreTime>,
-    },
-    /// To a replica of the ledger, which answers as it would the public. One of 0.4 skips this, where it would take a plain
-    /// request from a sequencer for a sign of theft.
+    Answer { id: u64, left: Duration, store_time: Option<StoreTime> },
+    /// To a replica of the ledger, which answers as it would the public.
     ReadLedger { id: u64, request: Request },
-    /// As `Ask`, from a gateway that hears no sequencer to the archives. One of 0.5.0 skips it, for the same reason.
+    /// As `Ask`, from a gateway that hears no sequencer to the archives.
     AskForRepeats(u64),
 }

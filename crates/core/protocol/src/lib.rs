@@ -81,9 +81,6 @@ pub enum Message {
     /// To the sequencers, from a node that has found that a recovery has made this generation, or a later one.
     #[from(skip)]
     Superseded(u32),
-    /// From a gateway to the others, before the switch of formats: these assets are about to get these rules, each with its `cost_max`.
-    #[from(skip)]
-    ComingRules(Vec<(keelhaul_clearing::AssetId, keelhaul_clearing::RuleId, u32)>),
     /// About the sequencers' lease.
     Lease(lease::LeaseMessage),
     /// About mirrors and their certificates.

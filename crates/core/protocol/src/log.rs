@@ -456,9 +456,9 @@ pub enum LogMessage {
     /// From the leader to a gateway, directly and through the follower that relayed the bundles, if one did.
     Committed(Committed),
     /// From a gateway to every sequencer, with the gateway's clock and its uptime. It is an [`Self::AskTime`] too.
-    Ping(Time, Time, #[serde(deserialize_with = "receipts::or_end")] Option<Testimony>),
+    Ping(Time, Time, Option<Testimony>),
     /// The answer, with that same clock.
-    Pong(Time, SequencerStatus, #[serde(deserialize_with = "receipts::or_end")] Option<Box<Attestation>>),
+    Pong(Time, SequencerStatus, Option<Box<Attestation>>),
     /// From every sequencer: to resolvers and archives regularly, and to gateways too when there is a new leader.
     Status(SequencerStatus),
     /// From a resolver, to any sequencer: push me the log. It expires unless it is repeated.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Timestamp,
-    settlement::{BatchNumber, Header, SettlementProgress},
+    settlement::{BatchNumber, Header},
 };
 
 /// How many of so many mirrors must sign a certificate: all but one, and at least two.
@@ -33,7 +33,7 @@ pub enum Publish {
 }
 
 impl Publish {
-    /// Whether it is the default, which is all that 0.4 knows.
+    /// Whether it is the default.
     pub fn is_always(&self) -> bool {
         *self == Self::Always
     }
@@ -85,9 +85,6 @@ pub enum MirrorMessage {
     Receipt(Box<Receipt>),
     /// From an archive to a mirror whose list is older.
     Auditors(Auditors),
-    /// What the gateways get in the place of [`crate::Message::Settlement`] once the chain has a certificate, with the
-    /// last transaction before that.
-    Settlement(SettlementProgress, Seq),
     /// From the referee to a mirror. It is answered as a [lookup of transactions](crate::archive::Lookup) is.
     GetTransactions {
         /// The answer bears it.

@@ -61,7 +61,7 @@ impl Message {
             Self::Clerk(message) => permits_clerk(message, link),
             Self::Settlement(_) => link.is(&[Poster, Archive], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
-            Self::KeysVersion(_) | Self::ComingRules(_) => link.is(&[Gateway], &[Gateway]),
+            Self::KeysVersion(_) => link.is(&[Gateway], &[Gateway]),
             Self::Superseded(_) => link.is(&[Archive, Sequencer], &[Archive, Sequencer]),
             Self::Lease(LeaseMessage::Ask(_)) => link.is(&[Sequencer], &[Archive, Sequencer]),
             Self::Lease(LeaseMessage::AskForRepeats(_)) => link.is(&[Gateway], &[Archive]),
@@ -201,12 +201,10 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::GetBlocks { .. } | ArchiveMessage::Blocks(_) => {
             link.is(&[Resolver, Archive], &[Resolver, Archive])
         }
-        ArchiveMessage::GetCheckpoint { .. } | ArchiveMessage::GetPage { .. } => {
+        ArchiveMessage::GetCheckpoint(_) | ArchiveMessage::GetPage { .. } => {
             link.is(&[Gateway, Resolver, Executor], &[Archive])
         }
-        ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => {
-            link.is(&[Archive], &[Gateway, Resolver, Executor])
-        }
+        ArchiveMessage::Page(..) => link.is(&[Archive], &[Gateway, Resolver, Executor]),
         ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor, Clerk], &[Archive]),
         ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor, Clerk]),
         ArchiveMessage::AwaitBackup(_) => link.is(&[Gateway], &[Archive]),
@@ -244,7 +242,6 @@ fn permits_mirror(message: &MirrorMessage, link: Link) -> bool {
         MirrorMessage::Ask(_) | MirrorMessage::Auditors(_) => link.is(&[Archive], &[Mirror]),
         MirrorMessage::GetTransactions { .. } => link.is(&[Referee], &[Mirror]),
         MirrorMessage::Receipt(_) => link.is(&[Mirror], &[Archive]),
-        MirrorMessage::Settlement(..) => link.is(&[Poster, Archive], &[Gateway]),
     }
 }
 

@@ -168,16 +168,12 @@ pub const SYMBOL_BYTES_MAX: usize = 32;
 /// What can be asked of a resolver.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Read {
-    /// These accounts.
-    Accounts(Vec<AccountId>),
     /// Where a stream stands, given what the history has said of it.
     Stream(StreamId, Option<Recall>),
     /// Whether a request with this reference would be a repeat.
     Precedent(Reference),
     /// How the keys in force differ from those that the cluster started with.
     Keys,
-    /// Every asset that has a rule.
-    Rules,
     /// The broker of each account in these ranges, each given as its first account and a count.
     Brokers(Vec<(AccountId, u32)>),
     /// All about one account.
@@ -195,12 +191,12 @@ pub enum Read {
     },
     /// The reader's instructions, reservations or orders.
     OpenItems(ItemScan),
-    /// A page of each of some accounts. Before the switch of formats, [`Self::Accounts`] stands in for it.
+    /// A page of each of some accounts.
     Balances(BalanceQuery),
-    /// The next assets that have a rule, or whose rule has changed. Before the switch, [`Self::Rules`] stands in for it.
+    /// The next assets that have a rule, or whose rule has changed.
     RulePage(Option<RuleCursor>),
     /// The keys that have changed since a version, which a gateway fills in itself. If that is too old, the answer is
-    /// [`ReadResult::Keys`]. Before the switch, [`Self::Keys`] stands in for it.
+    /// [`ReadResult::Keys`].
     KeyChanges(u64),
     /// As [`Self::AssetsFrom`], but only those with a symbol.
     AssetsNamed {
@@ -219,7 +215,6 @@ impl Read {
     /// How many accounts, assets or bytes of a name it asks about, or `None` if that is more than a gateway may ask.
     pub fn size(&self) -> Option<usize> {
         let (size, most) = match self {
-            Self::Accounts(accounts) => (accounts.len(), VENUE_QUERY_ACCOUNTS_MAX),
             Self::Balances(query) if !query.is_well_formed() => return None,
             Self::Balances(BalanceQuery { accounts, assets, .. }) => {
                 (accounts.len() + assets.len(), VENUE_QUERY_ACCOUNTS_MAX + assets.len())
@@ -240,7 +235,7 @@ impl Read {
             Self::Extract(Inquiry::Facts(facts)) => (facts.len(), READ_RECORDS_MAX),
             Self::Extract(Inquiry::Rows(..)) => (READ_RECORDS_MAX, READ_RECORDS_MAX),
             Self::OpenItems(scan) => (scan.limit as usize, READ_RECORDS_MAX),
-            Self::Keys | Self::KeyChanges(_) | Self::Rules | Self::RulePage(_) | Self::Account(_) => (1, 1),
+            Self::Keys | Self::KeyChanges(_) | Self::RulePage(_) | Self::Account(_) => (1, 1),
         };
         (size <= most).then_some(size)
     }
@@ -280,8 +275,6 @@ pub struct Rehearsed {
 /// The answer to the [`Read`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize, derive_more::Unwrap)]
 pub enum ReadResult {
-    /// In the order asked; `None` where there is no such account.
-    Accounts(Vec<Option<Holdings>>),
     /// Where it stands.
     Stream(Standing),
     /// The precedent, and the last transaction that was sequenced when that was found.
@@ -296,16 +289,12 @@ pub enum ReadResult {
     DryRun(Vec<Rehearsed>),
     /// Those that are listed, the business date and the feature level. A bond is given the `decimals` of its cash.
     Assets(Vec<(AssetId, Asset, Lifecycle)>, Date, FeatureLevel),
-    /// Their digest, and each asset with its rule and its `cost_max`.
-    Rules(u64, Vec<(AssetId, RuleId, u32)>),
     /// The reader does not carry this one of the accounts that it asked for, so none was read.
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
     TooLarge,
     /// What the scan found.
     OpenItems(ItemPage),
-    /// From feature level 2 on, this answers [`Read::Accounts`]. It adds what is reserved, in the same order.
-    AccountsWithReserved(Vec<Option<Holdings>>, ReservedAmounts),
     /// One page for each account, and whether the venue's level has reservations.
     Balances(Vec<AccountPage>, bool),
     /// Those assets.
@@ -347,7 +336,7 @@ pub struct Progress {
     pub revocation_count: u64,
     /// All the ids that may have been called expired. Only posters are told, and not every time.
     pub closures: Vec<Closure>,
-    /// Changes whenever the answer to [`Read::Rules`] does. It is 0 while no asset has a rule.
+    /// Changes whenever the answer to [`Read::RulePage`] does. It is 0 while no asset has a rule.
     pub rules_digest: u64,
     /// The batch whose challenge was upheld.
     pub halted: Option<BatchNumber>,

@@ -147,8 +147,7 @@ pub struct SettlementProgress {
     pub drain_bytes_per_second: u64,
     /// How many rewrites the ledger has made.
     pub rewrites: u64,
-    /// The last transaction before the first certificate. It travels apart from the rest, whose form is that of 0.4.
-    #[serde(skip)]
+    /// The last transaction before the first certificate.
     pub before_certificates: Option<Seq>,
 }
 

@@ -44,14 +44,14 @@ pub struct CallTime {
     pub by: BrokerId,
     /// The time.
     pub us: u32,
-    /// The part of it that went on finding the causes of traps. Of an executor of 0.5.0, that may be all.
+    /// The part of it that went on finding the causes of traps.
     pub diagnosing_us: u32,
 }
 
 impl CallTime {
     fn decode(encoding: &[u8]) -> Option<Self> {
-        let ((seq, by, us), rest) = postcard::take_from_bytes(encoding).ok()?;
-        Some(Self { seq, by, us, diagnosing_us: postcard::from_bytes(rest).unwrap_or(us).min(us) })
+        let time: Self = postcard::from_bytes(encoding).ok()?;
+        Some(Self { diagnosing_us: time.diagnosing_us.min(time.us), ..time })
     }
 }
 
@@ -237,18 +237,4 @@ pub enum SpeculationMessage {
     Heartbeat(Heartbeat),
     /// A chunk, with the rows that its rules depend on.
     ChunkWithRows(Box<Chunk>, Packed<Row>),
-}
-
-#[test]
-fn call_times_pass_both_ways_between_this_release_and_0_5_0() {
-    let (time, old) = (
-        CallTime { seq: Seq(1), by: BrokerId(2), us: 300, diagnosing_us: 4 },
-        (Seq(1), BrokerId(2), 300_u32),
-    );
-    let encoding = postcard::to_stdvec(&time).unwrap();
-    assert_eq!((CallTime::decode(&encoding), postcard::from_bytes(&encoding)), (Some(time), Ok(old)));
-    assert_eq!(
-        CallTime::decode(&postcard::to_stdvec(&old).unwrap()),
-        Some(CallTime { diagnosing_us: 300, ..time })
-    );
 }

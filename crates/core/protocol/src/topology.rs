@@ -6,8 +6,6 @@ pub use keelhaul_clearing::Shard;
 pub use keelhaul_public_types::Role;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::Formats;
-
 /// Names a node, as in `executor-7`, which is also how text formats write it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
@@ -81,8 +79,6 @@ pub struct Topology {
     pub sites: BTreeMap<NodeId, Site>,
     /// What the base ledger calls this generation of the venue.
     pub generation_name: crate::settlement::GenerationName,
-    /// Those with which this generation of the venue began. The log says whether they have changed since.
-    pub formats: Formats,
     /// Which bodies go to the base ledger.
     pub publish: crate::mirror::Publish,
 }

@@ -121,7 +121,7 @@ impl Code {
         )
     }
 
-    /// Whether a request's contents alone can cause it. No other code is `final`, even if a gateway of 0.5.0 says so.
+    /// Whether a request's contents alone can cause it. No other code is `final`.
     pub fn may_be_final(self) -> bool {
         matches!(self, Self::Malformed | Self::TooLarge | Self::Forbidden)
     }

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, io, time::Duration};
 
-use keelhaul_image::{Builder, Piece, Section, core_count, memory_shortage};
+use keelhaul_image::{Builder, core_count, memory_shortage};
 use keelhaul_protocol::{
     Io, NodeId, ReplicaClient, Report, Shard, Time,
-    archive::{ArchiveMessage, CheckpointPage, Position},
-    checkpoint::{CheckpointId, FIRST_PAGE_IN_ANY_FORM, Page},
+    archive::{ArchiveMessage, Position},
+    checkpoint::{CheckpointId, Page},
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
@@ -32,8 +32,6 @@ pub struct Loaded {
 struct Reading {
     source: NodeId,
     checkpoint: CheckpointId,
-    /// Whether it comes as 0.4 sends it, a page at a time.
-    is_old: bool,
     /// The first page that has not been taken in, the first that has not been asked for, and how many there are.
     next: u32,
     unasked: u32,
@@ -75,10 +73,7 @@ impl CheckpointLoader {
             None => {}
         }
         let requests = match &mut self.reading {
-            None => vec![ArchiveMessage::GetCheckpoint { shard, index: None, page: FIRST_PAGE_IN_ANY_FORM }],
-            Some(Reading { is_old: true, checkpoint, next, .. }) => {
-                vec![ArchiveMessage::GetCheckpoint { shard, index: Some(checkpoint.index), page: *next }]
-            }
+            None => vec![ArchiveMessage::GetCheckpoint(shard)],
             Some(Reading { checkpoint, next, unasked, count, early, .. }) => {
                 let end = (*next + (WINDOW_PAGES / u32::from(shard.count)).max(2)).min(*count);
                 let wanted =
@@ -96,7 +91,6 @@ impl CheckpointLoader {
         self.silences += 1;
         if self.reading.is_none() || self.silences > SILENCES_MAX {
             self.archives.avoid_current(now);
-            self.reading.take_if(|reading| reading.is_old);
         }
         self.reading.iter_mut().for_each(|reading| reading.unasked = 0);
     }
@@ -108,15 +102,11 @@ impl CheckpointLoader {
         message: ArchiveMessage,
         now: Time,
     ) -> io::Result<Option<Loaded>> {
-        let (shard, page, is_old) = match message {
-            ArchiveMessage::Page(shard, page) => (shard, *page, false),
-            ArchiveMessage::Checkpoint(shard, page) => (shard, modernized(page), true),
-            _ => return Ok(None),
-        };
+        let ArchiveMessage::Page(shard, page) = message else { return Ok(None) };
         if Some(from) != self.archives.current() || shard != self.shard {
             return Ok(None);
         }
-        let is_same = |it: &Reading| (it.checkpoint, it.is_old) == (page.checkpoint, is_old);
+        let is_same = |it: &Reading| it.checkpoint == page.checkpoint;
         if page.number == 0 && !self.reading.as_ref().is_some_and(is_same) {
             // An archive drops a checkpoint that is being read only if it is short of room, and then it would again.
             if self.reading.take().is_some_and(|dropped| dropped.source == from && dropped.next > 1) {
@@ -124,13 +114,13 @@ impl CheckpointLoader {
                 self.deadline = None;
                 return Ok(None);
             }
-            self.reading = Some(self.begin(from, &page, is_old));
+            self.reading = Some(self.begin(from, &page));
         }
         let Some(reading) = self.reading.as_mut().filter(|it| is_same(it) && page.number >= it.next) else {
             return Ok(None);
         };
         let position = page.position;
-        reading.early.insert(page.number, page);
+        reading.early.insert(page.number, *page);
         while let Some(Page { count, pieces, registry, .. }) = reading.early.remove(&reading.next) {
             pieces.into_iter().try_for_each(|(section, piece)| reading.builder.push(section, piece))?;
             registry
@@ -146,7 +136,7 @@ impl CheckpointLoader {
         Ok(Some(Loaded { state: builder.finish()?, registry, position }))
     }
 
-    fn begin(&self, source: NodeId, first: &Page, is_old: bool) -> Reading {
+    fn begin(&self, source: NodeId, first: &Page) -> Reading {
         let Page { checkpoint, count, memory_bytes, position, .. } = *first;
         tracing::info!(%source, seq = position.seq.0, memory_bytes, "loading a checkpoint");
         // The estimate is rough, so it tries all the same.
@@ -155,7 +145,6 @@ impl CheckpointLoader {
         Reading {
             source,
             checkpoint,
-            is_old,
             next: 0,
             unasked: 0,
             count,
@@ -174,19 +163,5 @@ impl CheckpointLoader {
             "How much of the checkpoint that it is loading has come.",
             u64::from(*next) * 100 / u64::from(*count),
         )
-    }
-}
-
-/// A page of 0.4 mixes the sections. The catalog is built in the whole shard's state, so any write can go there.
-fn modernized(CheckpointPage { position, page, last, writes, registry }: CheckpointPage) -> Page {
-    Page {
-        checkpoint: CheckpointId { index: position.index, layout: 0 },
-        in_place_of: None,
-        position,
-        number: page,
-        count: page.saturating_add(if last { 1 } else { 2 }),
-        memory_bytes: 0,
-        pieces: vec![(Section::Catalog, Piece::Writes(writes))],
-        registry,
     }
 }

@@ -48,8 +48,6 @@ pub struct Referee {
     asked: (u64, u64),
     notes_read: u64,
     key: Option<PublishedKey>,
-    /// Whether the key is known to come before any entry of the venue's, so that none is judged without it.
-    awaits_key: bool,
     /// The wrong batch that it last logged.
     logged_wrong: Option<InvalidBatch>,
     /// The batches with a challenge and no verdict.
@@ -92,7 +90,6 @@ impl Referee {
             asked: (0, 0),
             notes_read: 0,
             key: None,
-            awaits_key: !topology.formats.is_old(),
             logged_wrong: None,
             open: BTreeSet::new(),
             decided: BTreeMap::new(),
@@ -204,7 +201,7 @@ impl Referee {
 
     /// Whether it knows all that the board says of the entries under this head.
     fn can_judge(&self, head: &Head) -> bool {
-        (self.key.is_some() || !self.awaits_key) && head.notes <= self.notes_read
+        self.key.is_some() && head.notes <= self.notes_read
     }
 
     fn read_note(&mut self, note: &Note) {

@@ -5,7 +5,7 @@ use std::{net::TcpListener, sync::mpsc, time::Duration};
 use keelhaul_base_ledger::{Ledger, Settings, http};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
-    Formats, NodeId, Role, Topology,
+    NodeId, Role, Topology,
     ledger::{Append, Author, ENTRY_BYTES_MAX, Head, Height, Rejection, Reply, Request, Rewrite},
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -34,7 +34,7 @@ fn start_replicas(slot: Duration) -> Vec<(String, Handle<Ledger>)> {
         )
     };
     let cluster_view = ClusterView {
-        topology: Topology { nodes, shards: 1, slot, formats: Formats::V0_5, ..Topology::default() },
+        topology: Topology { nodes, shards: 1, slot, ..Topology::default() },
         listings: listeners.iter().map(listing).collect(),
         faults: Faults::default(),
     };

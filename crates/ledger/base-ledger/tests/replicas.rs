@@ -50,13 +50,8 @@ impl Cluster {
     }
 
     fn open(&self, index: usize, disk: SimulatedDisk) -> Ledger {
-        let topology = Topology {
-            nodes: (0..3).map(replica).collect(),
-            shards: 1,
-            slot: SLOT,
-            formats: keelhaul_protocol::Formats::V0_5,
-            ..Topology::default()
-        };
+        let topology =
+            Topology { nodes: (0..3).map(replica).collect(), shards: 1, slot: SLOT, ..Topology::default() };
         Ledger::new(replica(index), &topology, self.settings.clone(), Box::new(disk)).unwrap()
     }
 

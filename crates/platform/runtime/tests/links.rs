@@ -428,7 +428,9 @@ fn a_gateways_message_of_millions_of_items_is_not_decoded() {
         let (gus, ben) = (network.start(GUS), network.start(BEN));
         // A sequencer is sent no read, so one that was decoded is counted as denied.
         let send = |accounts: Vec<_>| {
-            let (reader, read) = (BrokerId::VENUE, results::Read::Accounts(accounts));
+            use results::balances::BalanceQuery;
+            let (reader, read) =
+                (BrokerId::VENUE, results::Read::Balances(BalanceQuery { accounts, ..BalanceQuery::of([]) }));
             let read = ResultMessage::Read { id: 0, reader, min_seq: Seq(0), min_index: LogIndex(0), read };
             gus.handle.cast(|_, io| io.send(BEN, read.into())).unwrap();
         };

@@ -8,9 +8,9 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_clearing::{PARTITIONS, Packed, Packer, Shard};
+use keelhaul_clearing::{PARTITIONS, Packer, Shard};
 use keelhaul_disk::{Task, pause};
-use keelhaul_image::{Piece, Section, Split, in_pieces, writes_in};
+use keelhaul_image::{Piece, Section, Split};
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Position},
@@ -107,12 +107,11 @@ impl Compactor {
             [base.position, end].map(|at| storage.finished.partition_point(|it| it.start.index < at.index));
         let segments = || storage.finished.range(first..last.max(first));
         let block_bytes: u64 = segments().map(Segment::block_bytes).sum();
-        let rewritten_bytes =
-            if registry.formats().is_old() { base.state().end } else { storage.checkpoints.registry_bytes };
         let is_due = is_urgent
-            || block_bytes >= (rewritten_bytes * BLOCKS_PER_REWRITE).min(BLOCK_BYTES_MAX)
+            || block_bytes >= (storage.checkpoints.registry_bytes * BLOCKS_PER_REWRITE).min(BLOCK_BYTES_MAX)
             || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
-        if is_due && first < last {
+        // A peer may have one from before the switch of formats, which would have this one's name and other bytes.
+        if is_due && first < last && !registry.formats().is_old() {
             let (segments, threads) = (segments().cloned().collect(), merging_threads(storage, files));
             let checkpoint = compact(base.clone(), segments, registry.clone(), threads, files.share());
             let (moves, mut files) = (storage.moves.clone(), files.share());
@@ -158,8 +157,7 @@ async fn compact(
     threads: usize,
     mut files: Files,
 ) -> Result<Manifest, ReadError> {
-    let (position, is_old) = (registry.position(), registry.formats().is_old());
-    let has_image = is_old || needs_image(&base);
+    let (position, has_image) = (registry.position(), needs_image(&base));
     for segment in &segments {
         base.later.push(write_layer(segment, &mut files)?);
     }
@@ -169,7 +167,6 @@ async fn compact(
         pause(Duration::ZERO).await;
         for image in merged(step, threads, &files) {
             let (section, pieces) = image?;
-            let pieces = if is_old { as_writes(&pieces)? } else { pieces };
             pieces.iter().try_for_each(|piece| last.push_piece(section, piece, &mut files))?;
         }
     }
@@ -202,12 +199,6 @@ fn write_layer(segment: &Segment, files: &mut Files) -> Result<ChunkFile, ReadEr
     }
     files.sync(layer.file)?;
     Ok(layer)
-}
-
-/// An image in the form of 0.4.
-fn as_writes(pieces: &[Piece]) -> io::Result<Vec<Piece>> {
-    let lists = pieces.iter().map(writes_in).collect::<io::Result<Vec<_>>>()?;
-    Ok(in_pieces(lists.iter().flat_map(Packed::iter)))
 }
 
 #[test]

@@ -4,34 +4,27 @@
 
 #[path = "archive"]
 mod shared {
-    pub mod backup;
-    pub mod damage;
     pub mod faults;
-    pub mod loading;
     pub mod questions;
     pub mod rig;
     pub mod script;
-    pub mod slow_readers;
-    pub mod slow_refill;
 }
 
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
-use keelhaul_clearing::{Account, AccountId, Amount, AssetId, FeatureLevel, Shard, Write};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Shard, Write};
 use keelhaul_disk::Disk;
-use keelhaul_protocol::{Message, Role, archive::ArchiveMessage};
-use keelhaul_sequencing::Registry;
 use shared::*;
 
 use crate::{
     faults::contents,
-    rig::{ARCHIVES, Probe, Rig, archive, node},
+    rig::{ARCHIVES, Rig, archive},
     script::Script,
 };
 
 /// The entry of the log that switches the formats.
-const SWITCH_AT: Option<u64> = Some(150);
+const SWITCH_AT: u64 = 150;
 
 /// Its state is far larger than what a segment changes.
 fn large_venue(length: u64) -> Rig {
@@ -90,24 +83,4 @@ fn power_may_fail_at_any_moment_of_the_migration() {
         rig.play_out();
         ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
     }
-}
-
-#[test]
-fn after_the_switch_a_resolver_of_0_4_is_sent_the_level_and_nothing_that_it_cannot_read() {
-    let (mut rig, resolver) = (Rig::new(3, 600, Settings::small()), node(Role::Resolver, 1));
-    rig.play_out();
-    rig.world.kill(resolver);
-    rig.world.start(resolver, Probe::default());
-    let request = ArchiveMessage::GetCheckpoint { shard: Shard::WHOLE, index: None, page: 0 };
-    rig.world.send(resolver, archive(0), Message::Archive(request));
-    rig.world.run_for(Duration::from_millis(100));
-    let answers = rig.world.call(resolver, |probe: &mut Probe, _| std::mem::take(&mut probe.answers));
-    let page = answers.into_iter().flatten().find_map(|answer| match answer {
-        ArchiveMessage::Checkpoint(_, page) => Some(page),
-        _ => None,
-    });
-    let page = page.unwrap();
-    // That resolver asserts that its registry, which stays new, is at the page's position.
-    assert!(page.last && page.registry.is_empty() && page.position == Registry::default().position());
-    assert!(page.writes.iter().eq([Write::FeatureLevel(FeatureLevel::SECOND)]));
 }

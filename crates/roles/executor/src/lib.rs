@@ -140,9 +140,7 @@ impl Executor {
             self.root_publisher.hear(from, io.now());
         }
         match message {
-            ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => {
-                self.shard_follower.on_page(from, message, io.now())?
-            }
+            ArchiveMessage::Page(..) => self.shard_follower.on_page(from, message, io.now())?,
             // An archive that is itself behind does not know where the head is.
             ArchiveMessage::Status(status) if status.is_current => {
                 self.shard_follower.rooted = status.rooted;

@@ -6,7 +6,8 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Seq, Transaction, Write,
 };
 use keelhaul_protocol::{
-    archive::{CheckpointPage, Delta, Position},
+    archive::{Delta, Position},
+    checkpoint::{CheckpointId, Page, Piece, Section},
     log::LogIndex,
     settlement::BatchNumber,
     speculation::{Chunk, ChunkHeader},
@@ -52,7 +53,7 @@ impl Io for TestIo {
         if let Message::Speculation(SpeculationMessage::Claim(header)) = &message {
             self.claimed.push(header.first);
         }
-        if let Message::Archive(ArchiveMessage::GetCheckpoint { .. }) = message {
+        if let Message::Archive(ArchiveMessage::GetCheckpoint(_)) = message {
             self.asked_for_checkpoint.push(to);
         }
         if let Message::Speculation(SpeculationMessage::Traces(_))
@@ -75,15 +76,23 @@ fn executor() -> Executor {
     )
 }
 
-fn load(executor: &mut Executor, shard: Shard, writes: Packed<Write>, io: &mut TestIo) {
-    let page = CheckpointPage {
-        position: Position::default(),
-        page: 0,
-        last: true,
-        writes,
-        registry: Default::default(),
+/// The catalog is built in the whole shard's state, so any write can go there.
+fn checkpoint(shard: Shard, position: Position, writes: Packed<Write>) -> Message {
+    let page = Page {
+        checkpoint: CheckpointId { index: position.index, layout: 0 },
+        in_place_of: None,
+        position,
+        number: 0,
+        count: 1,
+        memory_bytes: 0,
+        pieces: vec![(Section::Catalog, Piece::Writes(writes))],
+        registry: Vec::new(),
     };
-    executor.receive(ARCHIVE, ArchiveMessage::Checkpoint(shard, page).into(), io).unwrap();
+    ArchiveMessage::Page(shard, Box::new(page)).into()
+}
+
+fn load(executor: &mut Executor, shard: Shard, writes: Packed<Write>, io: &mut TestIo) {
+    executor.receive(ARCHIVE, checkpoint(shard, Position::default(), writes), io).unwrap();
 }
 
 fn chunk(first: u64, operations: &[Operation]) -> Chunk {
@@ -219,9 +228,7 @@ fn source_of_reload(batch: u64, live: &[u16], stuck: &[(u16, u32)]) -> Option<u1
     let io = &mut TestIo::default();
     let position =
         Position { index: LogIndex(90), seq: Seq(900), batch: BatchNumber(9), ..Position::default() };
-    let page =
-        CheckpointPage { position, page: 0, last: true, writes: Packed::default(), registry: Vec::new() };
-    executor.receive(ARCHIVE, ArchiveMessage::Checkpoint(Shard::WHOLE, page).into(), io).unwrap();
+    executor.receive(ARCHIVE, checkpoint(Shard::WHOLE, position, Packed::default()), io).unwrap();
     for half_second in 0..120 {
         io.now.set(Duration::from_millis(500) * half_second);
         for &index in live {
@@ -269,9 +276,7 @@ fn one_archive_that_lags_is_left_to_get_old_roots_from_its_peers() {
 fn an_executor_stops_when_its_shard_is_at_a_level_that_it_does_not_know() {
     let level = keelhaul_clearing::FeatureLevel(u16::MAX);
     let writes = [Write::FeatureLevel(level)].iter().collect();
-    let page =
-        CheckpointPage { position: Position::default(), page: 0, last: true, writes, registry: Vec::new() };
-    let message = ArchiveMessage::Checkpoint(Shard::WHOLE, page).into();
+    let message = checkpoint(Shard::WHOLE, Position::default(), writes);
     let failure = executor().receive(ARCHIVE, message, &mut TestIo::default()).unwrap_err();
     assert!(failure.to_string().contains("feature level 65535"), "{failure}");
 }

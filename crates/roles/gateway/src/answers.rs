@@ -24,21 +24,17 @@ fn decodes<T: DeserializeOwned>(list: &Packed<T>) -> bool {
 
 pub(crate) fn fits_read(read: &Read, found: &ReadResult) -> bool {
     let account_count = match read {
-        Read::Accounts(accounts) => Some(accounts.len()),
         Read::Balances(query) => Some(query.accounts.len()),
         _ => None,
     };
     match found {
-        ReadResult::Accounts(accounts) | ReadResult::AccountsWithReserved(accounts, _) => {
-            account_count == Some(accounts.len())
-        }
         ReadResult::Balances(pages, _) => account_count == Some(pages.len()),
         ReadResult::NotCarried(_) | ReadResult::TooLarge => account_count.is_some(),
         ReadResult::Stream(_) => matches!(read, Read::Stream(..)),
         ReadResult::Precedent(..) => matches!(read, Read::Precedent(_)),
         ReadResult::Keys(..) => matches!(read, Read::Keys | Read::KeyChanges(_)),
         ReadResult::KeyChanges(..) => matches!(read, Read::KeyChanges(_)),
-        ReadResult::Rules(..) | ReadResult::RulePage(_) => matches!(read, Read::Rules | Read::RulePage(_)),
+        ReadResult::RulePage(_) => matches!(read, Read::RulePage(_)),
         ReadResult::Brokers(brokers) => {
             matches!(read, Read::Brokers(ranges) if ranges.iter().map(|range| range.1 as usize).sum::<usize>() == brokers.len())
         }

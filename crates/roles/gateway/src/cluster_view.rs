@@ -45,8 +45,6 @@ pub(crate) struct ClusterView {
     logged_outage: Option<String>,
     settled: Option<SettlementProgress>,
     poster_heard_at: Time,
-    /// Whether an archive has told of the base ledger, as they do once they sign.
-    do_archives_sign: bool,
     /// Present while those who tell of the ledger are silent, or out of touch with it.
     pub observer: Option<Observer>,
     pub fork_guard: ForkGuard,
@@ -151,17 +149,6 @@ impl ClusterView {
         self.progress.executed = self.progress.executed.max(seq);
     }
 
-    /// Whether to take this node's word on the base ledger. Once archives sign, a poster's no longer counts, nor does
-    /// what posters have said so far.
-    pub fn believes(&mut self, from: NodeId) -> bool {
-        let is_old = self.topology.formats.is_old();
-        if from.role == Role::Archive && is_old && !std::mem::replace(&mut self.do_archives_sign, true) {
-            self.settled.iter_mut().for_each(|settled| settled.revision = 0);
-            self.fork_guard.forget_findings();
-        }
-        from.role == Role::Archive || is_old && !self.do_archives_sign
-    }
-
     pub fn on_settled(&mut self, settled: SettlementProgress) {
         if self.settled.as_ref().is_none_or(|known| settled.revision >= known.revision) {
             self.settled = Some(settled);
@@ -189,12 +176,6 @@ impl ClusterView {
         settled.into_iter().for_each(|settled| self.on_settled(settled));
         check.into_iter().for_each(|check| self.fork_guard.on_check(check));
         wake
-    }
-
-    /// Whether the venue is known to have the formats of 0.5, so that no node of 0.4 is left to ask.
-    pub fn is_switched(&self) -> bool {
-        !self.topology.formats.is_old()
-            || self.progress.feature_level > keelhaul_clearing::FeatureLevel::FIRST
     }
 
     /// The backlog is what the archive that has come furthest says it is.
@@ -390,7 +371,6 @@ impl ClusterView {
             has_heard_all_reports: now > REPORT_TIMEOUT,
             is_connected: self.is_connected(now),
             outage: self.outage(now),
-            first_formats: self.topology.formats,
             progress: self.progress.clone(),
             settled: self.settled.clone(),
             rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
@@ -420,7 +400,7 @@ fn room_on_sequencers_that_do_not_vote_yet_does_not_release_the_brake() {
         view.disk_brake.on_warning(id, keelhaul_protocol::Room::Spent, Time::ZERO);
         assert_eq!(view.lack_of_room(Growth::Urgent, Time::ZERO).is_some(), brakes);
     }
-    // A leader of 0.4 has neither gauge.
+    // A leader that has yet to report has neither gauge.
     view.on_report(nodes[2], Report::healthy(), Time::ZERO);
     assert!(view.lack_of_room(Growth::Urgent, Time::ZERO).is_some());
 }

@@ -64,10 +64,6 @@ impl ForkGuard {
         }
     }
 
-    pub fn forget_findings(&mut self) {
-        (self.check, self.fork) = (None, None);
-    }
-
     pub fn on_progress(&mut self, resolver: NodeId, executed: Seq, now: Time) {
         self.resolvers.insert(resolver, (executed, now));
     }

@@ -162,7 +162,7 @@ impl<Continuation> HedgedRequests<Continuation> {
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let pinned_at = if let Query::State(Some(cursor)) = query { cursor.archive() } else { None };
+        let pinned_at = if let Query::State(Some(cursor)) = query { Some(cursor.archive()) } else { None };
         let start = pinned_at.unwrap_or(*self.answered_last.entry(query.role()).or_insert(id as u16));
         if let Some((reader, size)) = query.charge() {
             *self.charges.entry(reader).or_default() += size;

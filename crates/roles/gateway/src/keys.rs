@@ -82,12 +82,8 @@ impl Keys {
     }
 
     /// The read that brings it up to date.
-    pub fn next_read(&self, is_switched: bool) -> Read {
-        if is_switched && self.version() < self.reread_at {
-            Read::KeyChanges(self.version())
-        } else {
-            Read::Keys
-        }
+    pub fn next_read(&self) -> Read {
+        if self.version() < self.reread_at { Read::KeyChanges(self.version()) } else { Read::Keys }
     }
 
     /// Takes in all changes to the first keys.

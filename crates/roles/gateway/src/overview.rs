@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_protocol::{
-    Formats, NodeId, Report, Role,
+    NodeId, Report, Role,
     api::{Code, Failure},
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
@@ -19,8 +19,6 @@ pub struct Overview {
     pub is_connected: bool,
     /// Why it is not, if that has lasted longer than a failover.
     pub outage: Option<String>,
-    /// The formats that this generation of the venue began with.
-    pub first_formats: Formats,
     /// The furthest that a resolver has come.
     pub progress: Progress,
     /// The latest view of the base ledger, unless the gateway has had none since it started.

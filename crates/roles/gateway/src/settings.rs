@@ -1,7 +1,5 @@
 //! The `[gateway]` table of a node's configuration.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 /// What an operator may tune.
@@ -16,9 +14,6 @@ pub struct Settings {
     /// again may be overload. A very high value, such as an hour, switches admission off.
     #[default(80)]
     pub window_ms: u64,
-    /// The rules that a venue from 0.4 has vetted. Until it has switched its formats and so can strike slow calls, those to
-    /// any other are admitted by the longest that they can take.
-    pub vetted_rules: Option<BTreeSet<u32>>,
     /// A broker may add this many balances and authorities to the state through each gateway, besides one for every two
     /// of its transactions. Half of them are forgotten each hour.
     #[default(1_000_000)]

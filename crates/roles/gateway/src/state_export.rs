@@ -3,8 +3,8 @@
 use keelhaul_clearing::{Packed, Packer, Seq, Write};
 use keelhaul_protocol::{
     Shard,
-    archive::{ArchiveMessage, CheckpointPage, Delta},
-    checkpoint::{CheckpointId, FIRST_PAGE_IN_ANY_FORM, Page},
+    archive::{ArchiveMessage, Delta},
+    checkpoint::{CheckpointId, Page},
     log::LogIndex,
 };
 use serde::{Deserialize, Serialize};
@@ -13,10 +13,6 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
 pub enum StateCursor {
-    /// Before the switch of formats: a page of the checkpoint that was taken at `index`.
-    Checkpoint { index: LogIndex, page: u32 },
-    /// Likewise, the changes after this entry.
-    Deltas(LogIndex),
     /// A page of a checkpoint, and the archive that has pinned it.
     Page { archive: u16, checkpoint: CheckpointId, number: u32 },
     /// The changes after an entry, and the archive that has pinned them.
@@ -25,11 +21,9 @@ pub enum StateCursor {
 
 impl StateCursor {
     /// The archive to ask first. Any other may have another checkpoint, and then the reading starts over.
-    pub(crate) fn archive(self) -> Option<u16> {
-        match self {
-            Self::Page { archive, .. } | Self::Changes { archive, .. } => Some(archive),
-            Self::Checkpoint { .. } | Self::Deltas(_) => None,
-        }
+    pub(crate) fn archive(self) -> u16 {
+        let (Self::Page { archive, .. } | Self::Changes { archive, .. }) = self;
+        archive
     }
 }
 
@@ -50,16 +44,11 @@ pub struct StatePage {
 pub(crate) fn state_request(cursor: Option<StateCursor>) -> ArchiveMessage {
     let shard = Shard::WHOLE;
     match cursor {
-        None => ArchiveMessage::GetCheckpoint { shard, index: None, page: FIRST_PAGE_IN_ANY_FORM },
-        Some(StateCursor::Checkpoint { index, page }) => {
-            ArchiveMessage::GetCheckpoint { shard, index: Some(index), page }
-        }
+        None => ArchiveMessage::GetCheckpoint(shard),
         Some(StateCursor::Page { checkpoint, number, .. }) => {
             ArchiveMessage::GetPage { shard, checkpoint, number }
         }
-        Some(StateCursor::Deltas(after) | StateCursor::Changes { after, .. }) => {
-            ArchiveMessage::GetDeltas { shard, after }
-        }
+        Some(StateCursor::Changes { after, .. }) => ArchiveMessage::GetDeltas { shard, after },
     }
 }
 
@@ -71,16 +60,10 @@ pub(crate) fn state_page(
 ) -> Option<StatePage> {
     match (answer, cursor) {
         (ArchiveMessage::Page(_, page), _) => page_of_pieces(cursor, archive, page),
-        (ArchiveMessage::Checkpoint(_, page), _) => checkpoint_page(cursor, page),
-        (ArchiveMessage::Deltas { after, deltas, .. }, Some(StateCursor::Deltas(wanted)))
-            if wanted == *after =>
-        {
-            Some(delta_page(deltas, StateCursor::Deltas))
-        }
         (ArchiveMessage::Deltas { after, deltas, .. }, Some(StateCursor::Changes { after: wanted, .. }))
             if wanted == *after =>
         {
-            Some(delta_page(deltas, |after| StateCursor::Changes { archive, after }))
+            Some(delta_page(deltas, archive))
         }
         _ => None,
     }
@@ -95,7 +78,7 @@ fn page_of_pieces(cursor: Option<StateCursor>, archive: u16, page: &Page) -> Opt
             false
         }
         Some(StateCursor::Page { checkpoint: wanted, .. }) if Some(wanted) == in_place_of => true,
-        Some(StateCursor::Checkpoint { .. }) | None if number == 0 => true,
+        None if number == 0 => true,
         _ => return None,
     };
     let writes: Vec<_> =
@@ -108,25 +91,11 @@ fn page_of_pieces(cursor: Option<StateCursor>, archive: u16, page: &Page) -> Opt
     Some(StatePage { restart, writes: Packed::concat(writes.iter()), seq, next: Some(next) })
 }
 
-fn checkpoint_page(cursor: Option<StateCursor>, page: &CheckpointPage) -> Option<StatePage> {
-    let index = page.position.index;
-    let at = |page| StateCursor::Checkpoint { index, page };
-    let restart = match cursor {
-        Some(cursor) if cursor == at(page.page) => false,
-        Some(StateCursor::Checkpoint { index: wanted, .. }) if wanted != index && page.page == 0 => true,
-        None if page.page == 0 => true,
-        _ => return None,
-    };
-    let next = if page.last { StateCursor::Deltas(index) } else { at(page.page + 1) };
-    let seq = page.last.then_some(page.position.seq);
-    Some(StatePage { restart, writes: page.writes.clone(), seq, next: Some(next) })
-}
-
 /// No deltas at all means that they are gone, and the reading starts over.
-fn delta_page(deltas: &[Delta], cursor_after: impl Fn(LogIndex) -> StateCursor) -> StatePage {
+fn delta_page(deltas: &[Delta], archive: u16) -> StatePage {
     let Some(last) = deltas.last() else { return StatePage { restart: true, ..StatePage::default() } };
     let mut writes = Packer::default();
     deltas.iter().for_each(|delta| writes.append(&delta.writes));
-    let next = Some(cursor_after(last.end.index));
+    let next = Some(StateCursor::Changes { archive, after: last.end.index });
     StatePage { restart: false, writes: writes.take(), seq: Some(last.end.seq), next }
 }

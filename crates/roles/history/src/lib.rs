@@ -166,7 +166,7 @@ impl Historian {
         self.held = held;
     }
 
-    /// Learns whether it may write what 0.4 does not know.
+    /// Has it write runs as 0.4 did, for the tests of reading and merging those.
     pub fn set_formats(&mut self, formats: Formats) {
         self.writer.formats = formats;
     }

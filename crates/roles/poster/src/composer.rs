@@ -11,7 +11,7 @@ use keelhaul_ledger_format::{
     BatchEnd, BodyEncoder, Certificate, ChainState, Cursor, Payload, Watermarks, anchor, compose,
 };
 use keelhaul_protocol::{
-    Formats, Hash, Io, NodeId, Report, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
+    Hash, Io, NodeId, Report, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
     mirror::Publish, settlement::BatchNumber,
 };
 
@@ -25,7 +25,7 @@ use crate::{
 
 /// An entry that has not shown on the ledger after this long is made again.
 pub(crate) const RETRY_PERIOD: Duration = Duration::from_millis(250);
-pub(crate) const DIVERGED: &str =
+const DIVERGED: &str =
     "the base ledger holds other compressed bytes than this node makes, so it posts headers only";
 
 /// How bodies are compressed. The default suits a simulation.
@@ -65,8 +65,6 @@ pub(crate) type Draft = (Payload, Option<Certificate>);
 pub(crate) struct Composer {
     slot: Duration,
     publish: Publish,
-    /// Those with which this generation began.
-    first_formats: Formats,
     pub certifier: Certifier,
     headers: HeaderFeed,
     /// The last batch that another archive has said to be in the backup, and so could anchor.
@@ -80,15 +78,13 @@ pub(crate) struct Composer {
 }
 
 impl Composer {
-    /// With the old formats it asks for no annex, and for no certificate.
-    pub fn new(id: NodeId, topology: &Topology, formats: Formats, compression: Compression) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, compression: Compression) -> Self {
         Self {
             slot: topology.slot,
             publish: topology.publish,
-            first_formats: topology.formats,
-            certifier: if formats.is_old() { Certifier::default() } else { Certifier::new(id, topology) },
+            certifier: Certifier::new(id, topology),
             headers: HeaderFeed::new(id, topology),
-            bodies: BodyFeed::new(id, topology, formats, compression),
+            bodies: BodyFeed::new(id, topology, compression),
             offered: Default::default(),
             compared: Cursor::default(),
             status: StreamStatus::default(),
@@ -106,11 +102,6 @@ impl Composer {
         self.bodies.check_invariants();
     }
 
-    /// Whether these watermarks have published all that came before the switch of formats.
-    pub fn is_past_switch(&self, marks: &Watermarks) -> bool {
-        self.bodies.last_old_batch.is_some_and(|last| last <= marks.published.batch)
-    }
-
     /// Keeps the feeds going. It gives the child of the observer's tip if that is due, and says when to be called again.
     pub fn advance(&mut self, observer: &Observer, io: &mut dyn Io) -> (Option<Draft>, Time) {
         let (Observer { watcher, fork_checker, .. }, now) = (observer, io.now());
@@ -120,14 +111,16 @@ impl Composer {
         let newest = self.newest_batch(tip);
         wake = wake.min(self.certifier.advance(newest, io));
         self.bodies.collect(finalized, now);
-        let publishes = self.publishes(&view.standing.tip);
+        let publishes = self.publishes();
         if publishes {
             self.review_stream(tip);
         }
         let is_sound = watcher.upheld.is_none() && view.standing.tip.flaw.is_none();
         if is_sound && watcher.next_request().is_none() && fork_checker.is_safe_to_post(now) {
             match self.next_action(view, now) {
-                Action::Post => payload = self.compose(view, now),
+                Action::Post => {
+                    payload = self.compose(view, watcher.key().is_some_and(|key| key.has_unsigned_past), now)
+                }
                 Action::Wait(early) => wake = wake.min(now + early),
                 Action::Skip => {}
             }
@@ -138,22 +131,17 @@ impl Composer {
         (payload, wake)
     }
 
-    /// Whether the next entry will be signed, and so can have a certificate.
-    fn may_certify(&self, tip: &ChainState) -> bool {
-        tip.is_signed || !self.first_formats.is_old()
-    }
-
-    fn publishes(&self, tip: &ChainState) -> bool {
-        self.publish != Publish::Never || !self.may_certify(tip)
+    fn publishes(&self) -> bool {
+        self.publish != Publish::Never
     }
 
     fn certificate(&self, tip: &ChainState, now: Time) -> Option<(&Certificate, BatchEnd)> {
-        self.certifier.certificate(tip.watermarks.published, now).filter(|_| self.may_certify(tip))
+        self.certifier.certificate(tip.watermarks.published, now)
     }
 
     /// Whether it has nothing to compress again of what is final.
     pub fn has_caught_up(&self, LedgerView { standing, .. }: &LedgerView) -> bool {
-        !self.publishes(&standing.tip) || self.status.encoded >= standing.finalized.watermarks.published.seq
+        !self.publishes() || self.status.encoded >= standing.finalized.watermarks.published.seq
     }
 
     /// After a mismatch it may read the same segment for ever, so that does not count.
@@ -193,7 +181,7 @@ impl Composer {
         if self.offered.0 == standing.head.tip().hash && now < self.offered.1 {
             return Action::Wait(self.offered.1 - now);
         }
-        let wants_certificate = self.may_certify(&standing.tip) && self.certifier.is_wanted(now);
+        let wants_certificate = self.certifier.is_wanted(now);
         let fills_entry = encoder.ready().saturating_sub(tip.cursor.offset) >= ENTRY_BYTES_MAX as u64;
         next_action(SlotState {
             slot: self.slot,
@@ -209,7 +197,12 @@ impl Composer {
         })
     }
 
-    fn compose(&mut self, LedgerView { standing, .. }: &LedgerView, now: Time) -> Option<Draft> {
+    fn compose(
+        &mut self,
+        LedgerView { standing, .. }: &LedgerView,
+        has_unsigned_past: bool,
+        now: Time,
+    ) -> Option<Draft> {
         let watermarks = standing.tip.watermarks;
         let mut payload = anchor(&watermarks, self.headers.waiting());
         let certificate =
@@ -218,12 +211,12 @@ impl Composer {
             payload.watermarks = payload.watermarks.certifying(end);
             certificate.clone()
         });
-        if certificate.is_none() && self.publishes(&standing.tip) {
+        if certificate.is_none() && self.publishes() {
             payload = compose(&watermarks, self.headers.waiting(), self.bodies.encoder.as_ref()?)
                 .unwrap_or(payload);
         }
         // Unsigned entries count until a signed one, so that does not wait for more trading.
-        let must_sign = !standing.tip.is_signed && self.is_past_switch(&watermarks);
+        let must_sign = !standing.tip.is_signed && has_unsigned_past;
         if payload.watermarks == watermarks && !must_sign {
             return None;
         }

@@ -8,10 +8,9 @@ use bytes::Bytes;
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
-    Formats, Io, NodeId, ReplicaClient, Role, Time, Topology,
+    Io, NodeId, ReplicaClient, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     ledger::ENTRY_BYTES_MAX,
-    mirror::Publish,
     settlement::{BatchNumber, Header},
 };
 
@@ -112,8 +111,6 @@ impl HeaderFeed {
 /// The body stream, and what is on its way into it.
 pub(crate) struct BodyFeed {
     archives: ReplicaClient,
-    formats: Formats,
-    publish: Publish,
     /// Absent while a job has it.
     pub encoder: Option<Box<BodyEncoder>>,
     job: Task<(Box<BodyEncoder>, Result<(), BodyMismatch>)>,
@@ -123,18 +120,14 @@ pub(crate) struct BodyFeed {
     /// The first transaction that has not been fetched.
     unfetched: Seq,
     pace: Pace,
-    /// A batch after which all are known to have the new formats.
-    pub last_old_batch: Option<BatchNumber>,
     pub mismatches: u64,
 }
 
 impl BodyFeed {
-    pub fn new(id: NodeId, topology: &Topology, formats: Formats, compression: Compression) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, compression: Compression) -> Self {
         let encoder = BodyEncoder::new(CodecSegment::default());
         Self {
             archives: ReplicaClient::new(id, Role::Archive, topology),
-            formats,
-            publish: topology.publish,
             encoder: Some(
                 compression.segment_bytes.into_iter().fold(encoder, BodyEncoder::with_segment_bytes).into(),
             ),
@@ -144,7 +137,6 @@ impl BodyFeed {
             transactions: VecDeque::new(),
             unfetched: Seq(1),
             pace: Pace::new(topology.slot),
-            last_old_batch: None,
             mismatches: 0,
         }
     }
@@ -232,7 +224,7 @@ impl BodyFeed {
     }
 
     fn annex_of(&self, header: &Header) -> Option<Bytes> {
-        if self.formats.is_old() { Some(Bytes::new()) } else { self.annexes.get(&header.number).cloned() }
+        self.annexes.get(&header.number).cloned()
     }
 
     /// The fetched transactions, as far as their headers and annexes are at hand.
@@ -242,18 +234,7 @@ impl BodyFeed {
             let Some(annex) = self.annex_of(&header).filter(|_| !self.transactions.is_empty()) else { break };
             let next = self.unfetched.0 - self.transactions.len() as u64;
             let count = (header.last.0 + 1).saturating_sub(next).min(self.transactions.len() as u64);
-            if !annex.is_empty() {
-                self.last_old_batch.get_or_insert(BatchNumber(header.number.0 - 1));
-            }
-            // A venue from 0.4 must publish up to its switch of formats, before it can have a certificate.
-            if self.publish == Publish::Never && self.last_old_batch.is_some_and(|last| header.number > last)
-            {
-                break;
-            }
             let transactions = Vec::from_iter(self.transactions.drain(..count as usize));
-            if !self.formats.is_old() && transactions.iter().any(Formats::is_switched_by) {
-                self.last_old_batch.get_or_insert(header.number);
-            }
             work.push(Work { header, annex, transactions });
         }
         work

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use keelhaul_ledger_format::{ChainTail, Notice, PublishedKey, Standing, Verdict};
 use keelhaul_protocol::{
-    Formats, Time,
+    Time,
     keys::HaltOrder,
     ledger::{Note, PAGE_NOTES_MAX, Reply, Request, Response},
     settlement::{BatchNumber, SettlementProgress},
@@ -58,9 +58,8 @@ pub(crate) struct LedgerWatcher {
 }
 
 impl LedgerWatcher {
-    pub fn new(formats: Formats) -> Self {
-        let tail = if formats.is_old() { ChainTail::default() } else { ChainTail::awaiting_key() };
-        Self { tail, ..Self::default() }
+    pub fn new() -> Self {
+        Self { tail: ChainTail::awaiting_key(), ..Self::default() }
     }
 
     /// Takes in any answer, however late, and says whether it has shown something more to read.

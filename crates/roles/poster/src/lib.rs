@@ -2,7 +2,7 @@
 //!
 //! Each archive is wrapped in [`Signing`], which composes the venue's next entry and signs it. A [`Poster`] only carries
 //! that to the ledger, so nothing that it says is believed. Neither keeps anything on disk: each reads from the ledger how
-//! far posting has come. In a venue from 0.4, posters compose unsigned entries themselves until the switch of formats.
+//! far posting has come.
 //!
 //! | module | does |
 //! |---|---|

@@ -7,7 +7,6 @@ use keelhaul_protocol::{
     Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
     archive::ArchiveMessage,
     ledger::{LedgerMessage, Request},
-    mirror::MirrorMessage,
     settlement::{ForkCheck, SettlementProgress},
     timing::Periodic,
 };
@@ -36,7 +35,7 @@ impl Observer {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
-            watcher: LedgerWatcher::new(topology.formats),
+            watcher: LedgerWatcher::new(),
             fork_checker: ForkChecker::new(id, topology),
             view_confirmed_at: None,
             announced: None,
@@ -137,12 +136,8 @@ impl Observer {
             let is_stale = self.view_confirmed_at.is_none_or(|at| io.now() > at + VIEW_AGE_MAX);
             if let Some(progress) = progress {
                 let progress = SettlementProgress { drain_bytes_per_second, ..progress };
-                let message = match progress.before_certificates {
-                    Some(published) => MirrorMessage::Settlement(progress.clone(), published).into(),
-                    None => Message::Settlement(progress.clone()),
-                };
                 // A gateway that has restarted could not tell that it has shown later stages before.
-                io.send_each(topology.of(Role::Gateway).filter(|_| !is_stale), message);
+                io.send_each(topology.of(Role::Gateway).filter(|_| !is_stale), progress.clone());
                 io.send_each(topology.of(Role::Archive), progress);
             }
             // This lets a gateway start, so it comes after the stages.

@@ -2,7 +2,7 @@
 
 use keelhaul_ledger_format::{BatchEnd, Cursor};
 use keelhaul_protocol::{
-    Fatal, Formats, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::ArchiveMessage,
     ledger::{Append, LedgerMessage, Reply, Request},
     log::LogMessage,
@@ -10,18 +10,12 @@ use keelhaul_protocol::{
     timing::{CatchUp, Periodic, Stall},
 };
 
-use crate::{
-    Compression, Observer,
-    composer::{Composer, DIVERGED, RETRY_PERIOD},
-    observer::ANNOUNCE_PERIOD,
-};
+use crate::{Observer, composer::RETRY_PERIOD, observer::ANNOUNCE_PERIOD};
 
 /// Appends what the archives offer, and halts the venue on an upheld challenge.
 pub struct Poster {
     topology: Topology,
     observer: Observer,
-    /// In a venue from 0.4, until the archives have published their key.
-    composer: Option<Composer>,
     /// The append that waits for the ledger to be free.
     append: Option<Request>,
     /// The parent of the last one, and until when another archive's child of it is not worth sending.
@@ -29,8 +23,7 @@ pub struct Poster {
     halt_timer: Periodic,
     /// A resolver has seen the halt in the log.
     is_halt_in_log: bool,
-    /// Whether the ledger answers, and a composer has compressed as much as is posted.
-    catch_up: CatchUp<u64>,
+    ledger_contact: CatchUp<()>,
     archive_contact: CatchUp<()>,
     /// A large body takes many slots to become final, so its bytes count as progress too.
     finality: Stall<(BatchEnd, Cursor)>,
@@ -40,19 +33,15 @@ pub struct Poster {
 
 impl Poster {
     /// A poster that knows nothing yet.
-    pub fn new(id: NodeId, topology: &Topology, compression: Compression) -> Self {
+    pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
             topology: topology.clone(),
             observer: Observer::new(id, topology),
-            composer: topology
-                .formats
-                .is_old()
-                .then(|| Composer::new(id, topology, Formats::V0_4, compression)),
             append: None,
             carried: Default::default(),
             halt_timer: Periodic::new(ANNOUNCE_PERIOD),
             is_halt_in_log: false,
-            catch_up: CatchUp::default(),
+            ledger_contact: CatchUp::default(),
             archive_contact: CatchUp::default(),
             finality: Stall::new(topology.slot),
             appends: 0,
@@ -65,17 +54,6 @@ impl Poster {
             self.carried = (append.parent, now + RETRY_PERIOD / 2);
             self.append = Some(Request::Append(append));
         }
-    }
-
-    fn compose_unsigned(&mut self, io: &mut dyn Io) -> Time {
-        self.composer.take_if(|_| self.observer.watcher.key().is_some());
-        let Some(composer) = &mut self.composer else { return Time::MAX };
-        let (payload, wake) = composer.advance(&self.observer, io);
-        if let Some(((payload, _), view)) = payload.zip(self.observer.watcher.view.as_ref()) {
-            let tip = view.standing.head.tip();
-            self.carry(Append::after(tip, payload.encode()), io.now());
-        }
-        wake
     }
 }
 
@@ -90,14 +68,13 @@ impl Node for Poster {
             Message::Ledger(LedgerMessage::Response { response, .. }) => {
                 self.appends += u64::from(matches!(response.reply, Reply::Accepted(_)));
                 self.appends_rejected += u64::from(matches!(response.reply, Reply::Rejected(_)));
-                if let Some(view) = &self.observer.watcher.view {
-                    self.catch_up.hear(view.standing.tip.watermarks.cursor.offset, now);
+                if self.observer.watcher.view.is_some() {
+                    self.ledger_contact.hear((), now);
                 }
             }
-            Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
+            Message::Archive(ArchiveMessage::LookupResult { .. }) => {
                 // An offer comes unasked, and so does not show that any archive hears this poster.
                 self.archive_contact.hear((), now);
-                self.composer.iter_mut().for_each(|composer| composer.receive(id, &result, now));
             }
             Message::Results(ResultMessage::Progress(progress)) => {
                 progress.feature_level.ensure_supported()?;
@@ -109,9 +86,8 @@ impl Node for Poster {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        let (wake, now) = (self.compose_unsigned(io), io.now());
-        let status = self.composer.as_ref().map(|composer| composer.status);
-        self.catch_up.review(now, |&posted| status.is_none_or(|status| status.ready >= posted));
+        let now = io.now();
+        self.ledger_contact.review(now, |()| true);
         self.archive_contact.review(now, |()| true);
         if let Some(view) = &self.observer.watcher.view {
             let (done, anchored) =
@@ -125,17 +101,12 @@ impl Node for Poster {
             }
         }
         self.append.take_if(|_| self.observer.watcher.upheld.is_some());
-        let wake = wake.min(self.observer.advance_writing(&mut self.append, io)).min(self.halt_timer.next());
-        Ok(wake.min(self.observer.announce(
-            &self.topology,
-            status.unwrap_or_default().drain_bytes_per_second,
-            io,
-        )))
+        let wake = self.observer.advance_writing(&mut self.append, io).min(self.halt_timer.next());
+        Ok(wake.min(self.observer.announce(&self.topology, 0, io)))
     }
 
     fn check_invariants(&self) {
         self.observer.check_invariants();
-        self.composer.iter().for_each(Composer::check_invariants);
     }
 
     fn reconfigure(&mut self, topology: &Topology) {
@@ -145,17 +116,11 @@ impl Node for Poster {
 
     fn report(&self) -> Report {
         let (watcher, objection) = (&self.observer.watcher, self.observer.fork_checker.objection());
-        let status = self.composer.as_ref().map(|composer| composer.status);
-        let report = Report::healthy()
+        Report::healthy()
             .not_ready_if(watcher.view.is_none(), "it has not yet heard from the base ledger")
             .not_ready_if(objection.is_some(), objection.unwrap_or_default())
-            .not_ready_if(status.is_some_and(|status| status.has_diverged), DIVERGED)
             .not_ready_if(!self.archive_contact.is_current(), "no archive answers it")
-            .not_ready_if(
-                !self.catch_up.is_current() && self.catch_up.is_behind(),
-                "it is compressing again what is already posted",
-            )
-            .not_ready_if(!self.catch_up.is_current(), "the base ledger does not answer it")
+            .not_ready_if(!self.ledger_contact.is_current(), "the base ledger does not answer it")
             .not_ready_if(self.finality.is_stalled() && watcher.upheld.is_some(), "`final` stands still, as the venue is halted")
             .not_ready_if(self.finality.is_stalled(), "`final` stands still, as no body or certificate reaches the base ledger: look at the archives and any mirrors")
             .gauge("finality_stalled", "Whether `final` stands still while transactions wait.", self.finality.is_stalled())
@@ -165,7 +130,6 @@ impl Node for Poster {
                 "halted_batch",
                 "The batch whose challenge was upheld, or 0.",
                 watcher.upheld.map_or(0, |batch| batch.0),
-            );
-        status.iter().fold(report, |report, status| status.add_to(report))
+            )
     }
 }

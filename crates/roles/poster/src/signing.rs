@@ -7,7 +7,7 @@
 
 use keelhaul_ledger_format::{Notice, PublicKey, Signed, SigningKey};
 use keelhaul_protocol::{
-    Fatal, Formats, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
     keys::Keyring,
     ledger::{Append, LedgerMessage, Request},
@@ -33,15 +33,14 @@ pub struct Signer {
     pub compression: Compression,
 }
 
-/// An archive that also offers the venue's next entry to the posters, once the switch of formats is on.
+/// An archive that also offers the venue's next entry to the posters.
 pub struct Signing<N> {
     archive: N,
-    formats_of: fn(&N) -> Formats,
     id: NodeId,
     topology: Topology,
     signer: Signer,
-    /// Absent until the switch.
-    parts: Option<(Observer, Composer)>,
+    observer: Observer,
+    composer: Composer,
     /// Absent once that is over.
     warm_up: Option<WarmUp>,
     /// Why it last found that it may not sign.
@@ -90,24 +89,18 @@ impl Io for Loopback<'_> {
 impl<N: Node> Signing<N> {
     /// Whether the base ledger was last seen to name another generation.
     pub fn is_superseded(&self) -> bool {
-        self.parts.as_ref().is_some_and(|(observer, _)| observer.names_another_generation(&self.topology))
+        self.observer.names_another_generation(&self.topology)
     }
 
-    /// Wraps the archive `id`, of which `formats_of` says whether its log has passed the switch.
-    pub fn new(
-        archive: N,
-        formats_of: fn(&N) -> Formats,
-        id: NodeId,
-        topology: &Topology,
-        signer: Signer,
-    ) -> Self {
+    /// Wraps the archive `id`.
+    pub fn new(archive: N, id: NodeId, topology: &Topology, signer: Signer) -> Self {
         Self {
             archive,
-            formats_of,
             id,
             topology: topology.clone(),
+            observer: Observer::new(id, topology),
+            composer: Composer::new(id, topology, signer.compression),
             signer,
-            parts: None,
             warm_up: Some(WarmUp::default()),
             objection: None,
             postscripts: None,
@@ -129,7 +122,7 @@ impl<N: Node> Signing<N> {
     }
 
     fn on_mirror_message(&mut self, from: NodeId, message: &MirrorMessage, io: &mut dyn Io) {
-        let Some((_, Composer { certifier, .. })) = &mut self.parts else { return };
+        let certifier = &mut self.composer.certifier;
         match message {
             MirrorMessage::Overflowing => certifier.on_overflowing(io.now()),
             MirrorMessage::Receipt(receipt) => {
@@ -149,10 +142,6 @@ impl<N: Node> Signing<N> {
         Self { read_keys: Some(read_keys), ..self }
     }
 
-    fn is_switched(&self) -> bool {
-        self.parts.is_some() || !self.topology.formats.max((self.formats_of)(&self.archive)).is_old()
-    }
-
     /// Lets the archive work, and says whether it has answered the signer meanwhile.
     fn with_archive<T>(&mut self, io: &mut dyn Io, work: impl FnOnce(&mut N, &mut dyn Io) -> T) -> (T, bool) {
         let is_local = |to, message: &Message| {
@@ -164,10 +153,10 @@ impl<N: Node> Signing<N> {
         for (to, message) in &kept {
             if *to != NodeId::SIGNER {
                 self.postscripts.iter_mut().for_each(|it| it.hold(*to, message, &self.archive));
-            } else if let Some((observer, composer)) = &mut self.parts {
-                observer.receive(message, io.now());
+            } else {
+                self.observer.receive(message, io.now());
                 if let Message::Archive(ArchiveMessage::LookupResult { id, result }) = message {
-                    composer.receive(*id, result, io.now());
+                    self.composer.receive(*id, result, io.now());
                 }
             }
         }
@@ -179,10 +168,7 @@ impl<N: Node> Signing<N> {
         if let Some(read_keys) = &self.read_keys {
             (self.signer.key, next_key) = read_keys();
         }
-        let Self { id, ref topology, ref signer, .. } = *self;
-        let (observer, composer) = self.parts.get_or_insert_with(|| {
-            (Observer::new(id, topology), Composer::new(id, topology, Formats::V0_5, signer.compression))
-        });
+        let Self { topology, signer, observer, composer, .. } = self;
         let objection = signer.objection(observer, topology);
         let awaits_its_file = next_key.is_some() && next_key == observer.watcher.key().map(|it| it.key);
         let mut publication = signer.publication(observer, topology).filter(|_| !awaits_its_file);
@@ -194,8 +180,7 @@ impl<N: Node> Signing<N> {
         let (payload, wake) = composer.advance(observer, io);
         self.warm_up.take_if(|_| observer.watcher.view.as_ref().is_some_and(|it| composer.has_caught_up(it)));
         self.warm_up.iter_mut().for_each(|it| it.review(composer.is_compressing(), io.now()));
-        if let Some(append) =
-            payload.filter(|_| objection.is_none()).and_then(|it| signer.sign(it, observer, composer))
+        if let Some(append) = payload.filter(|_| objection.is_none()).and_then(|it| signer.sign(it, observer))
         {
             io.send_each(
                 topology.of(Role::Poster),
@@ -242,18 +227,9 @@ impl Signer {
         is_superseded.then_some("the base ledger names another generation of this venue")
     }
 
-    fn sign(
-        &self,
-        (payload, certificate): Draft,
-        Observer { watcher, .. }: &Observer,
-        composer: &Composer,
-    ) -> Option<Append> {
+    fn sign(&self, (payload, certificate): Draft, Observer { watcher, .. }: &Observer) -> Option<Append> {
         let standing = &watcher.view.as_ref()?.standing;
         let (tip, parent) = (standing.tip, standing.head.tip());
-        // An auditor of 0.4 must meet the change of level before any entry that it cannot read.
-        if watcher.key()?.has_unsigned_past && !tip.is_signed && !composer.is_past_switch(&tip.watermarks) {
-            return Some(Append::after(parent, payload.encode()));
-        }
         Some(
             Signed { certificate, ..Signed::batches(tip.generation, payload) }
                 .sign(&self.key.under(watcher.key()?), parent),
@@ -266,22 +242,19 @@ impl<N: Node> Node for Signing<N> {
         match message {
             Message::Ledger(_) => {
                 self.postscripts.iter_mut().for_each(|it| it.receive(&message, io.now()));
-                self.parts.iter_mut().for_each(|(observer, _)| observer.receive(&message, io.now()))
+                self.observer.receive(&message, io.now());
             }
             Message::Mirror(message) => self.on_mirror_message(from, &message, io),
             // On a thief's word it would prune what is not yet published.
-            Message::Settlement(_) if from.role == Role::Poster && self.is_switched() => {}
+            Message::Settlement(_) if from.role == Role::Poster => {}
             _ => {
                 if let Message::Archive(ArchiveMessage::Status(status)) = &message
-                    && let Some(((_, composer), backup)) = self.parts.as_mut().zip(status.backup)
+                    && let Some(backup) = status.backup
                 {
-                    composer.anchorable_elsewhere = composer.anchorable_elsewhere.max(backup.headers);
+                    self.composer.anchorable_elsewhere =
+                        self.composer.anchorable_elsewhere.max(backup.headers);
                 }
-                if self.is_switched() {
-                    self.postscripts
-                        .iter_mut()
-                        .for_each(|it| it.expiries.on_request(from, &message, io.now()));
-                }
+                self.postscripts.iter_mut().for_each(|it| it.expiries.on_request(from, &message, io.now()));
                 self.with_archive(io, |archive, io| archive.receive(from, message, io)).0?;
             }
         }
@@ -289,16 +262,12 @@ impl<N: Node> Node for Signing<N> {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        // Otherwise the switch would make all archives unhealthy at once.
-        if !self.is_switched() {
-            self.warm_up.take_if(|_| self.archive.report().is_ready());
-        }
         let id = self.id;
         let is_local = |to, message: &Message| {
             to == id || matches!(message, Message::Archive(ArchiveMessage::Lookup { .. }))
         };
         let mut loopback = Loopback { io, is_local: &is_local, kept: Vec::new() };
-        let signer_due = if self.is_switched() { self.advance_signer(&mut loopback) } else { Time::MAX };
+        let signer_due = self.advance_signer(&mut loopback);
         let for_archive = loopback.kept;
         let (archive_due, has_answered) = self.with_archive(io, |archive, io| {
             for_archive
@@ -311,36 +280,28 @@ impl<N: Node> Node for Signing<N> {
 
     fn check_invariants(&self) {
         self.archive.check_invariants();
-        if let Some((observer, composer)) = &self.parts {
-            observer.check_invariants();
-            composer.check_invariants();
-        }
+        self.observer.check_invariants();
+        self.composer.check_invariants();
     }
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
-        if let Some((observer, composer)) = &mut self.parts {
-            observer.reconfigure(topology);
-            composer.certifier.reconfigure(topology);
-        }
+        self.observer.reconfigure(topology);
+        self.composer.certifier.reconfigure(topology);
         self.archive.reconfigure(topology);
     }
 
     /// The archive itself says when anchoring has stalled, so the signer adds only its warm-up.
     fn report(&self) -> Report {
-        let parts = self.parts.as_ref();
-        let (skipped_count, status) = parts
-            .map(|(observer, composer)| (observer.watcher.skipped_count, composer.status))
-            .unwrap_or_default();
-        let is_warming_up = self.is_switched() && self.warm_up.as_ref().is_some_and(|it| !it.is_stuck);
+        let is_warming_up = self.warm_up.as_ref().is_some_and(|it| !it.is_stuck);
         let report = self.archive.report().not_ready_if(
             is_warming_up,
             "it is catching up with the base ledger, and compresses again what is already posted",
         );
-        status.add_to(report).counter(
+        self.composer.status.add_to(report).counter(
             "entries_skipped_total",
             "Entries on the base ledger that bear the venue's name and do not count.",
-            skipped_count,
+            self.observer.watcher.skipped_count,
         )
     }
 }

@@ -21,7 +21,7 @@ pub(crate) struct NumberedEntry {
     pub last: Seq,
     /// How many sequence numbers it was given.
     pub length: usize,
-    /// Such an entry stands at once, since 0.4 knows no rulings.
+    /// Such an entry stands at once, since 0.4 made no rulings.
     pub is_before_switch: bool,
     /// Its results, if its block has come from another node.
     pub fetched: Option<Executed>,

@@ -219,7 +219,7 @@ impl Resolver {
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
             ArchiveMessage::Status(status) => self.block_fetcher.on_archive_status(from, *status, now),
-            ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) => self.on_page(from, message, now)?,
+            ArchiveMessage::Page(..) => self.on_page(from, message, now)?,
             _ if !self.is_loaded() => {}
             ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),
             ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
@@ -406,11 +406,6 @@ impl Node for Resolver {
                 "block_buffer_bytes",
                 "Size of the blocks held for the archives.",
                 self.block_buffer.bytes(),
-            )
-            .gauge(
-                "formats_switched_seq",
-                "The last transaction in the formats of 0.4, once those have ended.",
-                self.pipeline.registry.switched_at().map_or(0, |seq| seq.0),
             )
             .gauge(
                 "live_ids",

@@ -44,7 +44,6 @@ impl Scene {
             nodes: nodes.collect(),
             shards: 1,
             slot: Duration::from_millis(6 * BATCH_PERIOD_MS),
-            formats: keelhaul_protocol::Formats::V0_5,
             ..Topology::default()
         };
         let (mut world, heard) = (World::new(0), Rc::<RefCell<Vec<_>>>::default());

@@ -100,9 +100,7 @@ impl Client {
                 list_assets,
                 rpc::AssetsRequest { from, symbol: symbol.map(String::from) }
             )?;
-            // A gateway of 0.4 lists them all.
-            assets
-                .extend(page.assets.into_iter().filter(|it| symbol.is_none_or(|symbol| it.symbol == symbol)));
+            assets.extend(page.assets);
             next = page.next;
         }
         Ok(assets)

@@ -12,7 +12,6 @@ use tonic::Streaming;
 
 use crate::{
     Client, Failure,
-    generation::ensure_understood,
     transport::{CallError, unanswered},
 };
 
@@ -100,7 +99,7 @@ impl Feed {
             ..Default::default()
         });
         let mut gateway = self.client.shared.gateways[self.gateway].clone();
-        let response = gateway.feed(request).await.and_then(|it| ensure_understood(self.marks, it));
+        let response = gateway.feed(request).await;
         let replies = self.replies.insert(self.client.shared.open(response.map_err(failed)?));
         self.client.saved_in = self.client.generation();
         replies.message().await.map_err(failed)?.ok_or_else(ended)

@@ -4,10 +4,10 @@ use std::sync::{Arc, MutexGuard, PoisonError, atomic::Ordering};
 
 use keelhaul_api_types as rpc;
 use keelhaul_public_types::api::GENERATION_HEADER;
-use tonic::{Request, Response, Status, metadata::MetadataMap};
+use tonic::{Request, Response, metadata::MetadataMap};
 
 use crate::{
-    Client, Code, Failure, Shared,
+    Client, Failure, Shared,
     link::{Rpc, with_key},
     reads::{HEDGE_DELAY, SLOW_CALL_HEDGE_DELAY, call},
 };
@@ -101,19 +101,6 @@ impl Shared {
             self.seen.store(0, Ordering::Release);
         }
     }
-}
-
-/// Fails if a call has options of 0.5, and its answer names no generation. Over gRPC, 0.4 ignores such options.
-pub(crate) fn ensure_understood<Reply>(
-    has_options: bool,
-    response: Response<Reply>,
-) -> Result<Response<Reply>, Status> {
-    if has_options && !response.metadata().contains_key(GENERATION_HEADER) {
-        return Err(rpc::status_of(
-            Code::Unavailable.because("the gateway runs 0.4, which ignores this call's options"),
-        ));
-    }
-    Ok(response)
 }
 
 #[cfg(test)]

@@ -22,7 +22,6 @@ use tonic::{ConnectError, Request, Response};
 
 use crate::{
     Client, Code, Failure, OnRefusal,
-    generation::ensure_understood,
     link::Rpc,
     transport::{CallError, attempt, unanswered},
 };
@@ -118,10 +117,7 @@ impl Client {
             limit: part.limit,
             generation: None,
         };
-        let is_part = !part.assets.is_empty() || part.after_asset.is_some() || part.limit.is_some();
-        let query =
-            |mut rpc: Rpc, request| async move { ensure_understood(is_part, rpc.query(request).await?) };
-        let reply = self.call(HEDGE_DELAY, request, query).await?;
+        let reply = call!(self, HEDGE_DELAY, query, request)?;
         self.shared.seen.fetch_max(reply.seq, Ordering::Release);
         Ok(reply)
     }

@@ -21,7 +21,7 @@ use keelhaul_gateway::Gateway;
 use keelhaul_http_server::{Connection, Incoming, Owner, Routes, Stopping, Traffic, Unsent, lock};
 use keelhaul_protocol::{
     Fatal,
-    api::{ALLOW_STALE_HEADER, Code, Failure, GENERATION_HEADER, PROXIED_HEADER, URL_HEADER},
+    api::{ALLOW_STALE_HEADER, Code, Failure, GENERATION_HEADER, PROXIED_HEADER},
     keys::{Access, KeyGrant, KeyProof},
     recoveries::Recoveries,
 };
@@ -327,14 +327,8 @@ impl Routes for Api {
     }
 }
 
-/// The commands of 0.4 and 0.5.0 begin with the status, and must work without a majority during an upgrade. They cannot
-/// ask for a stale one, and are known by their library and by naming no URL.
 fn allows_stale(headers: &HeaderMap) -> bool {
-    let is_older_command = || {
-        !headers.contains_key(URL_HEADER)
-            && headers.get(hyper::header::USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"tonic/"))
-    };
-    headers.get(ALLOW_STALE_HEADER).map_or_else(is_older_command, |it| it == "true")
+    headers.get(ALLOW_STALE_HEADER).is_some_and(|it| it == "true")
 }
 
 pub fn bearer(headers: &HeaderMap) -> Option<&str> {

@@ -15,6 +15,7 @@ use keelhaul_protocol::{
     keys::{Epoch, KeyGrant, KeyProof, Keyring},
     log::{STREAM_NAME_BYTES_MAX, StreamId},
     recoveries::Recoveries,
+    results::balances::BalanceQuery,
     results::{Read, ReadResult},
     timing::{READ_BARRIER_TIMEOUT, log_limited},
 };
@@ -240,7 +241,7 @@ impl Service {
     /// Fails unless a resolver answers that has come this far. Only from one does a gateway hear that a key is revoked,
     /// so it must not show what it gets from an archive without this.
     pub async fn ensure_informed(&self, through: Seq) -> Result<(), Failure> {
-        self.read(Read::Accounts(Vec::new()), Some(through)).await.map(drop)
+        self.read(Read::Balances(BalanceQuery::of([])), Some(through)).await.map(drop)
     }
 
     pub async fn look_up(&self, lookup: Lookup) -> Result<LookupResult, Failure> {

@@ -25,6 +25,8 @@ use crate::plan::VOTING_ROLES;
 
 /// A sixth of a slot is the batch period, and timers count in milliseconds.
 const SLOT_MS_MIN: u64 = 12;
+/// A gateway's setting that only a venue in the formats of 0.4 went by. A file that has it still loads.
+pub(crate) const RETIRED_SETTING: &str = "vetted_rules";
 /// All but one must sign, so more would seldom be up together.
 const MIRRORS_MAX: usize = 32;
 
@@ -182,10 +184,11 @@ impl Config {
 
     pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
         // The parser's full message quotes the line, which may hold a secret.
-        let config: Self = toml::from_str(text).map_err(|error| {
+        let mut config: Self = toml::from_str(text).map_err(|error| {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
         })?;
+        config.settings.remove(RETIRED_SETTING);
         config.check()?;
         Ok(config)
     }
@@ -248,7 +251,6 @@ impl Config {
             sites: sites.collect(),
             founders: self.founders.clone(),
             leaving: self.leaving.clone(),
-            formats: self.formats,
             publish: self.publish,
             generation_name: self.generation_name.unwrap_or_default(),
         }

@@ -226,9 +226,9 @@ impl Cluster {
                     destination = VenueStore::new(Arc::new(self.empty_folder.clone()), owner);
                 }
                 let archive = Archive::new(id, topology, scenario.archive, disk, destination.clone())?;
-                let (key, has_unsigned_past) = (SigningKey::derive(&[0; 32]), topology.formats.is_old());
-                let signer = Signer { key, has_unsigned_past, compression };
-                let signing = Signing::new(archive, Archive::formats, id, topology, signer)
+                let key = SigningKey::derive(&[0; 32]);
+                let signer = Signer { key, has_unsigned_past: false, compression };
+                let signing = Signing::new(archive, id, topology, signer)
                     .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry)
                     .with_auditors(Archive::registry);
                 world.start(
@@ -237,7 +237,7 @@ impl Cluster {
                 );
             }
             Role::Clerk => world.start(id, Clerk::new(id, topology, move || halt_key.clerk_proof().into())),
-            Role::Poster => world.start(id, Poster::new(id, topology, compression)),
+            Role::Poster => world.start(id, Poster::new(id, topology)),
             Role::Ledger => world.start(process, Ledger::new(id, topology, scenario.ledger.clone(), disk)?),
             Role::Mirror => {
                 let (epoch, seed) = (self.keys.recoveries.key_epoch(), rand::Rng::random(world.rng()));

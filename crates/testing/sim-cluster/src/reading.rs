@@ -58,7 +58,7 @@ pub(crate) fn next(question: &Question, replies: &[Reply]) -> Next {
         [Reply::Found(seq, found)] if matches!(question, Question::Accounts(..)) => {
             let Question::Accounts(accounts, _) = question else { unreachable!("it was just matched") };
             let query = BalanceQuery::of(accounts.iter().copied());
-            let (pages, _) = query.pages(found.clone());
+            let (pages, _) = found.clone().unwrap_balances();
             let balances = accounts.iter().map(|account| {
                 pages[query.accounts.partition_point(|it| it < account)].balances.iter().collect()
             });

@@ -227,7 +227,6 @@ fn topology(rng: &mut SeededRng) -> Topology {
         nodes: nodes.flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index })).collect(),
         shards: 1 << shards.ilog2(),
         slot: Duration::from_millis(pick(rng, &[300, 600, 1_200])),
-        formats: keelhaul_protocol::Formats::V0_5,
         generation_name: Default::default(),
         ..Topology::default()
     }

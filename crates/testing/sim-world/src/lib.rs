@@ -3,7 +3,6 @@
 //! The [`World`] jumps from event to event, so idle time costs nothing, and one seed replays a whole run.
 //! Disks are not its business: give a node a simulated one, and keep a handle to damage it.
 
-pub mod formats;
 mod network;
 mod world;
 

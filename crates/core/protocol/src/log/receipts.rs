@@ -5,7 +5,7 @@
 //! without the ledger. Neither is ever saved, as a disk may be put back.
 
 use keelhaul_clearing::Seq;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::LogIndex;
 use crate::{Hash, NodeId, chain::ChainHash};
@@ -45,9 +45,4 @@ pub struct Attestation {
     pub receipt: LogReceipt,
     /// Whether the log has run on since a gateway said that it passed the check.
     pub is_checked: bool,
-}
-
-/// Reads a message's last field, before which those of older releases end.
-pub(crate) fn or_end<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Option<T>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
 }

@@ -4,7 +4,6 @@ use bytes::Bytes;
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, BrokerId};
 use serde::{Deserialize, Serialize};
 
-use super::{Holdings, ReadResult};
 use crate::api::{BROKER_QUERY_BALANCES_MAX, QUERY_BALANCES_MAX};
 
 /// The most assets that a query may name.
@@ -86,34 +85,6 @@ impl BalanceQuery {
 
     pub(super) fn is_well_formed(&self) -> bool {
         self.accounts.is_sorted_by(|a, b| a < b) && self.assets.len() <= QUERY_ASSETS_MAX
-    }
-
-    /// One page for each account, and whether the venue's level has reservations.
-    ///
-    /// Before the switch of formats a resolver answers with whole accounts, which are cut here.
-    pub fn pages(&self, found: ReadResult) -> (Vec<AccountPage>, bool) {
-        let (accounts, reserved) = match found {
-            ReadResult::Balances(pages, has_reservations) => return (pages, has_reservations),
-            ReadResult::AccountsWithReserved(accounts, reserved) => (accounts, Some(reserved)),
-            other => (other.unwrap_accounts(), None),
-        };
-        let all_reserved = reserved.as_deref().unwrap_or_default();
-        let cut = |(&account, held): (&AccountId, Option<Holdings>)| {
-            let Some(Holdings { record, mut balances }) = held else { return AccountPage::default() };
-            balances.retain(|&(asset, _)| {
-                Some(asset) > self.after
-                    && (self.assets.is_empty() || self.assets.binary_search(&asset).is_ok())
-            });
-            let has_more = balances.len() > self.limit as usize;
-            balances.truncate(self.limit as usize);
-            let reserved = balances.iter().filter_map(|&(asset, _)| {
-                let place = all_reserved.binary_search_by_key(&(account, asset), |it| (it.0, it.1)).ok()?;
-                Some((asset, all_reserved[place].2))
-            });
-            let kept = Balances::take(&mut balances.iter().copied(), balances.len());
-            AccountPage { record: Some(record), balances: kept, reserved: reserved.collect(), has_more }
-        };
-        (self.accounts.iter().zip(accounts).map(cut).collect(), reserved.is_some())
     }
 }
 

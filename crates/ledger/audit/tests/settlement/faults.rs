@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     assert_settles, audit,
-    stage::{History, SLOT, Stage, StandIn, node},
+    stage::{History, SLOT, Stage, archives_key, node},
     traffic,
 };
 
@@ -48,7 +48,7 @@ fn is_step(message: &Message) -> bool {
     }
 }
 
-/// Kills a lone poster just after each message of one whole slot, which it begins by recovering.
+/// Kills the archives and a lone poster just after each message of one whole slot, which they begin by recovering.
 fn kill_at_every_step(rewrite: Option<Rewrite>) {
     let history = Rc::new(History::new(traffic(1, 1500), repeat(50)));
     for fatal_step in 1.. {
@@ -58,17 +58,19 @@ fn kill_at_every_step(rewrite: Option<Rewrite>) {
         let steps = Rc::new(Cell::new(0));
         let counted = steps.clone();
         stage.world.set_filter(move |from, _, message| {
-            if counted.get() >= fatal_step && from.role == Role::Poster {
+            if counted.get() >= fatal_step && from.role != Role::Ledger {
                 return Delivery::Drop;
             }
             counted.set(counted.get() + u64::from(is_step(message)));
             Delivery::Pass
         });
+        stage.start_archives();
         stage.start_poster(0);
         if !stage.run_until(SLOT, |_| steps.get() >= fatal_step) {
             return assert!(fatal_step > 20, "a slot has only {fatal_step} steps");
         }
         stage.world.set_filter(|_, _, _| Delivery::Pass);
+        stage.start_archives();
         stage.start_poster(0);
         if let Some(rewrite) = rewrite {
             assert_eq!(stage.chain().rewrite(rewrite), Ok(rewrite.depth));
@@ -108,7 +110,10 @@ fn strike(stage: &mut Stage) {
     let poster = node(Role::Poster, index);
     match kind {
         0 => stage.world.kill(poster),
-        1 | 2 => stage.start_poster(index),
+        1 | 2 => {
+            stage.start_poster(index);
+            stage.start_archive(index);
+        }
         3 => stage.world.set_paused(poster, replace),
         4 => drop(stage.chain().rewrite(Rewrite { depth: 1 + index as u8, replace })),
         // Appends land, and their replies are lost.
@@ -154,8 +159,8 @@ fn under_backlog_every_slot_is_full_and_headers_still_go_first() {
     let mut stage = Stage::new(1, history);
     stage.world.set_network_conditions(NetworkConditions::LOSSY);
     stage.world.kill(node(Role::Ledger, 0));
-    stage.world.kill(node(Role::Archive, 1));
     (0..2).for_each(|index| stage.start_poster(index));
+    stage.world.kill(node(Role::Archive, 1));
     stage.run_for(SLOT * 3);
     let drain_rate = stage.shared.borrow().settled.drain_bytes_per_second;
     stage.world.kill(node(Role::Poster, 0));
@@ -175,15 +180,12 @@ fn transactions_that_an_archive_has_damaged_never_reach_the_ledger() {
     let mut damaged = history.clone();
     damaged.transactions[5] = bulky_traffic(1).remove(0);
     let mut stage = Stage::new(1, Rc::new(history));
-    let mut archives: Vec<_> = stage.topology.of(Role::Archive).collect();
-    let sound = archives.pop().unwrap();
-    stage.world.set_paused(sound, true);
-    for id in archives {
-        stage.world.start(id, StandIn { shared: stage.shared.clone(), history: Rc::new(damaged.clone()) });
-    }
     stage.start_poster(0);
+    let (sound, damaged) = (node(Role::Archive, 2), Rc::new(damaged));
+    stage.world.set_paused(sound, true);
+    (0..2).for_each(|index| stage.start_archive_as(index, archives_key(), damaged.clone()));
     stage.run_for(SLOT);
-    assert!(stage.world.report(node(Role::Poster, 0)).unwrap().metric("body_mismatches_total") > 0);
+    assert!(stage.world.report(node(Role::Archive, 0)).unwrap().metric("body_mismatches_total") > 0);
     stage.world.set_paused(sound, false);
     assert_settles(&mut stage, "two archives of three are damaged");
 }
@@ -203,9 +205,9 @@ fn a_batch_of_huge_modules_is_posted_without_being_held_whole() {
     let mut stage = Stage::new(1, Rc::new(History::new(huge_modules(640), [640])));
     stage.start_poster(0);
     stage.run_for(SLOT * 5);
-    stage.start_poster(0);
+    stage.start_archives();
     stage.run_for(SLOT);
-    let held = stage.world.report(node(Role::Poster, 0)).unwrap().metric("stream_window_bytes");
+    let held = stage.world.report(node(Role::Archive, 0)).unwrap().metric("stream_window_bytes");
     assert!(held < 34_000_000, "{held} bytes of a batch of 41,000,000 are held");
     // Modules are posted as they are, so 41 MB of them take 157 entries.
     let slots_to_drain = 41_000_000 / stage.shared.borrow().settled.drain_bytes_per_second / SLOT.as_secs();
@@ -222,11 +224,8 @@ fn a_backlog_is_not_published_from_a_history_that_was_restored_and_has_forked() 
         let mut stage = Stage::new(1, history.clone());
         stage.start_poster(0);
         stage.run_for(SLOT * 3 / 2);
-        let archives: Vec<_> = stage.topology.of(Role::Archive).collect();
         let restore = |stage: &mut Stage, history: &Rc<History>| {
-            for &id in &archives {
-                stage.world.start(id, StandIn { shared: stage.shared.clone(), history: history.clone() });
-            }
+            (0..3).for_each(|index| stage.start_archive_as(index, archives_key(), history.clone()))
         };
         restore(&mut stage, &forked);
         if poster_restarts {
@@ -245,12 +244,7 @@ fn a_backlog_is_not_published_from_a_history_that_was_restored_and_has_forked() 
 #[test]
 fn a_batch_whose_body_is_withheld_is_never_final_and_the_audit_warns_of_it() {
     let mut stage = Stage::new(1, Rc::new(History::new(traffic(3, 300), repeat(100))));
-    stage.world.set_filter(|_, _, message| match message {
-        Message::Archive(ArchiveMessage::LookupResult { result: LookupResult::Entries(_), .. }) => {
-            Delivery::Drop
-        }
-        _ => Delivery::Pass,
-    });
+    stage.shared.borrow_mut().withholds_bodies = true;
     stage.start_poster(0);
     let first = BatchNumber(1);
     let look = |stage: &Stage| {
@@ -261,7 +255,7 @@ fn a_batch_whose_body_is_withheld_is_never_final_and_the_audit_warns_of_it() {
     assert_eq!(look(&stage), (false, false, None));
     stage.run_for(SLOT * 10);
     assert_eq!(look(&stage), (false, false, Some(first)));
-    stage.world.set_filter(|_, _, _| Delivery::Pass);
+    stage.shared.borrow_mut().withholds_bodies = false;
     assert_settles(&mut stage, "the body came at last");
     assert_eq!(look(&stage), (true, true, None));
 }

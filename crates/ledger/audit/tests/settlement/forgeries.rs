@@ -24,7 +24,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     assert_settles, audit,
     snapshots::{assert_ranges_agree, store_of},
-    stage::{History, SLOT, Stage, node},
+    stage::{History, SLOT, Stage, archives_key, node},
     traffic,
 };
 
@@ -51,6 +51,23 @@ fn entries(headers: &[Header], bodies: &[&[Transaction]]) -> Vec<Payload> {
             compose(&watermarks, &[Header { parent: watermarks.header_hash, ..*header }], &stream).unwrap();
         watermarks = entry.watermarks;
         entries.push(entry);
+    }
+    entries
+}
+
+/// The unsigned entries in which 0.4 would have posted the first batches.
+pub fn unsigned_entries(history: &History, batches: usize, mut stream: BodyEncoder) -> Vec<Bytes> {
+    let (headers, mut watermarks, mut entries) =
+        (&history.headers[..batches], Watermarks::default(), Vec::new());
+    for header in headers {
+        for transaction in &history.transactions[header.first.0 as usize - 1..header.last.0 as usize] {
+            stream.push(header, transaction.clone()).unwrap();
+        }
+    }
+    while watermarks.published.batch.0 < batches as u64 {
+        let entry = compose(&watermarks, &headers[watermarks.anchored.batch.0 as usize..], &stream).unwrap();
+        watermarks = entry.watermarks;
+        entries.push(entry.encode());
     }
     entries
 }
@@ -115,9 +132,17 @@ pub fn challenge(stage: &mut Stage, batch: u64) -> Verdict {
     verdict(stage).unwrap()
 }
 
+/// Publishes the archives' key, as of a venue whose first entries are unsigned.
+pub fn admit_unsigned_past(stage: &mut Stage) {
+    let key = Notice::Key { key: archives_key().public(), has_unsigned_past: true };
+    stage.chain().post(Author::Archive, key.encode(), 0).unwrap();
+    stage.has_unsigned_past = true;
+}
+
 fn stage_with_referee(history: History, chain: Chain) -> Stage {
     let mut stage = Stage::new(1, Rc::new(history));
     *stage.chain() = chain;
+    admit_unsigned_past(&mut stage);
     stage.world.set_network_conditions(NetworkConditions::LOSSY);
     start_referee(&mut stage);
     stage
@@ -387,7 +412,11 @@ fn a_verdict_halts_the_venue_though_the_halt_key_is_replaced_before_a_poster_rea
     stage.start_poster(0);
     stage.run_for(SLOT * 3);
     assert!(proposed.borrow().contains(&new_key.sign(BatchNumber(3))));
-    assert_eq!(stage.chain().head().notes, 3, "the challenge has one verdict for each key");
+    assert_eq!(
+        stage.chain().head().notes,
+        4,
+        "besides the archives' key, the challenge has one verdict for each key"
+    );
 }
 
 #[test]
@@ -519,7 +548,7 @@ fn a_false_challenge_waits_for_its_batch_and_changes_nothing() {
     start_referee(&mut stage);
     assert_eq!(challenge(&mut stage, 9).wrong, None);
     assert_settles(&mut stage, "after false challenges");
-    assert_eq!(stage.chain().head().notes, 5, "each challenge has one verdict");
+    assert_eq!(stage.chain().head().notes, 6, "besides the archives' key, each challenge has one verdict");
 }
 
 #[test]

@@ -4,12 +4,12 @@ use std::{iter::repeat, time::Duration};
 
 use keelhaul_audit::{LedgerSource, Referee};
 use keelhaul_disk::SimulatedDisk;
-use keelhaul_ledger_format::Notice;
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment, Notice};
 use keelhaul_protocol::{Role, ledger::Author, settlement::BatchNumber};
 use keelhaul_sim_world::NetworkConditions;
 
 use crate::{
-    forgeries::{HALT_KEY, challenge},
+    forgeries::{HALT_KEY, admit_unsigned_past, challenge, extend, unsigned_entries},
     snapshots::{dishonest, settle},
     stage::{History, SLOT, Stage, node},
     traffic,
@@ -25,13 +25,23 @@ fn start_referee(stage: &mut Stage, disk: &SimulatedDisk) {
     stage.world.set_slow(id, Some(SLOT / 60));
 }
 
+/// A wrong batch of an unsigned chain gets its verdict only when it is challenged.
+fn unsigned(history: History) -> Stage {
+    let stream = BodyEncoder::new(CodecSegment::default()).with_segment_bytes(9000);
+    let entries = unsigned_entries(&history, history.headers.len(), stream);
+    let mut stage = Stage::new(1, history.into());
+    extend(&mut stage.chain(), entries);
+    admit_unsigned_past(&mut stage);
+    stage
+}
+
 /// A chain on which batch 1 takes the referee minutes, and the last batch is wrong. The referee has had its time.
 fn verified_stage(disk: &SimulatedDisk) -> (Stage, u64) {
     let transactions = [vec![traffic(1, 1).remove(0); 60_000], traffic(13, 5000)].concat();
     let mut history = History::new(transactions, [60_000].into_iter().chain(repeat(100)));
     history.headers.last_mut().unwrap().root[0] ^= 1;
     let last = history.headers.len() as u64;
-    let mut stage = settle(history, 9000);
+    let mut stage = unsigned(history);
     start_referee(&mut stage, disk);
     stage.run_for(SLOT * 15);
     (stage, last)
@@ -112,7 +122,7 @@ fn known_issue_a_referee_that_restarts_between_checkpoints_keeps_what_it_had_ver
     let mut history = History::new(transactions.clone(), [transactions.len() - 60_000, 60_000]);
     history.headers.last_mut().unwrap().root[0] ^= 1;
     let wrong = history.headers.len() as u64;
-    let mut stage = settle(history, 9000);
+    let mut stage = unsigned(history);
     start_referee(&mut stage, &disk);
     stage.run_for(SLOT * 40);
     start_referee(&mut stage, &disk);

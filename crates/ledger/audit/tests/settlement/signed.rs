@@ -3,6 +3,7 @@
 use std::{iter::repeat, rc::Rc, time::Duration};
 
 use keelhaul_audit::{Audit, LedgerSource, Published};
+use keelhaul_ledger_format::{BodyEncoder, CodecSegment};
 use keelhaul_protocol::{Role, ledger::Rewrite, settlement::BatchNumber};
 use keelhaul_sim_world::NetworkConditions;
 use rand::Rng;
@@ -10,6 +11,7 @@ use rand::Rng;
 use crate::{
     assert_settles, audit,
     faults::bulky_traffic,
+    forgeries::unsigned_entries,
     snapshots::{assert_ranges_agree, store_of},
     stage::{History, SLOT, Stage, node},
     traffic,
@@ -86,33 +88,32 @@ fn every_annex_comes_back_from_the_ledger_wherever_reading_begins() {
     assert_ranges_agree(chain, &store_of(&history, [5, 12, 13, 20]), "with annexes");
 }
 
-#[test]
-fn a_chain_from_0_4_is_signed_only_once_all_its_old_batches_are_published() {
-    let history = History::new(bulky_traffic(60_000), repeat(2000)).with_annexes_from(21);
+/// A venue whose ledger has one entry of 0.4, with as much of its first batches as fits.
+fn begun_by_0_4(history: &History, batches: usize) -> Stage {
     let mut stage = Stage::new(1, Rc::new(history.clone()));
-    stage.segment_bytes = Some(200_000);
+    let entries = unsigned_entries(history, batches, BodyEncoder::new(CodecSegment::default()));
+    crate::forgeries::extend(&mut stage.chain(), entries.into_iter().take(1));
+    stage.run_for(SLOT * 3);
+    stage.has_unsigned_past = true;
     stage.start_poster(0);
-    stage.run_for(SLOT * 2);
-    // The switch comes under a backlog, in the middle of a frame.
-    stage.switch();
+    stage
+}
+
+#[test]
+fn a_chain_from_0_4_is_signed_from_the_middle_of_a_half_posted_batch() {
+    let history = History::new(bulky_traffic(60_000), repeat(2000)).with_annexes_from(21);
+    let mut stage = begun_by_0_4(&history, 10);
+    let left_at = stage.chain().standing().unwrap().tip.watermarks;
+    assert!(left_at.published < left_at.anchored);
     assert_settles(&mut stage, "across the switch");
     let chain = &mut *stage.chain();
-    let entries: Vec<_> = chain.final_entries().cloned().collect();
-    let unsigned = entries.iter().take_while(|entry| entry.payload.starts_with(b"KEEL\x02")).count();
-    assert!(
-        unsigned < entries.len() && entries[unsigned..].iter().all(|it| it.payload.starts_with(b"KEEL\x03"))
-    );
-    let mut published = |index: usize| chain.watermarks_at(entries[index].height).unwrap().published.batch.0;
-    assert!(published(unsigned - 2) < 20 && published(unsigned - 1) >= 20);
+    assert!(chain.final_entries().skip(1).all(|entry| entry.payload.starts_with(b"KEEL\x03")));
     assert_ranges_agree(chain, &store_of(&history, [8, 19, 22, 27]), "across the switch");
 }
 
 #[test]
 fn an_audit_that_resumes_in_a_signed_chain_still_skips_unsigned_entries() {
-    let mut stage = Stage::new(1, Rc::new(History::new(traffic(9, 3000), repeat(100)).with_annexes_from(3)));
-    stage.segment_bytes = Some(9000);
-    stage.start_poster(0);
-    stage.switch();
+    let mut stage = begun_by_0_4(&History::new(traffic(9, 3000), repeat(100)).with_annexes_from(3), 2);
     assert_settles(&mut stage, "across the switch");
     let (folder, chain) = (tempfile::tempdir().unwrap(), &mut *stage.chain());
     let (path, mut first) = (folder.path().join("state"), Audit::start(chain).unwrap());

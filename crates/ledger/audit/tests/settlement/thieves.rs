@@ -157,18 +157,6 @@ fn known_issue_settlement_goes_on_while_a_thief_keeps_the_ledgers_queue_full() {
     assert!(settles_beside(fill), "the thief has stopped settlement");
 }
 
-#[test]
-#[should_panic(expected = "the thief's batch counts")]
-fn known_issue_a_thiefs_batch_does_not_count_before_a_venue_from_0_4_is_activated() {
-    let history = Rc::new(History::new(traffic(13, 600), repeat(20)));
-    let forged = History::new(traffic(12, 19), [19]);
-    let mut stage = Stage::new(1, history);
-    append(&mut stage.chain(), next_batch(&forged, &Watermarks::default()).encode());
-    stage.run_for(SLOT * 6);
-    let first = stage.chain().anchored_header(BatchNumber(1)).unwrap().unwrap();
-    assert!(first.header != forged.headers[0], "the thief's batch counts");
-}
-
 /// The chain, as `recover` speaks to it.
 struct AsOperator(Chain);
 

@@ -26,6 +26,7 @@ fn stages_after_a_start(stage: &mut Stage) -> [Seq; 3] {
 fn stage_with_two_batches() -> (Stage, Payload) {
     let (mut stage, mut entries) = (Stage::new(1, Rc::new(honest())), entries_of(&honest()));
     extend(&mut stage.chain(), entries[..2].iter().map(Payload::encode));
+    crate::forgeries::admit_unsigned_past(&mut stage);
     stage.run_for(SLOT * 2);
     (stage, entries.remove(2))
 }

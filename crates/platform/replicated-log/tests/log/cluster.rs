@@ -59,13 +59,7 @@ impl Cluster {
     fn begin(size: usize, seed: u64, settings: Settings) -> Self {
         let disks = (0..size).map(|_| SimulatedDisk::new()).collect();
         let nodes: Vec<_> = (0..size).map(node).collect();
-        let topology = Topology {
-            founders: nodes.clone(),
-            nodes,
-            shards: 1,
-            formats: keelhaul_protocol::Formats::V0_5,
-            ..Topology::default()
-        };
+        let topology = Topology { founders: nodes.clone(), nodes, shards: 1, ..Topology::default() };
         let mut cluster =
             Self { world: World::new(seed), disks, history: Rc::default(), settings, topology, proposals: 0 };
         cluster.disks.iter().for_each(|disk| StoppedLog::bootstrap(disk.share()).unwrap());

@@ -229,17 +229,12 @@ impl Archive {
             ArchiveMessage::AwaitBackup(index) => self.backup.uploader.wanted = Some(index),
             ArchiveMessage::GetBlocks { .. }
             | ArchiveMessage::GetDeltas { .. }
-            | ArchiveMessage::GetCheckpoint { .. }
+            | ArchiveMessage::GetCheckpoint(_)
             | ArchiveMessage::GetPage { .. }
             | ArchiveMessage::Lookup { .. } => self.server.enqueue(from, message, io.now()),
             _ => {}
         }
         Ok(())
-    }
-
-    /// Whose forms the log has, as far as this archive has taken it in.
-    pub fn formats(&self) -> keelhaul_protocol::Formats {
-        self.storage.registry.formats()
     }
 
     /// What the log says, as far as this archive has taken it in.
@@ -405,7 +400,6 @@ impl Archive {
 
     /// Feeds the historian, lets it work, sends its answers, and says when to look again.
     fn keep_history(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        self.historian.set_formats(self.formats());
         self.historian.set_held(Seq(self.storage.floor().seq.0 + 1)..Seq(self.storage.position().seq.0 + 1));
         let read = self
             .historian

@@ -96,7 +96,7 @@ impl RequestQueues {
         };
         match request {
             ArchiveMessage::GetDeltas { shard, .. }
-            | ArchiveMessage::GetCheckpoint { shard, .. }
+            | ArchiveMessage::GetCheckpoint(shard)
             | ArchiveMessage::GetPage { shard, .. }
                 if shard.index >= shard.count || shard.count > PARTITIONS =>
             {
@@ -172,11 +172,7 @@ mod tests {
     fn a_flood_of_lookups_neither_shuts_out_nor_delays_a_node_that_is_starting() {
         let mut queues = RequestQueues::default();
         (0..2 * QUEUED_MAX as u64).for_each(|id| queues.take(GATEWAY, lookup(id), Time::ZERO));
-        queues.take(
-            RESOLVER,
-            ArchiveMessage::GetCheckpoint { shard: Shard::WHOLE, index: None, page: 0 },
-            Time::ZERO,
-        );
+        queues.take(RESOLVER, ArchiveMessage::GetCheckpoint(Shard::WHOLE), Time::ZERO);
         assert_eq!(queues.next(Priority::Cluster, Time::ZERO).map(|pending| pending.from), Some(RESOLVER));
     }
 

@@ -1,10 +1,10 @@
 //! Making the answer to one request.
 
-use keelhaul_clearing::{FeatureLevel, Seq, Shard, Write};
+use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
-    archive::{ArchiveMessage, CheckpointPage, Delta, Lookup, LookupResult, Position},
+    archive::{ArchiveMessage, Delta, Lookup, LookupResult},
     checkpoint::{CheckpointId, Page},
     log::{LogIndex, Reference},
     results::Precedent,
@@ -67,9 +67,7 @@ impl Responder<'_> {
                     deltas: std::mem::take(&mut pending.deltas),
                 })
             }
-            ArchiveMessage::GetCheckpoint { shard, index, page } => {
-                self.page_of_any_form(pending.from, shard, index, page, now)?
-            }
+            ArchiveMessage::GetCheckpoint(shard) => self.page(pending.from, shard, None, now)?,
             ArchiveMessage::GetPage { shard, checkpoint, number } => {
                 self.page(pending.from, shard, Some((checkpoint, number)), now)?
             }
@@ -131,40 +129,6 @@ impl Responder<'_> {
         Ok(page.map(|page| ArchiveMessage::Page(shard, Box::new(page))))
     }
 
-    /// The same for the request of 0.4, with which every reader begins. After the switch only a reader of 0.4 begins in
-    /// that form, in which two archives' pages may differ. It learns from them that it is too old.
-    fn page_of_any_form(
-        &mut self,
-        reader: NodeId,
-        shard: Shard,
-        index: Option<LogIndex>,
-        number: u32,
-        now: Time,
-    ) -> Answer<ArchiveMessage> {
-        let (checkpoints, is_switched) =
-            (&mut self.storage.checkpoints, !self.storage.registry.formats().is_old());
-        let page = match index.and_then(|index| checkpoints.pin(index, shard, Measure::AsWrites, now)) {
-            Some(pages) => Some(pages.read_as_writes(number, self.files)?),
-            None if is_switched && number > 0 => return self.page(reader, shard, None, now),
-            // A resolver of 0.4 would panic at the registry's new pages. With the level alone it stops, and says why.
-            None if is_switched && reader.role == Role::Resolver => Some(CheckpointPage {
-                position: Position::default(),
-                page: 0,
-                last: true,
-                writes: [Write::FeatureLevel(FeatureLevel::SECOND)].iter().collect(),
-                registry: Vec::new(),
-            }),
-            None => {
-                let pages = checkpoints.pin(checkpoints.newest.position.index, shard, Measure::AsWrites, now);
-                pages
-                    .filter(|_| !self.is_refilling)
-                    .map(|pages| pages.read_as_writes(0, self.files))
-                    .transpose()?
-            }
-        };
-        Ok(page.map(|page| ArchiveMessage::Checkpoint(shard, page)))
-    }
-
     /// While a peer or the store is known to have more, "there is none" is not said.
     fn look_up(
         &mut self,
@@ -175,14 +139,6 @@ impl Responder<'_> {
         let (batches, files) = (&self.storage.batches, &mut *self.files);
         let is_signer = pending.from == NodeId::SIGNER;
         Ok(match *lookup {
-            // A poster that has not yet seen the archives' key would post these without their annexes.
-            Lookup::Headers { .. }
-                if pending.from.role == Role::Poster
-                    && !is_signer
-                    && !self.storage.registry.formats().is_old() =>
-            {
-                None
-            }
             Lookup::Annexes { from, .. } => {
                 let is_kept = self.storage.floor().batch < from && from <= self.storage.position().batch;
                 let read = || reader::annexes(self.storage, files, from).map(LookupResult::Annexes);

@@ -1,9 +1,9 @@
 //! A shard's part of a checkpoint, cut into pages for sending.
 
-use keelhaul_clearing::{Packed, Shard};
-use keelhaul_image::{Census, writes_in};
+use keelhaul_clearing::Shard;
+use keelhaul_image::Census;
 use keelhaul_protocol::{
-    archive::{CheckpointPage, Position},
+    archive::Position,
     checkpoint::{CheckpointId, Page},
 };
 use keelhaul_state::State;
@@ -77,19 +77,6 @@ impl Pages {
             count: self.pages.len() as u32,
             memory_bytes,
             pieces,
-            registry,
-        })
-    }
-
-    /// The same, as 0.4 sends it.
-    pub fn read_as_writes(&self, page: u32, files: &mut Files) -> Result<CheckpointPage, ReadError> {
-        let Page { position, count, pieces, registry, .. } = self.read(page, files)?;
-        let writes = pieces.iter().map(|(_, piece)| writes_in(piece)).collect::<Result<Vec<_>, _>>()?;
-        Ok(CheckpointPage {
-            position,
-            page,
-            last: page >= count - 1,
-            writes: Packed::concat(writes.iter()),
             registry,
         })
     }

@@ -27,9 +27,7 @@ fn settle_everything(rig: &mut Rig) {
 
 /// The last transaction whose header an archive gives to a poster.
 fn anchorable_seq(rig: &mut Rig, index: u16) -> u64 {
-    // After the switch only the archive's own signer is given headers.
-    let poster =
-        if crate::SWITCH_AT.is_some() { keelhaul_protocol::NodeId::SIGNER } else { node(Role::Poster, 1) };
+    let poster = keelhaul_protocol::NodeId::SIGNER;
     let lookup = Lookup::Headers { from: BatchNumber(1), limit: u32::MAX };
     rig.start(poster);
     rig.world.send(poster, archive(index), ArchiveMessage::Lookup { id: 0, lookup }.into());

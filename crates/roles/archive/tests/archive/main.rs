@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod finality;
 mod forks;
+mod loading;
 mod questions;
 mod rig;
 mod root_votes;
@@ -33,8 +34,8 @@ use crate::{
     script::Script,
 };
 
-/// These logs keep the formats of 0.4. The tests in `switched.rs` change them on the way.
-const SWITCH_AT: Option<u64> = None;
+/// The entry of the log that switches the formats. The logs in `switched.rs` begin in those of 0.4.
+const SWITCH_AT: u64 = 1;
 
 #[test]
 fn every_archive_answers_for_all_that_it_was_given() {
@@ -58,15 +59,17 @@ fn a_large_checkpoint_can_be_read_a_page_from_each_archive() {
     // All in one partition, and one account with more balances than fit in a chunk.
     let accounts = || (1..6000).map(|round| AccountId(round << 12));
     let open = accounts().map(|first| Write::Accounts { first, count: 16, record: Account::default() });
+    // The amounts must not compress.
+    let amount = |asset: u32| Amount(u64::from(asset + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 8);
     let credit =
-        |first, count, asset| Write::Credit { first, count, asset: AssetId(asset), amount: Amount(1 << 40) };
+        |first, count, asset| Write::Credit { first, count, asset: AssetId(asset), amount: amount(asset) };
     let wide = accounts().map(|first| credit(first, 16, 0));
-    let deep = (0..50_000).map(|asset| credit(AccountId(1 << 20), 1, asset));
+    let deep = (0..200_000).map(|asset| credit(AccountId(1 << 20), 1, asset));
     let mut rig =
         Rig::playing(9, Script::new(9, 300, open.chain(wide).chain(deep).collect()), Settings::small());
     rig.play_out();
     rig.world.run_for(Duration::from_secs(2));
-    assert!(rig.metric(0, "checkpoint_bytes") > 2 << 20 && rig.metric(0, "checkpoints_total") > 1);
+    assert!(rig.page(0, Shard::WHOLE, None).unwrap().count > 1 && rig.metric(0, "checkpoints_total") > 1);
     ARCHIVES.into_iter().for_each(|index| rig.examine(index).unwrap());
 }
 
@@ -173,7 +176,13 @@ fn the_backlog_and_the_release_follow_the_ledger() {
     rig.post(&SettlementProgress { revision: 1, ..SettlementProgress::default() });
     let pending: Packed<Transaction> =
         rig.script.history[published.0 as usize..].iter().map(|(transaction, _)| transaction).collect();
-    assert_eq!(rig.metric(0, "backlog_bytes"), pending.bytes().len() as u64);
+    let mut annex_bytes = 0;
+    for header in &rig.script.clone().headers[31..] {
+        let lookup = Lookup::Annexes { from: header.number, first: header.first, last: header.last };
+        let Some(LookupResult::Annexes(annexes)) = rig.look_up(0, lookup) else { panic!("no annex") };
+        annex_bytes += annexes[0].1.len();
+    }
+    assert_eq!(rig.metric(0, "backlog_bytes"), (pending.bytes().len() + annex_bytes) as u64);
     assert!(rig.script.positions[rig.released(0).unwrap().0 as usize].seq <= finalized);
 }
 

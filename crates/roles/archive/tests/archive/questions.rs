@@ -2,7 +2,8 @@
 
 use keelhaul_clearing::{Seq, Shard};
 use keelhaul_protocol::{
-    archive::{ArchiveMessage, CheckpointPage, Lookup, LookupResult, Position},
+    archive::{ArchiveMessage, Lookup, LookupResult, Position},
+    checkpoint::{CheckpointId, Page},
     log::{LogIndex, Reference},
     settlement::BatchNumber,
 };
@@ -59,42 +60,38 @@ impl Rig {
         Some(headers.len() as u64)
     }
 
-    pub fn page(
-        &mut self,
-        archive: u16,
-        shard: Shard,
-        index: Option<LogIndex>,
-        number: u32,
-    ) -> Option<CheckpointPage> {
-        self.ask(archive, ArchiveMessage::GetCheckpoint { shard, index, page: number }, |answer| match answer
-        {
-            ArchiveMessage::Checkpoint(of, page) if (of, page.page) == (shard, number) => Some(page),
+    /// A page of a checkpoint, or else the first of the newest.
+    pub fn page(&mut self, archive: u16, shard: Shard, wanted: Option<(CheckpointId, u32)>) -> Option<Page> {
+        let request = wanted.map_or(ArchiveMessage::GetCheckpoint(shard), |(checkpoint, number)| {
+            ArchiveMessage::GetPage { shard, checkpoint, number }
+        });
+        let number = wanted.map_or(0, |(_, number)| number);
+        self.ask(archive, request, |answer| match answer {
+            ArchiveMessage::Page(of, page) if (of, page.number) == (shard, number) => Some(*page),
             _ => None,
         })
     }
 
     /// Loads an archive's newest checkpoint, getting each further page from the next archive that has it too.
     pub fn load(&mut self, archive: u16, shard: Shard) -> Option<(State, Position)> {
-        let (mut state, mut page) = (State::genesis(shard), self.page(archive, shard, None, 0)?);
+        let (mut state, mut page) = (State::genesis(shard), self.page(archive, shard, None)?);
         let mut registry = Registry::default();
         loop {
             page.registry.iter().for_each(|bytes| registry.load_page(bytes).unwrap());
-            page.writes.iter().for_each(|write| state.apply(&write));
-            if page.last {
+            for (_, piece) in &page.pieces {
+                state.apply_all(keelhaul_image::writes_in(piece).unwrap().iter());
+            }
+            let number = page.number + 1;
+            if number == page.count {
                 break;
             }
-            let number = page.page + 1;
             // Each archive decides for itself when a checkpoint is due, so the next may have made another.
             let next = (archive + number as u16) % 3;
             let report = self.world.report(crate::rig::archive(next));
-            let has_it =
-                report.is_some_and(|report| report.metric("checkpoint_index") == page.position.index.0);
-            // After the switch, two at the same entry may have other images, which this request cannot name.
-            let has_it = has_it
-                && (crate::SWITCH_AT.is_none()
-                    || self.metric(next, "checkpoint_bytes") == self.metric(archive, "checkpoint_bytes"));
-            page =
-                self.page(if has_it { next } else { archive }, shard, Some(page.position.index), number)?;
+            let has_it = report
+                .is_some_and(|report| report.metric("checkpoint_index") == page.position.index.0)
+                && self.metric(next, "checkpoint_bytes") == self.metric(archive, "checkpoint_bytes");
+            page = self.page(if has_it { next } else { archive }, shard, Some((page.checkpoint, number)))?;
         }
         assert_eq!(page.position, self.script.positions[page.position.index.0 as usize]);
         if shard == Shard::WHOLE {

@@ -68,7 +68,7 @@ impl Script {
             let command = match rng.random_range(0..20) {
                 _ if index.0 == length => Command::Seal,
                 _ if index.0 + 1 == length && script.ends_range => Command::EndRange,
-                _ if Some(index.0) == crate::SWITCH_AT => Command::SwitchFormats,
+                _ if index.0 == crate::SWITCH_AT => Command::SwitchFormats,
                 0 | 1 => Command::Seal,
                 2 => Command::Nothing,
                 // A bundle that its gateway sent twice.
@@ -119,8 +119,8 @@ impl Script {
                 .get(chosen)
                 .map(|used| Reference::Stream(stream(chosen), used.len() as u64 + slip));
             let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
-                // After the switch the venue's would end a batch, which only seals do here.
-                by: BrokerId(rng.random::<u16>().max(crate::SWITCH_AT.is_some().into())),
+                // The venue's would end a batch, which only seals do here.
+                by: BrokerId(rng.random::<u16>().max(1)),
                 operation: self.operation.unwrap_or(|it| Operation::SetDate { date: Date(it % Date::MAX.0) })(
                     rng.random(),
                 ),

@@ -13,10 +13,11 @@ fn a_checkpoint_lasts_while_it_is_read_and_holds_up_no_later_one() {
     let mut rig = Rig::new(1, 4000, Settings::small());
     rig.play(400);
     let (mut state, start) = rig.load(0, Shard::WHOLE).unwrap();
+    let checkpoint = rig.page(0, Shard::WHOLE, None).unwrap().checkpoint;
     let made = rig.metric(0, "checkpoints_total");
     for _ in 0..60 {
         rig.play(50);
-        assert_eq!(rig.page(0, Shard::WHOLE, Some(start.index), 0).unwrap().position, start);
+        assert_eq!(rig.page(0, Shard::WHOLE, Some((checkpoint, 0))).unwrap().position, start);
     }
     assert!(rig.metric(0, "checkpoints_total") > made + 15);
     assert!(rig.follow(0, &mut state, start.index).unwrap() > start.index);

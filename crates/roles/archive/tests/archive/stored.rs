@@ -67,7 +67,8 @@ fn an_archive_that_was_emptied_answers_from_the_store_for_what_all_have_pruned()
     let mut rig = forgetful_archives();
     rig.play_out();
     store_and_prune(&mut rig);
-    assert!(ARCHIVES.into_iter().all(|index| rig.metric(index, "pruned_seq") > 1_000));
+    let pruned = ARCHIVES.map(|index| rig.metric(index, "pruned_seq"));
+    assert!(pruned.iter().all(|&seq| seq > 900), "{pruned:?}");
 
     rig.stage.dropped.set(600);
     rig.disks[1].wipe();

@@ -13,7 +13,6 @@
 mod brake;
 mod broker;
 mod clerks;
-mod coming_rules;
 mod meter;
 mod metrics;
 mod overload;
@@ -22,7 +21,6 @@ mod queue;
 mod rule_limits;
 mod shares;
 mod turns;
-mod vetting;
 mod window;
 
 use std::{
@@ -47,10 +45,9 @@ use self::{
     price::{AssetRules, CallTimes, Size},
     queue::{Class, FairQueue},
     shares::Shares,
-    vetting::Unvetted,
     window::{Sample, Window},
 };
-pub(crate) use self::{broker::Reservation, coming_rules::rules_set_by, shares::Backlog};
+pub(crate) use self::{broker::Reservation, shares::Backlog};
 use crate::{call::Submission, gateway::Caller, job::Job, settings::Settings};
 
 /// However long the cluster stalls, nothing waits longer than this, so that what is sent has time to get its result.
@@ -104,7 +101,6 @@ pub(crate) struct Admission<Ticket> {
     deadline_timer: Periodic,
 
     shares: Shares,
-    unvetted: Unvetted,
     brake: Brake,
     reviewed_at: Time,
     metrics: Metrics,
@@ -117,8 +113,7 @@ fn submission_of<Ticket>(job: &Job<Ticket>) -> &Submission {
 impl<Ticket> Admission<Ticket> {
     pub fn new(settings: &Settings, topology: &Topology) -> Self {
         Self {
-            rules: AssetRules::new(settings.vetted_rules.clone()),
-            unvetted: Unvetted::default(),
+            rules: AssetRules::default(),
             window: Window::new(
                 Duration::from_millis(settings.window_ms),
                 topology.of(Role::Gateway).count(),
@@ -260,7 +255,6 @@ impl<Ticket> Admission<Ticket> {
         }
         self.window.in_flight[place as usize] -= price;
         self.brokers[id].sent -= size;
-        self.unvetted.finish(size.risk, usage.unwrap_or_default().rule_time, now);
 
         self.has_more_room = true;
         if let Some(RequestUsage { rule_time, new_entries }) = usage {
@@ -292,7 +286,6 @@ impl<Ticket> Admission<Ticket> {
             by_place[reservation.place as usize] += reservation.price;
         }
         assert_eq!(self.window.in_flight, by_place);
-        assert_eq!(self.unvetted.risk_in_flight, sent.values().map(|size| size.risk).sum());
         assert!(sent.iter().all(|(&id, &size)| self.brokers[id].sent == size));
 
         let (mut count, mut backlog, mut usual) = (0, Duration::ZERO, Duration::ZERO);

@@ -4,7 +4,7 @@
 //! through.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::{AddAssign, SubAssign},
     time::Duration,
 };
@@ -12,7 +12,6 @@ use std::{
 use keelhaul_clearing::{AssetId, Operation, RuleId, SETTLE_COST_MAX, Seq, Transaction};
 use keelhaul_protocol::{
     Time,
-    log::LogIndex,
     results::{
         Progress,
         rule_list::{RuleCursor, RulePage},
@@ -21,10 +20,7 @@ use keelhaul_protocol::{
 use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
-use super::{
-    coming_rules::{ComingRules, Setting},
-    window::{STALL_MIN, scaled},
-};
+use super::window::{STALL_MIN, scaled};
 
 /// The price of the checks and legs of one movement, with its way through the log and onto the disks.
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
@@ -51,8 +47,6 @@ pub(super) struct Size {
 
     /// The longest that all of the calls can take.
     pub worst: Duration,
-    /// The part of that which is of unvetted rules.
-    pub risk: Duration,
 }
 
 impl AddAssign for Size {
@@ -61,7 +55,6 @@ impl AddAssign for Size {
         self.calls += other.calls;
         self.moves += other.moves;
         self.worst += other.worst;
-        self.risk += other.risk;
     }
 }
 
@@ -71,14 +64,12 @@ impl SubAssign for Size {
         self.calls -= other.calls;
         self.moves -= other.moves;
         self.worst -= other.worst;
-        self.risk -= other.risk;
     }
 }
 
 impl Size {
     /// That of a request with nothing in it.
-    pub const EMPTY_REQUEST: Self =
-        Self { movements: 1, calls: 0, moves: 0, worst: Duration::ZERO, risk: Duration::ZERO };
+    pub const EMPTY_REQUEST: Self = Self { movements: 1, calls: 0, moves: 0, worst: Duration::ZERO };
 }
 
 /// The price of a request without its calls.
@@ -97,12 +88,6 @@ pub(crate) struct AssetRules {
     pub is_known: bool,
     /// Changes whenever a request may have another size than before.
     pub(super) version: u32,
-
-    /// Whether the resolvers strike slow calls, which they do from the switch of formats on.
-    pub can_be_struck: bool,
-    /// `None` if the venue vouches for every rule.
-    vetted: Option<BTreeSet<u32>>,
-    coming: ComingRules,
     /// How far it has read their list, and the transaction after which it last did.
     pub cursor: Option<RuleCursor>,
     pub read_after: Seq,
@@ -136,10 +121,6 @@ impl Calls {
 }
 
 impl AssetRules {
-    pub(super) fn new(vetted: Option<BTreeSet<u32>>) -> Self {
-        Self { vetted, ..Self::default() }
-    }
-
     /// Whether there is more of the list to read. A resolver's progress may be older than the last page.
     pub fn is_behind(&self, progress: &Progress) -> bool {
         self.has_more || (self.digest != progress.rules_digest && progress.executed >= self.read_after)
@@ -162,17 +143,6 @@ impl AssetRules {
         let has_changed = !self.is_known || digest != self.digest;
         (self.digest, self.is_known) = (digest, true);
         self.version = self.version.wrapping_add(has_changed.into());
-    }
-
-    /// Takes in that some assets are about to get these rules.
-    pub fn expect(&mut self, settings: &[Setting], now: Time) {
-        self.coming.add(settings, now);
-        self.version = self.version.wrapping_add(1);
-    }
-
-    /// Stops expecting the rules that the list would have by now.
-    pub fn review(&mut self, committed: LogIndex, progress: &Progress, now: Time) {
-        self.coming.review(committed, (self.digest == progress.rules_digest).then_some(progress.index), now);
     }
 
     /// Takes in for how much longer some rules are suspended.
@@ -214,17 +184,11 @@ impl AssetRules {
         size
     }
 
-    /// The size of one call to an asset's rule, or to the worst that it may be about to get.
+    /// The size of one call to an asset's rule.
     #[inline]
     pub(super) fn call_of(&self, asset: AssetId) -> Size {
-        let rules = self.calls.by_asset.get(&asset).copied().into_iter().chain(self.coming.of(asset));
-        rules.fold(Size::default(), |size, (rule, cost_max)| {
-            let worst = worst_case_time(cost_max);
-            let is_vetted =
-                self.can_be_struck || self.vetted.as_ref().is_none_or(|vetted| vetted.contains(&rule.0));
-            let risk = if is_vetted { size.risk } else { size.risk.max(worst) };
-            Size { calls: 1, worst: size.worst.max(worst), risk, ..size }
-        })
+        let call = |&(_, cost_max)| Size { calls: 1, worst: worst_case_time(cost_max), ..Size::default() };
+        self.calls.by_asset.get(&asset).map_or(Size::default(), call)
     }
 }
 

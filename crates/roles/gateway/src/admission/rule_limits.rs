@@ -1,8 +1,8 @@
 //! Bounds the harm of calls to rules that take far longer than their price said.
 //!
 //! The resolvers strike such calls, and name the broker or the rule. A rule that is named is suspended, and the calls of a broker
-//! that is named count at their worst. But a strike can fail, and a venue from 0.4 has none before its switch of
-//! formats. So a broker may also have only so many calls in flight. See journal/stalls-that-no-strike-ends.md.
+//! that is named count at their worst. But a strike can fail, so a broker
+//! may also have only so many calls in flight. See journal/stalls-that-no-strike-ends.md.
 
 use std::time::Duration;
 
@@ -21,12 +21,12 @@ use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
 const GROUP_CALLS_MAX: u32 = 16;
-/// If calls can be struck, a broker that uses half of its bound earns room for two more with each quick one, up to
+/// A broker that uses half of its bound earns room for two more with each quick one, up to
 /// so many. The whole then holds a quarter of 300,000 calls a second for as long as results are in time.
 /// A call is quick if the whole bound of such calls would take no longer than [`RISK_MAX`].
 const EARNED_CALLS_MAX: u32 = 7 * REQUEST_CALLS_MAX;
-/// The longest that the calls in flight can take, of a broker that has stalled the log, or to unvetted rules.
-pub(super) const RISK_MAX: Duration = Duration::from_millis(250);
+/// The longest that the calls in flight can take, of a broker that has stalled the log.
+const RISK_MAX: Duration = Duration::from_millis(250);
 /// For so long after one of its requests is struck, the venue may have one part in so many of the calls in flight that it had then.
 const VENUE_PENALTY: Duration = Duration::from_secs(100);
 const STRUCK_CALLS_DIVISOR: u32 = 4;
@@ -109,7 +109,6 @@ impl<Ticket> Admission<Ticket> {
             }
             if is_venues {
                 is_bulk &= transaction.movements().is_empty();
-                size.risk = Duration::ZERO;
                 if fits > 0 && calls_max.is_some_and(|max| size.calls > max) {
                     return Err(too_large(fits));
                 }
@@ -118,15 +117,8 @@ impl<Ticket> Admission<Ticket> {
             let is_too_slow = broker.call_times.price(size) > price_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
-            if size.calls > REQUEST_CALLS_MAX || size.risk > RISK_MAX || (is_too_slow && can_split) {
+            if size.calls > REQUEST_CALLS_MAX || (is_too_slow && can_split) {
                 return Err(too_large(fits));
-            }
-
-            if !size.risk.is_zero() && now < self.unvetted.suspended_until {
-                return Err(too_slow(
-                    "it calls an unvetted rule, and one of those was slow",
-                    self.unvetted.suspended_until - now,
-                ));
             }
             if is_too_slow && is_throttled {
                 // Only a result can lower its price, so the renewals must come to an end.
@@ -204,7 +196,7 @@ impl<Ticket> Admission<Ticket> {
                 (&mut broker.record.earned_calls, broker.queued.calls + broker.sent.calls + size.calls);
             let raised = (*earned + 2 * size.calls).min(EARNED_CALLS_MAX);
             let are_quick = held_up * (REQUEST_CALLS_MAX + raised) <= RISK_MAX * size.calls;
-            if self.rules.can_be_struck && are_quick && 2 * wanted > REQUEST_CALLS_MAX + *earned {
+            if are_quick && 2 * wanted > REQUEST_CALLS_MAX + *earned {
                 *earned = raised;
             }
         }
@@ -256,14 +248,8 @@ impl<Ticket> Admission<Ticket> {
 }
 
 fn too_large(fits: u32) -> Failure {
-    let message = match fits {
-        0 => {
-            "its first transaction makes too many calls to unvetted rules: have the venue vet them".to_owned()
-        }
-        _ => format!(
-            "this request could keep others waiting too long: send its first {fits} transactions alone"
-        ),
-    };
+    let message =
+        format!("this request could keep others waiting too long: send its first {fits} transactions alone");
     Code::TooLarge.because(message).with_fits(fits)
 }
 

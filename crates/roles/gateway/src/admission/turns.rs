@@ -148,8 +148,6 @@ impl<Ticket> Admission<Ticket> {
             _ if next.is_urgent => return Ok((Place::Anywhere, Duration::ZERO)),
             _ if !self.rules.is_known => return Err(Obstacle::FullWindow),
             _ if self.has_too_many_calls(id, size, now) => return Err(Obstacle::OwnResult),
-            _ if self.unvetted.must_wait(size.risk, now) => return Err(Obstacle::AnyResult),
-
             _ => {}
         }
         let (mut price, is_guess) =
@@ -205,7 +203,6 @@ impl<Ticket> Admission<Ticket> {
         }
         broker.sent += reservation.size;
         self.window.in_flight[place as usize] += price;
-        self.unvetted.risk_in_flight += reservation.size.risk;
 
         self.schedule(id, now);
         job.admitted_at = now;

@@ -21,7 +21,6 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Fatal, Histogram, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology, VenueClock,
     api::{Code, Failure},
@@ -37,7 +36,7 @@ use keelhaul_protocol::{
 
 pub(crate) use self::clerks::{Caller, ClerkCall};
 use crate::{
-    admission::{Admission, rules_set_by},
+    admission::Admission,
     call::{Call, Provenance, Reply, Results},
     cluster_view::ClusterView,
     duplicates::{DuplicateLookups, Permit, Search},
@@ -242,26 +241,7 @@ impl<Ticket> Gateway<Ticket> {
     fn review(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.admission.review(self.cluster.backlog(), now);
-        self.admission.rules.can_be_struck |= self.cluster.is_switched();
-        if self.cluster.has_log(now) {
-            self.admission.rules.review(self.cluster.committed(), &self.cluster.progress, now);
-        }
         self.announce_keys(now, io);
-    }
-
-    /// Has every gateway count an asset's movements as calls, from before its new rule is in the log.
-    fn announce_rules(&mut self, job: &Job<Ticket>, now: Time, io: &mut dyn Io) {
-        let Some(submission) =
-            job.submission().filter(|it| it.broker == BrokerId::VENUE && !self.cluster.is_switched())
-        else {
-            return;
-        };
-        let settings = rules_set_by(&submission.transactions);
-        if !settings.is_empty() {
-            self.admission.rules.expect(&settings, now);
-            let others = self.cluster.topology.of(Role::Gateway).filter(|&other| other != self.id);
-            io.send_each(others, Message::ComingRules(settings));
-        }
     }
 
     fn announce_keys(&mut self, now: Time, io: &mut dyn Io) {
@@ -339,22 +319,16 @@ impl<Ticket> Node for Gateway<Ticket> {
                 }
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
-            Message::Settlement(settled) if self.cluster.believes(from) => self.cluster.on_settled(settled),
-            Message::Mirror(MirrorMessage::Settlement(mut settled, published))
-                if self.cluster.believes(from) =>
-            {
-                settled.before_certificates = Some(published);
-                self.cluster.on_settled(settled);
-            }
+            // A poster holds no key, so its word on the base ledger does not count.
+            Message::Settlement(settled) if from.role == Role::Archive => self.cluster.on_settled(settled),
             Message::Lease(LeaseMessage::Answer { id, left, .. }) => {
                 self.cluster.sequencers.on_lease(id, left)
             }
-            Message::ForkCheck(check) if self.cluster.believes(from) => {
+            Message::ForkCheck(check) if from.role == Role::Archive => {
                 self.cluster.on_posters_check(check, now)
             }
             Message::ForkCheck(check) => self.cluster.fork_guard.on_hearsay(check),
             Message::KeysVersion(version) => self.on_keys_version(from, version, now),
-            Message::ComingRules(settings) => self.admission.rules.expect(&settings, now),
             Message::Clerk(message) => self.on_clerk(from, message, io),
             Message::Results(ResultMessage::SuspendedRules(rules)) => {
                 self.admission.rules.suspend(&rules, now)

@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     api::Code,
     archive::{ArchiveMessage, LookupResult},
     log::{LogIndex, StreamId},
-    results::{Precedent, Read, ReadResult, rule_list::RulePage},
+    results::{Precedent, Read, ReadResult},
     timing::{FAILOVER_MAX, GATEWAY_CALL_TIMEOUT},
 };
 
@@ -54,17 +54,8 @@ impl<Ticket> Gateway<Ticket> {
         deadline: Time,
         io: &mut dyn Io,
     ) {
-        if let Query::Read { read, .. } = &mut query
-            && !self.cluster.is_switched()
-        {
-            match read {
-                Read::Balances(wanted) => *read = Read::Accounts(std::mem::take(&mut wanted.accounts)),
-                Read::RulePage(_) => *read = Read::Rules,
-                _ => {}
-            }
-        }
         if let Query::Read { read: read @ Read::KeyChanges(_), .. } = &mut query {
-            *read = self.keys.next_read(self.cluster.is_switched());
+            *read = self.keys.next_read();
         }
         let is_over_share = self.requests.is_over_share(&query);
         match continuation {
@@ -176,9 +167,6 @@ impl<Ticket> Gateway<Ticket> {
             ReadResult::Keys(version, changes) => self.keys.learn_all(*version, changes),
             ReadResult::KeyChanges(version, changes) => self.keys.learn_changes(*version, changes),
             ReadResult::RulePage(page) => self.admission.rules.learn(seq, page),
-            ReadResult::Rules(digest, assets) => {
-                self.admission.rules.learn(seq, &RulePage::whole(seq, *digest, assets.clone()))
-            }
             _ => {}
         }
         match (continuation, found) {
@@ -229,7 +217,7 @@ impl<Ticket> Gateway<Ticket> {
                     self.pass_on(id, from, Reply::Path(batch, path));
                 }
             }
-            ArchiveMessage::Checkpoint(..) | ArchiveMessage::Page(..) | ArchiveMessage::Deltas { .. } => {
+            ArchiveMessage::Page(..) | ArchiveMessage::Deltas { .. } => {
                 self.pass_on_state(from, |cursor| state_page(cursor, from.index, &message));
             }
             _ => {}

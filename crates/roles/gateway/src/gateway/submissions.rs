@@ -71,7 +71,6 @@ impl<Ticket> Gateway<Ticket> {
             return self.refuse_unless_duplicate(job, failure, io);
         }
         if is_submission {
-            self.announce_rules(&job, now, io);
             if let Some(decision) = self.admission.push(job, now) {
                 self.carry_out(decision, now, io);
             }
@@ -244,7 +243,7 @@ impl<Ticket> Gateway<Ticket> {
                 }
             }
         }
-        if self.expiries.len() > awaiting_backup && self.cluster.is_switched() {
+        if self.expiries.len() > awaiting_backup {
             io.send_each(self.cluster.topology.of(Role::Archive), ArchiveMessage::AwaitBackup(answer.index));
         }
     }

@@ -4,7 +4,6 @@
 use std::ops::Range;
 
 use keelhaul_gateway::Settings;
-use keelhaul_protocol::Formats::{self, V0_4, V0_5};
 use keelhaul_protocol::{Message, Role, api::Code, results::ResultMessage};
 use keelhaul_sim_world::Delivery;
 use rand::Rng;
@@ -33,19 +32,19 @@ fn far_scene(capacity: u64, distance_ms: u64) -> Scene {
 #[test]
 fn a_step_from_idle_to_four_fifths_of_the_capacity_is_served_whatever_the_rules_take() {
     for (rule_us, distance_ms) in [(0, 10), (1, 2), (20, 10), (150, 10)] {
-        step_from_idle(&[V0_4], rule_us, distance_ms, |large| large);
+        step_from_idle(rule_us, distance_ms, |large| large);
     }
-    step_from_idle(&[V0_4], 1, 10, |large| Load { brokers: 1..3, is_spread: true, ..large });
+    step_from_idle(1, 10, |large| Load { brokers: 1..3, is_spread: true, ..large });
 }
 
 #[test]
 fn so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_3_ms_from_the_log() {
-    step_from_idle(&[V0_4, V0_5], 1, 3, |large| large);
+    step_from_idle(1, 3, |large| large);
 }
 
 #[test]
 fn so_is_one_broker_with_266_000_calls_a_second_at_a_gateway_10_ms_from_the_log() {
-    step_from_idle(&[V0_5], 1, 10, |large| large);
+    step_from_idle(1, 10, |large| large);
 }
 
 /// Busy machines take 40 ms over a result. With a fixed bound on its calls in flight, the largest broker fell ever further behind.
@@ -54,7 +53,6 @@ fn a_step_to_half_a_million_a_second_refuses_none_of_3_000_brokers() {
     let part = |brokers, rate| Load { brokers, asset: BOND, during_ms: 1_000..3_000, ..market(rate) };
     let loads = [part(1..2, 125_000), part(2..20, 250_000), Load { size: 5, ..part(20..3_000, 125_000) }];
     let mut scene = far_scene(4_000_000, 40);
-    scene.set_formats(V0_5);
     for summary in offer(&mut scene, loads, |_, _| {}) {
         println!("{summary:?}");
         assert_eq!((summary.refused, summary.unknown, summary.late), (0, 0, 0), "{summary:?}");
@@ -148,23 +146,18 @@ fn calls_that_waited_in_their_sockets_are_served_and_that_time_counts_towards_th
 #[test]
 fn one_broker_at_a_distant_gateway_is_served_with_2_048_calls_in_flight_and_with_far_more_after_the_switch() {
     for (distance_ms, rate) in [(10, 120_000), (20, 70_000), (40, 40_000)] {
-        step_from_idle(&[V0_4], 1, distance_ms, |large| Load { rate, ..large });
+        step_from_idle(1, distance_ms, |large| Load { rate, ..large });
     }
-    step_from_idle(&[V0_5], 1, 40, |large| Load { rate: 266_000, ..large });
+    step_from_idle(1, 40, |large| Load { rate: 266_000, ..large });
 }
 
-fn step_from_idle(formats: &[Formats], rule_us: u64, distance_ms: u64, change_large: impl Fn(Load) -> Load) {
+fn step_from_idle(rule_us: u64, distance_ms: u64, change_large: impl Fn(Load) -> Load) {
     let rate = 800_000_000 / (500 + rule_us * 1_000);
     let asset = if rule_us == 0 { CASH } else { BOND };
     let part = |rate| Load { asset, rule_us, during_ms: 3_000..6_000, ..market(rate) };
     let large = change_large(Load { brokers: 1..2, ..part(rate / 2) });
     let loads = [large, Load { size: 250, ..part(rate / 20) }, part(rate * 9 / 20)];
-    let run = |&formats| {
-        let mut scene = far_scene(2_000_000, distance_ms);
-        scene.set_formats(formats);
-        offer(&mut scene, loads.clone(), |_, _| {})
-    };
-    for summary in formats.iter().flat_map(run) {
+    for summary in offer(&mut far_scene(2_000_000, distance_ms), loads, |_, _| {}) {
         println!("calls of {rule_us} us, from {distance_ms} ms: {summary:?}");
         let missed = (summary.refused, summary.unknown, summary.late);
         assert_eq!(missed, (0, 0, 0), "not all were served: {summary:?}");

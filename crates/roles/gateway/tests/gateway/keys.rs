@@ -5,7 +5,7 @@ use std::{cell::Cell, rc::Rc};
 use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Gateway;
 use keelhaul_protocol::{
-    Formats, Message,
+    Message,
     keys::{KeyGrant, KeyProof},
     results::{ReadResult, ResultMessage},
 };
@@ -16,7 +16,6 @@ use crate::{GATEWAYS, Scene, gateway, ms};
 #[test]
 fn a_gateway_is_sent_only_the_keys_that_changed_unless_it_is_far_behind() {
     let mut scene = Scene::new(1, 1_000_000, Default::default());
-    scene.topology.formats = Formats::V0_5;
     (0..GATEWAYS).for_each(|index| scene.start_gateway(index));
     let longest = Rc::new(Cell::new(0));
     let noted = longest.clone();

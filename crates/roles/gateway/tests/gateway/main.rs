@@ -75,13 +75,8 @@ impl Scene {
         ];
         let nodes =
             counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
-        let topology = Topology {
-            nodes: nodes.collect(),
-            shards: 1,
-            slot: ms(12_000),
-            formats: keelhaul_sim_world::formats::under_test(),
-            ..Topology::default()
-        };
+        let topology =
+            Topology { nodes: nodes.collect(), shards: 1, slot: ms(12_000), ..Topology::default() };
         let (mut world, model) = (World::new(seed), Rc::new(RefCell::new(Model::new(rate))));
         for &id in topology.nodes.iter().filter(|id| ![Role::Gateway, Role::Executor].contains(&id.role)) {
             world.start(
@@ -99,11 +94,6 @@ impl Scene {
         (0..GATEWAYS).for_each(|index| scene.start_gateway(index));
         scene.world.run_for(ms(200));
         scene
-    }
-
-    fn set_formats(&mut self, formats: keelhaul_protocol::Formats) {
-        self.topology.formats = formats;
-        self.world.reconfigure(&self.topology);
     }
 
     fn start_gateway(&mut self, index: u16) {
@@ -155,9 +145,4 @@ impl Scene {
         assert_eq!(replies.len() as u64, count);
         (wide.take().len(), replies)
     }
-}
-
-#[test]
-fn every_test_also_passes_in_the_formats_of_0_4() {
-    keelhaul_sim_world::formats::rerun_in_old();
 }

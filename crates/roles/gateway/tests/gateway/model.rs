@@ -231,7 +231,6 @@ impl Model {
         }
         match read {
             Read::Stream(stream, recall) => ReadResult::Stream(self.registry.stream(stream, *recall)),
-            Read::Rules => ReadResult::Rules(self.rules_digest(), [&RULES[..], &self.new_rules].concat()),
             Read::RulePage(_) => {
                 let (seq, rules) = (self.registry.position().seq, [&RULES[..], &self.new_rules].concat());
                 ReadResult::RulePage(RulePage::whole(seq, self.rules_digest(), rules))

@@ -1,4 +1,4 @@
-//! What one broker may ask for: the size of a request, calls to unvetted rules, the backlog and new state.
+//! What one broker may ask for: the size of a request, calls to rules, the backlog and new state.
 
 use keelhaul_clearing::{AccountId, BrokerId, Operation, Packed, Seq, Transaction};
 use keelhaul_gateway::{Call, Settings};
@@ -25,11 +25,6 @@ fn scene() -> Scene {
     Scene::new(1, CAPACITY, Settings::default())
 }
 
-/// Only the rule of [`BOND`] is vetted.
-fn vetting_scene() -> Scene {
-    Scene::new(1, CAPACITY, Settings { vetted_rules: Some([1].into()), ..Settings::default() })
-}
-
 fn honest(rate: u64) -> Load {
     Load { brokers: 10..200, asset: BOND, ..market(rate) }
 }
@@ -40,9 +35,8 @@ fn attackers(count: u16) -> Load {
 
 #[test]
 fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene = vetting_scene();
-    for (asset, fits) in [(BOND, 2_048), (CAPPED_EXOTIC, 51), (EXOTIC, 2)] {
+    let mut scene = scene();
+    for (asset, fits) in [(BOND, 2_048), (CAPPED_EXOTIC, 2_048), (EXOTIC, 2_048)] {
         let refusal = scene.ask(0, submit(1, transfers(asset, 1, 8_000))).unwrap_err();
         assert_eq!((refusal.code, refusal.fits), (Code::TooLarge, Some(fits)));
         scene.ask(0, submit(1, transfers(asset, 1, fits.into()))).unwrap();
@@ -54,7 +48,7 @@ fn a_request_that_is_too_costly_is_told_how_much_of_it_fits() {
 #[test]
 fn a_request_that_is_known_to_take_over_200_ms_is_split() {
     for earlier in [&[190; 4][..], &[450]] {
-        let mut scene = vetting_scene();
+        let mut scene = scene();
         for &count in earlier {
             scene.ask(0, submit(2, transfers(BOND, 500, count))).unwrap();
         }
@@ -118,25 +112,6 @@ fn a_broker_that_has_stalled_the_log_gets_no_more_calls_in_while_the_stall_lasts
         Load { rule_us: 150, size: 2_000, rate: 40_000_000, during_ms: 2_000..2_001, ..polite.clone() };
     let [_, abuse] = offer(&mut scene(), [polite, abuse], |_, _| {});
     assert!(abuse.confirmed() + abuse.unknown <= 4 * 2_000, "{abuse:?}");
-}
-
-/// Five brokers behave for two seconds, and then each of their calls takes as long as any can.
-#[test]
-fn a_hostile_rule_stalls_the_others_for_under_a_second_unless_it_passes_for_vetted() {
-    keelhaul_sim_world::formats::keep_old();
-    for (mut scene, is_vetted) in [(vetting_scene(), false), (scene(), true)] {
-        let polite = Load { asset: EXOTIC, rate: 500, size: 1, during_ms: 1_000..3_000, ..attackers(5) };
-        let abuse = Load { rule_us: 120_000, during_ms: 3_000..SECONDS * 1_000, ..polite.clone() };
-        let [polite, abuse, others] = offer(&mut scene, [polite, abuse, honest(2_000)], |_, _| {});
-        println!("polite: {polite:?}\nthen: {abuse:?}\nthe others: {others:?}");
-        assert_eq!(polite.refused, 0);
-        assert_eq!(
-            others.refused + others.unknown > 0 || others.wait_max_ms > 1_000,
-            is_vetted,
-            "{others:?}"
-        );
-        assert!(is_vetted || others.last_miss_ms < 4_000, "{others:?}");
-    }
 }
 
 #[test]

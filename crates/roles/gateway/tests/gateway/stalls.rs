@@ -3,10 +3,10 @@
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation, RuleId, Transaction};
 use keelhaul_gateway::{Call, Settings};
 use keelhaul_protocol::{
-    Formats, Message, NodeId, Role,
+    NodeId, Role,
     api::{Code, Share},
     keys::KeyProof,
-    results::{Holdup, Read, ResultMessage},
+    results::{Holdup, ResultMessage},
 };
 use keelhaul_sim_world::Delivery;
 
@@ -47,15 +47,7 @@ fn give_rule(scene: &mut Scene) {
 }
 
 fn set_rule(asset: AssetId) -> Call {
-    set_rule_to(asset, RuleId(1))
-}
-
-fn set_rule_to(asset: AssetId, rule: RuleId) -> Call {
-    set_rule_costing(asset, rule, 10_000_000)
-}
-
-fn set_rule_costing(asset: AssetId, rule: RuleId, cost_max: u32) -> Call {
-    let (param, charge_max) = (Amount(0), Amount(0));
+    let (rule, param, cost_max, charge_max) = (RuleId(1), Amount(0), 10_000_000, Amount(0));
     let operation = Operation::SetRule { asset, rule, param, cost_max, charge_max };
     submit(0, [Transaction { by: BrokerId::VENUE, operation }].iter().collect())
 }
@@ -121,36 +113,6 @@ fn strike(scene: &mut Scene) {
 }
 
 #[test]
-fn calls_to_a_first_rule_are_bounded_before_the_resolvers_tell_of_it() {
-    keelhaul_sim_world::formats::keep_old();
-    (0..GATEWAYS).for_each(|gateway| strike_after_first_rule(&mut trusting_scene(0), gateway));
-}
-
-#[test]
-fn calls_to_a_first_rule_are_bounded_if_the_set_rule_waits_in_the_log_for_longer_than_its_call_lasts() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene = trusting_scene(0);
-    scene.model.borrow_mut().pause(ms(10_000));
-    assert_eq!(scene.ask(1, set_rule(PLAIN_BOND)).unwrap_err().code, Code::OutcomeUnknown);
-    scene.world.run_for(ms(2_000));
-    strike(&mut scene);
-}
-
-#[test]
-fn calls_to_a_first_rule_are_bounded_if_a_gateway_is_slow_to_get_the_rules() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene = trusting_scene(0);
-    scene.world.set_filter(|_, _, message| match message {
-        Message::Results(ResultMessage::Read { read: Read::Rules | Read::RulePage(_), .. }) => Delivery::Drop,
-        _ => Delivery::Pass,
-    });
-    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
-    give_rule(&mut scene);
-    scene.world.run_for(ms(6_000));
-    strike(&mut scene);
-}
-
-#[test]
 fn calls_to_a_first_rule_are_bounded_if_the_gateway_starts_while_the_set_rule_waits_in_the_log() {
     let mut scene = trusting_scene(0);
     scene.model.borrow_mut().pause(ms(300));
@@ -165,129 +127,23 @@ fn calls_to_a_first_rule_are_bounded_if_the_gateway_starts_while_the_set_rule_wa
 }
 
 #[test]
-fn calls_to_a_first_rule_are_bounded_if_the_venues_gateway_has_not_heard_that_the_asset_lost_its_last_rule() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene = trusting_scene(0);
-    give_rule(&mut scene);
-    scene.world.run_for(ms(100));
-    scene.world.set_filter(|_, to, message| match message {
-        Message::Results(ResultMessage::Progress(_)) if to == gateway(1) => Delivery::Drop,
-        _ => Delivery::Pass,
-    });
-    scene.model.borrow_mut().new_rules.clear();
-    scene.world.run_for(ms(50));
-    strike_after_first_rule(&mut scene, 1);
-}
-
-#[test]
-fn calls_to_an_unvetted_rule_count_at_their_worst_from_before_it_is_set() {
-    keelhaul_sim_world::formats::keep_old();
-    for asset in [PLAIN_BOND, BOND] {
-        let mut scene =
-            trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
-        scene.ask(1, set_rule_to(asset, RuleId(2))).unwrap();
-        for size in [2_048, 2, 2] {
-            scene.call(0, 0, submit(1, transfers(asset, SLOW_US, size)));
-        }
-        scene.world.run_for(ms(10));
-        assert_eq!(slow_calls_in_log(&scene), 2);
-    }
-}
-
-/// The later one may fail, be a repeat of an old one, or reach the log first.
-#[test]
-fn calls_to_a_coming_unvetted_rule_count_at_their_worst_if_a_set_rule_with_a_vetted_one_follows() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene =
-        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
-    for rule in [RuleId(2), RuleId(1)] {
-        scene.ask(1, set_rule_to(BOND, rule)).unwrap();
-    }
-    for size in [2_048, 2, 2] {
-        scene.call(0, 0, submit(1, transfers(BOND, SLOW_US, size)));
-    }
-    scene.world.run_for(ms(10));
-    assert_eq!(slow_calls_in_log(&scene), 2);
-}
-
-#[test]
-fn a_cheap_unvetted_rule_does_not_hide_a_costly_vetted_one_from_the_bound_of_a_named_broker() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene =
-        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
-    scene.model.borrow_mut().holdups = vec![Holdup { broker: BrokerId(1), time: ms(10_000), ago: ms(0) }];
-    scene.world.run_for(ms(200));
-    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
-    scene.ask(1, set_rule_costing(PLAIN_BOND, RuleId(2), 1_000)).unwrap();
-    let refusal = scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 20))).expect_err("all were taken");
-    assert_eq!(refusal.fits, Some(2));
-}
-
-#[test]
-fn a_set_rule_without_effect_limits_its_asset_only_for_a_time_and_only_if_it_is_the_venues() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene =
-        trusting_scene_with(0, Settings { vetted_rules: Some([1].into()), ..Settings::default() });
-    let is_limited = |scene: &mut Scene| scene.ask(0, submit(1, transfers(BOND, 1, 100))).is_err();
-    let Call::Submit(venues) = set_rule_to(BOND, RuleId(2)) else { unreachable!() };
-    scene.ask(0, submit(2, venues.transactions.clone())).unwrap();
-    assert!(!is_limited(&mut scene));
-    scene.ask(1, Call::Submit(venues)).unwrap();
-    assert!(is_limited(&mut scene));
-    // Nor do others keep it up, as when the venue changes a rule's parameter every second.
-    for _ in 0..5 {
-        scene.ask(1, set_rule(BOND)).unwrap();
-        scene.world.run_for(ms(1_000));
-    }
-    assert!(!is_limited(&mut scene));
-}
-
-#[test]
 #[should_panic(expected = "calls were not counted")]
-fn known_issue_calls_to_a_first_rule_are_bounded_at_a_gateway_that_does_not_hear_the_others() {
-    keelhaul_sim_world::formats::keep_old();
-    let mut scene = trusting_scene(0);
-    scene.world.set_filter(|from, to, _| if from.role == to.role { Delivery::Drop } else { Delivery::Pass });
-    strike_after_first_rule(&mut scene, 1);
-}
-
-fn switched_scene() -> Scene {
-    let mut scene = trusting_scene(0);
-    scene.set_formats(Formats::V0_5);
-    scene
+fn known_issue_calls_to_a_first_rule_are_bounded_before_the_resolvers_tell_of_it() {
+    strike_after_first_rule(&mut trusting_scene(0), 1);
 }
 
 #[test]
-#[should_panic(expected = "calls were not counted")]
-fn known_issue_calls_to_a_first_rule_are_bounded_after_the_switch_of_formats() {
-    strike_after_first_rule(&mut switched_scene(), 1);
-}
-
-#[test]
-fn after_the_switch_of_formats_a_set_rule_that_comes_to_nothing_limits_nobody() {
-    let mut scene = switched_scene();
-    scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
-    scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 8_000))).unwrap();
-}
-
-#[test]
-fn a_set_rule_that_comes_to_nothing_limits_only_its_asset_and_only_for_seconds() {
+fn a_set_rule_that_comes_to_nothing_limits_nobody() {
     let mut scene = trusting_scene(0);
     scene.ask(1, set_rule(PLAIN_BOND)).unwrap();
-    scene.ask(0, submit(1, transfers(CASH, 1, 8_000))).unwrap();
-    scene.world.run_for(ms(5_000));
     scene.ask(0, submit(1, transfers(PLAIN_BOND, 1, 8_000))).unwrap();
 }
 
 /// The model's resolvers strike nothing, as when one of them has just failed.
 #[test]
-fn only_a_broker_that_has_needed_more_in_a_venue_that_can_strike_gets_more_calls_into_the_log() {
-    keelhaul_sim_world::formats::keep_old();
-    for (formats, rate, expected) in
-        [(Formats::V0_5, 1_000, 2_048), (Formats::V0_5, 250_000, 16_384), (Formats::V0_4, 40_000, 2_048)]
-    {
+fn only_a_broker_that_has_needed_more_gets_more_calls_into_the_log() {
+    for (rate, expected) in [(1_000, 2_048), (250_000, 16_384)] {
         let mut scene = trusting_scene(40);
-        scene.set_formats(formats);
         let load = |rate, during_ms| Load { brokers: 1..2, asset: BOND, during_ms, ..market(rate) };
         let flood = Load { rule_us: SLOW_US, size: 64, ..load(400_000, 2_100..2_200) };
         let mut most = 0;
@@ -296,7 +152,7 @@ fn only_a_broker_that_has_needed_more_in_a_venue_that_can_strike_gets_more_calls
                 most = most.max(scene.model.borrow().unanswered());
             }
         });
-        assert_eq!(most, expected, "{formats:?}, after {rate} a second");
+        assert_eq!(most, expected, "after {rate} a second");
     }
 }
 
@@ -305,7 +161,6 @@ fn only_a_broker_that_has_needed_more_in_a_venue_that_can_strike_gets_more_calls
 fn slow_calls_earn_no_room_for_more_however_small_their_requests() {
     for (size, rule_us) in [(256, 150), (256, 300), (256, 500), (256, 900), (16, 500), (16, SLOW_US)] {
         let mut scene = trusting_scene(0);
-        scene.set_formats(Formats::V0_5);
         (0..8_192 / size).for_each(|_| scene.call(0, 0, submit(1, transfers(BOND, rule_us, size))));
         let unanswered = (0..2_000).map(|_| {
             scene.step();
@@ -442,7 +297,6 @@ fn a_broker_that_has_held_up_the_log_may_send_one_group_at_a_time_until_one_is_s
 #[test]
 fn a_struck_request_of_the_venues_comes_back_in_ever_smaller_pieces_and_one_at_a_time() {
     let mut scene = trusting_scene(0);
-    scene.set_formats(Formats::V0_5);
     let calls = |count| submit(0, transfers(BOND, 100, count));
     scene.model.borrow_mut().strikes = true;
     for (count, fits) in [(4_000, 1_000), (1_000, 250)] {

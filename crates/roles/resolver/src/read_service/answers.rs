@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, Lifecycle, View};
+use keelhaul_clearing::{Asset, AssetId, BrokerId, Lifecycle, View};
 use keelhaul_protocol::{
     Io,
     keys::Keyring,
-    results::{
-        AccountDetails, Holdings, Read, ReadResult,
-        balances::{AccountPage, BalanceQuery},
-    },
+    results::{AccountDetails, Holdings, Read, ReadResult},
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{PREFETCH_BATCH, State};
@@ -65,11 +62,6 @@ pub(super) fn find(
     };
     match read {
         Read::Balances(query) => Copying::at_once(reader, query, pipeline),
-        Read::Accounts(accounts) => {
-            let query = BalanceQuery { accounts: accounts.clone(), ..BalanceQuery::of([]) };
-            let (found, time) = Copying::at_once(reader, query, pipeline);
-            (as_whole_accounts(&accounts, found), time)
-        }
         Read::Account(account) => {
             let Some((record, balances)) = state.holdings(account) else {
                 return costing(1, 0, ReadResult::Account(None));
@@ -116,11 +108,6 @@ pub(super) fn find(
             let page = rule_list.page(cursor, PAGE_RULES, pipeline.executed(), state);
             costing(0, page.assets.len(), ReadResult::RulePage(page))
         }
-        Read::Rules => {
-            let mut assets = rule_list.page(None, usize::MAX, pipeline.executed(), state).assets;
-            assets.retain(|&(_, rule, _)| rule != keelhaul_clearing::RuleId::NONE);
-            costing(0, assets.len(), ReadResult::Rules(state.catalog().rules_digest(), assets))
-        }
         Read::DryRun(transactions, wants_legs) => timed(&mut || {
             let mut run = DryRun::new(reader, &transactions, wants_legs);
             loop {
@@ -144,24 +131,6 @@ pub(super) fn find(
         Read::KeyChanges(version) => registry.key_changes_since(version).map_or_else(all_keys, |changes| {
             costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes))
         }),
-    }
-}
-
-/// The form that 0.4 knows.
-fn as_whole_accounts(accounts: &[AccountId], found: ReadResult) -> ReadResult {
-    let ReadResult::Balances(pages, has_reservations) = found else { return found };
-    let reserved = accounts.iter().zip(&pages).flat_map(|(&account, page)| {
-        page.reserved.iter().map(move |&(asset, amount)| (account, asset, amount))
-    });
-    let reserved = reserved.collect();
-    let holdings = |AccountPage { record, balances, .. }| {
-        Some(Holdings { record: record?, balances: balances.iter().collect() })
-    };
-    let found = pages.into_iter().map(holdings).collect();
-    if has_reservations {
-        ReadResult::AccountsWithReserved(found, reserved)
-    } else {
-        ReadResult::Accounts(found)
     }
 }
 

@@ -57,7 +57,8 @@ fn many_balances() -> Pipeline {
 }
 
 fn ask(service: &mut ReadService, reader: u16, id: u64, accounts: std::ops::Range<u32>) {
-    let read = Read::Accounts(accounts.map(AccountId).collect());
+    let read =
+        Read::Balances(keelhaul_protocol::results::balances::BalanceQuery::of(accounts.map(AccountId)));
     let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
     service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
 }
@@ -70,7 +71,7 @@ fn nothing_is_copied_for_a_broker_that_does_not_carry_it_nor_more_than_a_budget_
     }
     service.serve_due(&many_balances(), &mut io);
     let [(0, venue), (1, carrier), (2, other)] = &io.answers[..] else { panic!("{}", io.answers.len()) };
-    assert!(matches!(venue, ReadResult::Accounts(found) if found.len() == 1_000));
+    assert!(matches!(venue, ReadResult::Balances(found, _) if found.len() == 1_000));
     assert!(matches!((carrier, other), (ReadResult::TooLarge, ReadResult::NotCarried(AccountId(1)))));
 }
 

@@ -4,8 +4,7 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Transaction};
 use keelhaul_protocol::{
-    Formats, Message, NodeId, Role, Site, log::LogMessage, results::ResultMessage,
-    speculation::SpeculationMessage,
+    Message, NodeId, Role, Site, log::LogMessage, results::ResultMessage, speculation::SpeculationMessage,
 };
 use keelhaul_resolver::Settings;
 use keelhaul_sim_world::Delivery;
@@ -24,7 +23,6 @@ const SLOW_TURN: Option<Duration> = Some(Duration::from_millis(20));
 
 #[derive(Clone, Copy, Debug)]
 struct Variant {
-    formats: Formats,
     /// Each gives a test other random draws.
     seed: u64,
 }
@@ -33,14 +31,15 @@ struct Variant {
 fn variants() -> impl Iterator<Item = Variant> {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..1".to_owned());
     let (first, end) = seeds.split_once("..").expect("SEEDS looks like 100..200");
-    let both = |seed| [Formats::V0_4, Formats::V0_5].map(|formats| Variant { formats, seed });
-    (first.parse().unwrap()..end.parse().unwrap()).flat_map(both).inspect(|variant| println!("{variant:?}"))
+    (first.parse().unwrap()..end.parse().unwrap())
+        .map(|seed| Variant { seed })
+        .inspect(|variant| println!("{variant:?}"))
 }
 
 impl Variant {
     fn rig(self, seed: u64, executors: u16, adjust: impl FnOnce(&mut Settings)) -> Rig {
-        let mut rig = Rig::with_formats(self.formats, seed + 1_000 * self.seed, executors, adjust);
-        rig.wait_for("the roster", |rig| self.formats.is_old() || rig.total("on_roster") == 2);
+        let mut rig = Rig::with(seed + 1_000 * self.seed, executors, adjust);
+        rig.wait_for("the roster", |rig| rig.total("on_roster") == 2);
         rig
     }
 

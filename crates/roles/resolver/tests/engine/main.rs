@@ -255,8 +255,3 @@ fn a_resolver_that_has_just_taken_the_lead_sends_only_small_chunks() {
     assert_eq!(2 * rig.total("dispatched_total"), rig.total("chunks_total"), "each goes to two executors");
     rig.check();
 }
-
-#[test]
-fn every_test_also_passes_in_the_formats_of_0_4() {
-    keelhaul_sim_world::formats::rerun_in_old();
-}

@@ -7,7 +7,7 @@ use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_executor::Executor;
 use keelhaul_protocol::{
-    Fatal, Formats, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    Fatal, Hash, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup, LookupResult},
     keys::{HaltKey, KeyGrant, KeyProof},
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Request},
@@ -124,15 +124,6 @@ impl Rig {
     /// Even the cheapest rule is speculated on, in chunks of a few transactions. An odd seed has executors fetch
     /// what they read. `adjust` may change any of that.
     pub fn with(seed: u64, executors: u16, adjust: impl FnOnce(&mut Settings)) -> Self {
-        Self::with_formats(keelhaul_sim_world::formats::under_test(), seed, executors, adjust)
-    }
-
-    pub fn with_formats(
-        formats: Formats,
-        seed: u64,
-        executors: u16,
-        adjust: impl FnOnce(&mut Settings),
-    ) -> Self {
         let counts =
             [(Role::Sequencer, 3), (Role::Resolver, 2), (Role::Executor, executors), (Role::Archive, 3)];
         let nodes =
@@ -140,7 +131,6 @@ impl Rig {
         let nodes = std::iter::once(GATEWAY).chain(nodes).collect();
         let topology = Topology {
             nodes,
-            formats,
             shards: (executors / 2).clamp(1, 8),
             slot: Duration::from_millis(1200),
             ..Topology::default()

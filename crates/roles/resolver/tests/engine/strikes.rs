@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::Transaction;
-use keelhaul_protocol::{Formats, NodeId, Role};
+use keelhaul_protocol::{NodeId, Role};
 
 use crate::rig::{Rig, node};
 
@@ -17,7 +17,7 @@ fn parse(line: &str) -> Transaction {
 /// Asset 2's rule counts to 1,350,000, which is taken to last 113 ms. It runs on the resolvers, which both have a seat.
 fn venue(seed: u64) -> Rig {
     keelhaul_engine::simulate_slow_calls(true);
-    let mut rig = Rig::with_formats(Formats::V0_5, seed, 2, |it| it.speculation_cost_min = u64::MAX);
+    let mut rig = Rig::with(seed, 2, |it| it.speculation_cost_min = u64::MAX);
     let dear = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoaARgBAX8DQCAHQQFqIgdB8LLSAEkNAAtCAAs=";
     let lines = [
         r#"{"op":"open_accounts","by":0,"first":1,"count":2,"broker":1}"#,

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use axum::http::HeaderMap;
 use hex::FromHex;
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::{BrokerId, FeatureLevel};
+use keelhaul_clearing::BrokerId;
 use keelhaul_gateway::Call;
 use keelhaul_protocol::{
     Hash, Timestamp,
@@ -16,7 +16,7 @@ use keelhaul_protocol::{
 };
 use tokio::time::timeout;
 
-use crate::{api::bearer, broker_quota::Work, caller::Caller, level, service::Service};
+use crate::{api::bearer, broker_quota::Work, caller::Caller, service::Service};
 
 const KEY_BYTES: usize = 24;
 /// Gateways tell each other at once which changes they know, unless they are cut off.
@@ -35,7 +35,7 @@ pub async fn add_key(
     let broker = u16::try_from(request.broker)
         .map_err(|_| Code::Malformed.because("field `broker` is over 65,535"))?;
     let access = match (request.auditor(), request.read_only()) {
-        (true, _) => ensure_switched(&caller.service).await.map(|()| Access::Auditor)?,
+        (true, _) => Access::Auditor,
         (false, true) => Access::ReadOnly,
         (false, false) => Access::Full,
     };
@@ -90,17 +90,6 @@ async fn standing_grant(service: &Service, id: &Hash) -> Result<KeyGrant, Failur
     keyring.get(id).copied().ok_or_else(|| {
         Code::IdConflict.because("the key that this id made has been revoked or has expired: use a new id")
     })
-}
-
-async fn ensure_switched(service: &Service) -> Result<(), Failure> {
-    if service.overview().await?.first_formats.is_old()
-        && !level::is_in_force(service, FeatureLevel::SECOND).await?
-    {
-        return Err(
-            Code::Forbidden.because("in a venue from 0.4, an auditor's key needs `keelhaul activate 2`")
-        );
-    }
-    Ok(())
 }
 
 /// `old_key` is the caller's.

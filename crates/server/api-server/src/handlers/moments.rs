@@ -176,7 +176,7 @@ impl Reading {
         if matches!(found, ReadResult::NotCarried(_) | ReadResult::TooLarge) {
             return Err(Code::Unavailable.because("a resolver did not give the issuer's account"));
         }
-        if !query.pages(found).0[0]
+        if !found.unwrap_balances().0[0]
             .record
             .is_some_and(|record| record.broker == self.reader && !record.frozen)
         {

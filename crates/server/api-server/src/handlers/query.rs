@@ -21,7 +21,7 @@ const QUERY_ACCOUNTS_MAX: usize = 10_000;
 fn too_large(broker: BrokerId) -> Failure {
     Code::TooLarge.because(format_args!(
         "field `accounts` asks for over {} balances: name fewer accounts or `assets`, or read in pages with `limit` and \
-         `after_asset`, which a venue from 0.4 can do for such accounts only after `activate 2`",
+         `after_asset`",
         balances_max(broker)
     ))
 }
@@ -58,7 +58,7 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
     let (seq, (pages, has_reservations)) = match read.await? {
         (_, ReadResult::NotCarried(account)) => return Err(not_carried(account.0)),
         (_, ReadResult::TooLarge) => return Err(too_large(broker)),
-        (seq, found) => (seq, query.pages(found)),
+        (seq, found) => (seq, found.unwrap_balances()),
     };
     let place = |&account: &u32| (account, query.accounts.partition_point(|other| other.0 < account));
     let places = Vec::from_iter(request.accounts.iter().map(place));

@@ -10,6 +10,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
     results::Read,
+    results::balances::BalanceQuery,
     settlement::{BatchNumber, Header, SettlementProgress},
 };
 use tokio::time::timeout;
@@ -35,7 +36,7 @@ pub async fn executed_with_doubt(service: &Service, wanted: Seq) -> Result<(Seq,
         Err(doubt) => doubt,
     };
     let heard = service.overview().await?.progress.executed;
-    let (reached, _) = service.read(Read::Accounts(Vec::new()), Some(heard)).await?;
+    let (reached, _) = service.read(Read::Balances(BalanceQuery::of([])), Some(heard)).await?;
     if reached < wanted { Err(doubt) } else { Ok((reached, Some(doubt))) }
 }
 

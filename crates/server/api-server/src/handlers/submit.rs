@@ -68,14 +68,11 @@ impl CheckedRequest {
     /// Checks that every node is ready for it, and that its operations' feature level is in force.
     pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
         let raises = self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run;
-        let (rise, mut may_have_old_nodes) =
-            (raises.then(|| service.level().while_a_rise_is_checked()), false);
+        let rise = raises.then(|| service.level().while_a_rise_is_checked());
         if self.level > FeatureLevel::FIRST {
-            let overview = Box::pin(service.overview()).await?;
-            overview.ensure_ready_for(self.level)?;
-            may_have_old_nodes = overview.first_formats.is_old();
+            Box::pin(service.overview()).await?.ensure_ready_for(self.level)?;
         }
-        let needed = self.demands.level_needed(may_have_old_nodes);
+        let needed = self.demands.level_needed(false);
         let is_barred = self.level_allowed.is_some_and(|allowed| allowed < needed);
         if !service.level().has_reached(needed) {
             // It must not wait for itself.

@@ -4,6 +4,7 @@ use keelhaul_protocol::Formats;
 use serde_json::{Value, json};
 
 use super::FORMAT;
+use crate::config::RETIRED_SETTING;
 
 /// Rewrites such a plan in this release's format, and leaves any other as it is.
 pub fn bring_up_to_date(plan: &mut Value) {
@@ -13,6 +14,9 @@ pub fn bring_up_to_date(plan: &mut Value) {
         _ => return,
     };
     (plan["format"], plan["formats"]) = (json!(FORMAT), json!(formats));
+    if let Some(Value::Object(settings)) = plan.pointer_mut("/settings/gateway") {
+        settings.remove(RETIRED_SETTING);
+    }
     // Until `activate 2`, a rotation drew a seed that no archive was given.
     for path in ["/secrets", "/rotation/next", "/rotation/previous"] {
         if let Some(Value::Object(secrets)) = plan.pointer_mut(path)

@@ -951,6 +951,7 @@ fn a_plan_from_0_4_keeps_only_the_signing_seeds_that_its_archives_were_given() {
     let path = dir.path().join("plan.json");
     let mut json: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
     json.as_object_mut().unwrap().remove("formats");
+    json["settings"]["gateway"] = serde_json::json!({"vetted_rules": [1]});
     json["rotation"]["previous"]["signing_seed"] = json["secrets"]["signing_seed"].clone();
     for (format, follows_activation, has_seeds) in
         [(4, false, [false, false]), (6, true, [true, false]), (5, false, [true, true])]

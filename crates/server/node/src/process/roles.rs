@@ -75,12 +75,12 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             let keys = process.watcher.signing_keys.subscribe();
             let signer = Signer {
                 key: config.signing_keys()?.0,
-                has_unsigned_past: topology.formats.is_old() || config.generation > 0,
+                has_unsigned_past: config.formats.is_old() || config.generation > 0,
                 compression: COMPRESSION,
             };
             let start = move || {
                 let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
-                let signing = Signing::new(archive, Archive::formats, id, &topology, signer)
+                let signing = Signing::new(archive, id, &topology, signer)
                     .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry)
                     .with_auditors(Archive::registry);
@@ -110,7 +110,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             };
             process.host(move || Ledger::new(id, &topology, settings, disk), api)
         }
-        Role::Poster => process.host(move || Ok(Poster::new(id, &topology, COMPRESSION)), no_api),
+        Role::Poster => process.host(move || Ok(Poster::new(id, &topology)), no_api),
         Role::Mirror => {
             let (epoch, disk) = (config.recoveries.key_epoch(), data.patient_disk()?);
             let operator_hashes = process.watcher.operator_hashes.subscribe();

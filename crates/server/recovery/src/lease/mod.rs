@@ -192,10 +192,9 @@ impl<N> Leaseholder<N> {
                 let own = lease.as_ref().map(|lease| lease.left(lease.own_end, now));
                 let left = own.unwrap_or(self.store_end().saturating_sub(now));
                 let store_time = self.store.clock(now);
-                let store_clock = store_time.map(|shown| shown.nearest_to(io.wall_clock()));
-                io.send(from, LeaseMessage::Answer { id, left, store_clock, store_time }.into());
+                io.send(from, LeaseMessage::Answer { id, left, store_time }.into());
             }
-            (LeaseMessage::Answer { id, left, store_clock, store_time }, Some(lease)) => {
+            (LeaseMessage::Answer { id, left, store_time }, Some(lease)) => {
                 let Some(&(_, asked_at)) = lease.questions.iter().find(|question| question.0 == id) else {
                     return;
                 };
@@ -204,7 +203,7 @@ impl<N> Leaseholder<N> {
                 if from.role == Role::Archive {
                     self.store.hear_archive(asked_at, left);
                 }
-                let shown = store_time.or(store_clock.map(StoreTime::from));
+                let shown = store_time;
                 if let Some(shown) = shown.filter(|_| now < asked_at + LEASE_RENEWAL_PERIOD) {
                     (self.hear_store_clock)(&mut self.node, shown, io);
                 }

@@ -9,7 +9,7 @@ mod trial;
 
 use std::{fmt, time::Duration};
 
-use keelhaul_protocol::{Formats, NodeId, Role, Site, Topology};
+use keelhaul_protocol::{NodeId, Role, Site, Topology};
 
 pub use self::far_site::FarSite;
 use self::trial::Trial;
@@ -59,13 +59,7 @@ pub struct Cut {
 fn topology() -> Topology {
     let nodes = Role::ALL.into_iter().zip(COUNTS);
     let nodes = nodes.flat_map(|(role, count)| (0..count).map(move |index| NodeId { role, index }));
-    Topology {
-        nodes: nodes.collect(),
-        shards: SHARDS,
-        slot: SLOT,
-        formats: Formats::V0_5,
-        ..Topology::default()
-    }
+    Topology { nodes: nodes.collect(), shards: SHARDS, slot: SLOT, ..Topology::default() }
 }
 
 impl Cut {

@@ -101,8 +101,6 @@ record Failure(
 
     /** Whether it holds for every copy of the request, and not only for the one that was refused. */
     boolean isFinal() {
-        // A code that passes by itself never does, even if a gateway of 0.5.0 says so.
-        boolean mayBeFinal = code.equals("malformed") || code.equals("too_large") || code.equals("forbidden");
-        return blamesContents && mayBeFinal || code.equals("expired") || code.equals("id_conflict");
+        return blamesContents || code.equals("expired") || code.equals("id_conflict");
     }
 }

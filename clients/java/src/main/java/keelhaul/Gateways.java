@@ -25,9 +25,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import keelhaul.v1.AssetsRequest;
-import keelhaul.v1.FeedRequest;
-import keelhaul.v1.QueryRequest;
 import keelhaul.v1.RenewKeyRequest;
 
 /** A connection to each gateway, and what all calls learn of them together. Times are in nanoseconds. */
@@ -141,9 +138,7 @@ final class Gateways {
                     generation = named;
                 }
                 isAnswered = method.getType() == MethodDescriptor.MethodType.UNARY;
-                listener.accept(named == null && hasNewOptions(request)
-                        ? new Event<>(gateway, null, Failure.unavailable("the gateway runs 0.4, which ignores this call's options"), false)
-                        : new Event<>(gateway, reply, null, isProxied));
+                listener.accept(new Event<>(gateway, reply, null, isProxied));
             }
 
             @Override
@@ -179,13 +174,6 @@ final class Gateways {
         } else if (now() - since > STALL_MAX && stalledSince.remove(channel, since)) {
             channel.enterIdle();
         }
-    }
-
-    /** A gateway of 0.4, which names no generation, ignores these. */
-    private static boolean hasNewOptions(Object request) {
-        return request instanceof FeedRequest feed && feed.getMarks()
-                || request instanceof AssetsRequest assets && assets.hasSymbol()
-                || request instanceof QueryRequest it && (it.getAssetsCount() > 0 || it.hasAfterAsset() || it.hasLimit());
     }
 
     private static <Q, A> MethodDescriptor<Q, A> under(String prefix, MethodDescriptor<Q, A> method) {

@@ -11,7 +11,7 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_ledger_format::Watermarks;
 use keelhaul_mirror::{BodyFile, Mirror, read_body_file};
 use keelhaul_protocol::{
-    Formats, Role,
+    Role,
     archive::{ArchiveMessage, ArchiveStatus, BackupEnd},
     keys::Epoch,
     ledger::Rewrite,
@@ -49,15 +49,9 @@ fn small_history(seed: u64) -> History {
 
 impl Venue {
     fn new(seed: u64, history: History, mirrors: u16, publish: Publish) -> Self {
-        Self::with_formats(seed, history, mirrors, publish, Formats::V0_5)
-    }
-
-    fn with_formats(seed: u64, history: History, mirrors: u16, publish: Publish, formats: Formats) -> Self {
         let mut stage = Stage::new(seed, Rc::new(history));
-        (stage.segment_bytes, stage.topology.formats, stage.topology.publish) =
-            (Some(200_000), formats, publish);
+        (stage.segment_bytes, stage.topology.publish) = (Some(200_000), publish);
         stage.topology.nodes.extend((0..mirrors).map(|index| node(Role::Mirror, index)));
-        stage.switch();
         (0..2).for_each(|index| stage.start_poster(index));
         let disks = (0..mirrors).map(|_| SimulatedDisk::new()).collect();
         let mut venue = Self { stage, disks, is_overflowing: false };
@@ -212,14 +206,6 @@ fn with_never_nothing_is_published_while_the_mirrors_are_down() {
     venue.start_mirror(0);
     venue.assert_settles("with one mirror down");
     assert_eq!(venue.included().cursor.offset, 0);
-}
-
-#[test]
-fn with_never_a_venue_from_0_4_publishes_only_its_old_batches() {
-    let history = History::new(traffic(3, 2000), repeat(100)).with_annexes_from(3);
-    let mut venue = Venue::with_formats(1, history, 3, Publish::Never, Formats::V0_4);
-    venue.assert_settles("across the switch");
-    assert_eq!(venue.included().certified.unwrap().after.batch.0, 2);
 }
 
 /// Has the other archives' messages come later than the first one's, and drops those that it gets from this role.

@@ -46,7 +46,7 @@ fn a_mirror_that_has_lost_a_body_signs_for_nothing_after_it() {
     venue.run_for(SLOT * 4);
     // The archives can no longer give that body either.
     Rc::make_mut(&mut venue.stage.history).transactions[100..200].reverse();
-    venue.stage.switch();
+    venue.stage.start_archives();
     let name = venue.disks[0].list().unwrap().into_iter().filter(|name| name.starts_with("body-")).nth(1);
     venue.disks[0].remove(&name.unwrap()).unwrap();
     venue.run_for(SLOT * 2);
@@ -94,7 +94,7 @@ fn a_mirror_follows_headers_that_are_replaced_and_keeps_the_bodies_that_it_had()
     assert_eq!(venue.held(0), 20);
     venue.stage.shared.borrow_mut().sealed = 10;
     venue.stage.history = Rc::new(new);
-    venue.stage.switch();
+    venue.stage.start_archives();
     venue.stage.start_poster(0);
     venue.assert_settles("after a recovery");
     assert!(venue.stage.world.report(node(Role::Mirror, 0)).unwrap().is_ready());
@@ -108,7 +108,7 @@ fn a_damaged_header_costs_a_mirror_no_body() {
         venue.run_for(SLOT * 4);
         // The archives can no longer give the first bodies.
         Rc::make_mut(&mut venue.stage.history).transactions[..300].reverse();
-        venue.stage.switch();
+        venue.stage.start_archives();
         venue.disks[0].flip_bit_in("headers", 200);
         if restarts {
             venue.start_mirror(0);
@@ -123,7 +123,7 @@ fn a_mirror_that_fetches_a_body_again_keeps_an_annex_that_the_archives_have_lost
     let mut venue = Venue::new(1, small_history(6), 3, Publish::Never);
     venue.run_for(SLOT * 4);
     let annex = std::mem::take(&mut Rc::make_mut(&mut venue.stage.history).annexes[1]);
-    venue.stage.switch();
+    venue.stage.start_archives();
     venue.disks[0].remove("headers").unwrap();
     venue.start_mirror(0);
     venue.run_for(SLOT * 2);

@@ -14,7 +14,7 @@ pub use history::History;
 use keelhaul_base_ledger::Chain;
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_poster::{Compression, Poster, Signer, Signing};
-use keelhaul_protocol::{Formats, NodeId, Role, Topology};
+use keelhaul_protocol::{NodeId, Role, Topology};
 use keelhaul_sim_world::World;
 pub use stand_ins::{Shared, StandIn};
 
@@ -37,8 +37,11 @@ pub struct Stage {
     pub topology: Topology,
     pub history: Rc<History>,
     pub shared: Rc<RefCell<Shared>>,
-    /// Replaces the posters' own length of a segment.
+    /// Replaces the archives' own length of a segment.
     pub segment_bytes: Option<u64>,
+    /// Whether the archives say that the venue began with 0.4.
+    pub has_unsigned_past: bool,
+    is_signing: bool,
 }
 
 impl Stage {
@@ -52,20 +55,27 @@ impl Stage {
         for id in topology.of(Role::Archive).chain(topology.of(Role::Ledger)) {
             world.start(id, StandIn { shared: shared.clone(), history: history.clone() });
         }
-        Self { world, topology, history, shared, segment_bytes: None }
+        Self {
+            world,
+            topology,
+            history,
+            shared,
+            segment_bytes: None,
+            has_unsigned_past: false,
+            is_signing: false,
+        }
     }
 
     /// A new venue, whose archives sign from the start, with two posters.
     pub fn signed(seed: u64, history: Rc<History>, segment_bytes: Option<u64>) -> Self {
         let mut stage = Self { segment_bytes, ..Self::new(seed, history) };
-        stage.topology.formats = Formats::V0_5;
-        stage.switch();
         (0..2).for_each(|index| stage.start_poster(index));
         stage
     }
 
-    /// Has the archives sign from now on.
-    pub fn switch(&mut self) {
+    /// Starts all the archives anew, and has them sign.
+    pub fn start_archives(&mut self) {
+        self.is_signing = true;
         (0..3).for_each(|index| self.start_archive(index));
     }
 
@@ -75,21 +85,28 @@ impl Stage {
     }
 
     pub fn start_archive_with(&mut self, index: u16, key: SigningKey) {
-        let id = node(Role::Archive, index);
-        let archive = StandIn { shared: self.shared.clone(), history: self.history.clone() };
-        let has_unsigned_past = self.topology.formats.is_old();
+        self.start_archive_as(index, key, self.history.clone());
+    }
+
+    /// Starts one that may have another history.
+    pub fn start_archive_as(&mut self, index: u16, key: SigningKey, history: Rc<History>) {
+        let (id, archive) = (node(Role::Archive, index), StandIn { shared: self.shared.clone(), history });
+        let has_unsigned_past = self.has_unsigned_past;
         let signer = Signer { key, has_unsigned_past, compression: self.compression() };
-        self.world.start(id, Signing::new(archive, |_| Formats::V0_5, id, &self.topology, signer));
+        self.world.start(id, Signing::new(archive, id, &self.topology, signer));
     }
 
     fn compression(&self) -> Compression {
         Compression { has_thread: false, segment_bytes: self.segment_bytes }
     }
 
-    /// Starts a poster that remembers nothing, in place of any that had its number.
+    /// Starts a poster that remembers nothing, in place of any that had its number. With the first, the archives begin to sign.
     pub fn start_poster(&mut self, index: u16) {
+        if !self.is_signing {
+            self.start_archives();
+        }
         let id = node(Role::Poster, index);
-        self.world.start(id, Poster::new(id, &self.topology, self.compression()));
+        self.world.start(id, Poster::new(id, &self.topology));
     }
 
     pub fn chain(&self) -> RefMut<'_, Chain> {

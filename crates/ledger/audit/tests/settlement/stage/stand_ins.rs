@@ -24,6 +24,8 @@ pub struct Shared {
     pub slot_left: Duration,
     /// How many batches have been sealed.
     pub sealed: usize,
+    /// Whether the archives answer no question for transactions.
+    pub withholds_bodies: bool,
     /// The newest word from the posters. History is pruned as soon as they release it.
     pub settled: SettlementProgress,
 }
@@ -86,6 +88,8 @@ impl StandIn {
 impl Node for StandIn {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
+            Message::Archive(ArchiveMessage::Lookup { lookup: Lookup::Entries { .. }, .. })
+                if self.shared.borrow().withholds_bodies => {}
             Message::Archive(ArchiveMessage::Lookup { id, lookup }) => {
                 io.send(
                     from,

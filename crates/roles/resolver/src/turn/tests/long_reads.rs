@@ -93,7 +93,7 @@ fn a_query_that_takes_many_turns_shows_one_state() {
             .flat_map(|it| [transfer(100 + it, ACCOUNTS - 1, 1, 5), transfer(1, 3, 2, 1)]);
         payments.chain([issue]).collect()
     });
-    for (&account, page) in query.accounts.iter().zip(query.pages(found).0) {
+    for (&account, page) in query.accounts.iter().zip(found.unwrap_balances().0) {
         assert_eq!(
             page.record.zip(Some(page.balances.iter().collect())),
             serial.state().holdings(account),
