@@ -2,12 +2,14 @@
 
 use keelhaul_clearing::{BrokerId, Seq, json};
 use keelhaul_node::Options;
-use serde_json::Value;
+use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::{
     broker::Connection,
-    kept_venues::{migrate, unpack},
-    start,
+    kept_venues::{migrate, recover_from_store, unpack},
+    process::keelhaul,
+    start, until,
 };
 
 pub fn submit(Connection { client, threads }: &Connection, transactions: &[Value]) -> u64 {
@@ -16,14 +18,17 @@ pub fn submit(Connection { client, threads }: &Connection, transactions: &[Value
     threads.block_on(client.new_stream().submit(request.iter().collect())).unwrap()[0].0.0
 }
 
-/// tests/golden/make-venue sent ten that fail, and then opened broker 2's accounts, which some of them name.
-#[test]
-fn no_failed_transaction_of_0_4_is_shown_for_an_account_that_was_opened_later() {
-    const FIRST: u64 = 14;
-    const OPENING: u64 = FIRST + 10;
-    let dir = unpack(&keelhaul_golden::folder().join("venue-48b8ed49-failures.tar.xz"));
-    migrate(&dir);
-    let cluster = start(&dir, Options { slot_ms: Some(120), ..Options::default() });
+/// tests/golden/make-venue sent ten that fail from here on, and then opened broker 2's accounts, which some of them name.
+const FIRST: u64 = 14;
+const OPENING: u64 = FIRST + 10;
+
+fn with_failures() -> TempDir {
+    unpack(&keelhaul_golden::folder().join("venue-48b8ed49-failures.tar.xz"))
+}
+
+/// Broker 1 sees so many of them, and broker 2 none.
+fn assert_seen(dir: &TempDir, count: u64) {
+    let cluster = start(dir, Options { slot_ms: Some(120), ..Options::default() });
     let manifest = cluster.manifest();
     let connection = Connection::new(&manifest);
     let seen_by = |broker| {
@@ -36,6 +41,32 @@ fn no_failed_transaction_of_0_4_is_shown_for_an_account_that_was_opened_later() 
         }
         seen
     };
-    // Only the first three failed in a way which shows that the account was open.
-    assert_eq!([seen_by(2), seen_by(1)], [vec![OPENING], Vec::from_iter(FIRST..FIRST + 3)]);
+    assert_eq!([seen_by(2), seen_by(1)], [vec![OPENING], Vec::from_iter(FIRST..FIRST + count)]);
+    let last = submit(&connection, &[json!({"op": "set_date_limit", "days": 9})]);
+    until("the tables are whole", || connection.status().stored >= last);
+}
+
+/// Seven name an account of broker 1's, and only the first three failed in a way which shows that it was open.
+#[test]
+fn a_failure_of_0_4_is_shown_for_no_later_account_and_for_every_open_one_once_it_is_completed() {
+    let dir = with_failures();
+    recover_from_store(&dir);
+    assert_seen(&dir, 3);
+    // The history is then in no archive and no backup, but only in the tables.
+    let complete = || {
+        let report = keelhaul(&dir, "recover --dir . --confirm --folders current --json");
+        let report: Value = serde_json::from_str(&report).unwrap();
+        assert_eq!(report["may_have_lost"], "nothing");
+        report["executed_after"].as_u64().unwrap()
+    };
+    assert!(complete() < FIRST);
+    assert_seen(&dir, 7);
+    assert!(complete() > OPENING, "the tables have the completed entries");
+}
+
+#[test]
+fn the_migration_completes_the_failures_of_0_4() {
+    let dir = with_failures();
+    migrate(&dir);
+    assert_seen(&dir, 7);
 }

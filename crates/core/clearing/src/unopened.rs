@@ -45,16 +45,21 @@ fn shows_open(
 }
 
 impl Unopened {
-    /// Completes the `detail` of a transaction that was just executed on `view`. 0.4 cannot read the result.
+    /// Completes the `detail` of a transaction that was just executed on `view`.
     #[inline]
     pub fn note(transaction: &Transaction, status: Status, view: &impl View, detail: &mut Option<Detail>) {
-        if status != Status::Ok
-            && transaction.by == BrokerId::VENUE
-            && named(transaction)
-                .any(|(_, account)| !shows_open(transaction, status, detail.as_ref(), account))
-        {
+        if Self::is_lacking(transaction, status, detail.as_ref()) {
             Self::mark(transaction, |account| view.account(account).is_none(), detail);
         }
+    }
+
+    /// Whether a transaction needs this record, and its `detail` is none.
+    #[inline]
+    pub fn is_lacking(transaction: &Transaction, status: Status, detail: Option<&Detail>) -> bool {
+        status != Status::Ok
+            && transaction.by == BrokerId::VENUE
+            && !matches!(detail, Some(Detail::Unopened(_)))
+            && named(transaction).any(|(_, account)| !shows_open(transaction, status, detail, account))
     }
 
     /// Whether an account that a failed transaction of the venue's names is known to have been open then.

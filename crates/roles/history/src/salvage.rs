@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, io, ops::Range};
 
 use bytes::Bytes;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Seq, Unopened};
 use keelhaul_protocol::history::ExecutedBundle;
 use keelhaul_store::{Fault, Object, Store, VenueStore, if_intact, in_parallel};
 
@@ -121,6 +121,31 @@ impl Tables {
             self.last_intact =
                 self.firsts.iter().map(|first| Seq(first.0 - 1)).rfind(|&end| end <= seq).unwrap_or_default();
         }
+    }
+
+    /// The first entry of which 0.4 did not record whose accounts were open, if a recovery can afford to execute all from
+    /// there on. It is 0.4's entries that have no annex, so the search ends at the first file that has only others.
+    pub fn first_incomplete(&self) -> io::Result<Option<Seq>> {
+        if !self.are_short() || !self.holes.is_empty() || !self.files.store.unread().is_empty() {
+            return Ok(None);
+        }
+        let mut next = Seq(1);
+        while let Some((rows, annexes)) = self.annexes(next)?
+            && (annexes.is_empty() || annexes.iter().any(Bytes::is_empty))
+        {
+            while next < rows.end {
+                let bundles = self.read(next, Seq(rows.end.0 - 1))?;
+                let Some(last) = bundles.last().map(ExecutedBundle::last) else { return Ok(None) };
+                let mut entries = bundles.iter().flat_map(ExecutedBundle::entries);
+                if let Some(found) = entries
+                    .find(|it| Unopened::is_lacking(&it.transaction, it.outcome.status, it.detail.as_ref()))
+                {
+                    return Ok(Some(found.seq));
+                }
+                next = Seq(last.0 + 1);
+            }
+        }
+        Ok(None)
     }
 
     /// Reads every file that holds a transaction after this one, and returns the first of each stretch that is lost.

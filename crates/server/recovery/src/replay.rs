@@ -56,6 +56,7 @@ pub(crate) fn run(
     earlier: Option<Rebuilt>,
 ) -> anyhow::Result<Rebuilt> {
     if let Some(Rebuilt { checkpoint: Some((image, registry)), kept, headers, .. }) = earlier
+        && survey.incomplete_from.is_none()
         && survey.has_headers_of(&headers[..registry.position().batch.0 as usize])
     {
         let mut replay = Replay::new(survey, store, Serial::resume(image.into_state()), registry)?;
@@ -64,7 +65,7 @@ pub(crate) fn run(
             return replay.execute();
         }
     }
-    let mut latest = Seq(u64::MAX);
+    let mut latest = survey.incomplete_from.map_or(Seq(u64::MAX), |first| Seq(first.0 - 1));
     for (position, source) in survey.checkpoints() {
         if position.seq <= latest
             && let Some((serial, registry)) = survey.load(position, source)?

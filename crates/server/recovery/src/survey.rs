@@ -44,6 +44,8 @@ pub(crate) struct Survey<'a> {
     /// Whether a halt that the history has is over, or will be with this recovery.
     pub lifts_halt: bool,
     pub tables: Tables,
+    /// The first transaction whose entry must be made anew by executing it, since 0.4 left something out.
+    pub incomplete_from: Option<Seq>,
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
     pub logs: Logs,
@@ -129,7 +131,14 @@ impl<'a> Survey<'a> {
         if let Some(from) = doubt.as_ref().and_then(|doubt| doubt.from) {
             tables.doubt_after(batches.range(..from).next_back().map_or(Seq(0), |(_, it)| it.header.last));
         }
+        // It takes time, which a recovery from whole folders has, and one after a disaster may not.
+        let Assurances { are_folders_current, accepts_lost_tables, .. } = sources.assurances;
+        let completes = are_folders_current == Some(true) && !accepts_lost_tables;
+        let incomplete_from =
+            if completes { tables.first_incomplete().context("cannot read the store")? } else { None };
+        incomplete_from.into_iter().for_each(|first| tables.doubt_after(Seq(first.0 - 1)));
         Ok(Self {
+            incomplete_from,
             lineage,
             store,
             ledger: &mut *sources.ledger,
