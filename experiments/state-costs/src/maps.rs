@@ -51,7 +51,15 @@ impl View for Maps {
         self.authorities.get(&(account, broker)).copied()
     }
 
-    // The workloads here are of feature level 1, which needs none of the next three.
+    // The workloads here are of feature level 1, which needs none of the next five.
+    fn is_day_closed(&self) -> bool {
+        false
+    }
+
+    fn has_symbol(&self, _: &str) -> bool {
+        false
+    }
+
     fn authorized(&self, _: AccountId) -> Vec<BrokerId> {
         Vec::new()
     }
