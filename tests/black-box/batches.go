@@ -27,7 +27,7 @@ func (r *run) newOrder(kind string, broker uint32) order {
 // listOf gives a chunk's transactions as JSON, with its offence.
 func (r *run) listOf(s submission) []byte {
 	var texts [][]byte
-	for _, t := range append(r.record.transactions(s.id, &s.Chunk), offence(s)...) {
+	for _, t := range append(r.record.transactions(s.id, &s.Chunk), r.offence(s)...) {
 		texts = append(texts, t.AppendJSON(nil, true))
 	}
 	return fmt.Appendf(nil, "[%s]", bytes.Join(texts, []byte(",")))

@@ -30,7 +30,7 @@ var blows = map[string]func(blow){
 	"kill-leader":   func(b blow) { b.down(b.role(anyOf("sequencer", "resolver", "poster", "ledger"))[:1], nil) },
 	"kill-minority": func(b blow) { b.down(b.minority("sequencer"), nil) },
 	"kill-majority": blow.killMajority,
-	"lost-role":     func(b blow) { b.down(b.role(anyOf(everyRole...)), nil) },
+	"lost-role":     func(b blow) { b.down(b.role(b.anyRole()), nil) },
 	"lost-shard":    func(b blow) { b.down(b.shard(b.role("executor")[0].metric("shard")), nil) },
 	"pause":         func(b blow) { b.pauseDuring(b.anyNode(), b.hold) },
 	"slow":          func(b blow) { b.slowDuring(b.anyNode()[0], b.hold) },
@@ -53,9 +53,16 @@ var blows = map[string]func(blow){
 
 func anyOf[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
 
+func (b blow) anyRole() string {
+	if b.record.HasCalendar && rand.IntN(len(everyRole)+1) == 0 {
+		return "clerk"
+	}
+	return anyOf(everyRole...)
+}
+
 // anyNode is its role's leader at least half the time.
 func (b blow) anyNode() []*process {
-	nodes := b.role(anyOf(everyRole...))
+	nodes := b.role(b.anyRole())
 	return []*process{anyOf(nodes[0], anyOf(nodes...))}
 }
 

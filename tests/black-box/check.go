@@ -20,13 +20,14 @@ type tally struct {
 
 type checker struct {
 	*Record
-	claims  map[string]*tally
-	counts  map[string]int
-	place   []uint64 // each chunk's first sequence number, or 0
-	order   []int    // the chunks, in the log's order
-	acks    []ack    // by time; seq is the highest so far
-	headers []header
-	reached mark // by the ledger's last entry
+	claims   map[string]*tally
+	counts   map[string]int
+	place    []uint64 // each chunk's first sequence number, or 0
+	order    []int    // the chunks, in the log's order
+	acks     []ack    // by time; seq is the highest so far
+	headers  []header
+	calendar map[int64][2]uint64 // each business day's first and last transaction
+	reached  mark                // by the ledger's last entry
 }
 
 type ack struct {
@@ -122,6 +123,15 @@ func (c *checker) acknowledgedBefore(moment time.Duration) uint64 {
 		return c.acks[i-1].seq
 	}
 	return 0
+}
+
+func (c *checker) dateAfter(seq uint64) (date int64) {
+	for day, span := range c.calendar {
+		if span[0] <= seq {
+			date = max(date, day)
+		}
+	}
+	return date
 }
 
 func (c *checker) broken() (claims []string) {

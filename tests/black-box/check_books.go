@@ -128,6 +128,7 @@ func (b *books) enter(s step) {
 	if s.tx.Op == "set_feature_level" && entry.Status.String() == "ok" {
 		b.switchTime = entry.Time
 	}
+	b.countLaterLevels(s, entry.Status.String())
 	b.showToViews(s, entry)
 	b.addToTabs(s.seq, entry.Time, legs)
 	b.compareWithStore(s, entry)
@@ -173,8 +174,8 @@ func audienceOf(t *tx, carrier carriers) (audience uint64) {
 			audience |= maybeAnyone
 		}
 	}
-	for i := range t.Txs {
-		audience |= audienceOf(&t.Txs[i], carrier)
+	for _, member := range slices.Concat(t.Txs, t.Items) {
+		audience |= audienceOf(&member, carrier)
 	}
 	return audience
 }
@@ -190,15 +191,20 @@ func touched(leg model.Leg, state *model.State) (audience uint64) {
 	return audience
 }
 
+var publicOperations = []string{"set_date", "list_asset", "set_rule", "announce", "declare", "coupon", "track", "close_day", "set_decimals", "set_tolerance"}
+
 func (b *books) showToViews(s step, entry *Entry) {
 	for len(b.waiting) > 0 && b.waiting[0].from <= s.seq {
 		b.open, b.waiting = append(b.open, b.waiting[0]), b.waiting[1:]
 	}
+	if len(b.open) == 0 {
+		return
+	}
 	audience, ok := uint64(1|1<<s.tx.By), entry.Status.String() == "ok"
-	if ok || s.tx.By == 0 {
+	if ok && s.tx.Op != "pay_holders" || !ok && s.tx.By == 0 {
 		audience |= audienceOf(s.tx, s.state.Carrier)
 	}
-	public := ok && slices.Contains([]string{"set_date", "list_asset", "set_rule"}, s.tx.Op)
+	public := ok && slices.Contains(publicOperations, s.tx.Op)
 	for _, leg := range s.state.Legs() {
 		audience |= touched(leg, s.state)
 	}
@@ -248,6 +254,20 @@ func excerpt(entry Entry, s step, broker uint32, day string, carrierOf carriers)
 			}
 		}
 		entry.Terms = digestTerms(day, failed)
+	case "settle":
+		shown.Items = nil
+		failed := model.NoMember
+		for i := range s.tx.Items {
+			if audienceOf(&s.tx.Items[i], carrierOf)>>broker&1 == 1 {
+				if i == s.state.FailedMember() {
+					failed = len(shown.Items)
+				}
+				shown.Items = append(shown.Items, s.tx.Items[i])
+			}
+		}
+		entry.Terms = digestTerms(day, failed)
+	case "pay_holders":
+		shown.First, shown.Count, entry.Amount = 0, 0, 0
 	case "issue", "open_accounts":
 		shown.Count = 0
 		for i := range s.tx.Count {
@@ -428,6 +448,7 @@ func (c *checker) closeBooks(all []*books, tabs []*tab, state *model.State) {
 		}
 		legsBefore += b.legCount
 	}
+	c.calendar = days
 	for _, t := range tabs {
 		same := t.digest.Load() == t.Digest && t.lines.Load() == t.Lines && t.transactions.Load() == t.Transactions
 		c.hold("statements: the lines are the account's sides of the model's legs", same, "%d lines are due: %+v", t.lines.Load(), *t.Statement)

@@ -41,9 +41,7 @@ func (c *checker) stops(tabs []*tab) map[uint64][]stop {
 		}
 	}
 	for _, h := range c.headers {
-		at(h.last, func(b *books, state *model.State) {
-			root := state.Root()
-			b.hold("3 every root on the ledger is the model's", root == h.root, "batch %d has %x, not %x", h.number, h.root, root)
+		at(h.last, func(b *books, _ *model.State) {
 			same := blake3.Sum256(b.batchTransactions) == h.transactions && blake3.Sum256(b.batchResults) == h.result
 			b.hold("3 every header has the hashes of what was sent, and of the model's results", same, "batch %d", h.number)
 			b.batchTransactions, b.batchResults = b.batchTransactions[:0], b.batchResults[:0]
@@ -102,12 +100,16 @@ func (c *checker) stretches() []stretch {
 	return stretches
 }
 
-// replay executes the log twice. One model runs ahead, one transaction at a time, and only leaves a copy of its state
-// at the start of each stretch. The comparisons cost several times as much, so they go on from those copies, side by side.
+// replay executes the log twice. One model runs ahead, and takes the log's word for which transactions failed and what rules charged.
+// It gives the roots, and leaves a copy of its state at the start of each stretch. Others go on from those copies, side by side,
+// and believe nothing. So the first thing in the log that is not true is found by a model whose state is still right.
 func (c *checker) replay() {
 	tabs, stretches := c.openTabs(), c.stretches()
 	stops, state := c.stops(tabs), model.Genesis()
-	all := make([]*books, len(stretches))
+	all, headers := make([]*books, len(stretches)), map[uint64]header{}
+	for _, h := range c.headers {
+		headers[h.last] = h
+	}
 	var group sync.WaitGroup
 	turns := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
 	for i, s := range stretches {
@@ -118,23 +120,47 @@ func (c *checker) replay() {
 			all[i].replayStretch(start, stops)
 			<-turns
 		})
-		c.execute(s, state)
+		c.runAhead(s, state, headers)
 	}
 	group.Wait()
 	c.closeBooks(all, tabs, state)
 }
 
-func (c *checker) execute(s stretch, state *model.State) {
-	requests := make(chan []tx, 256)
+// parsed gives a stretch's transactions in their order, while other cores make the next ones.
+func (c *checker) parsed(s stretch) <-chan chan [][]tx {
+	const chunksAtOnce = 256
+	promises := make(chan chan [][]tx, 16)
 	go func() {
-		defer close(requests)
-		for _, id := range s.chunks {
-			requests <- c.transactions(id, &c.Chunks[id])
+		defer close(promises)
+		for ids := range slices.Chunk(s.chunks, chunksAtOnce) {
+			promise := make(chan [][]tx, 1)
+			promises <- promise
+			go func() {
+				var requests [][]tx
+				for _, id := range ids {
+					requests = append(requests, c.transactions(id, &c.Chunks[id]))
+				}
+				promise <- requests
+			}()
 		}
 	}()
-	for txs := range requests {
-		for i := range txs {
-			state.Apply(&txs[i])
+	return promises
+}
+
+func (c *checker) runAhead(s stretch, state *model.State, headers map[uint64]header) {
+	seq := s.first - 1
+	for promise := range c.parsed(s) {
+		for _, txs := range <-promise {
+			for i := range txs {
+				if entry := &c.Log[seq]; entry.Status.String() == "ok" {
+					state.Follow(&txs[i], entry.Charged)
+				}
+				seq++
+				if h, ends := headers[seq]; ends {
+					root := state.Root()
+					c.hold("3 every root on the ledger is the model's", root == h.root, "batch %d has %x, not %x", h.number, h.root, root)
+				}
+			}
 		}
 	}
 }

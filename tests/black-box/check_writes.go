@@ -130,6 +130,7 @@ func (c *checker) checkOrder() {
 	for id, attempt := range c.earliestAttempts(func(a *Attempt) bool { return !a.refused() }) {
 		chunk, place := c.Chunks[id], c.place[id]
 		switch {
+		case chunk.Kind == "clerical":
 		case !chunk.mayBeTaken():
 			c.hold("1 a wrong request adds nothing", place == 0, "chunk %d %+v is at %d", id, chunk, place)
 		case attempt == nil:
@@ -153,7 +154,7 @@ func (c *checker) checkOrder() {
 // Any request may get these, with these HTTP statuses.
 var passingTroubles = map[string]int{"overloaded": 429, "settlement_backlog": 429, "storage_full": 507, "unavailable": 503, "outcome_unknown": 504, notConnected: 0, noAnswer: 0}
 
-var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409, "id_conflict": 409, "recovered": 409, "expired": 410}
+var answerStatuses = map[string]int{"ok": 200, "malformed": 400, "unauthenticated": 401, "forbidden": 403, "not_found": 404, "out_of_order": 409, "stream_conflict": 409, "already_applied": 409, "id_conflict": 409, "recovered": 409, "expired": 410}
 
 // resultsKept is how long a repeat is promised its results.
 const resultsKept = 10 * time.Minute
@@ -247,7 +248,11 @@ func (c *checker) checkAnswers() {
 	}
 	for _, s := range c.Statements {
 		c.counts["statement: "+s.Code]++
-		c.checkAnswer("a statement", &s.Call, map[bool]string{false: "ok", true: "forbidden"}[s.Trespasses])
+		expected := map[bool]string{false: "ok", true: "forbidden"}[s.Trespasses]
+		if s.Code == "not_found" && s.Asked.Day > c.dateAfter(c.acknowledgedBefore(s.Start)) {
+			expected = s.Code
+		}
+		c.checkAnswer("a statement", &s.Call, expected)
 	}
 	for _, lookup := range c.Lookups {
 		c.counts["lookup: "+lookup.Code]++

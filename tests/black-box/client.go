@@ -59,8 +59,11 @@ type run struct {
 	pythonTrusts   atomic.Pointer[x509.CertPool] // the authorities with which the Python client was last started
 	follower       *exec.Cmd
 	authorities    atomic.Pointer[x509.CertPool]
-	acknowledged   atomic.Uint64 // the highest sequence number so far
-	featureLevel   atomic.Uint32 // what the venue sets in each surge
+	acknowledged   atomic.Uint64           // the highest sequence number so far
+	featureLevel   atomic.Uint32           // what the venue sets in each surge
+	levelKnown     atomic.Uint32           // the highest feature level that the nodes know
+	catalog        atomic.Pointer[catalog] // as the calendar last read it
+	clerical       sync.Map                // a Chunk for each Sighting of a transaction of the clerks
 	stopping       atomic.Bool
 	abandoned      atomic.Bool    // the writers give up even the requests whose outcome they do not know
 	lingering      sync.WaitGroup // what collect has left running
@@ -90,6 +93,8 @@ func newRun(path string) (*run, error) {
 		return nil, err
 	}
 	r.trust(path)
+	r.levelKnown.Store(4)
+	r.catalog.Store(&catalog{today: firstDay})
 	r.client = &http.Client{Timeout: patience, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		DialTLSContext:      r.dialTLS("http/1.1"),
@@ -102,7 +107,7 @@ func newRun(path string) (*run, error) {
 	multiplexed.Protocols.SetHTTP2(true)
 	multiplexed.Protocols.SetUnencryptedHTTP2(true)
 	r.http2 = &http.Client{Transport: multiplexed}
-	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500)}, Pruning: *pruning, Upgraded: *successor != "", Honest: *workload != "",
+	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500), *level == 4}, Pruning: *pruning, Upgraded: *successor != "", Honest: *workload != "",
 		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}, Pieces: map[int][]int{}}
 	return r, nil
 }

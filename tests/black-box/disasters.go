@@ -239,6 +239,9 @@ func (o *operator) recover(struck time.Duration, how interruption, flags ...stri
 	for _, p := range o.all {
 		p.config = install(p.node, "venue", p.host()).config
 	}
+	// The clerks wait, so that the log's end shows what was kept.
+	clerks := slices.DeleteFunc(slices.Clone(o.all), func(p *process) bool { return p.Role != "clerk" })
+	o.all = o.allBut(clerks)
 	start(o.all...)
 	successor, err := newRun(filepath.Join(office, "cluster.json"))
 	if err != nil {
@@ -253,6 +256,8 @@ func (o *operator) recover(struck time.Duration, how interruption, flags ...stri
 	if !o.awaitHealth() || !eventually(recoveryLimit, func() bool { return o.ask(0, 0, "/v1/query", []byte(`{"accounts":[1]}`), &answer).Code == "ok" }) {
 		return fmt.Errorf("the venue does not serve after `recover`")
 	}
+	o.all = append(o.all, clerks...)
+	start(clerks...)
 	said := strings.Contains(strings.ReplaceAll(string(output), ",", ""), fmt.Sprint(answer.Seq))
 	o.observe("recovery: it reports the last transaction that it kept", said, "%d: %s", answer.Seq, output)
 	recovery, latest := Recovery{Kept: answer.Seq, HadLog: hasLog}, o.requestsSince(struck-keepRequestsFor)

@@ -103,7 +103,13 @@ func (e *shownEntry) digest() Entry {
 	if e.Member != nil {
 		member = *e.Member
 	}
-	return Entry{Result{e.Seq, e.Amount, model.StatusNamed(e.Status)}, model.Fingerprint(e.Tx), milliseconds(e.Time),
+	var charged uint64
+	for _, leg := range e.Legs {
+		if leg.Kind == "charge" {
+			charged += leg.Amount
+		}
+	}
+	return Entry{Result{e.Seq, e.Amount, model.StatusNamed(e.Status)}, model.Fingerprint(e.Tx), charged, milliseconds(e.Time),
 		digestTerms(e.Date, member), digestLegs(legsOf(e.Legs)), digestReference(e.Stream, e.Number), digestReference(e.ID, 0)}
 }
 

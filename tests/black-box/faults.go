@@ -345,6 +345,9 @@ func (s *saboteur) awaitHealth() bool {
 
 func (s *saboteur) round(c card) bool {
 	roles := []string{"gateway", "sequencer", "sequencer", "resolver", "resolver", "executor", "archive", "poster", "ledger", "referee"}
+	if s.record.HasCalendar {
+		roles = append(roles, "clerk")
+	}
 	began := s.now()
 	var group sync.WaitGroup
 	group.Go(c.play)

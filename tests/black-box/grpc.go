@@ -171,7 +171,7 @@ func (r *run) submitPacked(gateway int, bySession bool, parts ...submission) Att
 	for _, part := range parts {
 		attempt.Chunks, txs = append(attempt.Chunks, part.id), append(txs, r.record.transactions(part.id, &part.Chunk)...)
 	}
-	txs = append(txs, offence(head)...)
+	txs = append(txs, r.offence(head)...)
 	if request := packedRequest(head.Stream, head.First, txs...); !bySession {
 		reply, call := r.call(gateway, head.Broker, "Submit", request)
 		attempt.Call, attempt.Results = call, unpack(reply)

@@ -26,6 +26,7 @@ var (
 	program    = flag.String("keelhaul", "", "the program; remote needs it only for the audit")
 	successor  = flag.String("successor", "", "upgrade: the program that takes its place")
 	activate   = flag.Uint("activate", 0, "upgrade: the feature level to which it is raised at the end")
+	level      = flag.Uint("level", 1, "4: the venue rises to that feature level under load, and has days, coupons, instructions and clerks")
 	folder     = flag.String("dir", "", "local: where to put the cluster")
 	rounds     = flag.Int("rounds", 20, "rounds of faults; for local, 20 play every kind once")
 	cluster    = flag.String("cluster", "cluster.json", "remote: the file of a new cluster")

@@ -96,6 +96,9 @@ func (r *run) setUpMarket(calls *sync.WaitGroup) error {
 			r.Keys[broker] = added.Key
 		}
 	}
+	if r.record.HasCalendar {
+		lines = append(lines, `{"by":0,"op":"set_feature_level","level":4}`)
+	}
 	first := uint64(1)
 	for some := range slices.Chunk(lines, 500) {
 		if err := r.settleSetUp(calls, Chunk{First: first, Count: len(some), Text: strings.Join(some, "\n")}); err != nil {

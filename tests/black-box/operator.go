@@ -103,6 +103,9 @@ func (o *operator) deploy() (fresh []*process) {
 
 // newOperator makes a cluster, starts it and sets it up.
 func newOperator(machines string, prepare func(*process)) (*operator, error) {
+	if *level == 4 {
+		machines += "127.0.8.[1-2] clerk\n"
+	}
 	o := &operator{machines: machines, flags: flag.Args()}
 	r, err := o.initialise("venue", o.machines)
 	if err != nil {

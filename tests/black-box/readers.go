@@ -83,6 +83,7 @@ func (r *run) readPage(broker uint32, from, limit uint64) Page {
 	page := Page{call, broker, from, answer.Next, nil}
 	for _, entry := range answer.Entries {
 		page.Entries = append(page.Entries, entry.digest())
+		r.noteIfClerical(&entry, &page.Entries[len(page.Entries)-1])
 	}
 	return page
 }

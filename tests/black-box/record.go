@@ -66,7 +66,7 @@ func (c *Call) refused() bool {
 	return c.Code != "ok" && c.Code != "outcome_unknown" && c.Code != noAnswer && c.Code != garbled
 }
 
-// A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "urgent" for a freeze,
+// A Chunk is some transactions that are always sent together. Kind is "set-up", "traffic", "urgent" for a freeze, "clerical" if the clerks sent it,
 // "file" if it went by `keelhaul submit`, "read-only" if it went with such a key, "revoked" if that was revoked too, "too-early" if it sets a feature level that no node knows,
 // or the code with which it must be refused.
 type Chunk struct {
@@ -113,7 +113,7 @@ type Result struct {
 // An Entry is one line of the log.
 type Entry struct {
 	Result
-	Fingerprint            uint64
+	Fingerprint, Charged   uint64 // of its transaction; the sum of its legs of kind `charge`
 	Time                   int64  // Unix milliseconds
 	Terms, Legs, Reference uint32 // digests: of the date and the failed member, of the legs, and of the stream and number
 	ID                     uint32 // a digest of its request's id

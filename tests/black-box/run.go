@@ -68,6 +68,9 @@ func (r *run) load(rate float64, meanwhile func()) {
 		r.startWriters(&calls, rate)
 		r.startReaders(&calls)
 	}
+	if r.record.HasCalendar {
+		r.startCalendar(&calls)
+	}
 	if *batches {
 		r.startBatches(&calls)
 	}
@@ -91,6 +94,9 @@ func (r *run) load(rate float64, meanwhile func()) {
 func (r *run) collect(drain bool) {
 	var calls sync.WaitGroup
 	var last uint64
+	if r.record.HasCalendar {
+		r.endLastDay(&calls)
+	}
 	closing := r.newChunk(Chunk{Kind: "traffic", Stream: "closing", First: 1, Count: 2})
 	eventually(recoveryLimit, func() bool { answer, _ := r.settle(&calls, closing); last = answer.lastSeq(); return last > 0 })
 	if last == 0 {
@@ -175,6 +181,7 @@ func (r *run) collectLog(last uint64) {
 	if beyond := r.readPage(0, last+1, 10); len(beyond.Entries) > 0 {
 		r.fail("transaction %d was sequenced after every request had long ended", last+1)
 	}
+	r.adoptClerical()
 	r.say("read the log")
 	if early > 0 {
 		r.lingering.Go(func() {

@@ -72,7 +72,7 @@ func (r *run) sampleStatement() {
 		s.Asked.To = min(newest, s.Asked.From+d.Uint64N(100000))
 	default:
 		r.lock.Lock()
-		s.Asked.Day = firstDay + d.Int64N(2+int64(len(r.record.Chunks)/chunksPerDay))
+		s.Asked.Day = firstDay + d.Int64N(2+int64(len(r.record.Chunks)/chunksPerDay)+r.catalog.Load().today-firstDay)
 		r.lock.Unlock()
 	}
 	switch draw := d.IntN(20); {

@@ -34,8 +34,9 @@ var firstDay = model.Day(2027, time.January, 4)
 
 // A World fixes the traffic.
 type World struct {
-	Seed      uint64
-	PerBroker uint32 // accounts; a multiple of 500
+	Seed        uint64
+	PerBroker   uint32 // accounts; a multiple of 500
+	HasCalendar bool   // it leaves level 1, and only the calendar moves the date
 }
 
 // Each broker's first account is hot, and nearly empty.
@@ -67,6 +68,9 @@ func (w World) setUp() []tx {
 				txs = append(txs, tx{Op: "issue", Asset: asset, First: first, Count: 500, Amount: 1e6})
 			}
 		}
+	}
+	if w.HasCalendar {
+		txs = append(txs, tx{Op: "set_feature_level", Level: 2})
 	}
 	return append(txs, rareSetUp()...)
 }
@@ -255,7 +259,7 @@ func (d dealer) administration(chunk int) tx {
 	switch draw := d.IntN(100); {
 	case draw < 25:
 		return tx{Op: "set_price", Asset: asset, Price: 990000 + 1000*d.Uint64N(21)}
-	case draw < 55:
+	case draw < 55 || draw < 60 && d.HasCalendar:
 		return tx{Op: "set_frozen", Account: d.hotAccount(d.broker()), Frozen: d.IntN(12) == 0}
 	case draw < 56:
 		return tx{Op: "set_date", Date: firstDay + 3650} // a mistyped year

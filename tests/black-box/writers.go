@@ -61,7 +61,7 @@ func (r *run) submitJSON(gateway int, key string, parts ...submission) Attempt {
 			body = append(t.AppendJSON(body, part.id%2 == 0 || t.By != part.Broker), ',')
 		}
 	}
-	for _, t := range offence(head) {
+	for _, t := range r.offence(head) {
 		body = append(t.AppendJSON(body, true), ',')
 	}
 	var answer struct {
@@ -80,8 +80,9 @@ func (r *run) submitJSON(gateway int, key string, parts ...submission) Attempt {
 }
 
 // offence is what is added to a chunk so that it must be refused.
-func offence(s submission) []tx {
+func (r *run) offence(s submission) []tx {
 	switch {
+	case s.Text != "":
 	case s.Kind == "malformed":
 		return []tx{{Op: "transfer", By: s.Broker, From: 7, To: 7, Asset: cash, Amount: 1}}
 	case s.Kind == "too-early":
@@ -89,7 +90,7 @@ func offence(s submission) []tx {
 	case s.Kind == "forbidden" && s.id%2 == 0:
 		return []tx{marker(0, 0)}
 	case s.Kind == "forbidden":
-		venues := dealer{World{PerBroker: 500}, rand.New(rand.NewPCG(0, uint64(s.id)))}.administration(0)
+		venues := dealer{r.record.World, rand.New(rand.NewPCG(0, uint64(s.id)))}.administration(0)
 		venues.By = s.Broker
 		return []tx{venues}
 	}

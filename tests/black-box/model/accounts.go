@@ -3,11 +3,14 @@ package model
 import (
 	"iter"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 )
 
 // lowAccounts are kept in a list, as finding them in a map was the largest part of the model's time.
-const lowAccounts = 1 << 20
+const lowAccounts = 1 << 22
 
 type accounts struct {
 	low  []*account
@@ -31,16 +34,43 @@ func (all *accounts) put(id uint32, a *account) {
 	all.low[id] = a
 }
 
-// each is quicker than inOrder, as it sorts nothing.
-func (all *accounts) each(visit func(uint32, *account)) {
-	for id, a := range all.low {
-		if a != nil {
-			visit(uint32(id), a)
+// holdersOf looks at every account.
+func (all *accounts) holdersOf(asset uint32) map[uint32]uint64 {
+	const pieceLength = 1 << 16
+	holders := map[uint32]uint64{}
+	var lock sync.Mutex
+	visit := func(id uint32, a *account) {
+		if i, holds := find(a.holdings, asset); holds {
+			lock.Lock()
+			holders[id] = a.holdings[i].Amount
+			lock.Unlock()
 		}
 	}
+	sideBySide(len(all.low)/pieceLength+1, func(piece int) {
+		for id := piece * pieceLength; id < min((piece+1)*pieceLength, len(all.low)); id++ {
+			if all.low[id] != nil {
+				visit(uint32(id), all.low[id])
+			}
+		}
+	})
 	for id, a := range all.high {
 		visit(id, a)
 	}
+	return holders
+}
+
+// sideBySide does some numbered jobs on all cores.
+func sideBySide(jobs int, do func(job int)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(jobs, runtime.GOMAXPROCS(0)) {
+		workers.Go(func() {
+			for job := int(next.Add(1) - 1); job < jobs; job = int(next.Add(1) - 1) {
+				do(job)
+			}
+		})
+	}
+	workers.Wait()
 }
 
 func (all *accounts) inOrder() iter.Seq2[uint32, *account] {

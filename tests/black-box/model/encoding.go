@@ -14,7 +14,8 @@ var (
 		"set_price", "set_date", "set_frozen", "install_rule", "set_rule", "set_date_limit", "set_feature_level"}
 	statuses = []string{"ok", "not_permitted", "already_exists", "unknown_asset", "unknown_account", "unknown_rule", "wrong_kind", "overflow",
 		"insufficient_funds", "date_in_past", "frozen", "matured", "off_market", "too_small", "rule_denied", "rule_failed",
-		"date_too_far", "over_limit"}
+		"date_too_far", "over_limit", "suspended", "still_paying", "unknown_ref", "too_much", "lapsed", "mismatch",
+		"unmatched", "not_due", "on_hold", "no_partial", "short_of_securities", "already_paid", "day_closed"}
 )
 
 func numbers[T uint32 | uint64 | int64 | int](out []byte, values ...T) []byte {
@@ -69,7 +70,12 @@ func (s *Status) UnmarshalText(name []byte) error {
 
 // AppendCanonical encodes a transaction.
 func (t *Tx) AppendCanonical(out []byte) []byte {
-	out = numbers(numbers(out, t.By), max(0, slices.Index(operations, t.Op)))
+	if out = numbers(out, t.By); t.Op == "list_asset" {
+		return t.appendListing(out)
+	} else if t.IsOfALaterLevel() {
+		return t.appendLaterOperation(out)
+	}
+	out = numbers(out, max(0, slices.Index(operations, t.Op)))
 	switch t.Op {
 	case "atomic":
 		out = numbers(out, len(t.Txs))
@@ -81,8 +87,6 @@ func (t *Tx) AppendCanonical(out []byte) []byte {
 		return optional(numbers(append(numbers(out, t.Account, t.Broker), flag(t.Allowed)), t.BandBps), t.Limit)
 	case "open_accounts":
 		return append(numbers(out, t.First, t.Count, t.Broker), byte(t.Class))
-	case "list_asset":
-		return t.appendKind(append(numbers(out, t.Asset, uint32(len(t.Symbol))), t.Symbol...))
 	case "issue":
 		return numbers(numbers(out, t.Asset, t.First, t.Count), t.Amount)
 	case "retire":

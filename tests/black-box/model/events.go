@@ -6,11 +6,15 @@ import (
 	"cmp"
 	"maps"
 	"math/bits"
+	"slices"
 )
+
+const usualPer = million * million
 
 // An event is open while anybody is entitled.
 type event struct {
-	entitled                  map[uint32]uint64
+	entitled, saved           map[uint32]uint64 // all who are, and those of them that have a row
+	number, unpaid            uint64
 	rate, per, retirePpm, pot uint64
 }
 
@@ -45,11 +49,14 @@ type servicing struct {
 	recordDate          *int64
 	event               event
 	openOrders          map[uint32]order
+	openCycle           uint32
 	cycle               closedCycle
+	paid                []paidRange
 }
 
 func (v servicing) clone() servicing {
 	v.event.entitled, v.openOrders, v.cycle.orders = maps.Clone(v.event.entitled), maps.Clone(v.openOrders), maps.Clone(v.cycle.orders)
+	v.event.saved, v.paid = maps.Clone(v.event.saved), slices.Clone(v.paid)
 	return v
 }
 
@@ -62,7 +69,11 @@ func (a *asset) isStruck() bool { return a.cycle.price > 0 }
 func (a *asset) hasMatured(date int64) bool { return a.Kind == "bond" && date >= a.Maturity }
 
 func (s *State) isSuspended(a *asset) bool {
-	return a.isHalted || s.hasCome(a.recordDate) || a.isRetiring()
+	return a.isHalted || s.hasCome(a.recordDate) || a.isRetiring() || s.isOverdue(a)
+}
+
+func (s *State) isAgent(by uint32, a *asset) bool {
+	return by == 0 || s.carries(by, a.Issuer) && !s.accounts.get(a.Issuer).frozen
 }
 
 func asAgent(operation func(*State, *Tx, *asset) (string, uint64)) func(*State, *Tx) (string, uint64) {
@@ -72,7 +83,7 @@ func asAgent(operation func(*State, *Tx, *asset) (string, uint64)) func(*State, 
 			return "unknown_asset", 0
 		case a.Kind == "cash":
 			return "wrong_kind", 0
-		case !s.carries(t.By, a.Issuer) || t.By != 0 && s.accounts.get(a.Issuer).frozen:
+		case !s.isAgent(t.By, a):
 			return "not_permitted", 0
 		default:
 			return operation(s, t, a)
@@ -108,7 +119,11 @@ func (s *State) announce(t *Tx, a *asset) (string, uint64) {
 
 func (s *State) declare(t *Tx, a *asset) (string, uint64) {
 	switch {
-	case (t.RetirePpm > 0 || t.Per > 0) && t.By != 0:
+	case s.isOverdue(a):
+		return "suspended", 0
+	case a.isTracked && t.RetirePpm == 0 && (t.Extra == nil || !*t.Extra):
+		return "wrong_kind", 0
+	case t.RetirePpm > 0 && t.By != 0:
 		return "not_permitted", 0
 	case a.hasEvent() || a.isStruck():
 		return "still_paying", 0
@@ -117,18 +132,24 @@ func (s *State) declare(t *Tx, a *asset) (string, uint64) {
 	case s.hasCome(t.Next):
 		return "date_in_past", 0
 	}
-	e, sum := event{map[uint32]uint64{}, t.Rate, cmp.Or(t.Per, million*million), t.RetirePpm, 0}, uint64(0)
-	s.accounts.each(func(id uint32, holder *account) {
-		if i, holds := find(holder.holdings, t.Asset); holds && id != a.Issuer {
-			e.entitled[id] = holder.holdings[i].Amount
-			sum += e.entitled[id]
-		}
-	})
-	e.pot = e.pay(sum)
+	status, pot := s.openEvent(a, event{rate: t.Rate, per: cmp.Or(t.Per, usualPer), retirePpm: t.RetirePpm})
+	if status == "ok" {
+		a.recordDate = t.Next
+	}
+	return status, pot
+}
+
+func (s *State) openEvent(a *asset, e event) (string, uint64) {
+	e.entitled, e.saved, e.number = s.accounts.holdersOf(a.Asset), map[uint32]uint64{}, s.nextEvents[a.Asset]
+	delete(e.entitled, a.Issuer)
+	for _, quantity := range e.entitled {
+		e.unpaid += quantity
+	}
+	e.pot = e.pay(e.unpaid)
 	if status := s.fillPot(a, e.pot); status != "ok" {
 		return status, 0
 	}
-	a.event, a.recordDate = e, t.Next
+	a.event = e
 	return "ok", e.pot
 }
 
@@ -143,12 +164,18 @@ func (s *State) payHolders(t *Tx, a *asset) (status string, paid uint64) {
 			paid += s.drawFrom(a, &e.pot, e.pay(q))
 			s.post("payout", uint64(a.Issuer), uint64(id), a.Cash, e.pay(q))
 			s.post("retire", uint64(id), Nobody, t.Asset, e.called(q))
+			e.unpaid -= q
 			delete(e.entitled, id)
+			delete(e.saved, id)
+		} else if q > 0 {
+			e.saved[id] = q
 		}
 	}
-	if !a.hasEvent() {
+	if a.addPaidRange(t.First, t.First+t.Count-1); !a.hasEvent() {
 		s.drawFrom(a, &e.pot, e.pot)
+		s.nextEvents[t.Asset] = e.number + 1
 	}
+	s.collectGarbage()
 	return "ok", paid
 }
 
@@ -244,7 +271,7 @@ func (s *State) cutOff(_ *Tx, a *asset) (string, uint64) {
 	if a.cycle.exists {
 		return "still_paying", 0
 	}
-	a.cycle, a.openOrders = closedCycle{exists: true, orders: a.openOrders}, nil
+	a.cycle, a.openOrders, a.openCycle = closedCycle{exists: true, orders: a.openOrders}, nil, 1-a.openCycle
 	return "ok", 0
 }
 

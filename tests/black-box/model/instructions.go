@@ -20,6 +20,7 @@ const sellerSide, buyerSide, bothSides sides = 1, 2, 3
 type instruction struct {
 	by, asset                 uint32
 	quantity, cash            uint64 // what is left
+	number                    uint64 // 0 unless it is numbered
 	date                      int64
 	partial                   bool
 	agreed, holding, canceled sides
@@ -65,12 +66,18 @@ func (s *State) instruct(t *Tx) (string, uint64) {
 		s.open[t.By]++
 	case joining == 0:
 		return "already_exists", 0
-	case it.asset != t.Asset || it.quantity != t.Quantity || it.cash != t.CashAmount || it.date != t.SettleDate:
+	case it.asset != t.Asset || it.quantity != t.Quantity || !s.isSameCash(s.assets[t.Asset], it.cash, t.CashAmount) || it.date != t.SettleDate:
 		return "mismatch", 0
 	}
-	it.partial = it.partial && t.Partial
+	if it.partial = it.partial && t.Partial; joining&sellerSide != 0 {
+		it.cash = t.CashAmount
+	}
 	if it.agreed |= joining; t.Held {
 		it.holding |= joining
+	}
+	if it.agreed == bothSides && s.level >= 4 {
+		s.matches++
+		it.number = s.matches
 	}
 	s.instructions[t.instructionKey()] = it
 	return "ok", uint64(flag(it.agreed == bothSides))
@@ -169,6 +176,10 @@ func (s *State) net(n *netting, by uint32, item *Tx) string {
 		return "no_partial"
 	}
 	due, delivery, charge := mulDiv(it.cash, q, it.quantity), leg{item.Seller, item.Buyer, it.asset, q}, uint64(0)
+	claim := s.claim(a, it, q)
+	if !claim.IsInt64() {
+		return "overflow"
+	}
 	if a.Rule != 0 {
 		if n.cost += a.costMax(); n.cost > settleCostMax {
 			return "over_limit"
@@ -185,6 +196,7 @@ func (s *State) net(n *netting, by uint32, item *Tx) string {
 	n.add(s, "cash", leg{item.Buyer, item.Seller, a.Cash, due})
 	n.add(s, "fee", leg{item.Seller, 0, a.Cash, mulDiv(due, uint64(a.FeeBps), basisPoints)})
 	n.add(s, "charge", leg{item.Seller, a.Issuer, a.Cash, charge})
+	n.add(s, "claim", leg{item.Seller, item.Buyer, a.Cash, claim.Uint64()})
 	it.quantity, it.cash = it.quantity-q, it.cash-due
 	n.rests[item.instructionKey()] = it
 	return "ok"

@@ -48,9 +48,10 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 		s.undo = append(s.undo, oldBalance{l.from, l.asset, had}, oldBalance{l.to, l.asset, has})
 	}
 	s.noteLegs(t, &p)
-	for id, relied := range s.reliedOn(t, by) {
-		if relied.limit != nil {
-			s.touch(id)
+	for id, shared := range s.reliedOn(t, by) {
+		if shared.limit != nil {
+			i, _ := s.touch(id).findAuthority(by)
+			relied := &s.touch(id).authorities[i]
 			s.undoUses = append(s.undoUses, oldAuthority{relied, *relied})
 			relied.usedOn, relied.used = s.date, relied.usedAt(s.date)+p.amount
 		}
@@ -62,6 +63,8 @@ func (s *State) move(t *Tx, by uint32) (string, uint64) {
 func (s *State) charge(a *asset, p *plan) (string, uint64) {
 	if a.Rule == 0 {
 		return "ok", 0
+	} else if s.toldCharge != nil {
+		return "ok", *s.toldCharge
 	}
 	charge, trapped := s.runRule(a, p)
 	if trapped || charge > 0 && uint64(charge) > a.chargeMax() {
@@ -230,12 +233,14 @@ func (a *asset) couponDate(k int) int64 {
 	return min(Day(year, month, day), Day(year, month+1, 0))
 }
 
-func (s *State) couponsLeft(a *asset) int {
+func (s *State) couponsLeft(a *asset) int { return a.couponsAfter(s.date) }
+
+func (a *asset) couponsAfter(date int64) int {
 	if a.Kind != "bond" {
 		return 0
 	}
-	k := max(0, int(a.Maturity-s.date)*int(a.Frequency)/366-1) // never too many
-	for a.couponDate(k) > s.date {
+	k := max(0, int(a.Maturity-date)*int(a.Frequency)/366-1) // never too many
+	for a.couponDate(k) > date {
 		k++
 	}
 	return k

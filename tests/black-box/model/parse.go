@@ -2,6 +2,7 @@ package model
 
 import (
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -32,13 +33,14 @@ func decode[T any](text []byte) (value T) {
 
 // Parse reads one well-formed transaction, and panics at anything else.
 func Parse(text []byte) Tx {
-	t := Tx{Count: 1, BandBps: basisPoints}
+	t := Tx{BandBps: basisPoints}
 	for name, value := range decode[map[string]json.RawMessage](text) {
 		place, known := fieldPlaces[strings.ReplaceAll(name, "_", "")]
 		if !known {
 			panic("the model does not know the field " + name)
 		}
 		t.hasBroker, t.hasClass = t.hasBroker || name == "broker", t.hasClass || name == "class"
+		t.hasHundredths = t.hasHundredths || name == "coupon_hundredths"
 		field, unquoted := reflect.ValueOf(&t).Elem().Field(place), strings.Trim(string(value), `"`)
 		if field.Kind() == reflect.Pointer {
 			field.Set(reflect.New(field.Type().Elem()))
@@ -58,6 +60,9 @@ func Parse(text []byte) Tx {
 		default:
 			field.SetUint(must(strconv.ParseUint(unquoted, 10, 64)))
 		}
+	}
+	if t.Count == 0 && slices.Contains([]string{"open_accounts", "issue", "pay_holders", "fill_orders"}, t.Op) {
+		t.Count = 1
 	}
 	return t
 }

@@ -30,7 +30,15 @@ func (s *State) DescribeAccount(id uint32) string {
 func (s *State) DescribeAssets() (text string) {
 	for _, id := range slices.Sorted(maps.Keys(s.assets)) {
 		a := s.assets[id]
-		text += fmt.Sprintf("%d %s %d %d %d %d; ", id, a.Symbol, a.supply, a.Price, a.Rule, a.Param)
+		text += fmt.Sprintf("%d %s %d %d %d %d", id, a.Symbol, a.supply, a.Price, a.Rule, a.Param)
+		var due, decimals string
+		if a.due != nil {
+			due = DateText(*a.due)
+		}
+		if own := s.assets[map[bool]uint32{false: id, true: a.Cash}[a.Kind == "bond"]].Decimals; own != nil {
+			decimals = fmt.Sprint(*own)
+		}
+		text += fmt.Sprintf(" %t %t %t %s %s %d; ", s.isSuspended(a), a.hasEvent(), a.isTracked, due, decimals, a.tolerance)
 	}
 	return text
 }

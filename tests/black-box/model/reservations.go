@@ -11,13 +11,15 @@ import (
 
 const firstOpenLimit = 1_000_000
 
-var level2Operations = map[string]func(*State, *Tx) (string, uint64){
+var laterMeanings = map[string]func(*State, *Tx) (string, uint64){
 	"set_account": (*State).setAccount, "set_asset": (*State).setAsset, "set_open_limit": (*State).setOpenLimit,
 	"reserve": (*State).reserve, "release": (*State).release, "capture": (*State).capture,
 	"instruct": (*State).instruct, "set_hold": (*State).setHold, "cancel": (*State).cancel, "settle": (*State).settle,
 	"announce": asAgent((*State).announce), "declare": asAgent((*State).declare), "pay_holders": asAgent((*State).payHolders),
 	"order": (*State).order, "withdraw_order": (*State).withdrawOrder,
 	"cut_off": asAgent((*State).cutOff), "strike": asAgent((*State).strike), "fill_orders": asAgent((*State).fillOrders),
+	"coupon": (*State).coupon, "track": (*State).track, "close_day": (*State).closeDay,
+	"set_decimals": (*State).setDecimals, "set_tolerance": (*State).setTolerance,
 }
 
 type book struct{ account, asset uint32 }
@@ -39,14 +41,16 @@ type pending struct {
 	open, openLimits map[uint32]uint64 // by broker
 	reservations     map[reservationKey]reservation
 	instructions     map[instructionKey]instruction
+	matches          uint64            // how many have been numbered
+	nextEvents       map[uint32]uint64 // by asset, while it has garbage
 }
 
 func nothingPending() pending {
-	return pending{map[book]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[reservationKey]reservation{}, map[instructionKey]instruction{}}
+	return pending{map[book]uint64{}, map[uint32]uint64{}, map[uint32]uint64{}, map[reservationKey]reservation{}, map[instructionKey]instruction{}, 0, map[uint32]uint64{}}
 }
 
 func (p pending) clone() pending {
-	return pending{maps.Clone(p.reserved), maps.Clone(p.open), maps.Clone(p.openLimits), maps.Clone(p.reservations), maps.Clone(p.instructions)}
+	return pending{maps.Clone(p.reserved), maps.Clone(p.open), maps.Clone(p.openLimits), maps.Clone(p.reservations), maps.Clone(p.instructions), p.matches, maps.Clone(p.nextEvents)}
 }
 
 // ReservedFile is like BalancesFile.

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"maps"
@@ -13,7 +14,7 @@ import (
 // Hash is 32 bytes of BLAKE3.
 type Hash = [32]byte
 
-const levels, bucketMax = 16, 32
+const partitions, partitionLevels, bucketMax = 256, 12, 32
 
 var little = binary.LittleEndian
 
@@ -66,31 +67,65 @@ func (a *account) leaf() Hash {
 	}))
 }
 
-// accountsTop hashes again only the paths above accounts that changed.
-func (s *State) accountsTop() Hash {
-	nodes := s.dirty
-	for i, id := range nodes {
-		nodes[i] = (id>>4)%256<<24 + (id>>12)*16 + id%16
-		s.tree[0][nodes[i]] = s.accounts.get(id).leaf()
-		s.accounts.get(id).dirty = false
+func partitionOf(id uint32) uint32 { return id >> 4 % partitions }
+
+func node(children [4]Hash) Hash {
+	if children == [4]Hash{} {
+		return Hash{}
 	}
-	slices.Sort(nodes)
-	for level := 1; level <= levels; level++ {
-		for i := range nodes {
-			nodes[i] /= 4
-		}
-		nodes = slices.Compact(nodes)
-		for _, node := range nodes {
-			var children [128]byte
-			for i := range uint32(4) {
-				child := s.tree[level-1][4*node+i]
-				copy(children[32*i:], child[:])
-			}
-			s.tree[level][node] = blake3.Sum256(children[:])
+	var text [128]byte
+	for i, child := range children {
+		copy(text[32*i:], child[:])
+	}
+	return blake3.Sum256(text[:])
+}
+
+func topOfPartitions(hashOf func(partition int) Hash) Hash {
+	nodes := make([]Hash, partitions)
+	sideBySide(partitions, func(partition int) { nodes[partition] = hashOf(partition) })
+	for ; len(nodes) > 1; nodes = nodes[:len(nodes)/4] {
+		for i := range len(nodes) / 4 {
+			nodes[i] = node([4]Hash(nodes[4*i:]))
 		}
 	}
-	s.dirty = s.dirty[:0]
-	return s.tree[levels][0]
+	return nodes[0]
+}
+
+// A partitionTree has the children of each node, and the accounts that changed since they were hashed.
+type partitionTree struct {
+	children [partitionLevels + 1]map[uint32]*[4]Hash
+	changed  []uint32
+}
+
+func (p *partitionTree) childrenOf(level int, parent uint32) *[4]Hash {
+	if p.children[level] == nil {
+		p.children[level] = map[uint32]*[4]Hash{}
+	}
+	if p.children[level][parent] == nil {
+		p.children[level][parent] = &[4]Hash{}
+	}
+	return p.children[level][parent]
+}
+
+// top hashes again only the paths above accounts that changed.
+func (p *partitionTree) top(all *accounts) Hash {
+	places := p.changed
+	for i, id := range places {
+		places[i] = id>>12*16 + id%16
+		p.childrenOf(0, places[i]/4)[places[i]%4] = all.get(id).leaf()
+	}
+	slices.Sort(places)
+	for level := 1; level <= partitionLevels; level++ {
+		for i := range places {
+			places[i] /= 4
+		}
+		places = slices.Compact(places)
+		for _, place := range places {
+			p.childrenOf(level, place/4)[place%4] = node(*p.childrenOf(level-1, place))
+		}
+	}
+	p.changed = p.changed[:0]
+	return p.childrenOf(partitionLevels, 0)[0]
 }
 
 func (s *State) appendAsset(out []byte, id uint32) []byte {
@@ -108,6 +143,12 @@ func (s *State) appendAsset(out []byte, id uint32) []byte {
 			b = little.AppendUint32(b, uint32(*a.Dated))
 		}
 	}
+	if a.Decimals != nil || a.tolerance > 0 || a.isTracked {
+		b = little.AppendUint64(append(b, flag(a.Decimals != nil), byte(*cmp.Or(a.Decimals, new(uint32)))), a.tolerance)
+	}
+	if a.isTracked {
+		b = little.AppendUint32(append(little.AppendUint32(b, uint32(a.firstDue)), flag(a.due != nil)), uint32(*cmp.Or(a.due, new(int64))))
+	}
 	return appendHash(out, b)
 }
 
@@ -124,6 +165,13 @@ func (s *State) Root() Hash {
 	if s.level > 1 {
 		catalog = little.AppendUint16(catalog, uint16(s.level))
 	}
-	top := s.accountsTop()
+	if s.isClosed {
+		catalog = append(catalog, 1)
+	}
+	if rows := s.rowsTop(); rows != (Hash{}) {
+		catalog = append(appendHash(nil, catalog), rows[:]...)
+	}
+	top := topOfPartitions(func(partition int) Hash { return s.trees[partition].top(&s.accounts) })
+	s.era = eras.Add(1)
 	return blake3.Sum256(appendHash(top[:], catalog))
 }

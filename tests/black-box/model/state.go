@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 )
 
 const maxAmount = math.MaxInt64
@@ -18,7 +19,8 @@ type Holding struct {
 
 type account struct {
 	broker, class uint32
-	frozen, dirty bool
+	frozen        bool
+	era           uint64      // only the state that is in this era may change it
 	authorities   []authority // sorted by broker
 	holdings      []Holding   // sorted by asset
 }
@@ -51,6 +53,7 @@ type oldAuthority struct {
 type asset struct {
 	Tx
 	servicing
+	tracking
 	supply uint64
 }
 
@@ -62,55 +65,56 @@ type oldBalance struct {
 // State executes transactions one at a time.
 type State struct {
 	pending
-	date      int64
-	dateLimit uint32
-	level     uint32
-	accounts  accounts
-	assets    map[uint32]*asset
-	rules     map[uint32]string // the module, in base64
-	undo      []oldBalance
-	undoUses  []oldAuthority
-	dirty     []uint32
-	tree      [levels + 1]map[uint32]Hash
-	losses    map[lossKey]uint64
+	date       int64
+	dateLimit  uint32
+	level      uint32
+	accounts   accounts
+	assets     map[uint32]*asset
+	rules      map[uint32]string // the module, in base64
+	undo       []oldBalance
+	undoUses   []oldAuthority
+	isClosed   bool
+	era        uint64
+	trees      *[partitions]partitionTree // nil in a clone
+	before     map[book]uint64            // as this transaction began
+	toldCharge *uint64
+	losses     map[lossKey]uint64
 
 	legs         []Leg
 	memberEnds   []int // for each member of a group, how many legs there were after it
 	failedMember int
 }
 
+var eras atomic.Uint64
+
 // Genesis is the state before any transaction.
 func Genesis() *State {
 	s := &State{pending: nothingPending(), level: 1, accounts: accounts{[]*account{{}}, map[uint32]*account{}}, assets: map[uint32]*asset{},
-		rules: map[uint32]string{}, losses: map[lossKey]uint64{}}
-	for level := range s.tree {
-		s.tree[level] = map[uint32]Hash{}
-	}
+		rules: map[uint32]string{}, losses: map[lossKey]uint64{}, before: map[book]uint64{}, era: eras.Add(1), trees: &[partitions]partitionTree{}}
 	s.touch(0)
 	return s
 }
 
-// Clone gives a state that shares nothing which changes. Its first root is hashed from nothing.
+// Clone gives a state that has no root. The two share each account until either changes it.
 func (s *State) Clone() *State {
 	clone := Genesis()
-	clone.date, clone.dateLimit, clone.level, clone.rules, clone.dirty = s.date, s.dateLimit, s.level, maps.Clone(s.rules), nil
-	for id, a := range s.accounts.inOrder() {
-		clone.accounts.put(id, &account{a.broker, a.class, a.frozen, false, slices.Clone(a.authorities), slices.Clone(a.holdings)})
-		clone.touch(id)
-	}
+	clone.date, clone.dateLimit, clone.level, clone.isClosed, clone.rules, clone.trees = s.date, s.dateLimit, s.level, s.isClosed, maps.Clone(s.rules), nil
+	clone.accounts, clone.era, s.era = accounts{slices.Clone(s.accounts.low), maps.Clone(s.accounts.high)}, eras.Add(1), eras.Add(1)
 	for id, a := range s.assets {
-		clone.assets[id] = &asset{a.Tx, a.servicing.clone(), a.supply}
+		clone.assets[id] = &asset{a.Tx, a.servicing.clone(), a.tracking, a.supply}
 	}
 	clone.pending = s.pending.clone()
 	return clone
 }
 
-// touch gives an account that is about to change.
+// touch gives an account that is about to change. Each clone and each root begins an era.
 func (s *State) touch(id uint32) *account {
 	a := s.accounts.get(id)
-	if !a.dirty {
-		a.dirty = true
-		s.dirty = append(s.dirty, id)
+	if a.era != s.era {
+		a = &account{a.broker, a.class, a.frozen, s.era, slices.Clone(a.authorities), slices.Clone(a.holdings)}
+		if s.accounts.put(id, a); s.trees != nil {
+			s.trees[partitionOf(id)].changed = append(s.trees[partitionOf(id)].changed, id)
+		}
 	}
 	return a
 }
@@ -147,6 +151,7 @@ func (s *State) Balance(id, asset uint32) uint64 {
 }
 
 func (s *State) setBalance(id, asset uint32, amount uint64) {
+	s.noteBalance(id, asset)
 	a := s.touch(id)
 	switch i, found := find(a.holdings, asset); {
 	case found && amount == 0:
@@ -172,6 +177,11 @@ func mulDiv(a, b, c uint64) uint64 {
 func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	s.undo, s.undoUses = s.undo[:0], s.undoUses[:0]
 	s.legs, s.memberEnds, s.failedMember = s.legs[:0], s.memberEnds[:0], NoMember
+	if clear(s.before); s.isStoppedByTheClose(t) {
+		return "day_closed", 0
+	} else if t.Per > 0 && t.By != 0 {
+		return "not_permitted", 0
+	}
 	switch t.Op {
 	case "transfer", "sweep", "trade", "subscribe", "redeem":
 		status, amount = s.move(t, t.By)
@@ -186,13 +196,16 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 	case "set_authority":
 		status = s.setAuthority(t)
 	default:
-		if operation := level2Operations[t.Op]; operation != nil {
+		if operation := laterMeanings[t.Op]; operation != nil {
 			status, amount = operation(s, t)
 		} else {
 			status = s.administer(t)
 		}
 	}
 	if status == "ok" {
+		if len(s.before) > 0 && t.Op != "pay_holders" {
+			s.saveEntitlements()
+		}
 		return status, amount
 	}
 	s.legs = s.legs[:0]
@@ -203,6 +216,16 @@ func (s *State) Apply(t *Tx) (status string, amount uint64) {
 		*old.place = old.was
 	}
 	return status, 0
+}
+
+// Follow executes a transaction that is said to have been ok, with rules that charged so much in all. It runs them only
+// to divide a charge among a group's members. That is far quicker than Apply, and gives the same state if what was said is true.
+func (s *State) Follow(t *Tx, charged uint64) {
+	if charged == 0 || len(t.Txs)+len(t.Items) <= 1 {
+		s.toldCharge = &charged
+	}
+	s.Apply(t)
+	s.toldCharge = nil
 }
 
 func (s *State) setAuthority(t *Tx) string {
@@ -255,7 +278,7 @@ func (s *State) administer(t *Tx) string {
 		} else if s.dateLimit == 0 && s.level > 1 && s.date > 0 && t.Date-s.date > 31 {
 			return "date_too_far"
 		}
-		s.date = t.Date
+		s.date, s.isClosed = t.Date, s.isClosed && t.Date == s.date
 	case "set_date_limit":
 		s.dateLimit = t.Days
 	case "set_feature_level":
@@ -281,7 +304,7 @@ func (s *State) administer(t *Tx) string {
 
 func (s *State) list(t *Tx) string {
 	switch cash := s.assets[t.Cash]; {
-	case s.assets[t.Asset] != nil:
+	case s.assets[t.Asset] != nil || s.level >= 4 && s.hasSymbol(t.Symbol):
 		return "already_exists"
 	case t.Kind == "cash":
 	case cash == nil:
@@ -290,8 +313,14 @@ func (s *State) list(t *Tx) string {
 		return "wrong_kind"
 	case s.accounts.get(t.Issuer) == nil:
 		return "unknown_account"
+	case s.level >= 4 && t.Kind == "bond" && s.date == 0:
+		return "not_due"
+	case s.level >= 4 && t.Kind == "bond" && s.date >= t.Maturity:
+		return "matured"
 	}
-	s.assets[t.Asset] = &asset{Tx: *t}
+	if s.assets[t.Asset] = (&asset{Tx: *t}); s.level >= 4 && t.Kind == "bond" {
+		s.assets[t.Asset].beginTracking(*t.NextPayment(s.date))
+	}
 	return "ok"
 }
 
@@ -302,6 +331,8 @@ func (s *State) changeAsset(t *Tx) string {
 		return "unknown_asset"
 	case (t.Op == "issue" || t.Op == "retire") && (a.isRetiring() || a.isStruck()):
 		return "still_paying"
+	case (t.Op == "issue" || t.Op == "retire") && s.isOverdue(a):
+		return "suspended"
 	case t.Op == "issue":
 		total := mulDiv(uint64(t.Count), t.Amount, 1)
 		if s.countOpen(t) < t.Count {

@@ -25,7 +25,7 @@ type Tx struct {
 	Frozen, Allowed, EndOfMonth                      bool
 	Txs                                              []Tx
 
-	// Level 2's fields are only parsed, and never written.
+	// The later levels' fields.
 	Ref, Rate, RetirePpm, CouponHundredths uint64
 	Per                                    uint64 // 0 if left out
 	FillPpm                                *uint64
@@ -33,7 +33,11 @@ type Tx struct {
 	Until, RecordDate, Next, FirstCoupon   *int64
 	Suspended, Forward                     *bool
 	Partial, Held, Closed                  bool
-	hasBroker, hasClass                    bool
+	hasBroker, hasClass, hasHundredths     bool
+	Due                                    int64
+	Outside                                bool
+	Extra                                  *bool
+	Decimals                               *uint32
 	Items                                  []Tx
 }
 
@@ -106,6 +110,10 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 				put(`,"dated":%q`, DateText(*t.Dated))
 			}
 		}
+		if t.statesAccrual() {
+			out = withoutComma(t.appendNamed(append(out, ','), "coupon_hundredths first_coupon?"))
+		}
+		out = withoutComma(t.appendNamed(append(out, ','), "decimals?"))
 	case "issue":
 		put(`"asset":%d,"first":%d,"count":%d,"amount":%d`, t.Asset, t.First, t.Count, t.Amount)
 	case "retire":
@@ -129,6 +137,8 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 		put(`"rule":%d,"wasm":%q`, t.Rule, t.Wasm)
 	case "set_rule":
 		put(`"asset":%d,"rule":%d,"param":%d,"cost_max":%d,"charge_max":"%d"`, t.Asset, t.Rule, t.Param, t.costMax(), t.chargeMax())
+	default:
+		out = t.appendLaterJSON(out)
 	}
 	return append(out, '}')
 }
