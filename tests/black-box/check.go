@@ -169,8 +169,14 @@ func (c *checker) report() (kept bool) {
 		fmt.Printf("\n%d transactions in %.0f s (%.0f a second), %d batches, %d faults of its own; time 0 is Unix time %.3f\n",
 			len(c.Log), seconds, float64(len(c.Log))/seconds, len(c.headers), len(c.Faults), float64(c.Began.UnixMilli())/1000)
 	}
+	if c.Honest {
+		c.reportWaits()
+	}
 	if broken := c.broken(); len(broken) > 0 {
 		fmt.Printf("BROKEN: %q\n", broken)
+		if !slices.ContainsFunc(broken, func(claim string) bool { return !isAboutService(claim) }) {
+			fmt.Println("BROKEN only by lateness or refusals: nothing was lost, repeated or answered wrongly")
+		}
 		return false
 	}
 	fmt.Println("ALL KEPT")

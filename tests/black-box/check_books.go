@@ -30,7 +30,6 @@ type view struct {
 	broker        uint32
 	from, next    uint64
 	rest          []Sighting
-	visits        []Visit
 	broken        bool
 }
 
@@ -58,7 +57,6 @@ type books struct {
 	storeBroken   bool
 	day           int64
 	dayText       string
-	switchTime    int64 // of the log's entry that raised the level
 
 	batchTransactions, batchResults []byte // encoded, since the last header that the replay passed
 }
@@ -85,13 +83,12 @@ func (c *checker) openBooks(s stretch, tabs []*tab) *books {
 	}
 	for _, page := range c.Pages {
 		if page.Code == "ok" && reachesIn(page.From, page.Next) {
-			watch(&view{"4 a page of the log is what its broker may see of the last log", page.describe(), page.Broker, page.From, page.Next, sightings(page.Entries),
-				[]Visit{{page.Span, page.Server, page.From}}, false})
+			watch(&view{"4 a page of the log is what its broker may see of the last log", page.describe(), page.Broker, page.From, page.Next, sightings(page.Entries), false})
 		}
 	}
 	for _, feed := range c.Feeds {
 		if reachesIn(1, feed.Next) {
-			watch(&view{"feed: it has each of its broker's entries once and in order, and no other", "in its feed", feed.Broker, 1, feed.Next, feed.Seen, feed.Visits, false})
+			watch(&view{"feed: it has each of its broker's entries once and in order, and no other", "in its feed", feed.Broker, 1, feed.Next, feed.Seen, false})
 		}
 	}
 	slices.SortFunc(b.waiting, func(one, other *view) int { return cmp.Compare(one.from, other.from) })
@@ -125,41 +122,14 @@ func (b *books) enter(s step) {
 			return fmt.Sprintf("%d of %+v should have %s and member %d", s.seq, *s.chunk, b.dayText, s.state.FailedMember())
 		})
 	b.holdOften("entries: the time never decreases", entry.Time > 0 && (s.seq == 1 || entry.Time >= b.Log[s.seq-2].Time), func() string { return fmt.Sprint(s.seq, " has ", entry.Time) })
-	if s.tx.Op == "set_feature_level" && entry.Status.String() == "ok" {
-		b.switchTime = entry.Time
-	}
 	b.countLaterLevels(s, entry.Status.String())
 	b.showToViews(s, entry)
 	b.addToTabs(s.seq, entry.Time, legs)
 	b.compareWithStore(s, entry)
 }
 
-// maybeAnyone marks a transaction that names an account which did not exist yet, which 0.4's formats do not record.
-const maybeAnyone = 1 << 63
-
 // carriers gives an account's broker, and whether it has one.
 type carriers func(account uint32) (uint32, bool)
-
-// evidentCarriers leaves out the accounts that a transaction of the venue's could have named before they were opened, and still have failed so.
-func evidentCarriers(s step, status string) carriers {
-	passed := !slices.Contains([]string{"unknown_asset", "wrong_kind", "unknown_account"}, status)
-	return func(account uint32) (uint32, bool) {
-		evident := false
-		switch s.tx.Op {
-		case "transfer", "sweep", "trade", "subscribe", "redeem", "issue", "retire":
-			evident = passed
-		case "open_accounts":
-			evident = s.tx.Count == 1
-		case "atomic":
-			for i, t := range s.tx.Txs[:s.state.FailedMember()+1] {
-				named := slices.Contains([]uint32{t.From, t.To, t.Buyer, t.Seller, t.Account}, account)
-				evident = evident || named && (passed || i < s.state.FailedMember())
-			}
-		}
-		broker, open := s.state.Carrier(account)
-		return broker, open && evident
-	}
-}
 
 // audienceOf has a bit for each broker whose accounts a transaction names.
 func audienceOf(t *tx, carrier carriers) (audience uint64) {
@@ -170,8 +140,6 @@ func audienceOf(t *tx, carrier carriers) (audience uint64) {
 	for _, account := range named {
 		if broker, open := carrier(account); open {
 			audience |= 1 << broker
-		} else {
-			audience |= maybeAnyone
 		}
 	}
 	for _, member := range slices.Concat(t.Txs, t.Items) {
@@ -214,10 +182,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 			return true
 		}
 		shown, due := len(v.rest) > 0 && uint64(v.rest[0].Seq) == s.seq, public || audience>>v.broker&1 == 1
-		if due && v.broker != 0 && b.mayLackOpenings(s, entry) && audienceOf(s.tx, evidentCarriers(s, entry.Status.String()))>>v.broker&1 == 0 {
-			due = shown
-		}
-		if shown != due && (due || !b.mayReachLaterBrokers(v, s, entry)) {
+		if shown != due {
 			b.hold(v.claim, false, "%d to broker %d: shown is %t %s", s.seq, v.broker, shown, v.source)
 			return true
 		}
@@ -286,44 +251,10 @@ func excerpt(entry Entry, s step, broker uint32, day string, carrierOf carriers)
 	return &entry
 }
 
-// mayLackOpenings is the exception of docs/brokers/what-you-see.md: up to the switch, a failed transaction of the venue's does
-// not say which of its accounts were open, and is due only to the brokers of those that evidently were.
-func (b *books) mayLackOpenings(s step, entry *Entry) bool {
-	return b.Upgraded && (s.state.Level() == 1 || entry.Time == b.switchTime) && s.tx.By == 0 && entry.Status.String() != "ok"
-}
-
-// mayReachLaterBrokers says whether a gateway of 0.4 may have shown such a transaction to whoever got one of its accounts later.
-func (b *books) mayReachLaterBrokers(v *view, s step, entry *Entry) bool {
-	return b.mayLackOpenings(s, entry) && b.mayBeShownWhole(v, s.seq) && audienceOf(s.tx, s.state.Carrier)&maybeAnyone != 0
-}
-
-// mayBeShownWhole says whether it was a gateway of 0.4 that gave a view an entry. That shows all of another's group or range.
-func (b *books) mayBeShownWhole(v *view, seq uint64) bool {
-	if !b.Upgraded {
-		return false
-	}
-	visit := v.visits[sort.Search(len(v.visits), func(i int) bool { return v.visits[i].From > seq })-1]
-	isLater := slices.ContainsFunc(b.Upgrades, func(u Upgrade) bool {
-		return u.Server == visit.Server && u.Start <= visit.Start && visit.End <= u.End
-	})
-	if isLater {
-		b.counts["upgrade: sightings that only the later release can have given"]++
-	}
-	return !isLater
-}
-
 func (b *books) compareSighting(v *view, s step, entry *Entry) {
 	seen, due := v.rest[0], entry.sighting()
 	if v.broker != 0 && v.broker != s.tx.By {
-		if seen.Common != due.Common || !b.mayBeShownWhole(v, s.seq) {
-			due = excerpt(*entry, s, v.broker, b.dayText, s.state.Carrier).sighting()
-		}
-		if seen.Common != due.Common && b.mayLackOpenings(s, entry) {
-			due = excerpt(*entry, s, v.broker, b.dayText, evidentCarriers(s, entry.Status.String())).sighting()
-		}
-		if b.mayReachLaterBrokers(v, s, entry) && (s.tx.Op == "atomic" || s.tx.Count > 0) {
-			due.Common = seen.Common
-		}
+		due = excerpt(*entry, s, v.broker, b.dayText, s.state.Carrier).sighting()
 		due.Legs = 0
 		for _, leg := range s.state.Legs() {
 			if touched(leg, s.state)>>v.broker&1 == 1 {

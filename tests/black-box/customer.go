@@ -23,8 +23,8 @@ func sleeping(length time.Duration) func() { return func() { time.Sleep(length) 
 
 func customer() (bool, error) {
 	harm := map[string]func(*operator, int){"usual": (*operator).pauseOrKill, "rough": (*operator).harmRoughly, "pools": (*operator).pauseFirstGateway}[*faultKinds]
-	if *workload == "" || harm == nil && *faultKinds != "disaster" {
-		return false, errors.New("customer needs a --workload, and --faults usual, rough, pools or disaster")
+	if *workload == "" || harm == nil && *faultKinds != "disaster" && *faultKinds != "all" {
+		return false, errors.New("customer needs a --workload, and --faults usual, rough, pools, disaster or all")
 	} else if harm == nil {
 		return customerInDisaster()
 	}
@@ -46,18 +46,33 @@ func customer() (bool, error) {
 	return o.underLoad(func() {
 		end := o.now() + time.Duration(*seconds)*time.Second
 		o.followLogDuring(func() {
-			time.Sleep(10 * time.Second)
-			for turn := int(*seed); o.now() < end-5*time.Second; turn++ {
-				began := o.now()
-				harm(o, turn)
-				o.awaitLastVictim()
-				time.Sleep(time.Second)
-				keep(r, &r.record.Troubled, Span{began, o.now()})
-			}
-			time.Sleep(end - o.now())
+			o.harmUntil(end, harm)
 		})
 		keep(r, &r.record.Gentle, Span{r.record.Load.Start, o.now()})
 	})
+}
+
+// harmUntil leaves the first and the last seconds quiet.
+func (o *operator) harmUntil(end time.Duration, harm func(*operator, int)) {
+	time.Sleep(10 * time.Second)
+	for turn := int(*seed); o.now() < end-5*time.Second; turn++ {
+		began := o.now()
+		harm(o, turn)
+		o.awaitLastVictim()
+		time.Sleep(time.Second)
+		keep(o.run, &o.record.Troubled, Span{began, o.now()})
+	}
+	time.Sleep(end - o.now())
+}
+
+// killNextRole kills each role's leader in turn.
+func (o *operator) killNextRole(int) {
+	roles := []string{"sequencer", "resolver", "gateway", "clerk", "executor", "archive", "poster", "ledger"}
+	if nodes := o.role(roles[len(o.record.Faults)%len(roles)]); len(nodes) > 0 {
+		o.without("kill", nodes[:1], sleeping(gentleOutage))
+	} else {
+		o.without("kill", o.oneOf(), sleeping(gentleOutage))
+	}
 }
 
 // awaitLastVictim does not wait for the other nodes, so that faults follow each other closely.
@@ -70,6 +85,7 @@ func (o *operator) awaitLastVictim() {
 }
 
 // customerInDisaster loses every disk as the load ends. After the recovery the same load runs again.
+// With --faults all, nodes are also killed one at a time during both.
 func customerInDisaster() (bool, error) {
 	o, err := newOperator(firstMachines+"127.0.1.3 gateway\n", func(*process) {})
 	if err != nil {
@@ -78,8 +94,15 @@ func customerInDisaster() (bool, error) {
 	o.awaitHealth()
 	var struck time.Duration
 	length := time.Duration(*seconds) * time.Second
+	endure := func(length time.Duration) {
+		if *faultKinds == "all" {
+			o.harmUntil(o.now()+length, (*operator).killNextRole)
+		} else {
+			time.Sleep(length)
+		}
+	}
 	o.load(*rate, func() {
-		o.followLogDuring(sleeping(length - time.Second))
+		o.followLogDuring(func() { endure(length - time.Second) })
 		struck = o.strike("lost-every-disk", slices.Concat(o.role("sequencer"), o.role("archive")))
 		o.abandoned.Store(true)
 	})
@@ -87,7 +110,7 @@ func customerInDisaster() (bool, error) {
 		return false, err
 	}
 	o.record.Gentle = []Span{{o.record.Load.Start, struck}, {o.now(), math.MaxInt64}}
-	return o.underLoad(sleeping(length))
+	return o.underLoad(func() { endure(length) })
 }
 
 func allowedCores() (cores []string) {

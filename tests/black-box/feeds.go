@@ -76,8 +76,7 @@ func (l *listener) connect(done func() bool) {
 	if len(l.Seen) > 0 {
 		lastID = l.Seen[len(l.Seen)-1].Seq
 	}
-	gateway, began := l.run.anyGateway(), l.run.now()
-	response, err := l.run.openFeed(ctx, gateway, l.Broker, lastID)
+	response, err := l.run.openFeed(ctx, l.run.anyGateway(), l.Broker, lastID)
 	if err != nil {
 		return
 	}
@@ -88,7 +87,6 @@ func (l *listener) connect(done func() bool) {
 		return
 	}
 	l.Connections++
-	l.Visits = append(l.Visits, Visit{Span{began, l.run.now()}, gateway, l.Next})
 	var id uint64
 	var data []byte
 	for lines := bufio.NewReaderSize(response.Body, 1<<16); !done(); silence.Reset(feedSilenceMax) {

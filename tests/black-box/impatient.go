@@ -4,8 +4,6 @@ package main
 // Other nodes are killed, paused and cut off meanwhile, and the record shows whether anything was lost.
 
 import (
-	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,41 +26,34 @@ func impatient() (bool, error) {
 	})
 }
 
-// upgrade moves every node to another build, back again, and forwards once more, while others fail.
+// upgrade kills every node under load, at level 3 and with the clerks at work, and starts them all on a later build.
 func upgrade() (bool, error) {
-	return operate(firstMachines, func(*process) {}, func(o *operator) (plays []func()) {
-		for _, build := range []string{*successor, *program, *successor} {
-			plays = append(plays, func() {
-				o.inTurn("upgraded-in-turn", o.all, func(p *process) { o.install(p, build) })
-				o.expectService("upgrade: service and settlement go on", build)
-			})
-		}
-		if *activate > 0 {
-			plays = append(plays, o.activate)
-		}
-		return plays
+	o, err := newOperator(firstMachines, func(*process) {})
+	if err != nil {
+		return false, err
+	}
+	deck, err := o.newBlowDeck()
+	if err != nil {
+		return false, err
+	}
+	o.levelKnown.Store(3)
+	return o.underLoad(func() {
+		o.awaitHealth()
+		o.observe("upgrade: the earlier build reaches level 3", eventually(recoveryLimit, func() bool { return o.catalog.Load().level == 3 }), "")
+		o.expectService("upgrade: service and settlement go on", *program)
+		o.round(card{func() { o.crash("upgraded", o.all, func(p *process) { p.Command[0] = *successor }) }, true})
+		o.expectService("upgrade: service and settlement go on", *successor)
+		o.round(card{o.activate, true})
+		o.levelKnown.Store(4)
+		deck.playRounds(*rounds)
 	})
-}
-
-// install gives a stopped node another build. The record says when each gateway had the later one.
-func (o *operator) install(p *process, build string) {
-	p.Command[0] = build
-	gateway := slices.Index(o.Gateways, p.URL)
-	for i := range o.record.Upgrades {
-		if last := &o.record.Upgrades[i]; last.Server == gateway {
-			last.End = min(last.End, o.now())
-		}
-	}
-	if gateway >= 0 && build == *successor {
-		o.record.Upgrades = append(o.record.Upgrades, Upgrade{Span{o.now(), math.MaxInt64}, gateway})
-	}
 }
 
 // activate raises the feature level in the midst of a surge, so that the resolvers meet it while they execute in parallel.
 func (o *operator) activate() {
 	const claim = "upgrade: a new feature level comes into force, and the old program's audit says that it cannot check"
 	o.amidSurges(func() {
-		o.featureLevel.Store(uint32(*activate))
+		o.featureLevel.Store(4)
 		sleepBetween(50, 200)
 		o.crash("kill", o.role("resolver")[:1], nil)
 	})
@@ -72,7 +63,7 @@ func (o *operator) activate() {
 		}
 		o.surge()
 		o.ask(o.anyGateway(), 0, "/v1/status", nil, &status)
-		return status.Level == *activate
+		return status.Level == 4
 	}), "the status has another")
 	o.expectService("upgrade: service and settlement go on", "at the new level")
 	o.command(claim, 2, "level", "audit", "--cluster", o.path)

@@ -25,7 +25,6 @@ It exits with 0 if all was kept, 1 if not, and 2 if it could not check.`
 var (
 	program    = flag.String("keelhaul", "", "the program; remote needs it only for the audit")
 	successor  = flag.String("successor", "", "upgrade: the program that takes its place")
-	activate   = flag.Uint("activate", 0, "upgrade: the feature level to which it is raised at the end")
 	level      = flag.Uint("level", 1, "4: the venue rises to that feature level under load, and has days, coupons, instructions and clerks")
 	folder     = flag.String("dir", "", "local: where to put the cluster")
 	rounds     = flag.Int("rounds", 20, "rounds of faults; for local, 20 play every kind once")
@@ -33,7 +32,7 @@ var (
 	seconds    = flag.Int("seconds", 120, "remote, customer: how long the load runs")
 	gentle     = flag.Int("gentle", 0, "remote, with --workload: in this many first seconds at most one machine is faulty at a time, so every request must be served")
 	workload   = flag.String("workload", "", "honest brokers send this workload of `keelhaul workload`, in place of the usual cast")
-	faultKinds = flag.String("faults", "", "customer: usual, rough, pools or disaster; chaos, recoveries: only these kinds, with commas between")
+	faultKinds = flag.String("faults", "", "customer: usual, rough, pools, disaster or all; chaos, recoveries: only these kinds, with commas between")
 	ids        = flag.Bool("ids", false, "half as many transactions again are sent with ids, of which some are repeated, misused or too old")
 	quiet      = flag.Int("quiet", 30, "remote: no fault is in force in this many last seconds of the load")
 	drain      = flag.Bool("drain", false, "remote: wait until every body is final, and not only every header")
@@ -152,7 +151,9 @@ func (s *saboteur) underLoad(faults func()) (bool, error) {
 	s.expectAlive(s.all)
 	kill(s.all...)
 	s.lock.Lock() // the follower must not write while the record is read
-	return conclude(check(s.record))
+	c := check(s.record)
+	s.say("all is checked")
+	return conclude(c)
 }
 
 func remote() (bool, error) {

@@ -195,7 +195,7 @@ func (r *run) startMarket(calls *sync.WaitGroup, rate float64) {
 		command.Process.Kill()
 		command.Wait()
 	})
-	calls.Go(func() { r.repeat(500*time.Millisecond, func() { r.readStatus() }) })
+	calls.Go(func() { r.repeat(500*time.Millisecond, func() { r.readStatus(); r.noteStrain() }) })
 }
 
 // trade sends a request, in pieces if it is too large. Some are followed by a read, and some come again at any time before the end.

@@ -133,20 +133,6 @@ type Feed struct {
 	Seen        []Sighting
 	Balances    map[Book]int64 // made from those entries alone
 	Disorders   []string
-	Visits      []Visit
-}
-
-// A Visit is one connection of a feed. Its span ends as the gateway accepts it.
-type Visit struct {
-	Span
-	Server int
-	From   uint64
-}
-
-// An Upgrade is a time in which a gateway ran the later release, if it ran at all.
-type Upgrade struct {
-	Span
-	Server int
 }
 
 // A Statement is one GET /v1/accounts/A/statement.
@@ -305,9 +291,7 @@ type Fault struct {
 type Record struct {
 	World
 	Pruning     bool // the archives were told to keep less than the promised 10 minutes
-	Upgraded    bool // the venue began with an earlier release
 	Honest      bool // the load is a market in which nobody misbehaves
-	Upgrades    []Upgrade
 	Began       time.Time
 	Load        Span
 	Chunks      []Chunk
@@ -331,6 +315,7 @@ type Record struct {
 
 	Peaks map[string]int // the highest value that any node showed for some metrics
 
+	Strains      []Strain
 	Faults       []Fault
 	Troubled     []Span // when something may have been wrong
 	Gentle       []Span // when an honest market met at most one fault at a time

@@ -81,7 +81,29 @@ func forgeriesOf(r *Record) []forgery {
 	} else if len(r.Recoveries) == 0 {
 		return slices.Concat(forgeries, forgeriesOfAMarket)
 	}
-	return slices.Concat(forgeries, forgeriesOfAMarket, forgeriesOfARecovery)
+	if !r.HasCalendar {
+		return slices.Concat(forgeries, forgeriesOfAMarket, forgeriesOfARecovery)
+	}
+	return slices.Concat(forgeries, forgeriesOfAMarket, forgeriesOfARecovery, forgeriesOfLevel4)
+}
+
+func clericalChunk(r *Record) *Chunk {
+	return middle(r.Chunks, func(c *Chunk) bool { return c.Kind == "clerical" && strings.Contains(c.Text, "pay_holders") })
+}
+
+var forgeriesOfLevel4 = []forgery{
+	{"pay a coupon twice", "every result is the model's", func(r *Record) {
+		middle(r.Log, func(e *Entry) bool { return e.Status.String() == "already_paid" }).Status = model.StatusNamed("ok")
+	}},
+	{"mislead the model that runs ahead", "every root on the ledger", func(r *Record) {
+		middle(r.Log, func(e *Entry) bool { return e.Charged > 0 && e.Amount > 0 }).Charged++
+	}},
+	{"skip a number of the clerks", "in order, without gaps", func(r *Record) {
+		chunk := clericalChunk(r)
+		entry := middle(r.Log, func(e *Entry) bool { return e.Reference == digestReference(clerksStream, chunk.First) })
+		chunk.First += 1 << 30
+		entry.Reference = digestReference(clerksStream, chunk.First)
+	}},
 }
 
 var forgeriesOfAMarket = []forgery{
