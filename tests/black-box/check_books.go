@@ -51,6 +51,7 @@ type books struct {
 	waiting, open []*view // waiting ones by their beginnings
 	tabs          map[uint32][]*openTab
 	days          map[int64][2]uint64 // each business day's first and last transaction
+	closes        map[int64]uint64    // each day's `close_day`
 	legsThrough   map[uint64]uint64   // how many legs the stretch has, up to each `stored` that a status gave
 	legCount      uint64
 	storedLegs    []StoredRow
@@ -75,7 +76,7 @@ func share[T any](s stretch, list []T, from, next uint64, seqOf func(T) uint32) 
 }
 
 func (c *checker) openBooks(s stretch, tabs []*tab) *books {
-	b := &books{checker: newChecker(c.Record), stretch: s, tabs: map[uint32][]*openTab{}, days: map[int64][2]uint64{}, legsThrough: map[uint64]uint64{}, day: -1}
+	b := &books{checker: newChecker(c.Record), stretch: s, tabs: map[uint32][]*openTab{}, days: map[int64][2]uint64{}, closes: map[int64]uint64{}, legsThrough: map[uint64]uint64{}, day: -1}
 	reachesIn := func(from, next uint64) bool { return from < s.next && max(from+1, next) > s.first }
 	watch := func(v *view) {
 		v.rest = share(s, v.rest, v.from, v.next, func(seen Sighting) uint32 { return seen.Seq })
@@ -115,6 +116,9 @@ func (b *books) enter(s step) {
 		b.days[b.day] = [2]uint64{s.seq, s.seq}
 	}
 	b.days[b.day] = [2]uint64{b.days[b.day][0], s.seq}
+	if s.tx.Op == "close_day" && entry.Status.String() == "ok" {
+		b.closes[b.day] = s.seq
+	}
 	b.holdOften("entries: the legs are the model's", entry.Legs == digestLegs(legs), func() string { return fmt.Sprintf("%d should have %v", s.seq, legs) })
 	b.holdOften("entries: the date, the failed member and the reference are right",
 		entry.Terms == digestTerms(b.dayText, s.state.FailedMember()) && (entry.Reference == s.reference || s.chunk.Kind == "file"),
@@ -169,7 +173,7 @@ func (b *books) showToViews(s step, entry *Entry) {
 		return
 	}
 	audience, ok := uint64(1|1<<s.tx.By), entry.Status.String() == "ok"
-	if ok && s.tx.Op != "pay_holders" || !ok && s.tx.By == 0 {
+	if (ok || s.tx.By == 0) && s.tx.Op != "pay_holders" {
 		audience |= audienceOf(s.tx, s.state.Carrier)
 	}
 	public := ok && slices.Contains(publicOperations, s.tx.Op)
@@ -378,6 +382,11 @@ func (c *checker) closeBooks(all []*books, tabs []*tab, state *model.State) {
 			legsThrough[seq] = legsBefore + legs
 		}
 		legsBefore += b.legCount
+	}
+	for _, b := range all {
+		for day, seq := range b.closes {
+			days[day] = [2]uint64{days[day][0], seq}
+		}
 	}
 	c.calendar = days
 	for _, t := range tabs {

@@ -25,7 +25,7 @@ for line in sys.stdin:
         told["Results"] = [{"Seq": str(r.seq), "Status": r.status, "Amount": str(r.amount)} for r in results]
         balances = client.query([account])
         told["Seq"] = balances.seq
-        held = [asset for asset in range(100) if balances[account, asset]]
+        held = sorted(balances.accounts[account])
         told["Holdings"] = [{"Asset": asset, "Amount": balances[account, asset]} for asset in held]
     except Refused as refusal:
         if "Results" not in told:
