@@ -4,7 +4,7 @@
 
 Each part of 0.5 had been tried against 0.4 by itself, and no run had done all that an operator does. The one script, a benchmark, began with an empty venue and never rolled back or added clerks. It also failed at its last step.
 
-[`tests/upgrade/run`](../tests/upgrade/run) replaces it, and follows [the manual](../docs/operators/upgrading.md). The black box has an upgrade too, but its own clients and model judge that one.
+`tests/upgrade/run` replaces it, and follows [the manual](../docs/operators/upgrading.md). The black box has an upgrade too, but its own clients and model judge that one.
 Here the question is whether 0.4's programs, and the answers that 0.4 gave, survive. So all load comes from 0.4's `bench` and clients, and 26 answers about the past are asked for again after each step.
 
 On the release's last draft, `2b2a973a`, it failed twice.

@@ -1,6 +1,6 @@
 # The venue's older failed transactions are hidden from brokers
 
-**Found by** a model, as the price of [another fix](../accounts-opened-later.md). It is still open.
+**Found by** a model, as the price of [another fix](../accounts-opened-later.md).
 
 **How it shows.** In a venue from 0.4, a transfer of the venue's that got `unknown_account` before `activate 2` is not shown to the broker of its open account.
 
@@ -10,4 +10,6 @@
 
 One question for a whole stretch would be quicker only if its accounts lie together, and no archive of 0.4 can answer it during an upgrade. A fix should complete these entries once, in the store, as a recovery does.
 
-**Test.** [The script](../../tests/known-bugs/gateway-older-failures-are-hidden.py) is expected to fail.
+**Fix.** A recovery with `--folders current` [now does that](../an-upgrade-is-one-stop.md#04s-hidden-failures), in a history of up to 50 million transactions.
+
+**Test.** `the_migration_completes_the_failures_of_0_4`.

@@ -15,3 +15,5 @@ Our first try was noticed, as the poster had been running until both histories s
 
 **Why that has no small fix,** by reasoning. The last entries of those logs are equal byte for byte, so the replicas would have to compare something else: the last entry that is no idle slot, or the hash of the chain.
 The first means reading back through an idle log without bound at every start, and equal appends can still follow different notes. The second is a new message, which older peers do not send. Both change who may join. The gap closes once either history has an entry of this release's at an index that both reach.
+
+**Closed** once no older peer had to be served: [an older log is compared from its last append on](../an-upgrade-is-one-stop.md#comparing-the-ledgers).

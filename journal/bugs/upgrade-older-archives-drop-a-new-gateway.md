@@ -1,4 +1,4 @@
-# Archives of 0.5.0 drop an upgraded gateway in an outage (open)
+# Archives of 0.5.0 drop an upgraded gateway in an outage
 
 **Found by** a model that compared the pinned formats with those of 0.5.0, for the changelog.
 
@@ -10,6 +10,8 @@ But a node skips a message only if its sender has a higher `WIRE_VERSION`, and b
 
 **Fix.** None is built. Version 9 would shut out the nodes of 0.4, which have 7. The gateway could instead ask only those archives that have shown that they know the message.
 
-**Test.** [Its script](../../tests/known-bugs/upgrade-older-archives-drop-a-new-gateway.py) is expected to fail.
+**Test.** Its script is expected to fail.
 
 **Cost.** None yet. The documented order of an upgrade avoids it.
+
+**Closed** when [nodes came to run only beside their own release](../an-upgrade-is-one-stop.md).
