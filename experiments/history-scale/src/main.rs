@@ -141,7 +141,7 @@ impl Driver {
 
     fn lines(&mut self, account: u32, from: u64, limit: u32) -> usize {
         let (account, from, to) = (AccountId(account), Seq(from), self.historian.stored());
-        match self.ask(Lookup::Statement(StatementQuery { account, from, to, date: None, limit })) {
+        match self.ask(Lookup::Statement(StatementQuery { account, from, to, limit })) {
             LookupResult::Statement(statement) => statement.lines.len(),
             other => panic!("a statement was answered with {other:?}"),
         }
