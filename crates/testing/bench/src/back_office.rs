@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -41,7 +41,8 @@ pub(crate) fn start(trial: &Trial<'_>, executed: Seq, log: &Arc<Log>) -> anyhow:
         tokio::spawn(follow(acting(&connect()?, 1 + place * (last / feeds)), executed, log.clone()));
     }
     if back_office.lists_assets {
-        tokio::spawn(list_assets(acting(&connect()?, last), log.clone()));
+        let end = log.start + Duration::from_secs(trial.schedule.seconds());
+        tokio::spawn(list_assets(acting(&connect()?, last), end, log.clone()));
     }
     if back_office.statements > 0 {
         let shared = connect()?;
@@ -72,18 +73,23 @@ async fn timed<T>(
     log: &Log,
     call: impl Future<Output = Result<T, Failure>>,
 ) -> bool {
+    if !log.record().is_timed(due.saturating_duration_since(log.start)) {
+        return call.await.is_ok();
+    }
     log.record().beside(kind).unknown += 1;
+    log.back_office_awaited.fetch_add(1, Relaxed);
     let failure = call.await.err();
     let mut record = log.record();
     let counts = record.beside(kind);
     counts.unknown = counts.unknown.saturating_sub(1);
     counts.count(due.elapsed(), failure.as_ref());
+    log.back_office_awaited.fetch_sub(1, Relaxed);
     failure.is_none()
 }
 
-async fn list_assets(client: Client, log: Arc<Log>) {
+async fn list_assets(client: Client, end: Instant, log: Arc<Log>) {
     sleep_until(log.start.into()).await;
-    loop {
+    while Instant::now() < end {
         if !timed("asset_lists", Instant::now(), &log, client.assets()).await {
             sleep(RETRY_DELAY).await;
         }
@@ -94,7 +100,11 @@ async fn list_assets(client: Client, log: Arc<Log>) {
 async fn follow(client: Client, executed: Seq, log: Arc<Log>) {
     let mut feed = client.feed(Seq(executed.0 + 1));
     loop {
-        match feed.next_entries().await {
+        let page = feed.next_entries().await;
+        let is_timed = log.record().is_timed(log.start.elapsed());
+        match page {
+            Ok(_) if !is_timed => {}
+            Err(_) if !is_timed => sleep(RETRY_DELAY).await,
             Ok(entries) => {
                 let Some(time) =
                     entries.first().and_then(|entry| DateTime::parse_from_rfc3339(&entry.time).ok())

@@ -10,6 +10,7 @@
 mod back_office;
 mod broker;
 mod check;
+mod host;
 mod load_thread;
 mod plain_calls;
 mod record;
@@ -23,11 +24,12 @@ mod trial;
 pub use back_office::BackOffice;
 pub use broker::Protocol;
 pub use check::{Checked, check};
+pub use host::{Host, Process};
 pub use record::Record;
 pub use report::{Report, Summary};
-pub use schedule::Schedule;
+pub use schedule::{Schedule, Step};
 pub use search::highest_rate;
-pub use setup::{Prepared, prepare};
+pub use setup::{Prepared, in_requests, prepare};
 pub use source::Source;
 pub use trial::Trial;
 

@@ -19,7 +19,7 @@ use keelhaul_client::Code;
 use keelhaul_workload::Lane;
 
 use crate::{
-    Protocol, Record, Schedule, Trial,
+    Protocol, Record, Trial,
     broker::{Broker, Connections},
     record::{Counts, Receipt},
     source::{Arrivals, Readers},
@@ -35,11 +35,17 @@ pub(crate) struct Log {
     /// The transactions and the reads that have no answer yet.
     pub writes_awaited: AtomicUsize,
     pub reads_awaited: AtomicUsize,
+    pub back_office_awaited: AtomicUsize,
 }
 
 impl Log {
     pub fn record(&self) -> MutexGuard<'_, Record> {
         self.record.lock().expect("no lane panics")
+    }
+
+    pub fn awaits_answers(&self) -> bool {
+        let counts = [&self.writes_awaited, &self.reads_awaited, &self.back_office_awaited];
+        counts.iter().any(|count| count.load(Relaxed) > 0)
     }
 
     /// Whatever still has no answer counts as unknown, in the last second.
@@ -87,7 +93,8 @@ impl Request {
             // Each attempt is to be refused promptly, and that is what the time of a refusal says.
             let answered_at = if answer.is_ok() { now } else { self.due[0] + self.slowest_refusal };
             record.answer(&self.due, answered_at, answer.as_deref());
-            for &due in self.due.iter().filter(|_| self.is_small_brokers) {
+            let timed_from = record.schedule.timed_from();
+            for &due in self.due.iter().filter(|&&due| self.is_small_brokers && due >= timed_from) {
                 record.beside("small_brokers").count(answered_at.saturating_sub(due), answer.as_ref().err());
             }
             record.receipts.extend(receipts.into_iter().flatten());
@@ -141,7 +148,7 @@ pub(crate) fn run(trial: &Trial<'_>, lane: Lane, connections: Vec<Connections>, 
 impl Sender<'_> {
     fn offer(&mut self, lane: Lane) {
         let Trial { source, schedule, traffic_seed, read_rate, tick, .. } = self.trial;
-        let read_schedule = Schedule { rates: vec![*read_rate; schedule.rates.len()], ..schedule.clone() };
+        let read_schedule = schedule.at_rate(*read_rate);
         let places = (lane.index..).step_by(lane.count as usize);
         let mut reads = places.map_while(|place| read_schedule.due(place.into())).peekable();
         let mut traffic = source.lane(lane, *traffic_seed).peekable();
@@ -209,8 +216,7 @@ impl Sender<'_> {
         };
         self.submit();
         if let Some(oldest) = oldest {
-            let mut record = self.log.record();
-            record.send_delay_max = record.send_delay_max.max(self.log.start.elapsed() - oldest);
+            self.log.record().sent(oldest, self.log.start.elapsed());
         }
         next_due
     }
@@ -258,7 +264,7 @@ impl Sender<'_> {
         log.reads_awaited.fetch_add(1, Relaxed);
         tokio::spawn(async move {
             let answer = broker.read(account, is_latest).await;
-            log.record().reads.count(log.start.elapsed().saturating_sub(due), answer.as_ref().err());
+            log.record().read(due, log.start.elapsed(), answer.as_ref().err());
             log.reads_awaited.fetch_sub(1, Relaxed);
         });
     }

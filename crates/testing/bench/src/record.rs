@@ -7,7 +7,7 @@ use keelhaul_clearing::{Outcome, Packed, Seq, Status, Transaction};
 use keelhaul_client::{Code, Failure};
 use serde::{Deserialize, Serialize};
 
-use crate::Schedule;
+use crate::{Host, Schedule};
 
 /// The longest wait that is good enough.
 pub(crate) const IN_TIME: Duration = Duration::from_millis(200);
@@ -22,6 +22,7 @@ pub struct Record {
     pub(crate) traffic_seed: u64,
     /// Transactions, by the second in which they were due.
     pub(crate) seconds: Vec<Counts>,
+    /// This, and all below but the receipts, leaves the warm-up out.
     pub(crate) reads: Counts,
     /// What is counted apart, by its name in the report.
     #[serde(default)]
@@ -33,6 +34,7 @@ pub struct Record {
     /// How much the cluster had executed at the start.
     pub(crate) executed_before: Seq,
     pub(crate) executions_per_transaction: Option<f64>,
+    pub(crate) hosts: Vec<Host>,
     /// Kept only if the trial is to be checked.
     pub(crate) receipts: Vec<Receipt>,
 }
@@ -87,6 +89,16 @@ impl Receipt {
 }
 
 impl Record {
+    /// An empty one.
+    pub fn new(schedule: Schedule, traffic_seed: u64) -> Self {
+        Self { schedule, traffic_seed, ..Self::default() }
+    }
+
+    /// Says what a machine did while the load was timed.
+    pub fn add_host(&mut self, host: Option<Host>) {
+        self.hosts.extend(host);
+    }
+
     /// Adds the record of another part of the same load.
     pub fn merge(&mut self, other: Self) {
         self.seconds.resize_with(self.seconds.len().max(other.seconds.len()), Counts::default);
@@ -97,11 +109,33 @@ impl Record {
             *self.misses.entry(code).or_default() += count;
         }
         self.send_delay_max = self.send_delay_max.max(other.send_delay_max);
+        self.hosts.extend(other.hosts);
         self.receipts.extend(other.receipts);
     }
 
     pub(crate) fn beside(&mut self, kind: &str) -> &mut Counts {
-        self.beside.entry(kind.to_owned()).or_default()
+        if !self.beside.contains_key(kind) {
+            self.beside.insert(kind.to_owned(), Counts::default());
+        }
+        self.beside.get_mut(kind).expect("it was just made")
+    }
+
+    pub(crate) fn is_timed(&self, due: Duration) -> bool {
+        due >= self.schedule.timed_from()
+    }
+
+    /// Counts the answer to a read, at time `now`.
+    pub fn read(&mut self, due: Duration, now: Duration, failure: Option<&Failure>) {
+        if self.is_timed(due) {
+            self.reads.count(now.saturating_sub(due), failure);
+        }
+    }
+
+    /// Notes that the load sent something at time `now`.
+    pub fn sent(&mut self, due: Duration, now: Duration) {
+        if self.is_timed(due) {
+            self.send_delay_max = self.send_delay_max.max(now.saturating_sub(due));
+        }
     }
 
     /// Takes over the receipts of an earlier trial, so that one check covers both.
@@ -116,12 +150,7 @@ impl Record {
     }
 
     /// Counts the answer, at time `now`, to a request whose transactions were due at these times.
-    pub(crate) fn answer(
-        &mut self,
-        due: &[Duration],
-        now: Duration,
-        answer: Result<&[(Seq, Outcome)], &Failure>,
-    ) {
+    pub fn answer(&mut self, due: &[Duration], now: Duration, answer: Result<&[(Seq, Outcome)], &Failure>) {
         for (index, &due) in due.iter().enumerate() {
             let second = due.as_secs() as usize;
             if self.seconds.len() <= second {
@@ -131,9 +160,11 @@ impl Record {
             self.seconds[second].count(now.saturating_sub(due), answer.err());
             self.seconds[second].not_ok += u64::from(status.is_ok_and(|status| status != Some(Status::Ok)));
         }
-        if let Err(failure) = answer {
+        if let Err(failure) = answer
+            && let timed @ 1.. = due.iter().filter(|&&due| self.is_timed(due)).count()
+        {
             let name = if failure.message == UNSENT { UNSENT } else { failure.code.name() };
-            *self.misses.entry(name.to_owned()).or_default() += due.len() as u64;
+            *self.misses.entry(name.to_owned()).or_default() += timed as u64;
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use serde::Serialize;
 
 use crate::{
-    Checked, Record,
+    Checked, Host, Record,
     record::{Counts, IN_TIME},
 };
 
@@ -39,6 +39,8 @@ pub struct Report {
     #[serde(flatten)]
     pub whole: Summary,
     pub worst_second_p99_ms: f64,
+    pub cold_start: Option<Summary>,
+    pub hosts: Vec<Host>,
     pub executions_per_tx: Option<f64>,
     pub misses: BTreeMap<String, u64>,
     pub send_delay_max_ms: f64,
@@ -85,9 +87,13 @@ impl Report {
     /// Sums up a record.
     pub fn new(record: &Record) -> Self {
         let of_seconds = |seconds: &[Counts]| Summary::new(&Counts::sum(seconds), seconds.len());
-        let series: Vec<_> = record.seconds.chunks(1).map(of_seconds).collect();
+        let (cold, timed) =
+            record.seconds.split_at(record.seconds.len().min(record.schedule.warm_up.seconds as usize));
+        let series: Vec<_> = timed.chunks(1).map(of_seconds).collect();
         Self {
-            whole: of_seconds(&record.seconds),
+            whole: of_seconds(timed),
+            cold_start: (!cold.is_empty()).then(|| of_seconds(cold)),
+            hosts: record.hosts.clone(),
             worst_second_p99_ms: series.iter().map(|second| second.p99_ms).fold(0.0, f64::max),
             executions_per_tx: record.executions_per_transaction,
             misses: record.misses.clone(),
@@ -100,11 +106,7 @@ impl Report {
                 .iter()
                 .map(|(kind, counts)| (kind.clone(), Summary::new(counts, series.len())))
                 .collect(),
-            steps: record
-                .seconds
-                .chunks(record.schedule.step_seconds.max(1) as usize)
-                .map(of_seconds)
-                .collect(),
+            steps: timed.chunks(record.schedule.step_seconds.max(1) as usize).map(of_seconds).collect(),
             series,
             trials: Vec::new(),
         }
@@ -132,6 +134,7 @@ impl fmt::Display for Report {
         }
         line("confirmed", format_args!("{rate:.0}/s, and {within_200ms_rate:.0}/s within 200 ms"))?;
         line("worst second", format_args!("p99 {:.1} ms", self.worst_second_p99_ms))?;
+        self.cold_start.iter().try_for_each(|cold| line("cold start", format_args!("{cold}")))?;
         if !self.misses.is_empty() {
             line("misses", format_args!("{:?}, each counted as a wait of {MISS_LATENCY:?}", self.misses))?;
             line(
@@ -147,6 +150,7 @@ impl fmt::Display for Report {
             line(&kind.replace('_', " "), format_args!("{summary}"))?;
         }
         line("the load", format_args!("sent at most {:.1} ms after the due time", self.send_delay_max_ms))?;
+        self.hosts.iter().try_for_each(|host| line("the machine", format_args!("{host}")))?;
         self.check.iter().try_for_each(|check| line("check", format_args!("{check}")))
     }
 }
@@ -186,6 +190,19 @@ mod tests {
             assert!(!whole.is_in_time() && whole.confirmed_p99_ms < 200.0 && whole.within_200ms_rate == 98.5);
             assert!(Report::new(&record(2, code)).whole.is_in_time());
         }
+    }
+
+    #[test]
+    fn the_warm_up_is_the_cold_start_and_counts_in_nothing_else() {
+        let (mut record, ms) = (Record::default(), Duration::from_millis);
+        record.schedule.warm_up.seconds = 1;
+        record.answer(&[ms(998), ms(999), ms(1000)], ms(1001), Err(&Code::Overloaded.because("of the test")));
+        record.read(ms(999), ms(1500), None);
+        record.sent(ms(999), ms(1500));
+        let report = Report::new(&record);
+        assert_eq!((report.cold_start.unwrap().refused, report.whole.refused), (2, 1));
+        assert_eq!((report.misses["overloaded"], report.series.len()), (1, 1));
+        assert_eq!((report.reads.confirmed, report.send_delay_max_ms), (0, 0.0));
     }
 
     #[test]

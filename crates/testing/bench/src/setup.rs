@@ -62,8 +62,10 @@ async fn submit_once<Setup: Iterator<Item = Transaction>>(
     submit(&client.fresh_stream(&name, next), setup().skip(next as usize - 1), progress).await
 }
 
-/// A `set_date` begins a request, as feature level 4 demands.
-fn in_requests(transactions: impl Iterator<Item = Transaction>) -> impl Iterator<Item = Packed<Transaction>> {
+/// Cuts a set-up into requests. A `set_date` begins one, as feature level 4 demands.
+pub fn in_requests(
+    transactions: impl Iterator<Item = Transaction>,
+) -> impl Iterator<Item = Packed<Transaction>> {
     let mut transactions = transactions.peekable();
     std::iter::from_fn(move || {
         let (mut request, mut held) = (Packer::default(), 0);

@@ -1,7 +1,7 @@
 //! Runs one schedule on several threads, and watches the cluster's counters meanwhile.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -14,7 +14,7 @@ use keelhaul_manifest::Manifest;
 use keelhaul_workload::Lane;
 
 use crate::{
-    BackOffice, Protocol, Record, Schedule, Source, Summary, back_office,
+    BackOffice, Host, Protocol, Record, Schedule, Source, Summary, back_office,
     broker::Connections,
     load_thread::{self, Log},
     record::Counts,
@@ -74,18 +74,20 @@ impl Trial<'_> {
         let before = self.status();
         let start = self.start()?;
         let log = |_| {
-            let (record, writes_awaited, reads_awaited) = Default::default();
-            Arc::new(Log { start, record, writes_awaited, reads_awaited })
+            let (writes_awaited, reads_awaited, back_office_awaited) = Default::default();
+            let record = Record::new(self.schedule.clone(), self.traffic_seed).into();
+            Arc::new(Log { start, record, writes_awaited, reads_awaited, back_office_awaited })
         };
         let logs: Vec<_> = (0..self.lanes).map(log).collect();
         let executed_before = Seq(before.as_ref().map_or(0, |before| before.executed));
-        self.run_lanes(&logs, executed_before, progress)?;
+        let host = self.run_lanes(&logs, executed_before, progress)?;
 
         let after = self.status();
         let mut record = Record {
             schedule: self.schedule.clone(),
             traffic_seed: self.traffic_seed,
             executed_before,
+            hosts: Vec::from_iter(host),
             executions_per_transaction: before
                 .zip(after)
                 .and_then(|(before, after)| executions_per_transaction(&before, &after)),
@@ -115,7 +117,12 @@ impl Trial<'_> {
         crate::status(self.manifest).ok()
     }
 
-    fn run_lanes(&self, logs: &[Arc<Log>], executed: Seq, progress: &ProgressBar) -> anyhow::Result<()> {
+    fn run_lanes(
+        &self,
+        logs: &[Arc<Log>],
+        executed: Seq,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Option<Host>> {
         let with_threads = |count: u32| {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             builder.worker_threads(count as usize).thread_name("connections").enable_all().build()
@@ -130,7 +137,7 @@ impl Trial<'_> {
         if self.part.index == 0 {
             back_office::start(self, executed, &logs[0])?;
         }
-        thread::scope(|scope| {
+        let host = thread::scope(|scope| {
             let spawn = |((log, connections), index): ((&Arc<Log>, _), u32)| {
                 let lane =
                     Lane { index: self.part.index * self.lanes + index, count: self.part.count * self.lanes };
@@ -140,22 +147,29 @@ impl Trial<'_> {
                     load_thread::run(self, lane, connections, log);
                 })
             };
-            let threads: Vec<_> = logs.iter().zip(connections).zip(0..).map(spawn).collect();
+            let threads: Vec<_> = logs.iter().zip(connections.clone()).zip(0..).map(spawn).collect();
+            let is_over = || threads.iter().all(|thread| thread.is_finished());
             progress.set_length(self.schedule.seconds());
-            while !threads.iter().all(|thread| thread.is_finished()) {
-                show(logs, progress);
-                thread::sleep(PROGRESS_PERIOD);
-            }
+            thread::scope(|scope| {
+                scope.spawn(|| {
+                    while !is_over() {
+                        show(logs, progress);
+                        thread::sleep(PROGRESS_PERIOD);
+                    }
+                });
+                let timed_from = logs[0].start + self.schedule.timed_from();
+                Host::watch(self.manifest, timed_from, self.schedule.timed_seconds(), is_over)
+            })
         });
         // A client that is swamped may not keep to its own timeout.
         let give_up_at = Instant::now() + MISS_LATENCY * self.retries.saturating_add(2);
-        let awaits = |log: &Arc<Log>| log.writes_awaited.load(Relaxed) + log.reads_awaited.load(Relaxed) > 0;
-        while logs.iter().any(awaits) && Instant::now() < give_up_at {
+        while logs.iter().any(|log| log.awaits_answers()) && Instant::now() < give_up_at {
             thread::sleep(PROGRESS_PERIOD);
         }
-        drop(context);
+        // To close thousands of connections any sooner would hold up the last answers, and count as their latency.
+        drop((connections, context));
         runtime.shutdown_background();
-        Ok(())
+        Ok(host)
     }
 }
 
