@@ -227,7 +227,7 @@ impl Config {
     }
 
     /// The interface to listen on, and the port for other nodes.
-    pub(crate) fn endpoint(&self) -> (IpAddr, u16) {
+    pub fn endpoint(&self) -> (IpAddr, u16) {
         let (host, port) = split(&self.nodes[&self.name]).expect("addresses were checked");
         let usual = match host.parse::<IpAddr>() {
             Ok(address) if address.is_loopback() => address,
@@ -256,7 +256,8 @@ impl Config {
         }
     }
 
-    pub(crate) fn cluster_view(&self) -> anyhow::Result<ClusterView> {
+    /// The other nodes, and how to reach them.
+    pub fn cluster_view(&self) -> anyhow::Result<ClusterView> {
         let listing = |(&id, address): (&NodeId, &String)| {
             let keys =
                 self.node_keys.get(&id).with_context(|| format!("{id} is not listed under [node_keys]"))?;
@@ -290,7 +291,8 @@ impl Config {
         self.generation_name.map_or(self.generation.to_string(), |name| format!("{}-{name}", self.generation))
     }
 
-    pub(crate) fn identity(&self) -> anyhow::Result<Identity> {
+    /// What this node shows to the others.
+    pub fn identity(&self) -> anyhow::Result<Identity> {
         let tls =
             self.tls.as_ref().map(|pem| Tls::new(self.name, &pem.authority, &pem.certificate, &pem.key));
         let tls = tls.transpose().context("[tls] cannot be used; take a fresh copy from `keelhaul init`")?;
