@@ -5,14 +5,12 @@
     benchmarks/clerks.py target/release/keelhaul --accounts 200000000 --seconds 60 60 180
 
 A tenth of the book's accounts hold the bond, in runs from all over it. Half as many have an order, or sell the bond to
-another holder. Each case begins two seconds into its load, and prints a line of JSON. If it ends before the load does,
+another holder. Each case begins two seconds into its load, and prints a line. If it ends before the load does,
 `worst_second_p99_ms` says more than `p99_ms`.
 """
 
-import argparse
 import json
 import random
-import re
 import shlex
 import subprocess
 import time
@@ -20,9 +18,8 @@ from array import array
 from collections.abc import Iterable, Iterator
 from itertools import islice
 
-import spending
-from national import QUIET, behind, figures, pids, room, show
-from venue import Venue, build, metrics_page, report_of, wait_until
+from figures import Json, in_brief, say
+from venue import QUIET, Venue, build, parser_of, scratch, wait_for
 
 # The workload leaves the lowest ids free.
 CASH, BOND, NEW_BOND, ISSUER = 1, 2, 3, 1
@@ -37,7 +34,7 @@ def submit(venue: Venue, lines: Iterable[Line]) -> None:
     path, results, rest = venue.dir / "lines.jsonl", venue.dir / "results", iter(lines)
     while text := "".join(json.dumps({"by": 0} | line) + "\n" for line in islice(rest, FILE_LINES)):
         path.write_text(text)
-        command = [venue.driver, "submit", "--cluster", venue.manifest, path, "--results", results]
+        command = [venue.driver, "submit", "--cluster", venue.dir / "cluster.json", path, "--results", results]
         subprocess.run([*command, "--stream", str(time.time_ns()), "--for", "0"], check=True, stdout=subprocess.DEVNULL)
         if results.read_text().count("ok") != text.count("\n"):
             raise RuntimeError(f"some lines failed, of those from {text[:200]}")
@@ -45,8 +42,8 @@ def submit(venue: Venue, lines: Iterable[Line]) -> None:
 
 def holders_runs(venue: Venue, accounts: int, holders: int) -> Iterator[tuple[int, int]]:
     """The first runs of accounts that the workload opens, which it does in no order."""
-    command = [venue.driver, "workload", *venue.bench_flags[1:], "--txs", 0]
-    setup = venue.spawn(*command, stdout=subprocess.PIPE)
+    command = [venue.driver, "workload", *venue.workload[1:], "--txs", 0]
+    setup = venue.spawn(command, stdout=subprocess.PIPE, text=True)
     for line in setup.stdout:
         if '"open_accounts"' in line and (run := json.loads(line)).get("class", 0) == 0:
             count = min(run.get("count", 1), holders)
@@ -91,34 +88,22 @@ def case(name: str, holders: "array[int]", count: int, draw: random.Random) -> t
     return map(instruction, places), [{"op": "set_date", "date": TOMORROW}]
 
 
-def await_root(venue: Venue) -> None:
-    executed = int(venue.status()["executed"])
-    wait_until(lambda: int(venue.status().get("batch", {}).get("last", 0)) >= executed, 3600, 0.5)
+def run(venue: Venue, name: str, count: int, start: list[Line], rate: int, seconds: int) -> Json:
+    before = {it: venue.clerks_total(it) for it in (TOTALS[name], "transactions", "failed", "refused", "overtaken")}
 
+    def set_to_work() -> Json:
+        began = time.monotonic()
+        submit(venue, start)
+        wait_for(name, lambda: venue.clerks_total(TOTALS[name]) - before[TOTALS[name]] >= count, 1800, 0.1)
+        return {"took_s": round(time.monotonic() - began, 1)}
 
-def total(venue: Venue, name: str) -> int:
-    pages = "".join(metrics_page(clerk) for clerk in venue.of("clerk"))
-    return sum(round(float(it)) for it in re.findall(rf"^keelhaul_clerk_{name}_total\S* (\S+)", pages, re.MULTILINE))
-
-
-def run(venue: Venue, name: str, count: int, start: list[Line], rate: int, seconds: int) -> dict[str, object]:
-    counters = (TOTALS[name], "transactions", "failed", "refused", "overtaken")
-    before, start_at = {it: total(venue, it) for it in counters}, int(time.time()) + 6
-    load = venue.start_bench("--rate", rate, "--seconds", seconds + 2, "--skip-setup", "--start-at", start_at)
-    time.sleep(start_at + 2 - time.time())
-    began, times = time.monotonic(), spending.thread_times(pids(venue))
-    submit(venue, start)
-    wait_until(lambda: total(venue, TOTALS[name]) - before[TOTALS[name]] >= count, 1800, 0.1)
-    took = time.monotonic() - began
-    seen: dict[str, object] = {"case": name, "took_s": round(took, 1), "within_load": took <= seconds}
-    seen |= {it: total(venue, it) - before[it] for it in counters} | {"behind_s": behind(venue, rate)}
-    seen["for_each_with_the_load"] = spending.micros(spending.thread_times(pids(venue)) - times, count)
-    report = report_of(load)
-    return seen | figures(report) | {"worst_second_p99_ms": report["worst_second_p99_ms"]}
+    report = venue.offer(["--rate", rate, "--seconds", seconds, "--warm-up", 2], set_to_work, 2)
+    seen = {name: report[name] for name in ("took_s", "worst_second_p99_ms")} | in_brief(report)
+    return seen | {f"clerks_{it}": venue.clerks_total(it) - earlier for it, earlier in before.items()}
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = parser_of(__doc__)
     parser.add_argument("program", help="a program or a commit")
     parser.add_argument("--accounts", type=int, default=30_000_000)
     parser.add_argument("--holders", type=int, help="[default: a tenth of the accounts]")
@@ -134,19 +119,11 @@ def main() -> None:
     flags = parser.parse_args()
     holder_count = flags.holders or flags.accounts // 10
     counts = (holder_count, flags.orders or holder_count // 2, flags.instructions or holder_count // 2)
-    workload = [
-        "--workload",
-        "national",
-        "--accounts",
-        flags.accounts,
-        "--brokers",
-        flags.brokers,
-        "--seed",
-        flags.seed,
-    ]
-    program, draw = build(flags.program), random.Random(flags.seed)
-    with Venue(program, program, ["--brokers", flags.brokers, *shlex.split(flags.up)], workload) as venue:
-        venue.bench("--rate", 1, "--seconds", 1, "--shared-connections", *QUIET)
+    workload = ["--workload", "national", "--accounts", flags.accounts, "--brokers", flags.brokers]
+    draw = random.Random(flags.seed)
+    with scratch() as work, Venue(build(flags.program), work, None, [*workload, "--seed", flags.seed]) as venue:
+        venue.launch("--brokers", flags.brokers, *shlex.split(flags.up))
+        venue.load_book()
         runs = list(holders_runs(venue, flags.accounts, holder_count))
         holders = array("I", (account for first, count in runs for account in range(first, first + count)))
         submit(venue, funding(runs))
@@ -154,13 +131,12 @@ def main() -> None:
             if name in flags.cases:
                 preparation, start = case(name, holders, count, draw)
                 submit(venue, preparation)
-                await_root(venue)
-                show(**run(venue, name, count, start, flags.rate, seconds))
+                venue.await_new_root()
+                say(name, run(venue, name, count, start, flags.rate, seconds))
         report = venue.bench("--rate", flags.rate, "--seconds", min(flags.seconds), "--skip-setup")
-        show(case="the load alone", **figures(report), worst_second_p99_ms=report["worst_second_p99_ms"])
-        show(**room(venue))
+        say("the load alone", {"worst_second_p99_ms": report["worst_second_p99_ms"]} | in_brief(report))
         if flags.check:
-            show(**figures(venue.bench("--rate", 1000, "--seconds", 1, "--skip-setup", "--check", *QUIET)))
+            say("check", in_brief(venue.bench("--rate", 1000, "--seconds", 1, "--skip-setup", "--check", *QUIET)))
 
 
 if __name__ == "__main__":

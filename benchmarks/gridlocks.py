@@ -10,20 +10,17 @@ The solver (HiGHS) may put any number of items in its one `settle`, and
 need not prefer old ones. If it runs out of time, its upper bound is used.
 """
 
-import argparse
-import json
 import random
 import time
-import urllib.request
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import date, timedelta
 from itertools import product
 
-from clerks import TODAY, Line, submit, total
+from clerks import TODAY, Line, submit
 from scipy.optimize import Bounds, LinearConstraint, milp
-from venue import Venue, build
+from venue import Venue, build, call, parser_of, scratch
 
 CASH = 1
 # Dealers, securities and instructions.
@@ -98,9 +95,7 @@ def cash_left(venue: Venue) -> Counter[int]:
     """Of the open instructions, by seller."""
     left, after = Counter[int](), ""
     while True:
-        url = f"{venue.cluster['gateways'][0]}/v1/instructions?limit=1000{after}"
-        request = urllib.request.Request(url, headers={"Authorization": f"Bearer {venue.cluster['keys']['0']}"})
-        page = json.load(urllib.request.urlopen(request))
+        page = call(venue.gateways[0], f"/v1/instructions?limit=1000{after}", venue.keys["0"])[1]
         for instruction in page["instructions"]:
             left[instruction["seller"]] += int(instruction["cash_amount"])
         if not page.get("next"):
@@ -114,20 +109,21 @@ def settle(program: str, gridlocks: list[Gridlock], seconds: float) -> Counter[i
     for asset in range(2, 2 + max(size[1] for size in SIZES)):
         terms = {"kind": "fund", "cash": CASH, "issuer": 0, "price": 10**6}
         opening.append({"op": "list_asset", "asset": asset, "symbol": "F", **terms})
-    with Venue(program, program, ["--executors", 1], []) as venue:
+    with scratch() as work, Venue(program, work) as venue:
+        venue.launch("--executors", 1)
         days = [str(date.fromisoformat(TODAY) + timedelta(1 + number)) for number in range(len(gridlocks))]
         lines = (line for gridlock, day in zip(gridlocks, days, strict=True) for line in gridlock.lines(day))
         submit(venue, [*opening, *lines])
         for day in days:
             submit(venue, [{"op": "set_date", "date": day}])
             time.sleep(seconds)
-        count, items, failed = (total(venue, name) for name in ("transactions", "settled", "failed"))
+        count, items, failed = (venue.clerks_total(name) for name in ("transactions", "settled", "failed"))
         print(f"{count} settles of {items} items, of which {failed} failed\n")
         return cash_left(venue)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = parser_of(__doc__)
     parser.add_argument("program", help="a program or a commit")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--each", type=int, default=3, help="gridlocks of each kind")

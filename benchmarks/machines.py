@@ -1,7 +1,6 @@
 """A venue whose nodes are pinned in groups, each of which stands for a machine. They still share memory and a disk."""
 
 import os
-import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -50,28 +49,30 @@ def on(machine: Machine) -> Iterator[None]:
 
 
 class PinnedVenue(Venue):
-    """Nodes that no machine names are on the first."""
+    """Nodes that no machine names are on the first. With no machines, all share this process's cores."""
 
     def __init__(self, machines: list[Machine], *arguments: Any) -> None:
         super().__init__(*arguments)
-        self.machines = machines
+        self.machines = machines or [Machine(sorted(os.sched_getaffinity(0)), [])]
 
-    def home(self, node: dict[str, Any]) -> Machine:
-        return next((machine for machine in self.machines if node["name"] in machine.nodes), self.machines[0])
+    def home(self, name: str) -> Machine:
+        return next((machine for machine in self.machines if name in machine.nodes), self.machines[0])
 
-    def start(self, *flags: object) -> None:
+    def launch(self, *flags: object) -> None:
         with on(self.machines[0]):
-            super().start(*flags)
-        for node in self.nodes:
-            cores = self.home(node).cores
+            super().launch(*flags)
+        for name in self.nodes:
+            cores = self.home(name).cores
             if len(cores) == len(self.machines[0].cores):
-                move = ["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores)), str(node["pid"])]
-                subprocess.run(move, check=True, stdout=subprocess.DEVNULL)
+                move = ["taskset", "--all-tasks", "--cpu-list", "--pid", ",".join(map(str, cores))]
+                subprocess.run([*move, str(self.pids[name])], check=True, stdout=subprocess.DEVNULL)
             else:
                 # A node counts its cores when it starts.
-                self.stop_node(node, signal.SIGTERM)
-                self.start_node(node)
+                self.kill(name)
+                self.start(name)
+                self.wait_healthy(name)
 
-    def start_node(self, node: dict[str, Any], program: str | None = None) -> float:
-        with on(self.home(node)):
-            return super().start_node(node, program)
+    def start(self, *names: str) -> None:
+        for name in names:
+            with on(self.home(name)):
+                super().start(name)

@@ -2,7 +2,6 @@
 """Offers one system rising rates of uneven cash transfers, on three pinned groups of cores, until it falls behind.
 
     benchmarks/peers.py keelhaul target/release/keelhaul
-    benchmarks/peers.py keelhaul 84378d3
     benchmarks/peers.py aeron
     benchmarks/peers.py tigerbeetle SERVER LOAD
 
@@ -12,24 +11,22 @@ experiments/tigerbeetle say what those need, and what each system does that the 
 
 import argparse
 import json
-import signal
 import subprocess
-import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
+from figures import Json, in_brief, say
 from machines import SMALL_FLAGS, Machine, PinnedVenue, on, small_cluster
-from steps import Figures, say, waits
-from venue import REPOSITORY, build, wait_until
+from venue import REPOSITORY, build, parser_of, wait_for
 
 # Offers a file of transfers at a rate for some seconds.
-Offer = Callable[[Path, int, int], Figures]
+Offer = Callable[[Path, int, int], Json]
 HOST = "127.0.0.1"
 
 
-def report(file: Path, *command: object) -> Figures:
+def report(file: Path, *command: object) -> Json:
     with file.open() as transfers:
         return json.loads(subprocess.check_output(list(map(str, command)), stdin=transfers).splitlines()[-1])
 
@@ -46,12 +43,10 @@ def serving(machines: list[Machine], commands: list[list[object]], log: Path) ->
 
 
 @contextmanager
-def keelhaul(flags: argparse.Namespace, machines: list[Machine], _folder: Path) -> Iterator[Offer]:
-    program = build(flags.programs[0])
-    # The first version's load always shares its connections.
-    is_first = " 0.1." in subprocess.check_output([program, "--version"], text=True)
-    load = ["--reads", 0, "--tick-ms", 1, *([] if is_first else ["--shared-connections"])]
-    with PinnedVenue(machines, program, program, SMALL_FLAGS, load + ["--check"] * flags.check) as venue:
+def keelhaul(flags: argparse.Namespace, machines: list[Machine], folder: Path) -> Iterator[Offer]:
+    load = ["--reads", 0, "--tick-ms", 1, "--shared-connections", *["--check"] * flags.check]
+    with PinnedVenue(machines, build(flags.programs[0]), folder, None, load) as venue:
+        venue.launch(*SMALL_FLAGS)
         yield lambda file, rate, seconds: venue.bench("--file", file, "--rate", rate, "--seconds", seconds)
 
 
@@ -72,13 +67,13 @@ def tigerbeetle(flags: argparse.Namespace, machines: list[Machine], folder: Path
 def aeron(_flags: argparse.Namespace, machines: list[Machine], folder: Path) -> Iterator[Offer]:
     run, hosts, log = REPOSITORY / "experiments/aeron/run", ",".join([HOST] * 3), folder / "log"
     with serving(machines, [[run, "Member", n, hosts, folder, 2000] for n in range(3)], log):
-        wait_until(lambda: "LEADER" in log.read_text(), 60)
+        wait_for("a leader", lambda: "LEADER" in log.read_text(), 60)
         yield lambda file, rate, seconds: report(file, run, "Load", hosts, HOST, rate, seconds, 1)
 
 
 def main() -> None:
     systems = {"keelhaul": keelhaul, "tigerbeetle": tigerbeetle, "aeron": aeron}
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = parser_of(__doc__)
     parser.add_argument("system", choices=systems)
     parser.add_argument("programs", nargs="*")
     parser.add_argument("--cores", type=int, default=4, help="of each of the three machines")
@@ -104,11 +99,10 @@ def main() -> None:
             offer(transfers(20_000, flags.seed), 10_000, 2)
             for rate in flags.rates:
                 seen = offer(transfers(rate * flags.seconds, flags.seed + rate), rate, flags.seconds)
-                say(str(rate), waits(seen) | {it: seen[it] for it in ("not_ok", "sustained_rate") if seen.get(it)})
+                say(str(rate), in_brief(seen) | {it: seen[it] for it in ("not_ok", "sustained_rate") if seen.get(it)})
                 if seen.get("refused") or seen["unknown"] or seen["p50_ms"] > 500:
                     break
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     main()

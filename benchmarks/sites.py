@@ -3,8 +3,8 @@
 
     sudo benchmarks/sites.py target/release/keelhaul here --accounts 30000000 --rate 300000
 
-The brokers are in a near site that stays. It prints a line of JSON for each run, whose figures include the seconds
-before the loss. On real machines, run the same steps yourself, and cut a site off 2 s after `--start-at`:
+The brokers are in a near site that stays. It prints a line for each run, whose figures include two seconds
+before the loss. On real machines, run the same steps yourself, and cut a site off 5 s after `--start-at`:
 
     benchmarks/sites.py keelhaul machines EAST WEST FAR > machines.txt     # each a host, or a range such as east[1-9]
     keelhaul init machines.txt --dir DIR --brokers 3000 --store URL        # and copy DIR to each machine
@@ -25,12 +25,13 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from national import figures, show
-from venue import build, wait_until
+from figures import in_brief, say
+from venue import build, parser_of, wait_for
 from wide_area import Network, wide_area
 
 SITES = ("east", "west", "far")
 BROKERS = 3000
+WARM_UP_SECONDS = 3
 
 
 def machines(hosts: Sequence[str]) -> str:
@@ -62,11 +63,12 @@ class Steps:
 
     def set_up(self) -> None:
         subprocess.run(self.command("bootstrap", "--dir", self.flags.dir), check=True, stdout=subprocess.DEVNULL)
-        wait_until(self.is_whole, 120, 0.5)
+        wait_for("all nodes", self.is_whole, 120, 0.5)
         subprocess.run(self.bench("--rate", 1, "--seconds", 1), check=True, stdout=subprocess.DEVNULL)
 
     def load(self, rate: int, start_at: int) -> list[str]:
-        return self.bench("--rate", rate, "--seconds", self.flags.seconds, "--skip-setup", "--start-at", start_at)
+        pace = ("--rate", rate, "--seconds", self.flags.seconds, "--warm-up", WARM_UP_SECONDS)
+        return self.bench(*pace, "--skip-setup", "--start-at", start_at)
 
     def nodes(self) -> list[dict[str, Any]]:
         status = self.command("status", "--cluster", self.manifest, "--json")
@@ -82,13 +84,13 @@ class Steps:
 
 def lose(flags: argparse.Namespace, network: Network, lost: str, rate: int) -> None:
     steps = Steps(flags, network.within(int(lost == "east")))
-    wait_until(lambda: steps.is_whole() and steps.leader() == "sequencer-0", 400, 0.5)
+    wait_for("all nodes", lambda: steps.is_whole() and steps.leader() == "sequencer-0", 400, 0.5)
     start_at = int(time.time()) + 6
     with subprocess.Popen(steps.load(rate, start_at), stdout=subprocess.PIPE) as load:
-        time.sleep(start_at + 2 - time.time())
+        time.sleep(start_at + WARM_UP_SECONDS + 2 - time.time())
         network.is_cut[:] = [site == lost for site in SITES]
         report = json.loads(load.communicate()[0])
-    show(lost=lost, leader=steps.leader(), **figures(report))
+    say(f"{lost} lost at {rate}/s", {"leader": steps.leader()} | in_brief(report))
     network.is_cut[:] = [False] * len(SITES)
 
 
@@ -109,13 +111,13 @@ def here(flags: argparse.Namespace) -> None:
         for rate, lost in itertools.product(flags.rates or [flags.rate], flags.lose):
             lose(flags, network, lost, rate)
         if flags.check:
-            wait_until(steps.is_whole, 400, 0.5)
+            wait_for("all nodes", steps.is_whole, 400, 0.5)
             check = steps.bench("--rate", flags.rate, "--seconds", 1, "--skip-setup", "--check")
-            show(check=json.loads(subprocess.check_output(check))["check"])
+            say("check", json.loads(subprocess.check_output(check))["check"])
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = parser_of(__doc__)
     parser.add_argument("program", type=build, help="a program or a commit")
     parser.add_argument("--driver", type=build, help="the program that makes the plan and the load, if another")
     workload = argparse.ArgumentParser(add_help=False)
@@ -151,7 +153,7 @@ def main() -> None:
         case "set-up":
             Steps(flags).set_up()
         case "load":
-            show(**figures(json.loads(subprocess.check_output(Steps(flags).load(flags.rate, flags.start_at)))))
+            say("load", in_brief(json.loads(subprocess.check_output(Steps(flags).load(flags.rate, flags.start_at)))))
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ transactions, and decoded each frame to check it. Shorter segments [cost bytes o
 will never be posted again, and the checksum in the ledger's last entry already shows whether they were made alike. So the poster now only encodes those, and
 copies the model to make its checker when it gets near the end. The bytes are the same.
 
-**Measured** by [`backlog.py`](../benchmarks/backlog.py), with the default settings, 3,000,000 accounts and a backlog of 401,446,116 transactions.
+**Measured** by `benchmarks/backlog.py` of 998d44d5, with the default settings, 3,000,000 accounts and a backlog of 401,446,116 transactions.
 It is [one run](../benchmarks/results/backlog/400-million.txt) on one machine of 32 cores, which another test shared. The files were in memory, so syncs and reads cost
 less than on a disk.
 

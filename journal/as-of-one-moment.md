@@ -33,7 +33,7 @@ The lines alone left three gaps, and each got a table.
 
 **The floor.** 500,000,000 positions are at least as many lines. At about 30 ns to check and decode one, 20 to sort it and 15 to pack it, that is 33 s of one core, and 6.5 GB to send.
 
-[The benchmark](../benchmarks/moments.py)'s commands on `national`, just after its traffic had stopped. These are single runs with one archive, on nine cores of a busy machine, from a build without link-time optimisation. The store was a folder, and the lists went to `/dev/null` as text.
+The benchmark (`benchmarks/moments.py` of 998d44d5)'s commands on `national`, just after its traffic had stopped. These are single runs with one archive, on nine cores of a busy machine, from a build without link-time optimisation. The store was a folder, and the lists went to `/dev/null` as text.
 
 | rows, and seconds | 3,000,000 accounts | 30,000,000 |
 |---|---|---|

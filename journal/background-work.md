@@ -121,7 +121,7 @@ it peaked at 879 MiB against 1,017, for 7% more processor time, in one pair of r
 After 400,000,000 transactions the accounts hold far more balances, and a resolver that restarted there peaked at 1,665 MiB. On 16 busy cores, which could not carry the gRPC load, a gateway reached 816 and 1,181 MiB.
 
 **Ids add nothing to the ledger's entries,** which hold no references. The same 2,000,000 transactions of `close` took 5.46 bytes each in sessions with ids, 5.51 in streams, and 5.56 with a gRPC call and an id for each.
-The three ways put them in the log in slightly different orders. These are from the busy machine, with slots of 600 ms, and count the set-up's bytes, as [`settlement.py`](../benchmarks/settlement.py) does.
+The three ways put them in the log in slightly different orders. These are from the busy machine, with slots of 600 ms, and count the set-up's bytes, as `benchmarks/settlement.py` of 998d44d5 does.
 
 ## What an archive really holds
 

@@ -36,7 +36,7 @@ and nearly the same program then peaked at 4,000,000 and at 1,500,000. So we tru
 
 ## The cost of a transaction
 
-Nanoseconds of processor time, and bytes sent, for each transaction that was executed, summed over a role's nodes, as [`cost-by-role.py`](../benchmarks/cost-by-role.py) counts them. Each column is one run. The eight machines had
+Nanoseconds of processor time, and bytes sent, for each transaction that was executed, summed over a role's nodes, as `benchmarks/cost-by-role.py` of 998d44d5 counts them. Each column is one run. The eight machines had
 three gateways beside three archives and three of the five sequencers, two resolvers, 12 executors and one machine for the load. The resolver's own gain is from [its engine](retired/parallel-execution.md).
 
 | | `plain`, 4,000,000 offered: before | after | the small cluster, `close` at 80,000: before | after |

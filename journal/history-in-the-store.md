@@ -58,7 +58,7 @@ While 4,800,000 lines of the market maker's statement were read, the gateway gre
 and the backup and the snapshots 25 more. DuckDB, on four threads, answered the guide's three queries in 8, 13 and 5 s, and found the count and the sum of the sequence numbers right.
 That history came in a burst of nine minutes, which left storing over 230,000,000 behind. It caught up by itself in 25 minutes, at 100,000 to 300,000 a second.
 
-**An hour of trouble.** [`store-outage.py`](../benchmarks/store-outage.py) put a proxy before S3, and kept each fault up for 60 minutes of `close`. None was refused, and afterwards
+**An hour of trouble.** `benchmarks/store-outage.py` of 998d44d5 put a proxy before S3, and kept each fault up for 60 minutes of `close`. None was refused, and afterwards
 the tables equalled the exported results and legs. These are each minute's p99 at the median, and the longest wait of all:
 
 | the store was | a second | healthy | during the fault | an archive's memory | level again within |

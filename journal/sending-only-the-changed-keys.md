@@ -13,7 +13,7 @@ And one key took 100 ms on an idle venue, because gateways told each other what 
 A gateway now announces a new version at once, and the call waits for that where it used to poll. The registry also went through all keys at each change, to see whether it ended the venue's last. It now asks first whether that key is the venue's.
 Once 65,536 keys have ever been set, each addition still counts those in force.
 
-**Measurements.** [The script](../benchmarks/changing-keys.py) adds keys from 512 threads of Python, beside `market` at 5,000 a second, on nine cores of a busy machine. We did not run it on the old code.
+**Measurements.** The script (`benchmarks/changing-keys.py` of 998d44d5) adds keys from 512 threads of Python, beside `market` at 5,000 a second, on nine cores of a busy machine. We did not run it on the old code.
 
 | the nodes' folders | keys added | the payments' p99 |
 |---|---|---|

@@ -4,7 +4,7 @@
 Everything on an archive can be made again, so none of that had to happen.
 
 The figures here are from one run each, on one machine of 32 cores that others kept at a load of 40 to 75, with the files in memory and a build without LTO.
-[`emptied-archives.py`](../benchmarks/emptied-archives.py) offered `market` at 80,000 a second on 3,000,000 accounts. So busy a machine refuses some transactions without any fault.
+`benchmarks/emptied-archives.py` of 998d44d5 offered `market` at 80,000 a second on 3,000,000 accounts. So busy a machine refuses some transactions without any fault.
 
 ## Why the venue stopped
 
@@ -54,7 +54,7 @@ We thought of keeping the last minute's ids in the registry through an outage. T
 But the ids of a backlog were made at about the same time, and the index is sorted by that time. So one job now takes all waiting ids within 2 s of the first, and reads each row group once.
 It no longer reads the transaction to confirm a hash, since the gateway does that anyway. A broker that forges two ids with the same hash gets `unavailable` for the second.
 
-[`old-ids.py`](../benchmarks/old-ids.py) sent 48,000 old ids, half of which had been applied, from 600 connections beside `plain` at 80,000 a second. They were all settled in **3.8 s**, where it had taken **171 s**. The store was a folder.
+`benchmarks/old-ids.py` of 998d44d5 sent 48,000 old ids, half of which had been applied, from 600 connections beside `plain` at 80,000 a second. They were all settled in **3.8 s**, where it had taken **171 s**. The store was a folder.
 
 ## The false advice
 
