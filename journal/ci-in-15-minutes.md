@@ -36,7 +36,7 @@ The wait cost no processor time, so in a queue it mattered less than we had thou
 
 **The longest tests.** Two sweeps of refused folders took 180 s and 118 s on one thread, and the first ran on alone after all else had ended. They now give each folder a thread.
 We did not split the simulation's seeds into tests. They use all cores already, and their check of coverage needs every seed's result.
-The reconciliation on S3 took 415 s and 707 s of processor time, against 90 s and 55 s on a folder. Its server had been built without optimisation, and now has `opt-level` 1, which costs a new machine 4 minutes of a core.
+The reconciliation on S3 took 415 s and 707 s of processor time, against 90 s and 55 s on a folder. Its server had been built without optimisation, and now has `opt-level` 1, which costs a new machine 4 minutes of a core. The test then took 62 s and 53 s.
 
 ## What went wrong
 
