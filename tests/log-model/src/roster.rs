@@ -28,7 +28,7 @@ pub enum Standing {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Change {
-    leader: usize,
+    pub leader: usize,
     peer: usize,
     to: Standing,
 }
