@@ -30,6 +30,8 @@ Since 0.4 it also runs [two lives of one replica](bugs/log-replaced-sequencer-re
 
 Since 0.5 it has [the roster](the-roster-in-the-log.md#checks) too. Those checks take over an hour of processor time, and a fourth argument picks checks by their names.
 
+It also has [epochs and floors](epochs-and-floors.md#the-model).
+
 ## What it found
 
 A replica won an election with the vote of another, whose disk was then emptied. All logs were still empty, so `bootstrap` went ahead, and made the empty disk whole. After a `resume` without the winner,

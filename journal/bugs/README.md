@@ -397,8 +397,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`resume` took back final entries after a left-out ledger woke](log-hung-left-out-ledger-takes-back-final-entries.md)
 - [`resume` admitted a copy of a left-out ledger, despite its record](log-resume-admits-a-copy-of-a-left-out-ledger.md)
 - [`resume` refused whole ledgers after their folders were copied](log-resume-refuses-after-ledgers-were-copied.md)
-- [`resume` refuses a filled ledger that missed an earlier one (open)](log-resume-refuses-a-filled-ledger.md)
-- [A left-out ledger and an old disk take back final entries (open)](log-left-out-ledger-and-an-old-disk.md)
+- [`resume` refuses a filled ledger that missed an earlier one](log-resume-refuses-a-filled-ledger.md)
+- [A left-out ledger and an old disk take back final entries](log-left-out-ledger-and-an-old-disk.md)
 - [`init` accepted mirrors that one site could stop](log-init-puts-two-mirrors-in-one-site.md)
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
 - [Numbers are reused although a gateway has proved that the log is short](log-late-receipt-is-ignored.md)
@@ -444,7 +444,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`submit` took today's file for a rerun of yesterday's, and exited with 0](more-submit-skips-todays-equal-file.md)
 - [A clerk's health did not show its backlog](ops-clerks-health-hides-its-backlog.md)
 - [The clerks never worked after a recovery with a gap](ops-clerks-never-work-after-a-gap.md)
-- [A ledger that has lost the last succession stops the venue (open)](ops-copied-ledger-without-the-succession-stops-the-venue.md)
+- A ledger that has lost the last succession stops the venue (open)
 - [A list's first `auto` machine inherited a removed sequencer](ops-first-auto-list-keeps-a-removed-sequencer.md)
 - [A first recovery's unused logs blocked the second](ops-first-recoverys-leftovers-block-the-second.md)
 - [`init` refused its own placement](ops-init-refuses-its-own-placement.md)

@@ -18,9 +18,11 @@ The check of the best log [had two gaps](log-resume-admits-a-copy-of-a-left-out-
 - To ask the posters what is final. They keep nothing on disk, and were down in this scene.
 - To refuse whenever a copy of the record is out of reach. The base ledger would then need the venue's store in order to resume.
 
-**Tests.** `resume_refuses_a_hung_ledger_that_it_once_left_out_by_either_copy_of_its_record`, on real processes. [resumptions.rs](../../crates/platform/replicated-log/tests/log/resumptions.rs) simulates the scene with B as leader and as follower, an interrupted command, and the honest cases.
+**Tests.** `resume_refuses_a_hung_ledger_that_it_once_left_out_by_either_copy_of_its_record`, on real processes. resumptions.rs simulates the scene with B as leader and as follower, an interrupted command, and the honest cases.
 
 **Cost.** A `resume` of the ledgers reads the store once and writes to it twice, and waits up to 3 s for each. It takes one more survey, which is 3 s beside a hung ledger.
 If it was interrupted before its orders took effect, and the missing ledger then returns while another goes, the next one refuses without need.
 
-**What remains.** An older release's `resume` left no record. Nor is there one for a run on a copy of the plan that cannot reach the store, which says so. [A script](../../tests/known-bugs/log-resume-without-its-record-takes-back-final-entries.py) shows that, and is expected to fail.
+**What remains.** An older release's `resume` left no record. Nor is there one for a run on a copy of the plan that cannot reach the store, which says so. A script showed that.
+
+**Since fixed** by [epochs and floors](../epochs-and-floors.md). The record has gone. The scene is a passing test in [resuming.rs](../../crates/cli/tests/operations/resuming.rs).

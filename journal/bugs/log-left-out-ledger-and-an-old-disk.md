@@ -1,4 +1,4 @@
-# A left-out ledger and an old disk take back final entries (open)
+# A left-out ledger and an old disk take back final entries
 
 **Found by** an independent test of [the record of resumptions](log-hung-left-out-ledger-takes-back-final-entries.md), by a model. 0.5.0 has it too.
 
@@ -8,4 +8,6 @@
 
 **No fix is built.** Neither of the two holds anything that tells this from an ordinary restart. A fix needs a third party that remembers final heights, and the base ledger is meant to depend on none of the venue's nodes.
 
-**Test.** [Its script](../../tests/known-bugs/log-left-out-ledger-and-an-old-disk-take-back-final-entries.py) is expected to fail.
+**Test.** Its script was expected to fail.
+
+**Since fixed** by [epochs and floors](../epochs-and-floors.md). The archives are now that third party. The scene is a passing test in [resuming.rs](../../crates/cli/tests/operations/resuming.rs).

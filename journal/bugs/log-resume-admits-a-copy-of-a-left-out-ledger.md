@@ -18,7 +18,7 @@ A survey now also says where a disk was filled and which entry carries its roste
 - To order A to go on without B. The order makes A's disk whole for good, and a restart forgets the rest of it.
 - To refuse if most logs are old. That also refuses [copied folders](log-resume-refuses-after-ledgers-were-copied.md).
 
-**Tests.** `old_logs_elect_nobody_while_the_later_one_answers_only_the_operator` and `a_replica_that_heard_of_the_new_term_but_not_of_the_new_roster_admits_no_empty_one`, in [resumptions.rs](../../crates/platform/replicated-log/tests/log/resumptions.rs).
+**Tests.** `old_logs_elect_nobody_while_the_later_one_answers_only_the_operator` and `a_replica_that_heard_of_the_new_term_but_not_of_the_new_roster_admits_no_empty_one`, in resumptions.rs.
 
 **Cost.** A disk that was filled from B does not count towards a majority even once it has copied C, so B must run too. While C is cut off, `resume` waits 30 s for a leader and fails. The ledgers go on when the cut ends.
 

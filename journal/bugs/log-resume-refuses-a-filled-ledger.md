@@ -1,4 +1,4 @@
-# `resume` refuses a filled ledger that missed an earlier one (open)
+# `resume` refuses a filled ledger that missed an earlier one
 
 **Found by** an independent test of [the screening of filled disks](log-resume-admits-a-copy-of-a-left-out-ledger.md), by a model. That fix caused it.
 
@@ -8,4 +8,6 @@
 
 **No fix is built.** A first version of the screening went by A's later state, and could lose final entries. We kept the screening, since that loss is worse than this refusal, which names its way out.
 
-**Test.** [Its script](../../tests/known-bugs/ops-resume-refuses-a-filled-ledger-that-missed-one.py) is expected to fail.
+**Test.** Its script was expected to fail.
+
+**Since fixed** by [epochs and floors](../epochs-and-floors.md). The screening has gone. The scene is a passing test in [resuming.rs](../../crates/cli/tests/operations/resuming.rs).

@@ -8,7 +8,7 @@
 
 **Fix.** The record now bears [only on disks that began empty or are damaged](log-resume-admits-a-copy-of-a-left-out-ledger.md), so a majority of whole disks goes on. Their outcome replaces the record even if it is lower. A count of such steps tells the newer copy of the record.
 
-**Test.** `copies_of_a_left_out_disk_resume_and_their_record_replaces_the_old_one`, in [resumptions.rs](../../crates/platform/replicated-log/tests/log/resumptions.rs).
+**Test.** `copies_of_a_left_out_disk_resume_and_their_record_replaces_the_old_one`, in resumptions.rs.
 
 **Cost.** The record no longer stops a majority of disks that were put back to older copies, which look the same. As in 0.5.0, `--confirm` is the operator's word against that.
 

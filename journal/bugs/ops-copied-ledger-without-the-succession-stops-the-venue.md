@@ -1,4 +1,4 @@
-# A ledger that has lost the last succession stops the venue (open)
+# A ledger that has lost the last succession stops the venue
 
 **Found by** an independent test of the operator's tools, by a model.
 
@@ -13,4 +13,6 @@
 
 **What helps.** Another `recover --confirm --folders current` posts a succession. In a run of this case it kept every transaction and key, and the venue traded and settled again. The guide now says so.
 
-**Test.** [Its script](../../tests/known-bugs/ops-copied-ledger-without-the-succession-stops-the-venue.py) is expected to fail.
+**Test.** Its script was expected to fail.
+
+**Since fixed** by [epochs and floors](../epochs-and-floors.md). Such a ledger is now below the floor that `recover` leaves, so it answers nobody, and the venue trades on. The scene is a passing test in [resuming.rs](../../crates/cli/tests/operations/resuming.rs).

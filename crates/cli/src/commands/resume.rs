@@ -16,9 +16,14 @@ pub struct Args {
     /// Have them go on; without this it only says what it found
     #[arg(long)]
     confirm: bool,
+    /// Resume only the ledgers, even if they lack entries that the archives have seen, or hear no archive
+    ///
+    /// Final entries of the base ledger may then be taken back. It is for when no disk with them is left.
+    #[arg(long)]
+    accept_lost_ledger_entries: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    say!("{}", keelhaul_node::resume(&args.dir, args.confirm)?);
+    say!("{}", keelhaul_node::resume(&args.dir, args.confirm, args.accept_lost_ledger_entries,)?);
     Ok(())
 }

@@ -32,6 +32,8 @@ mod process;
 mod programs;
 mod reconciliation;
 mod recovery;
+#[cfg(target_os = "linux")]
+mod resuming;
 mod rosters;
 mod rotation;
 mod s3_server;

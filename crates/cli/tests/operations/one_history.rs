@@ -67,7 +67,7 @@ fn assert_serves_nothing(manifest: &Manifest) {
     }
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     assert!(Command::new("cp").arg("-R").args([from, to]).status().unwrap().success());
 }

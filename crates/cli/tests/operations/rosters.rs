@@ -2,7 +2,7 @@
 
 use std::{fs, process::Command};
 
-use keelhaul_node::{Cut, Faults, LocalCluster, Options};
+use keelhaul_node::{LocalCluster, Options};
 use keelhaul_protocol::{NodeId, Role};
 use tempfile::TempDir;
 
@@ -73,56 +73,6 @@ fn a_power_cut_from_which_a_machine_never_returns_needs_resume_once() {
         assert!(report.contains("They have resumed") && !report.contains("would still wait"), "{report}");
         restart_the_rest(&mut cluster);
     });
-}
-
-#[test]
-fn resume_refuses_a_hung_ledger_that_it_once_left_out_by_either_copy_of_its_record() {
-    let dir = TempDir::new().unwrap();
-    let mut cluster = start(&dir, Options::default());
-    let [emptied, hung, excused] = [0, 1, 2].map(|index| replicas(index)[1]);
-    let resume = |flags: &[&str]| {
-        let output =
-            Command::new(PROGRAM).args(["resume", "--dir", "."]).args(flags).current_dir(&dir).output();
-        output.map(|it| String::from_utf8([it.stdout, it.stderr].concat()).unwrap()).unwrap()
-    };
-    let await_verdict = || {
-        let mut report = String::new();
-        until("the ledgers answer, and the record is read", || {
-            report = resume(&[]);
-            report.contains("before an earlier `resume`")
-                || report.contains("the ledgers can go on") && !report.contains("it does not answer")
-        });
-        report
-    };
-    cluster.wait_until_ready(&[emptied, hung, excused]).unwrap();
-    cluster.kill(excused).unwrap();
-    until("it is excused", || {
-        [emptied, hung].into_iter().all(|id| cluster.metric(id, "log_excused_voters") == Some(1.0))
-    });
-    cluster.pause(hung).unwrap();
-    // Otherwise it might find the new roster in its sockets as it wakes.
-    let cuts = [emptied, excused].map(|from| Cut { from, to: hung }).into();
-    cluster.set_faults(Faults { cuts, ..Faults::default() }).unwrap();
-    [emptied, excused].into_iter().for_each(|id| cluster.restart(id).unwrap());
-    await_verdict();
-    assert!(keelhaul(&dir, "resume --dir . --confirm").contains("They have resumed"));
-
-    cluster.kill(excused).unwrap();
-    cluster.wipe(emptied).unwrap();
-    cluster.set_faults(Faults::default()).unwrap();
-    cluster.resume(hung).unwrap();
-    cluster.restart(emptied).unwrap();
-    for copy in ["resumptions.json", "store/resumptions/ledgers"].map(|it| dir.path().join(it)) {
-        fs::rename(&copy, dir.path().join("hidden")).unwrap();
-        let report = await_verdict();
-        assert!(report.contains("Bring back ledger-2"), "without {}: {report}", copy.display());
-        fs::rename(dir.path().join("hidden"), copy).unwrap();
-    }
-    assert!(resume(&["--confirm"]).contains("cannot resume"));
-
-    cluster.restart(excused).unwrap();
-    until("the ledgers go on", || resume(&["--confirm"]).contains("The ledgers are at work"));
-    cluster.wait_until_ready(&[emptied, hung, excused]).unwrap();
 }
 
 fn start_with(dir: &TempDir, count: u16) -> LocalCluster {

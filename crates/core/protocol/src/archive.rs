@@ -13,6 +13,7 @@ use crate::{
     Hash, Shard,
     chain::{ChainHash, Link},
     checkpoint::{CheckpointId, Page},
+    epochs::Epoch,
     history::{
         ExecutedBundle, Move, Particulars, Statement, StatementQuery,
         moment::{MomentQuery, MomentResult},
@@ -206,6 +207,8 @@ pub struct ArchiveStatus {
     pub store_end: Option<Position>,
     /// The newest snapshot that it knows to be in the object store.
     pub snapshot: Position,
+    /// The latest epoch of the sequencers that it has promised or heard of.
+    pub epoch: Epoch,
     /// What the gateways hold the venue to.
     pub limits: Option<Limits>,
     /// The backlog by what it last knew to be published, which it gives even while it cannot tell the true one.
@@ -260,8 +263,8 @@ pub enum ArchiveFile {
 pub enum ArchiveMessage {
     /// Asks a resolver or an archive for the blocks after this one.
     GetBlocks { after: LogIndex },
-    /// Consecutive blocks. None at all means that the sender no longer has those asked for.
-    Blocks(Vec<Arc<Block>>),
+    /// Consecutive blocks, and the epoch in which their history stands. None at all means that the sender no longer has those asked for.
+    Blocks(Vec<Arc<Block>>, Epoch),
     /// Asks for page 0 of the newest checkpoint. An archive that has taken none answers with one empty page at the log's start.
     GetCheckpoint(Shard),
     /// From an executor: what happened to my shard after this entry?

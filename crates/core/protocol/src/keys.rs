@@ -231,8 +231,8 @@ impl HaltKey {
 
     fn receipt_signature(&self, receipt: &LogReceipt) -> blake3::Hash {
         let key = blake3::derive_key("keelhaul log receipt key", &self.0);
-        let &LogReceipt { index, hash, signer, incarnation, signature: _ } = receipt;
-        let numbers = [index.0, signer.index.into(), incarnation].map(u64::to_le_bytes);
+        let &LogReceipt { index, hash, signer, life, signature: _ } = receipt;
+        let numbers = [index.0, signer.index.into(), life.0, life.1].map(u64::to_le_bytes);
         blake3::Hasher::new_keyed(&key).update(numbers.as_flattened()).update(&hash.0).finalize()
     }
 }
@@ -265,9 +265,9 @@ impl HaltKeys {
         index: LogIndex,
         hash: ChainHash,
         signer: NodeId,
-        incarnation: u64,
+        life: (u64, u64),
     ) -> LogReceipt {
-        let unsigned = LogReceipt { index, hash, signer, incarnation, signature: Hash::default() };
+        let unsigned = LogReceipt { index, hash, signer, life, signature: Hash::default() };
         LogReceipt { signature: self.0.lock().0.receipt_signature(&unsigned).into(), ..unsigned }
     }
 

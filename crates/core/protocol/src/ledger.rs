@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
+use crate::{Hash, epochs::Floor};
 
 /// The largest payload of an entry.
 pub const ENTRY_BYTES_MAX: usize = 262_144;
@@ -127,9 +127,20 @@ pub struct Head {
     pub notes: u64,
     /// How many rewrites there have been.
     pub rewrites: u64,
+    /// The Raft term of the replica that answered. A reader ignores a head once it knows of a later [epoch](crate::epochs).
+    #[serde(default)]
+    pub term: u64,
+    /// The last entry of the replicas' log that has been applied.
+    #[serde(default)]
+    pub index: u64,
 }
 
 impl Head {
+    /// What the replicas' log must hold from now on.
+    pub fn floor(&self) -> Floor {
+        Floor { term: self.term, index: self.index }
+    }
+
     /// The last included entry.
     pub fn included(&self) -> EntryRef {
         self.recent.last().copied().unwrap_or(self.finalized)

@@ -10,6 +10,7 @@ pub mod chain;
 pub mod checkpoint;
 pub mod clerical;
 pub mod clocks;
+pub mod epochs;
 mod formats;
 pub mod history;
 mod keyring;
@@ -87,6 +88,8 @@ pub enum Message {
     Mirror(mirror::MirrorMessage),
     /// To or from a clerk.
     Clerk(clerical::ClerkMessage),
+    /// Between a sequencer or a ledger and an archive.
+    Epoch(epochs::EpochMessage),
 }
 
 /// How much room a node's disk has left.

@@ -11,6 +11,7 @@ use crate::{
     archive::Position,
     chain::{ChainHash, Link},
     clocks::{ClockDoubt, ClockReading, Skew},
+    epochs::{Epoch, Floor},
     keys::{HaltOrder, KeyGrant, KeyProof},
     old_runs::RunChange,
     settlement::BatchNumber,
@@ -336,6 +337,12 @@ pub enum OutageKind {
         index.0
     )]
     Estranged { peer: NodeId, index: LogIndex },
+    /// The base ledger's log lacks an entry that an archive has seen committed.
+    #[display(
+        "has a log without entry {} of term {}, which {archive} has seen committed{}",
+        floor.index, floor.term, if *is_succession { " for the last recovery" } else { "" }
+    )]
+    BelowFloor { archive: NodeId, floor: Floor, is_succession: bool },
     /// The sequencers cannot tell the time.
     Clocks(ClockDoubt),
     /// A recovery may have replaced its generation.
@@ -354,7 +361,8 @@ impl From<OutageKind> for Outage {
 impl OutageKind {
     /// Whether it lasts until an operator acts, however many nodes return.
     pub fn is_lasting(self) -> bool {
-        matches!(self, Self::EmptyDisks | Self::Shorter { .. } | Self::Forked { .. } | Self::Estranged { .. })
+        use OutageKind::*;
+        matches!(self, EmptyDisks | Shorter { .. } | Forked { .. } | Estranged { .. } | BelowFloor { .. })
     }
 }
 
@@ -371,7 +379,15 @@ pub enum Witness {
 impl Outage {
     /// What to do if no replica that answers has the true log. A recovery would give up what only the silent hold.
     pub fn remedy(&self) -> String {
-        let recover = "stop the venue, and run `keelhaul recover`";
+        let recover = match self.kind {
+            OutageKind::BelowFloor { is_succession: false, .. } => {
+                "run `keelhaul resume --confirm --accept-lost-ledger-entries`"
+            }
+            OutageKind::BelowFloor { .. } => {
+                "stop the venue, restart the ledgers, and run `keelhaul recover`"
+            }
+            _ => "stop the venue, and run `keelhaul recover`",
+        };
         if self.waiting_for.is_empty() {
             return recover.into();
         }
@@ -397,7 +413,7 @@ impl fmt::Display for Outage {
                     self.remedy()
                 )
             }
-            OutageKind::Shorter { .. } | OutageKind::Forked { .. } => {
+            OutageKind::Shorter { .. } | OutageKind::Forked { .. } | OutageKind::BelowFloor { .. } => {
                 write!(formatter, ": {}", self.remedy())
             }
             _ if self.waiting_for.is_empty() => Ok(()),
@@ -472,6 +488,8 @@ pub enum LogMessage {
     },
     /// Committed entries, for a subscriber.
     Entries {
+        /// That in which the sender's last commit was made.
+        epoch: Epoch,
         /// The index of the first.
         first: LogIndex,
         /// The entries.

@@ -17,6 +17,7 @@ use crate::{
     api::REQUEST_BYTES_MAX,
     archive::{ArchiveMessage, Lookup},
     clerical::{self, ClerkMessage},
+    epochs::EpochMessage,
     keys::KeyProof,
     lease::LeaseMessage,
     ledger::{LedgerMessage, Request},
@@ -59,6 +60,8 @@ impl Message {
             Self::Ledger(message) => permits_ledger(message, link),
             Self::Mirror(message) => permits_mirror(message, link),
             Self::Clerk(message) => permits_clerk(message, link),
+            Self::Epoch(EpochMessage::Ask { .. }) => link.is(&[Sequencer, Ledger], &[Archive]),
+            Self::Epoch(EpochMessage::Answer(_)) => link.is(&[Archive], &[Sequencer, Ledger]),
             Self::Settlement(_) => link.is(&[Poster, Archive], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
             Self::KeysVersion(_) => link.is(&[Gateway], &[Gateway]),
@@ -198,7 +201,7 @@ fn permits_speculation(message: &SpeculationMessage, link: Link) -> bool {
 
 fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
     match message {
-        ArchiveMessage::GetBlocks { .. } | ArchiveMessage::Blocks(_) => {
+        ArchiveMessage::GetBlocks { .. } | ArchiveMessage::Blocks(..) => {
             link.is(&[Resolver, Archive], &[Resolver, Archive])
         }
         ArchiveMessage::GetCheckpoint(_) | ArchiveMessage::GetPage { .. } => {
@@ -287,7 +290,10 @@ mod tests {
     #[test]
     fn only_a_sequencer_feeds_entries_and_a_halt_comes_from_a_poster_or_is_relayed() {
         assert_eq!(
-            senders(LogMessage::Entries { first: LogIndex(1), entries: vec![] }, Resolver),
+            senders(
+                LogMessage::Entries { epoch: Default::default(), first: LogIndex(1), entries: vec![] },
+                Resolver
+            ),
             [Sequencer]
         );
         assert_eq!(

@@ -14,6 +14,7 @@ use keelhaul_ledger_format::{Notice, PublishedKey, Verdict};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Time, Topology,
     archive::ArchiveMessage,
+    epochs::Epoch,
     keys::{HaltKeys, HaltOrder},
     ledger::{
         self, EntryRef, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
@@ -44,6 +45,7 @@ pub struct Referee {
     ledger_contact: CatchUp<()>,
     start_up: StartUp,
     head: Option<Head>,
+    epoch: Epoch,
     /// The last request, and the revision that was known by then. Only a ledger that has lost its end answers with a lower one.
     asked: (u64, u64),
     notes_read: u64,
@@ -87,6 +89,7 @@ impl Referee {
             ledger_contact: CatchUp::default(),
             start_up: StartUp::AwaitsHead,
             head: None,
+            epoch: Epoch::default(),
             asked: (0, 0),
             notes_read: 0,
             key: None,
@@ -473,7 +476,9 @@ fn alert(invalid: InvalidBatch) -> String {
 impl Node for Referee {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
-            Message::Ledger(LedgerMessage::Response { id, response }) => {
+            Message::Ledger(LedgerMessage::Response { id, response })
+                if self.epoch.admits(Epoch::of(response.head.term)) =>
+            {
                 self.ledger_contact.hear((), io.now());
                 if self.shows_a_loss(id, &response) {
                     self.start_again();

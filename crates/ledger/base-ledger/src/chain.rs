@@ -44,7 +44,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Serves any request. In the answer, `slot_left_ms` is 0, as a chain has no clock.
+    /// Serves any request. In the answer, `slot_left_ms`, `term` and `index` are 0, as a chain has no clock and no log.
     pub fn serve(&mut self, author: Author, request: Request) -> Response {
         let reply = match request {
             Request::Head => Ok(Reply::Head),
@@ -122,6 +122,8 @@ impl Chain {
             pending,
             notes: self.board.len(),
             rewrites: self.rewrites,
+            term: 0,
+            index: 0,
         }
     }
 

@@ -15,6 +15,7 @@ use std::{
 use keelhaul_disk::{Disk, DiskWatch};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    epochs::EpochMessage,
     lease::LeaseMessage,
     ledger::{Author, Head, LedgerMessage, Request, Response},
     log::LogIndex,
@@ -223,6 +224,7 @@ impl Ledger {
     }
 
     fn respond(&self, caller: Caller, mut response: Response, io: &mut dyn Io) {
+        (response.head.term, response.head.index) = (self.replica.term(), self.state.applied().0);
         response.head.slot_left_ms = self.slot_end.saturating_sub(io.now()).as_millis() as u64;
         caller.respond(response, io);
     }
@@ -268,9 +270,9 @@ impl Ledger {
         self.slot_end = if is_on_time { self.slot_end } else { now } + self.slot;
     }
 
-    /// Notices a term's start or end.
+    /// Notices a term's start or end. A leader that the archives do not believe may lack final entries, so it serves nobody.
     fn track_leadership(&mut self, io: &mut dyn Io) {
-        let term = self.replica.leading();
+        let term = self.replica.leading().filter(|_| !self.replica.is_opposed());
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             self.leadership = term.map(|term| Leadership {
                 term,
@@ -327,6 +329,9 @@ impl Node for Ledger {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match (from.role, message) {
             (Role::Ledger, Message::Consensus(bytes)) => self.replica.receive(from, &bytes, io)?,
+            (_, Message::Epoch(EpochMessage::Answer(answer))) => {
+                self.replica.hear_archive(from, &answer, io);
+            }
             (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
                 self.enqueue(author, request, Caller::Node(from, id));
             }

@@ -66,7 +66,7 @@ impl Cluster {
             response = answers.try_recv().ok();
             response.is_some()
         });
-        let head = Head { slot_left_ms: 0, ..response.as_ref()?.head.clone() };
+        let head = Head { slot_left_ms: 0, term: 0, index: 0, ..response.as_ref()?.head.clone() };
         assert_eq!(self.heads.entry(head.revision).or_insert(head.clone()), &head, "one revision, two heads");
         response
     }

@@ -68,13 +68,16 @@ impl Attendance {
         self.reports.insert(from, (sightings, member.now()));
     }
 
-    /// Takes an operator's word that these are gone. If that leaves no quorum, all the other voters count.
-    pub fn give_up(&mut self, member: &mut Member, absent: Peers) {
+    /// Takes an operator's word that these are gone.
+    pub fn give_up(&mut self, absent: Peers) {
         self.given_up = absent;
+    }
+
+    /// The voters that must count in spite of the roster, if it leaves no quorum without those that were given up.
+    pub fn stand_ins(&self, member: &Member) -> Peers {
         let roster = member.roster;
-        if !roster.is_quorum(roster.voters - absent) {
-            member.vouch_for(roster.voters - roster.counted - absent);
-        }
+        let has_quorum = roster.is_quorum(roster.voters - self.given_up);
+        if has_quorum { Peers::NONE } else { roster.voters - roster.counted - self.given_up }
     }
 
     /// Reports to the leader, or as the leader takes the next step.

@@ -200,7 +200,13 @@ impl Election {
     }
 
     /// Campaigns, resigns or sends heartbeats, as is due. Returns the waking time at which to be called again.
-    pub fn advance(&mut self, member: &mut Member, is_disk_hung: bool, io: &mut dyn Io) -> Duration {
+    pub fn advance(
+        &mut self,
+        member: &mut Member,
+        is_disk_hung: bool,
+        may_stand: bool,
+        io: &mut dyn Io,
+    ) -> Duration {
         let now = member.now();
         // Without a quorum, haste would only flood the network.
         self.awaited_since.take_if(|since| member.is_leader() || now > *since + member.timers.timeout());
@@ -210,7 +216,7 @@ impl Election {
                 tracing::debug!(%leader, term = member.raft.term, "the leader is silent; asking for pre-votes");
             }
             self.campaign_after(member, member.timers.pre_vote_period());
-            if member.counted().contains(member.raft.id) {
+            if may_stand {
                 member.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
             } else {
                 member.step_down(member.raft.term);

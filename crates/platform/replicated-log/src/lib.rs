@@ -7,13 +7,15 @@
 //! forgotten. `journal/restarting-without-trusting-the-disk.md` has the argument. Of two processes with one name,
 //! only the newer of those `lives` counts. A log begins, or goes on without
 //! a replica that it should have waited for, only on the word of an [`operator`].
-//! The log's own `roster` says which those are, and `attendance` changes it as replicas come and go.
+//! The log's own `roster` says which those are, and `attendance` changes it as replicas come and go. Whenever it goes on
+//! without one, the archives vouch for it through `epochs`.
 //!
 //! Start reading at `replica`. It passes Raft's output through `persistence`, which syncs before anything is promised,
 //! and `ranking` moves the lead to the replica that would commit soonest.
 
 mod attendance;
 mod election;
+mod epochs;
 mod lives;
 mod log;
 mod member;
@@ -25,7 +27,6 @@ mod ranking;
 mod recovery;
 mod repair;
 mod replica;
-mod resumptions;
 mod roster;
 mod settings;
 mod stopped;
@@ -33,7 +34,6 @@ mod timers;
 mod wire;
 
 pub use replica::Replica;
-pub use resumptions::Resumptions;
 pub use roster::REPLICAS_MAX;
 pub use settings::Settings;
 pub use stopped::StoppedLog;

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use keelhaul_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Incarnation, Peer};
@@ -29,9 +30,10 @@ pub struct Lives {
 }
 
 impl Lives {
-    /// Begins a life that is newer than any of this replica's that is known here.
-    pub fn begin(&mut self, id: Peer, incarnation: Incarnation) {
-        let number = self.newest.get(&id).map_or(0, |life| life.number).saturating_add(1);
+    /// Begins a life that is newer than any of this replica's that is known here. Numbers follow the clock where they can, so
+    /// that they go on rising even if every disk is put back. No vote depends on that.
+    pub fn begin(&mut self, id: Peer, incarnation: Incarnation, now: Timestamp) {
+        let number = self.newest.get(&id).map_or(0, |life| life.number).saturating_add(1).max(now.0);
         self.own = Life { number, incarnation };
         self.note(id, self.own);
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use keelhaul_disk::Disk;
-use keelhaul_protocol::{Fatal, Io, NodeId, Topology};
+use keelhaul_protocol::{Fatal, Io, NodeId, Topology, epochs::Floor};
 use raft::{
     Changer, INVALID_ID, ProgressState, Raft, StateRole,
     eraftpb::{ConfChangeSingle, ConfChangeType, Message, MessageType},
@@ -212,6 +212,12 @@ impl Member {
         let log = &self.raft.raft_log;
         // A quorum of followers may have synced an entry before the leader has.
         log.committed.min(if self.is_leader() { log.unstable.offset - 1 } else { log.persisted })
+    }
+
+    /// The term and the index of that entry.
+    pub fn committed_floor(&self) -> Floor {
+        let index = self.committed();
+        Floor { term: self.raft.raft_log.term(index).unwrap_or_default(), index }
     }
 
     /// Becomes a follower with no leader, in this term or a later one.

@@ -40,11 +40,6 @@ pub struct Survey {
     pub voters: Vec<NodeId>,
     /// Those that a cold start from its log would wait for, if the log keeps a roster.
     pub awaited: Option<Vec<NodeId>>,
-    /// The entry that carries that roster.
-    #[serde(default)]
-    pub(crate) roster_since: LogIndex,
-    /// Where its log ended when it was filled, if its disk began empty and is whole only once an order says so.
-    pub(crate) filled_to: Option<(u64, LogIndex)>,
 }
 
 impl Survey {
@@ -88,6 +83,8 @@ pub(crate) enum Decision {
     Begin,
     /// A census need not wait for these.
     GoOnWithout(Vec<NodeId>),
+    /// The log may go on below the archives' newest floor, and without hearing them.
+    AcceptLoss,
     /// Most clocks are right. This is for the replica's owner.
     ConfirmClocks,
 }
@@ -158,6 +155,21 @@ pub fn resume(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
     Ok(answers(surveys).map(|(id, survey)| (id, survey.order(decision.clone()))).collect())
 }
 
+/// The same, but for a log that may lack what the archives have seen, or that cannot hear them. That is for the base ledger
+/// alone, as the venue can post its batches again.
+pub fn resume_accepting_loss(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
+    let mut surveys = surveys.clone();
+    for survey in surveys.values_mut().flatten() {
+        let is_accepted = |it: &mut Outage| {
+            matches!(it.kind, OutageKind::Unwitnessed | OutageKind::BelowFloor { is_succession: false, .. })
+        };
+        survey.objection.take_if(is_accepted);
+    }
+    let orders = resume(&surveys)?;
+    let acceptances = answers(&surveys).map(|(id, survey)| (id, survey.order(Decision::AcceptLoss)));
+    Ok(acceptances.filter(|_| !orders.is_empty()).chain(orders.clone()).collect())
+}
+
 /// Whether the replicas that answer could all restart without the others. It holds too if they keep no roster, and so never will.
 pub fn have_excused_the_silent(surveys: &Surveys) -> Result<(), Refusal> {
     let mut awaited = answers(surveys).flat_map(|(_, survey)| survey.awaited.iter().flatten());
@@ -211,16 +223,16 @@ fn those(surveys: &Surveys, is_meant: fn(&Survey) -> bool) -> Peers {
     answers(surveys).filter(|(_, survey)| is_meant(survey)).map(|(id, _)| peer_of(id)).collect()
 }
 
-pub(crate) fn voters_by(log: Option<&Survey>, surveys: &Surveys) -> Vec<NodeId> {
+fn voters_by(log: Option<&Survey>, surveys: &Surveys) -> Vec<NodeId> {
     let voters = log.map(|log| log.voters.clone()).filter(|voters| !voters.is_empty());
     voters.unwrap_or_else(|| surveys.keys().copied().collect())
 }
 
-pub(crate) fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {
+fn answers(surveys: &Surveys) -> impl Iterator<Item = (NodeId, &Survey)> {
     surveys.iter().filter_map(|(&id, survey)| Some((id, survey.as_ref()?)))
 }
 
-pub(crate) fn silent(surveys: &Surveys) -> Vec<NodeId> {
+fn silent(surveys: &Surveys) -> Vec<NodeId> {
     surveys.iter().filter(|(_, survey)| survey.is_none()).map(|(&id, _)| id).collect()
 }
 

@@ -455,7 +455,7 @@ fn a_block_that_is_larger_than_any_page_travels_from_a_resolver_and_from_an_arch
             ben.say(id, "hello");
             sender.metric("connections_opened_total") > 0
         });
-        let blocks = ArchiveMessage::Blocks(vec![block.clone().into()]);
+        let blocks = ArchiveMessage::Blocks(vec![block.clone().into()], Default::default());
         sender.handle.cast(|_, io| io.send(BEN, blocks.into())).unwrap();
         // A sequencer is sent no blocks, so one that has arrived whole is counted as denied.
         let fate = || (ben.metric("messages_denied_total"), sender.metric("messages_dropped_total"));

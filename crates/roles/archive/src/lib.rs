@@ -12,6 +12,7 @@
 //! | `reader`, `server` | read them back, and answer other nodes |
 //! | `compaction` | makes the next checkpoint |
 //! | `retention` | says what may be pruned, here and in the log |
+//! | `floors` | promises epochs to both logs, and keeps the base ledger's floor |
 //! | `scrub` | finds damage |
 //! | `stages` | notices when backing up, anchoring or storing stands still |
 //! | `backup` | keeps in the object store all that a recovery needs, and refills the disk from there |
@@ -29,6 +30,7 @@ mod block_fetcher;
 mod block_writer;
 mod compaction;
 mod files;
+mod floors;
 mod peers;
 mod reader;
 mod records;
@@ -47,6 +49,7 @@ pub use keelhaul_history::{annex_key, proofs_in};
 
 pub use archive::Archive;
 pub use backup::{NewBackup, check_snapshots};
+pub use floors::save_succession;
 pub use salvage::Remains;
 pub use settings::Settings;
 pub use storage::{

@@ -6,6 +6,7 @@ use keelhaul_ledger_format::Standing;
 use keelhaul_protocol::{
     Io, Message, NodeId, ReplicaClient, Role, Time, Topology,
     archive::ArchiveMessage,
+    epochs::Epoch,
     ledger::{LedgerMessage, Request},
     settlement::{ForkCheck, SettlementProgress},
     timing::Periodic,
@@ -22,6 +23,7 @@ const VIEW_AGE_MAX: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub struct Observer {
     ledger: ReplicaClient,
+    epoch: Epoch,
     pub(crate) watcher: LedgerWatcher,
     pub(crate) fork_checker: ForkChecker,
     /// When a timely answer last showed that the view was of the ledger's newest head.
@@ -35,6 +37,7 @@ impl Observer {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         Self {
             ledger: ReplicaClient::new(id, Role::Ledger, topology),
+            epoch: Epoch::default(),
             watcher: LedgerWatcher::new(),
             fork_checker: ForkChecker::new(id, topology),
             view_confirmed_at: None,
@@ -51,7 +54,9 @@ impl Observer {
     /// Looks at a message, which may be an answer to one of its own.
     pub fn receive(&mut self, message: &Message, now: Time) {
         match message {
-            Message::Ledger(LedgerMessage::Response { id, response }) => {
+            Message::Ledger(LedgerMessage::Response { id, response })
+                if self.epoch.admits(Epoch::of(response.head.term)) =>
+            {
                 self.ledger.measure(*id, now);
                 let has_more_to_read = self.watcher.receive(response, now);
                 // A late answer, as after a pause, tells of any time since it was asked for.

@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
     keys::Keyring,
-    ledger::{Append, LedgerMessage, Request},
+    ledger::{Append, Head, LedgerMessage, Request},
     mirror::{Auditors, MirrorMessage},
 };
 use keelhaul_sequencing::{AnnexKey, Registry};
@@ -48,6 +48,7 @@ pub struct Signing<N> {
     postscripts: Option<Postscripts<N>>,
     read_keys: Option<ReadKeys>,
     registry_of: Option<fn(&N) -> &Registry>,
+    admits_head: fn(&mut N, &Head) -> bool,
 }
 
 /// Gives the archives' key as it is now, and during a rotation the one that another archive may be using already.
@@ -106,6 +107,7 @@ impl<N: Node> Signing<N> {
             postscripts: None,
             read_keys: None,
             registry_of: None,
+            admits_head: |_, _| true,
         }
     }
 
@@ -119,6 +121,12 @@ impl<N: Node> Signing<N> {
     #[must_use]
     pub fn with_auditors(self, registry_of: fn(&N) -> &Registry) -> Self {
         Self { registry_of: Some(registry_of), ..self }
+    }
+
+    /// Has it believe only those heads of the base ledger that the archive admits.
+    #[must_use]
+    pub fn with_floor(self, admits_head: fn(&mut N, &Head) -> bool) -> Self {
+        Self { admits_head, ..self }
     }
 
     fn on_mirror_message(&mut self, from: NodeId, message: &MirrorMessage, io: &mut dyn Io) {
@@ -240,6 +248,8 @@ impl Signer {
 impl<N: Node> Node for Signing<N> {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         match message {
+            Message::Ledger(LedgerMessage::Response { ref response, .. })
+                if !(self.admits_head)(&mut self.archive, &response.head) => {}
             Message::Ledger(_) => {
                 self.postscripts.iter_mut().for_each(|it| it.receive(&message, io.now()));
                 self.observer.receive(&message, io.now());

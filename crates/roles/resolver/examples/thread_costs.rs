@@ -120,6 +120,7 @@ impl Rig {
         while let next @ [_, ..] = &Vec::from_iter(transactions.by_ref().take(entry * burst))[..] {
             let mut pushes =
                 VecDeque::from_iter(next.chunks(entry).map(|transactions| LogMessage::Entries {
+                    epoch: Default::default(),
                     first: LogIndex(self.entry_count + 1),
                     entries: vec![self.entry(transactions)],
                 }));
@@ -176,12 +177,22 @@ fn main() {
     };
     rig.tell(Role::Archive, ArchiveMessage::Page(Shard::WHOLE, Box::new(empty)));
     let switch = LogEntry { link: None, command: Command::SwitchFormats };
-    rig.tell(Role::Sequencer, LogMessage::Entries { first: LogIndex(1), entries: vec![switch] });
+    rig.tell(
+        Role::Sequencer,
+        LogMessage::Entries { epoch: Default::default(), first: LogIndex(1), entries: vec![switch] },
+    );
     while rig.outside.1.is_none() {
         rig.resolver.advance(&mut rig.outside).expect("there is one history");
     }
     let roster = rig.outside.1.take().map(|roster| LogEntry { link: None, command: Command::Ruling(roster) });
-    rig.tell(Role::Sequencer, LogMessage::Entries { first: LogIndex(2), entries: Vec::from_iter(roster) });
+    rig.tell(
+        Role::Sequencer,
+        LogMessage::Entries {
+            epoch: Default::default(),
+            first: LogIndex(2),
+            entries: Vec::from_iter(roster),
+        },
+    );
 
     let workload = Workload::new(Params { name, ..params });
     rig.measure("set-up", workload.setup(), 500, 50);

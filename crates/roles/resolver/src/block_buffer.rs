@@ -9,6 +9,7 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Block},
+    epochs::Epoch,
     log::{LogIndex, Request},
     timing::log_limited,
 };
@@ -125,7 +126,7 @@ impl BlockBuffer {
     }
 
     /// Serves the readers whose turn has come, and says when the next one's will.
-    pub fn serve(&mut self, io: &mut dyn Io) -> Time {
+    pub fn serve(&mut self, epoch: Epoch, io: &mut dyn Io) -> Time {
         let (now, end) = (io.now(), self.end());
         let mut next = Time::MAX;
         for (&node, reader) in &mut self.readers {
@@ -150,7 +151,7 @@ impl BlockBuffer {
                 continue;
             }
             let blocks = self.blocks.range(start..start + count).map(|(block, _)| block.clone());
-            io.send(node, ArchiveMessage::Blocks(blocks.collect()).into());
+            io.send(node, ArchiveMessage::Blocks(blocks.collect(), epoch).into());
             reader.sent.0 += count as u64;
             reader.is_turned_away = count == 0;
             reader.in_flight.extend((count > 0).then_some(reader.sent));
@@ -182,7 +183,7 @@ mod tests {
         }
 
         fn send(&mut self, _: NodeId, message: Message) {
-            let Message::Archive(ArchiveMessage::Blocks(blocks)) = message else { panic!("{message:?}") };
+            let Message::Archive(ArchiveMessage::Blocks(blocks, _)) = message else { panic!("{message:?}") };
             self.0.push((blocks[0].index.0, blocks[blocks.len() - 1].index.0));
         }
 
@@ -214,7 +215,7 @@ mod tests {
         let mut ask = |role, after| {
             buffer.want(NodeId { role, index: 0 }, LogIndex(after));
             io.1 += REPLY_GAP;
-            while buffer.serve(&mut io) <= io.1 {}
+            while buffer.serve(Epoch(0), &mut io) <= io.1 {}
             std::mem::take(&mut io.0)
         };
         assert_eq!(ask(Role::Archive, 0), [(1, 2), (3, 4), (5, 6), (7, 8)]);

@@ -30,6 +30,7 @@ mod dispatch;
 mod dry_run;
 mod entry;
 mod entry_timer;
+mod fence;
 mod gateway_service;
 mod holdups;
 mod intake;
@@ -53,7 +54,7 @@ pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology, VenueClock,
     archive::ArchiveMessage,
-    chain::another_history,
+    chain::{Link, another_history},
     keys::Keyring,
     log::{LogIndex, LogMessage, Request, rulings::Place},
     results::ResultMessage,
@@ -71,6 +72,7 @@ use self::{
     block_fetcher::BlockFetcher,
     dispatch::Dispatcher,
     entry_timer::EntryTimer,
+    fence::Fence,
     gateway_service::GatewayService,
     holdups::Holdups,
     intake::Intake,
@@ -99,6 +101,7 @@ pub struct Resolver {
     archive_watch: ArchiveWatch,
     timers: Timers,
     subscription: Subscription,
+    fence: Fence,
     block_fetcher: BlockFetcher,
     intake: Intake,
     pipeline: Pipeline,
@@ -135,6 +138,7 @@ impl Resolver {
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::default(),
             subscription: Subscription::new(id, topology),
+            fence: Fence::default(),
             block_fetcher: BlockFetcher::default(),
             intake: Intake::new(initial_keys.clone()),
             pipeline: Pipeline::new(state, Registry::default()),
@@ -179,6 +183,7 @@ impl Resolver {
             tracing::info!(seq = position.seq.0, "loaded a checkpoint");
             self.catch_up = CatchUp::default();
             self.block_fetcher.pinned_at = Some(from);
+            self.fence.on_load();
             self.intake.clear();
             self.validator.engine.restart();
             self.pipeline = Pipeline::new(state, registry);
@@ -209,7 +214,7 @@ impl Resolver {
             }
             LogMessage::Objection(objection) => self.strikes.on_objection(objection, now),
             push if self.is_loaded() => {
-                let entries = self.subscription.on_push(from, push, self.received(), now);
+                let entries = self.subscription.on_push(from, push, self.received(), &mut self.fence, now);
                 self.intake.push(entries);
             }
             _ => {}
@@ -218,18 +223,25 @@ impl Resolver {
 
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
-            ArchiveMessage::Status(status) => self.block_fetcher.on_archive_status(from, *status, now),
+            ArchiveMessage::Status(status) => {
+                self.block_fetcher.on_archive_status(from, *status, now);
+                self.fence.promised =
+                    self.block_fetcher.archives(now).map(|(_, it)| it.epoch).max().unwrap_or_default();
+            }
             ArchiveMessage::Page(..) => self.on_page(from, message, now)?,
             _ if !self.is_loaded() => {}
             ArchiveMessage::GetBlocks { after } => self.block_buffer.want(from, after),
-            ArchiveMessage::Blocks(blocks) if blocks.is_empty() => {
+            ArchiveMessage::Blocks(blocks, _) if blocks.is_empty() => {
                 let gone = from.role == Role::Archive
                     && self.block_fetcher.is_stranded_by(from, &self.pipeline, now);
                 if gone {
                     self.reload(from, "the blocks that it lacks are covered by a later checkpoint", now);
                 }
             }
-            ArchiveMessage::Blocks(blocks) => {
+            ArchiveMessage::Blocks(blocks, epoch) if epoch >= self.fence.epoch() => {
+                let mut linked =
+                    blocks.iter().filter(|it| it.link != Link::unchanged(it.link.hash)).map(|it| it.index);
+                self.fence.note(epoch, linked.find(|&index| index > self.pipeline.taken()));
                 self.block_fetcher.on_blocks(from, now);
                 // A block may come before the ruling that struck some of its requests.
                 let struck = Vec::from_iter(blocks.iter().flat_map(|block| {

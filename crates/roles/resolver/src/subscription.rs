@@ -12,11 +12,14 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
+    epochs::Epoch,
     log::{Command, LogEntry, LogIndex, LogMessage, SequencerStatus},
     timing::{
         FAILOVER_MAX, LOG_HEDGE_DELAY, LOG_SUBSCRIPTION_PERIOD, LOG_SUBSCRIPTION_TIMEOUT, SEQUENCER_TIMEOUT,
     },
 };
+
+use crate::fence::Fence;
 
 /// Entries that may be on their way at once.
 const WINDOW_ENTRIES: u64 = 2048;
@@ -126,10 +129,17 @@ impl Subscription {
         from: NodeId,
         push: LogMessage,
         have: LogIndex,
+        fence: &mut Fence,
         now: Time,
     ) -> Vec<(LogIndex, LogEntry)> {
+        let epoch = match push {
+            LogMessage::Entries { epoch, .. } => epoch,
+            LogMessage::Tentative { term, .. } | LogMessage::Confirm { term, .. } => Epoch::of(term),
+            _ => return Vec::new(),
+        };
         let entries = match push {
-            LogMessage::Entries { first, entries } => following(first, entries, have),
+            _ if epoch < fence.epoch() => None,
+            LogMessage::Entries { first, entries, .. } => following(first, entries, have),
             // A leader that wakes from a stall does not know yet that it has been replaced.
             LogMessage::Tentative { term, .. } if self.term.is_some_and(|(latest, _)| term < latest) => {
                 return Vec::new();
@@ -149,6 +159,8 @@ impl Subscription {
         };
         if let Some(&(first, _)) = entries.first() {
             assert_eq!(first, have.next(), "entries are taken without a gap");
+            fence
+                .note(epoch, entries.iter().find(|(_, entry)| entry.link.is_some()).map(|&(index, _)| index));
             self.up_to_date_at = now;
             if let Some((backup, expires_at)) = &mut self.backup
                 && backup.sequencer == from
@@ -258,8 +270,9 @@ mod tests {
     /// What a resolver with an empty log takes as committed, when these are all that arrive.
     fn committed(pushes: impl IntoIterator<Item = LogMessage>) -> Vec<Command> {
         let mut subscription = Subscription::new(LEADER, &Topology::default());
-        let taken =
-            pushes.into_iter().flat_map(|push| subscription.on_push(LEADER, push, LogIndex(0), Time::ZERO));
+        let taken = pushes.into_iter().flat_map(|push| {
+            subscription.on_push(LEADER, push, LogIndex(0), &mut Fence::default(), Time::ZERO)
+        });
         taken.map(|(_, entry)| entry.command).collect()
     }
 

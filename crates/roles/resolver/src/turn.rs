@@ -99,7 +99,7 @@ impl Resolver {
             self.read_service.release_held(settled, self.pipeline.shown(), io);
             io.flush();
         }
-        wake = wake.min(self.block_buffer.serve(io));
+        wake = wake.min(self.block_buffer.serve(self.fence.of_blocks(self.pipeline.taken()), io));
         if self.timers.heartbeat.due(now) {
             self.on_heartbeat_timer(io);
         }
@@ -117,7 +117,7 @@ impl Resolver {
         // For a resolver that is far behind, the leader would read old entries from its disk while every commit waited.
         now >= self.timers.listening_until
             && !self.block_fetcher.is_far_behind(self.received(), now)
-            && (has_room || awaits_ruling)
+            && (has_room || awaits_ruling || self.fence.awaits_entry())
     }
 
     /// Executes and finishes entries until `deadline`. True if it got anything done.

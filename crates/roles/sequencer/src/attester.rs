@@ -2,19 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, NodeId, Time,
     archive::Position,
     keys::HaltKeys,
     log::{
-        LogIndex, OutageKind, SequencerStatus, Witness,
+        OutageKind, SequencerStatus, Witness,
         receipts::{Attestation, Testimony},
     },
     timing::FAILOVER_MAX,
 };
 use keelhaul_replicated_log::Replica;
 
-use crate::{payload, witnesses};
+use crate::{joins::Joins, payload, witnesses};
 
 /// A receipt that the log has yet to be found to hold.
 struct Claim {
@@ -35,8 +36,7 @@ pub struct Attester {
     /// The first and the furthest receipt of each other gateway. Only a match ends the first, so a proof outlasts the
     /// gateway's restart. One that a follower has reported is under that follower's name.
     unmatched: BTreeMap<NodeId, Vec<Claim>>,
-    /// This incarnation, and where its log ended as it joined. That covers all that an earlier one knew to be committed.
-    joined: Option<(u64, LogIndex)>,
+    joins: Joins,
     /// How one of those contradicts this node's log as it leads, and since when.
     contradiction: Option<(OutageKind, Time)>,
     /// The log counts as checked until then. That lapses without a leader, as the others may meanwhile be put back.
@@ -44,16 +44,15 @@ pub struct Attester {
 }
 
 impl Attester {
-    pub fn new(id: NodeId) -> Self {
-        let (now, compared, unmatched, joined, contradiction, checked_until) = Default::default();
-        Self { id, now, compared, unmatched, joined, contradiction, checked_until }
+    pub fn new(id: NodeId, disk: Box<dyn Disk>) -> Self {
+        let (now, compared, unmatched, contradiction, checked_until) = Default::default();
+        Self { id, now, compared, unmatched, joins: Joins::open(disk), contradiction, checked_until }
     }
 
     /// Call it in every turn, before anything is appended.
     pub fn advance(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
-        let (_, incarnation) = replica.life();
-        if replica.is_ready() && self.joined.is_none_or(|(known, _)| known != incarnation) {
-            self.joined = Some((incarnation, replica.last()));
+        if replica.is_ready() && !self.joins.has_joined(replica.life()) {
+            self.joins.note(replica.life(), replica.last())?;
         }
         if replica.outage().is_some() {
             self.compared.clear();
@@ -129,13 +128,14 @@ impl Attester {
         keys: &HaltKeys,
         now: Time,
     ) -> Result<Option<Attestation>, Fatal> {
-        let joined = self.joined.filter(|&(it, _)| it == replica.life().1 && replica.outage().is_none());
-        let Some((incarnation, last)) = joined else { return Ok(None) };
+        if !self.joins.has_joined(replica.life()) || replica.outage().is_some() {
+            return Ok(None);
+        }
         let witness = Witness::Node(gateway);
         let claim = |theirs, proof| Claim { witness, theirs, heard_at: now, proof };
         if let Some(Testimony { own_receipt: Some(own), seq, .. }) = testimony
             && own.signer == self.id
-            && own.incarnation != incarnation
+            && let Some(last) = self.joins.limit_of(own.life)
             // A spare may have run in its place meanwhile. All that the spare signed is beyond what this one has committed.
             && (last.next()..=replica.committed()).contains(&own.index)
         {
@@ -170,7 +170,7 @@ impl Attester {
         let (index, is_checked) = (replica.committed(), now < self.checked_until);
         let hash = payload::hash_through(replica, index)?;
         Ok(hash.map(|hash| Attestation {
-            receipt: keys.sign_receipt(index, hash, self.id, incarnation),
+            receipt: keys.sign_receipt(index, hash, self.id, replica.life()),
             is_checked,
         }))
     }

@@ -8,6 +8,7 @@
 mod attester;
 mod clocks;
 mod inbox;
+mod joins;
 mod leadership;
 pub mod payload;
 mod subscribers;
@@ -20,6 +21,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     chain::ChainKey,
     clocks::StoreTime,
+    epochs::EpochMessage,
     keys::HaltKeys,
     log::{Command, LogIndex, LogMessage, Outage, OutageKind, Proposal, SequencerStatus},
     timing::log_limited,
@@ -80,13 +82,14 @@ impl Sequencer {
     ) -> Result<Self, Fatal> {
         let disk_watch = DiskWatch::new(&*disk);
         let clocks = Clocks::new(disk.share())?;
+        let attester = Attester::new(id, disk.share());
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
             topology: topology.clone(),
             disk_watch,
             witnesses: Witnesses::new(&mut replica),
-            attester: Attester::new(id),
+            attester,
             replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
@@ -297,6 +300,13 @@ impl Node for Sequencer {
             _ if self.disk_watch.is_exhausted() => Ok(()),
             Message::Consensus(bytes) => self.replica.receive(from, &bytes, io),
             Message::Log(message) => self.on_log_message(from, message, io),
+            Message::Epoch(EpochMessage::Answer(answer)) => {
+                if self.replica.hear_archive(from, &answer, io) {
+                    self.witnesses.hasten();
+                }
+                self.witnesses.hear(from, answer.held, None);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal, Io, NodeId, Time,
+    epochs::Epoch,
     log::{LogEntry, LogIndex, LogMessage},
     timing::LOG_SUBSCRIPTION_TIMEOUT,
 };
@@ -116,7 +117,10 @@ impl Subscriber {
             self.confirmed = self.pushed;
             // There are none while the entry is damaged and being repaired.
             if !entries.is_empty() {
-                io.send(id, LogMessage::Entries { first, entries }.into());
+                io.send(
+                    id,
+                    LogMessage::Entries { epoch: Epoch::of(replica.committed_term()), first, entries }.into(),
+                );
                 return Ok(true);
             }
         } else if let Some(term) = replica.leading() {

@@ -60,7 +60,12 @@ impl Witnesses {
         self.hear(gateway, testimony.and_then(position_of).unwrap_or_default(), None);
     }
 
-    /// While the log has no leader, keeps asking, and tells the replica what speaks against a cold start from its log.
+    /// Has the next review come at once.
+    pub fn hasten(&mut self) {
+        self.timer = Periodic::new(ASK_PERIOD);
+    }
+
+    /// While the log has no leader or changes its epoch, keeps asking, and tells the replica what speaks against a cold start from its log.
     pub fn review(
         &mut self,
         replica: &mut Replica,
@@ -71,7 +76,7 @@ impl Witnesses {
         if !self.timer.due(now) {
             return Ok(());
         }
-        if replica.outage().is_none() {
+        if !replica.needs_review() {
             *self = Self { timer: self.timer.clone(), ..Self::new(replica) };
             return Ok(());
         }

@@ -386,7 +386,7 @@ fn a_receipt_for_a_pruned_entry_stops_nothing_if_it_is_of_this_incarnation_or_fo
     scene.prune_past(&receipts);
     let true_one = receipts[0];
     let forged =
-        [LogReceipt { incarnation: 1, ..true_one }, LogReceipt { signer: receipts[1].signer, ..true_one }];
+        [LogReceipt { life: (1, 1), ..true_one }, LogReceipt { signer: receipts[1].signer, ..true_one }];
     for own in forged.into_iter().chain([true_one]) {
         let testimony = Testimony {
             receipt: Some(true_one),
@@ -409,7 +409,7 @@ fn a_sequencer_that_wakes_takes_no_receipt_of_a_spare_in_its_place_for_a_proof()
     assert!((5..10).all(|number| scene.commit(number)));
     let given = scene.attestations(None)[0].receipt;
     let keys = keelhaul_protocol::keys::HaltKeys::from(HALT_KEY);
-    let shown = ping(Some((keys.sign_receipt(given.index, given.hash, sleeper, 1), None))).into();
+    let shown = ping(Some((keys.sign_receipt(given.index, given.hash, sleeper, (u64::MAX, 1)), None))).into();
     assert!((10..15).all(|number| scene.commit(number)));
     scene.prune_past(&[given]);
     scene.world.set_paused(sleeper, false);
@@ -422,14 +422,42 @@ fn a_sequencer_that_wakes_takes_no_receipt_of_a_spare_in_its_place_for_a_proof()
 }
 
 #[test]
-#[should_panic(expected = "the fork went on")]
-fn known_issue_a_late_receipt_for_a_pruned_entry_stops_a_fork_whose_sequencers_all_restarted_again() {
-    let (mut scene, receipts) = Scene::with_late_receipts(true, 20);
-    scene.start_cold(Position::default());
-    scene.leader().unwrap();
-    scene.prune_past(&receipts);
-    scene.show_to_signers(&receipts);
-    assert!(!scene.commit(20), "the fork went on");
+fn a_late_receipt_for_a_pruned_entry_stops_a_fork_whose_sequencers_all_restarted_again() {
+    for is_put_back in [false, true] {
+        let (mut scene, receipts) = Scene::with_late_receipts(is_put_back, 20);
+        for _ in 0..3 {
+            scene.start_cold(Position::default());
+            scene.leader().unwrap();
+        }
+        scene.prune_past(&receipts);
+        scene.show_to_signers(&receipts);
+        assert_eq!(scene.commit(20), !is_put_back);
+    }
+}
+
+#[test]
+fn a_late_receipt_is_judged_even_if_the_copies_were_from_several_lives_before_it() {
+    for put_back in [&[0][..], &[0, 1, 2]] {
+        let mut scene = Scene::new();
+        scene.leader().unwrap();
+        let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
+        for _ in 0..4 {
+            scene.start_cold(Position::default());
+            scene.leader().unwrap();
+        }
+        assert!((0..10).all(|number| scene.commit(number)));
+        let receipts = Vec::from_iter(scene.attestations(None).iter().map(|it| it.receipt));
+        scene.kill_sequencers();
+        put_back.iter().for_each(|&index| scene.disks[index].restore(&copies[index]));
+        scene.start_cold(Position::default());
+        scene.leader().unwrap();
+        assert!((0..40).all(|number| scene.commit(number)));
+        scene.start_cold(Position::default());
+        scene.leader().unwrap();
+        scene.prune_past(&receipts);
+        scene.show_to_signers(&receipts);
+        assert_eq!(scene.commit(40), put_back.len() == 1);
+    }
 }
 
 #[test]

@@ -11,7 +11,6 @@ mod plan;
 mod probe;
 mod process;
 mod recovery;
-mod resume_record;
 mod starting;
 
 pub use config::{Certificates, Config, End, PublicCertificate, SiteMembers};

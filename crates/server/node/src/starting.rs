@@ -1,6 +1,6 @@
 //! `keelhaul bootstrap` and `keelhaul resume`: asking the replicas of both logs how they stand, and giving them orders.
 //!
-//! What to order is decided in [`keelhaul_replicated_log::operator`]. The sequencers compare their logs with the archives
+//! What to order is decided in [`keelhaul_replicated_log::operator`]. The replicas compare their logs with the archives
 //! and the store themselves, so these commands need nothing but the plan and a way to the replicas' HTTP ports.
 
 use std::{
@@ -15,13 +15,11 @@ use anyhow::{anyhow, bail, ensure};
 use keelhaul_protocol::{NodeId, Role, clocks::ClockDoubt};
 use keelhaul_replicated_log::operator::{self, Order, Refusal, Survey, Surveys};
 
-use crate::{
-    Plan, files::POLL_PERIOD, plan::NEW_MARK, probe, process::OPERATOR_PATH, resume_record::ResumeRecord,
-};
+use crate::{Plan, files::POLL_PERIOD, plan::NEW_MARK, probe, process::OPERATOR_PATH};
 
 /// How long nodes that were just started have to answer, and replicas that were given orders to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long `resume` waits for the sequencers to hear their witnesses. Replicas that are silent for as long are gone.
+/// How long `resume` waits for the replicas to hear their witnesses. Replicas that are silent for as long are gone.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a log that has resumed has to excuse the silent.
 const EXCUSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -50,28 +48,27 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
 
 /// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
 /// or else by the time that most sequencers' clocks show. It never does both, as whoever has come to resume a log may not
-/// know that the clocks have jumped.
-pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
+/// know that the clocks have jumped. If it `accepts_ledger_loss`, it is for the ledgers alone, and their floor does not hold.
+pub fn resume(dir: &Path, is_confirmed: bool, accepts_ledger_loss: bool) -> anyhow::Result<String> {
     let plan = Plan::open_existing(dir)?;
     let (mut report, mut orders, mut ledger_failure) = (String::new(), Vec::new(), None);
-    let (mut doubt, mut record) = (None, None);
-    for role in [Role::Sequencer, Role::Ledger] {
+    let mut doubt = None;
+    for role in (!accepts_ledger_loss).then_some(Role::Sequencer).into_iter().chain([Role::Ledger]) {
         let mut surveys = Surveys::new();
         let decision = decide(SURVEY_TIMEOUT, || {
             surveys = survey(&plan, role);
-            let orders = operator::resume(&surveys)?;
-            if role == Role::Ledger && !orders.is_empty() {
-                let record = record.get_or_insert_with(|| ResumeRecord::read(&plan));
-                return record.resume(&surveys);
+            if accepts_ledger_loss {
+                operator::resume_accepting_loss(&surveys)
+            } else {
+                operator::resume(&surveys)
             }
-            Ok(orders)
         });
         describe(&surveys, &mut report)?;
         doubt = doubt.or(clock_doubts(&surveys).find(|(_, doubt)| *doubt != ClockDoubt::Unheard));
         match decision {
             Ok(none) if none.is_empty() => writeln!(report, "The {role}s are at work.\n")?,
             Ok(some) => {
-                if role == Role::Sequencer {
+                if !accepts_ledger_loss {
                     writeln!(report, "The longest log holds all that the archives and the store do.")?;
                 }
                 writeln!(report, "A majority of the {role}s can go on, from its whole disks.\n")?;
@@ -90,11 +87,9 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
         Some(error) => writeln!(report, "Settlement will wait, as {error}.\n")?,
         None => {}
     }
-    let mut record = record.filter(|_| orders.iter().any(|(id, _)| id.role == Role::Ledger));
     if orders.is_empty() && doubt.is_none() {
         report += "There is nothing to resume.";
     } else if is_confirmed {
-        record.iter_mut().try_for_each(ResumeRecord::save)?;
         give(&plan, &orders)?;
         await_leaders(&plan, &orders)?;
         if orders.is_empty() {
@@ -106,13 +101,6 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
                 let outcome =
                     decide(EXCUSE_TIMEOUT, || operator::have_excused_the_silent(&survey(&plan, role)));
                 outcome.or_else(|error| writeln!(report, "The {role}s are at work, but {error}.\n"))?;
-            }
-            // If the outcome does not show, the note of the orders stands.
-            if let Some(record) = &mut record
-                && decide(SURVEY_TIMEOUT, || record.resumptions.note_outcome(&survey(&plan, Role::Ledger)))
-                    .is_ok()
-            {
-                record.save()?;
             }
             report +=
                 "They have resumed. Replace each replica that is gone with one that has an empty folder.";
@@ -127,7 +115,6 @@ pub fn resume(dir: &Path, is_confirmed: bool) -> anyhow::Result<String> {
         report += "Nothing was changed. If none of these disks was put back to an older copy, and no machine that was \
                    replaced still runs, run this with --confirm.";
     }
-    record.iter().flat_map(ResumeRecord::warnings).try_for_each(|warning| write!(report, "\n\n{warning}"))?;
     Ok(report.trim_end().into())
 }
 

@@ -221,6 +221,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     predecessor.announce_new_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
+    keelhaul_archive::save_succession(&store, &survey.ledger.head()?).context("cannot write to the store")?;
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);
     survey.lineage.recoveries = keys.recoveries.clone();
     survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;

@@ -11,7 +11,7 @@ use keelhaul_audit::{Error, LedgerSource};
 use keelhaul_base_ledger::Ledger;
 use keelhaul_disk::{Disk, OverlayDisk};
 use keelhaul_protocol::{
-    Fatal, Io, Message, Node, NodeId, Time, Topology,
+    Fatal, Io, Message, Node, NodeId, Role, Time, Topology,
     ledger::{Author, Request, Response},
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -63,8 +63,10 @@ impl StoppedLedger {
         began_at: Instant,
     ) -> Result<Self, Fatal> {
         // No slot may end, or entries would become final here that the real ledger can still rewrite.
-        let topology =
-            Topology { slot: 2 * STEP * STEPS_PER_ATTEMPT * ATTEMPTS_MAX * 1_000, ..topology.clone() };
+        let topology = Topology {
+            slot: 2 * STEP * STEPS_PER_ATTEMPT * ATTEMPTS_MAX * 1_000,
+            ..without_archives(topology)
+        };
         let open = |(id, disk)| {
             // However few folders survive, the best log among them is all that can be known.
             let view = OverlayDisk::new(disk);
@@ -81,7 +83,7 @@ impl StoppedLedger {
         disks: Vec<(NodeId, Box<dyn Disk>)>,
         began_at: Instant,
     ) -> Result<Self, Fatal> {
-        let topology = Topology { slot: SLOT, ..topology.clone() };
+        let topology = Topology { slot: SLOT, ..without_archives(topology) };
         let settings = keelhaul_base_ledger::Settings { rewrite_one_in: 0, ..Default::default() };
         let open = |(id, disk)| Ok((id, Ledger::new(id, &topology, settings.clone(), disk)?));
         let replicas = disks.into_iter().map(open).collect::<Result<_, Fatal>>()?;
@@ -125,6 +127,13 @@ impl StoppedLedger {
         }
         Ok(None)
     }
+}
+
+/// None runs here, so the replicas would only wait for them.
+fn without_archives(topology: &Topology) -> Topology {
+    let mut topology = topology.clone();
+    topology.nodes.retain(|node| node.role != Role::Archive);
+    topology
 }
 
 impl LedgerSource for StoppedLedger {

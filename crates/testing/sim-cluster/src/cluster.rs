@@ -230,6 +230,7 @@ impl Cluster {
                 let signer = Signer { key, has_unsigned_past: false, compression };
                 let signing = Signing::new(archive, id, topology, signer)
                     .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry)
+                    .with_floor(Archive::admits_head)
                     .with_auditors(Archive::registry);
                 world.start(
                     id,

@@ -60,7 +60,7 @@ impl ForkDetector {
 
     fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
         match message {
-            Message::Log(LogMessage::Entries { first, entries }) => {
+            Message::Log(LogMessage::Entries { first, entries, .. }) => {
                 let mut entries = (first.0..).map(LogIndex).zip(entries);
                 entries.try_for_each(|(index, entry)| {
                     agree(&mut self.entries, from, index, entry, Check::Durable)
@@ -95,7 +95,7 @@ impl ForkDetector {
             Message::Results(ResultMessage::Results(results)) => results.iter().try_for_each(|it| {
                 agree(&mut self.dispositions, from, it.index, &it.dispositions, Check::Serial)
             }),
-            Message::Archive(ArchiveMessage::Blocks(blocks)) => blocks
+            Message::Archive(ArchiveMessage::Blocks(blocks, _)) => blocks
                 .iter()
                 .try_for_each(|block| agree(&mut self.blocks, from, block.index, &**block, Check::Serial)),
             Message::Archive(ArchiveMessage::Roots(roots)) => {

@@ -40,6 +40,7 @@ pub(crate) struct Nemesis {
     pub focus: Role,
     untrusted_disks: UntrustedDisks,
     withheld: Vec<NodeId>,
+    hung: Option<NodeId>,
     review_at: Time,
     /// Whether the cluster may differ from what the conditions say.
     is_stale: bool,
@@ -56,6 +57,7 @@ impl Nemesis {
             focus,
             untrusted_disks: UntrustedDisks::default(),
             withheld: Vec::new(),
+            hung: None,
             review_at: Time::ZERO,
             is_stale: false,
             incidents: Vec::new(),
@@ -136,6 +138,11 @@ impl Nemesis {
         self.withheld.extend(nodes);
     }
 
+    /// Pauses a node, and loses all that is sent to it, until another or none is named.
+    pub fn hang(&mut self, node: Option<NodeId>) {
+        (self.hung, self.is_stale) = (node, true);
+    }
+
     pub fn release(&mut self) {
         self.withheld.clear();
         self.is_stale = true;
@@ -157,7 +164,8 @@ impl Nemesis {
                 (false, false) => cluster.start(id),
                 _ => {}
             }
-            cluster.world.set_paused(id, holds(Condition::Paused(id)));
+            cluster.world.set_paused(id, holds(Condition::Paused(id)) || self.hung == Some(id));
+            self.hung.into_iter().for_each(|hung| cluster.world.cut(id, hung));
             cluster.world.set_slow(id, None);
         }
         for &condition in conditions {

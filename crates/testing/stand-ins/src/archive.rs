@@ -97,7 +97,7 @@ impl StandIn for Archive {
                 };
                 io.send(from, ArchiveMessage::Page(shard, Box::new(genesis)).into());
             }
-            ArchiveMessage::Blocks(blocks)
+            ArchiveMessage::Blocks(blocks, _)
                 if blocks.first().is_some_and(|first| first.index == self.stored.index.next()) =>
             {
                 let count: usize = blocks.iter().map(|block| block.outcomes.len()).sum();

@@ -19,8 +19,8 @@ pub struct LogReceipt {
     pub hash: ChainHash,
     /// The sequencer that gave it.
     pub signer: NodeId,
-    /// That sequencer's incarnation, which is new each time that it joins the log.
-    pub incarnation: u64,
+    /// The number and the incarnation of that sequencer's life, which is new each time that it joins the log.
+    pub life: (u64, u64),
     /// A hash of all that, keyed by the [`HaltKey`](crate::keys::HaltKey).
     pub signature: Hash,
 }

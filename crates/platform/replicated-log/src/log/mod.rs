@@ -256,12 +256,7 @@ impl Log {
 
     /// Whether it has done so, and lost none of that since.
     pub fn is_filled(&self) -> bool {
-        self.filled_to().is_some()
-    }
-
-    /// Where the log then ended, if it [is filled](Self::is_filled).
-    pub fn filled_to(&self) -> Option<Position> {
-        self.filled.filter(|&end| !self.was_whole() && self.sound_end() >= end)
+        self.filled.is_some_and(|end| !self.was_whole() && self.sound_end() >= end)
     }
 
     /// Notes that this disk lacks nothing, and so may be a witness after a restart.

@@ -79,6 +79,11 @@ impl Recovery {
             && holds(member, self.target.cold)
     }
 
+    /// Whether a cold start would be without some replica.
+    pub fn is_partial(&self) -> bool {
+        self.target.is_partial
+    }
+
     /// Whether its disk began empty, and has now copied all from replicas that have run on and cover every quorum.
     pub fn has_just_filled(&self, _: &Durable, member: &Member) -> bool {
         !(member.log().was_whole() || member.log().is_filled())

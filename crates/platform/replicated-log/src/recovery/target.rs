@@ -11,7 +11,8 @@
 //!
 //! A census that finds no majority at work is a *cold start*. An empty disk is no witness to one: it takes a majority of
 //! whole disks, this replica's among them, or else a replica of every quorum that has run on. And since the disks may
-//! all be old, the replica's owner may want to clear it.
+//! all be old, the replica's owner may want to clear it. A cold start that has not heard every voter also needs the archives'
+//! promise of a new epoch.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -39,6 +40,8 @@ pub struct Target {
     pub cold: Option<Position>,
     /// Whether that census found a replica of every quorum at work, so that this disk need not be whole.
     pub is_covered: bool,
+    /// Whether it did without a replica, so that a cold start takes a new epoch.
+    pub is_partial: bool,
     /// Whether it found enough disks for an end that is in doubt to count as a torn write. All that are awaited are enough even
     /// if they are in doubt too, or one power cut could stop the log for good.
     pub settles_doubt: bool,
@@ -102,6 +105,7 @@ impl Target {
         self.settles_doubt = self.is_covered
             || whole.are_most_of(roster.voters)
             || (roster.awaited - (whole | own)).is_empty();
+        self.is_partial = !((roster.voters | roster.awaited) - answered - own).is_empty();
         self.cold = (self.is_covered || (whole | own).are_most_of(roster.voters)).then_some(best);
     }
 }

@@ -1,4 +1,4 @@
-//! Whether a replica takes part, what it says when it does not, and what its owner and an operator may say to that.
+//! Whether a replica takes part, what it says when it does not, and what an operator may say to that.
 
 use keelhaul_protocol::{
     Fatal, Io,
@@ -8,47 +8,13 @@ use keelhaul_protocol::{
 
 use super::Replica;
 use crate::{
-    log::Position,
     member::peer_of,
     operator::{Decision, Order, Survey},
     roster::Peers,
     wire::{Peer, Stage},
 };
 
-/// What an owner has against a cold start from the log that ended here.
-pub struct Review {
-    last: Position,
-    objection: Option<Outage>,
-}
-
 impl Replica {
-    /// Holds a cold start back for this reason, or with `None` lets one go ahead from the log as it is now. That has no
-    /// bearing on joining a majority that is at work.
-    pub fn object_to_cold_start(&mut self, objection: Option<Outage>) {
-        self.review = Some(Review { last: self.member.log().last(), objection });
-    }
-
-    /// Learns how far the witnesses show that the log may have been pruned. In a cold start, no log gives way to one that is pruned further.
-    pub fn note_witnessed(&mut self, through: LogIndex) {
-        self.member.witnessed = through.0;
-    }
-
-    /// The owner's objection. If the log has changed since, the owner has yet to look at it.
-    pub(super) fn objection(&self) -> Option<Outage> {
-        let review = self.review.as_ref()?;
-        let is_current = review.last == self.member.log().last();
-        let estranged = || {
-            let peer =
-                self.recovery.as_ref()?.would_erase(&self.member).find(|&peer| self.has_answered(peer))?;
-            Some(OutageKind::Estranged { peer: self.member.node_of(peer), index: self.pruned() }.into())
-        };
-        if is_current {
-            review.objection.clone().or_else(estranged)
-        } else {
-            Some(OutageKind::Unwitnessed.into())
-        }
-    }
-
     /// Carries out an operator's order, if it is meant for this incarnation, and says how the replica stands.
     pub fn answer_operator(&mut self, order: Option<Order>, io: &mut dyn Io) -> Result<Survey, Fatal> {
         let incarnation = self.begin_turn(io);
@@ -64,9 +30,13 @@ impl Replica {
                     }
                     match &mut self.recovery {
                         Some(recovery) => recovery.is_admitted = true,
-                        None => self.give_up_the_absent(),
+                        None => {
+                            self.give_up_the_absent();
+                            self.is_ordered_on = true;
+                        }
                     }
                 }
+                Decision::AcceptLoss => self.epochs.accepts_loss = true,
                 Decision::ConfirmClocks => {}
             }
         }
@@ -89,8 +59,6 @@ impl Replica {
             clock_doubt: None,
             voters: self.member.nodes_of(self.member.roster.voters),
             awaited: Some(self.member.nodes_of(self.member.roster.awaited)),
-            roster_since: LogIndex(self.member.roster.since),
-            filled_to: self.member.log().filled_to().map(|end| (end.term, LogIndex(end.index))),
         })
     }
 
@@ -105,13 +73,14 @@ impl Replica {
             }
             Some(recovery)
                 if recovery.may_start_cold(&self.member)
-                    && let Some(objection) = self.objection() =>
+                    && let Some(objection) = self.objection().or_else(|| self.awaited_promise()) =>
             {
                 Some(self.beside_the_silent(objection))
             }
             Some(_) => Some(self.lack(OutageKind::Recovering)),
-            None => (self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2)
-                .then(|| self.lack(OutageKind::NoLeader)),
+            None => (self.member.now() >= self.had_leader_at + FAILOVER_MAX / 2).then(|| {
+                self.bar().map_or(self.lack(OutageKind::NoLeader), |bar| self.beside_the_silent(bar))
+            }),
         }
     }
 
@@ -119,7 +88,7 @@ impl Replica {
         self.recovery.as_ref().is_some_and(|recovery| recovery.is_in_doubt(&self.member))
     }
 
-    fn silent(&self) -> Peers {
+    pub(super) fn silent(&self) -> Peers {
         self.member.peers().iter().filter(|&peer| !self.has_answered(peer)).collect()
     }
 
@@ -139,8 +108,7 @@ impl Replica {
     }
 
     fn give_up_the_absent(&mut self) {
-        let absent = std::mem::take(&mut self.member.absent);
-        self.attendance.give_up(&mut self.member, absent);
+        self.attendance.give_up(std::mem::take(&mut self.member.absent));
     }
 
     pub(super) fn stage(&self) -> Stage {

@@ -12,7 +12,6 @@ mod lost_ends;
 mod older_release;
 mod operator;
 mod restarts;
-mod resumptions;
 mod returns;
 mod roster_storms;
 mod rosters;

@@ -10,6 +10,8 @@ use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Block, Limits, Lookup, LookupResult},
+    epochs::EpochMessage,
+    ledger::Head,
     log::{LogIndex, LogMessage, SequencerStatus},
     results::ResultMessage,
     settlement::SettlementProgress,
@@ -25,6 +27,7 @@ use crate::{
     block_fetcher::BlockFetcher,
     compaction::Compactor,
     files::Files,
+    floors::FloorKeeper,
     peers::Peers,
     reader, retention,
     root_checker::RootChecker,
@@ -64,6 +67,7 @@ pub struct Archive {
     delta_cache: DeltaCache,
     compactor: Compactor,
     backup: Backup,
+    floors: FloorKeeper,
     scrub: Scrub,
     refill: Refill,
     /// The first file that was found damaged since the last refill.
@@ -99,6 +103,7 @@ impl Archive {
         store: VenueStore,
     ) -> io::Result<Self> {
         let disk_watch = DiskWatch::new(&*disk);
+        let floors = FloorKeeper::open(id, disk.share(), store.clone());
         let mut files = Files::new(disk);
         let mut storage =
             Storage::open(&mut files, settings, keelhaul_history::annex_key(&store), Time::ZERO)?;
@@ -119,6 +124,7 @@ impl Archive {
             server: Server::default(),
             delta_cache: DeltaCache::default(),
             backup: Backup::new(id, &store, topology.slot),
+            floors,
             scrub: Scrub::default(),
             refill: Refill::new(store.clone()),
             damaged_file: None,
@@ -154,6 +160,7 @@ impl Archive {
             backup: self.backup.uploader.announced_end(),
             store_end: self.backup.uploader.store_end(),
             snapshot: self.backup.snapshot,
+            epoch: self.floors.epochs()[0],
             limits: Some(self.limits()),
             backlog_bytes_max: Some(self.storage.batches.backlog_bytes()),
         }
@@ -192,8 +199,10 @@ impl Archive {
     ) -> Result<(), Fatal> {
         match message {
             // Each answer brings the next request, so it is not enough to stop asking.
-            ArchiveMessage::Blocks(_) if self.disk_watch.is_exhausted() => {}
-            ArchiveMessage::Blocks(blocks) => {
+            ArchiveMessage::Blocks(..) if self.disk_watch.is_exhausted() => {}
+            ArchiveMessage::Blocks(blocks, epoch)
+                if blocks.is_empty() || self.floors.admits_blocks(epoch) =>
+            {
                 let stored = self.storage.position().index;
                 let fits =
                     |block: &Block| block.index <= stored || self.disk_watch.admit(packed_bytes(block));
@@ -235,6 +244,11 @@ impl Archive {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Whether a head of the base ledger is from a leader that holds the floor, in the latest epoch. If so, it raises the floor.
+    pub fn admits_head(&mut self, head: &Head) -> bool {
+        self.floors.admits_head(head)
     }
 
     /// What the log says, as far as this archive has taken it in.
@@ -365,6 +379,7 @@ impl Archive {
             anchorable: self.backup.confirmed.headers,
             seq_elsewhere,
             batch_elsewhere,
+            epoch: self.floors.epochs()[0],
             is_refilling: self.refill.is_busy(),
             is_current: self.catch_up.is_current(),
         };
@@ -487,6 +502,11 @@ impl Node for Archive {
                 io.send(from, LogMessage::Witness { held, store_end }.into());
                 Ok(())
             }
+            Message::Epoch(EpochMessage::Ask { claim, lead, void_below }) => {
+                let answer = self.floors.answer(from, claim, lead, void_below, self.storage.position());
+                io.send(from, EpochMessage::Answer(answer).into());
+                Ok(())
+            }
             Message::Archive(message) => self.handle_message(from, message, io),
             Message::Settlement(settlement) => self.on_settlement(settlement),
             Message::Room(_) => {
@@ -514,6 +534,7 @@ impl Node for Archive {
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
             mending_due,
+            self.floors.advance(now),
             self.check_roots(now)?,
             self.serve(io)?,
             self.fetch_blocks(io),
@@ -583,6 +604,8 @@ impl Node for Archive {
             .gauge("stored_index", "The last entry of the log that is stored.", status.stored.index.0)
             .gauge("stored_seq", "The last transaction that is stored.", status.stored.seq.0)
             .gauge("durable_index", "The last entry of the log that is synced to disk.", status.durable.0)
+            .gauge("log_epoch", "The latest epoch of the sequencers.", u64::from(status.epoch.0))
+            .gauge("ledger_epoch", "The latest epoch of the ledgers.", u64::from(self.floors.epochs()[1].0))
             .gauge("rooted_batch", "The last batch that has its state root.", status.rooted.0)
             .gauge("backlog_bytes", "Size of the transactions not yet published.", status.backlog_bytes)
             .gauge("pruned_seq", "The last transaction whose history was pruned.", self.storage.floor().seq.0)

@@ -6,6 +6,7 @@ use keelhaul_protocol::{
     Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Delta, Lookup, LookupResult},
     checkpoint::{CheckpointId, Page},
+    epochs::Epoch,
     log::{LogIndex, Reference},
     results::Precedent,
     settlement::BatchNumber,
@@ -36,6 +37,8 @@ pub(crate) struct Responder<'a> {
     pub delta_cache: &'a mut DeltaCache,
     pub root_collector: &'a mut RootCollector,
     pub historian: &'a mut Historian,
+    /// The latest epoch of the sequencers.
+    pub epoch: Epoch,
     /// The last batch whose header a poster may be given.
     pub anchorable: BatchNumber,
     /// The last transaction and the last header that a peer or the store is known to have.
@@ -57,7 +60,7 @@ impl Responder<'_> {
                     _ => self.storage.admit_follower(after, now),
                 };
                 let blocks = if kept { reader::blocks(self.storage, self.files, after)? } else { Vec::new() };
-                Some(ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect()))
+                Some(ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect(), self.epoch))
             }
             ArchiveMessage::GetDeltas { shard, after } => {
                 let done = self.gather_deltas(shard, after, &mut pending.deltas, now)?;

@@ -80,7 +80,7 @@ impl Node for StandIn {
         for (to, after) in self.wants.extract_if(.., |_, after| *after < committed) {
             let end = if after < dropped { after } else { committed.min(after + 50) };
             let blocks = self.script.blocks[after..end].iter().cloned().map(Into::into).collect();
-            io.send(to, Message::Archive(ArchiveMessage::Blocks(blocks)));
+            io.send(to, Message::Archive(ArchiveMessage::Blocks(blocks, Default::default())));
         }
         if self.id.role == Role::Executor {
             let sealed = self.script.positions[committed].batch.0 as usize;

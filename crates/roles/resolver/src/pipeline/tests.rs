@@ -122,7 +122,7 @@ impl Io for Outside {
     }
 
     fn send(&mut self, _: NodeId, message: Message) {
-        if let Message::Archive(ArchiveMessage::Blocks(blocks)) = message {
+        if let Message::Archive(ArchiveMessage::Blocks(blocks, _)) = message {
             self.0.extend(blocks);
         }
     }
@@ -156,10 +156,10 @@ fn read(
         let first = LogIndex(done as u64 + 1);
         done = round.end;
         if !blocks.is_empty() && random.random() {
-            tell(PEER, ArchiveMessage::Blocks(blocks[round].to_vec()).into());
+            tell(PEER, ArchiveMessage::Blocks(blocks[round].to_vec(), Default::default()).into());
         } else {
             let entries = log[round].iter().map(|it| LogEntry { link: None, command: it.clone() }).collect();
-            tell(SEQUENCER, LogMessage::Entries { first, entries }.into());
+            tell(SEQUENCER, LogMessage::Entries { epoch: Default::default(), first, entries }.into());
         }
     }
     tell(PEER, ArchiveMessage::GetBlocks { after: LogIndex(0) }.into());

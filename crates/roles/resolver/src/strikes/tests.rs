@@ -116,7 +116,14 @@ impl Venue {
 
     fn commit(&mut self, command: Command) -> Place {
         let first = self.resolver.received().next();
-        self.tell(SEQUENCER, LogMessage::Entries { first, entries: vec![LogEntry { link: None, command }] });
+        self.tell(
+            SEQUENCER,
+            LogMessage::Entries {
+                epoch: Default::default(),
+                first,
+                entries: vec![LogEntry { link: None, command }],
+            },
+        );
         Place::first_in(first)
     }
 
@@ -301,7 +308,14 @@ fn a_resolver_rejoins_only_once_the_other_has_had_time_to_strike_what_waits() {
             Ruling::Roster([PEER].into_iter().chain(is_earlier_life_seated.then_some(earlier)).collect());
         let commands = [Command::Ruling(roster), venue.bundle(1, 1, &[SLOW_CALL; 5])];
         let entries = commands.map(|command| LogEntry { link: None, command }).into();
-        venue.tell(SEQUENCER, LogMessage::Entries { first: venue.resolver.received().next(), entries });
+        venue.tell(
+            SEQUENCER,
+            LogMessage::Entries {
+                epoch: Default::default(),
+                first: venue.resolver.received().next(),
+                entries,
+            },
+        );
         let has_asked = |venue: &Venue| {
             let mut sent = venue.outside.sent.iter();
             sent.any(|it| matches!(it, Message::Log(LogMessage::ProposeRuling(_, Ruling::Roster(_)))))
@@ -350,10 +364,10 @@ fn a_block_can_bring_the_news_of_a_strike() {
     ahead.commit(strike(slow));
     ahead.tell(PEER.resolver, ArchiveMessage::GetBlocks { after: behind.resolver.pipeline.finished() });
     let blocks = ahead.outside.sent.into_iter().find_map(|message| match message {
-        Message::Archive(ArchiveMessage::Blocks(blocks)) => Some(blocks),
+        Message::Archive(ArchiveMessage::Blocks(blocks, _)) => Some(blocks),
         _ => None,
     });
-    behind.tell(PEER.resolver, ArchiveMessage::Blocks(blocks.unwrap()[..1].to_vec()));
+    behind.tell(PEER.resolver, ArchiveMessage::Blocks(blocks.unwrap()[..1].to_vec(), Default::default()));
     assert_eq!((behind.cash(), behind.dispositions()), (100, vec![Disposition::Struck]));
 }
 

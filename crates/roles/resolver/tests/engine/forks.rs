@@ -44,7 +44,11 @@ fn last_words(rig: &mut Rig) -> String {
 fn an_entry_that_follows_another_history_stops_it() {
     let (mut rig, first) = idle_venue();
     let entries = vec![LogEntry { link: Some(FOREIGN), command: Command::Seal }];
-    rig.world.send(node(Role::Sequencer, 0), RESOLVER, LogMessage::Entries { first, entries }.into());
+    rig.world.send(
+        node(Role::Sequencer, 0),
+        RESOLVER,
+        LogMessage::Entries { epoch: Default::default(), first, entries }.into(),
+    );
     let words = last_words(&mut rig);
     assert!(words.contains("the sequencers' log is of another history") && words.contains("0101"), "{words}");
 }
@@ -55,7 +59,11 @@ fn a_block_that_follows_another_history_stops_it() {
         let (mut rig, index) = idle_venue();
         let (outcomes, particulars, writes) = Default::default();
         let block = Block { index, link: FOREIGN, command: Command::Seal, outcomes, particulars, writes };
-        rig.world.send(source, RESOLVER, ArchiveMessage::Blocks(vec![Arc::new(block)]).into());
+        rig.world.send(
+            source,
+            RESOLVER,
+            ArchiveMessage::Blocks(vec![Arc::new(block)], Default::default()).into(),
+        );
         assert!(last_words(&mut rig).contains(&format!("{source} is of another history")));
     }
 }
@@ -66,7 +74,7 @@ fn a_log_that_goes_on_from_before_its_state_stops_it_whether_or_not_that_came_fr
     for is_restarted in [false, true] {
         let (mut rig, _) = idle_venue();
         rig.world.set_filter(|_, _, message| match message {
-            Message::Log(LogMessage::AskWitness) => Delivery::Drop,
+            Message::Log(LogMessage::AskWitness) | Message::Epoch(_) => Delivery::Drop,
             _ => Delivery::Pass,
         });
         for id in (0..3).map(|index| node(Role::Sequencer, index)) {

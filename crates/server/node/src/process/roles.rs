@@ -83,6 +83,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 let signing = Signing::new(archive, id, &topology, signer)
                     .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry)
+                    .with_floor(Archive::admits_head)
                     .with_auditors(Archive::registry);
                 Ok(Leaseholder::archive(signing, Signing::is_superseded, id, &topology, store))
             };

@@ -3,6 +3,7 @@
 use keelhaul_ledger_format::ChainTail;
 use keelhaul_protocol::{
     Io, NodeId, ReplicaClient, Role, Time, Topology,
+    epochs::Epoch,
     lease::LeaseMessage,
     ledger::{Request, Response},
     settlement::GenerationName,
@@ -31,6 +32,7 @@ struct Question {
 pub struct LedgerCheck {
     name: GenerationName,
     client: ReplicaClient,
+    epoch: Epoch,
     tail: ChainTail,
     /// That of the newest head in `tail`.
     revision: u64,
@@ -44,8 +46,8 @@ pub struct LedgerCheck {
 impl LedgerCheck {
     pub fn new(id: NodeId, topology: &Topology) -> Self {
         let (name, client) = (topology.generation_name, ReplicaClient::new(id, Role::Ledger, topology));
-        let (tail, revision, questions, awaited_since, last_turn) = Default::default();
-        Self { name, client, tail, revision, questions, awaited_since, last_turn }
+        let (epoch, tail, revision, questions, awaited_since, last_turn) = Default::default();
+        Self { name, client, epoch, tail, revision, questions, awaited_since, last_turn }
     }
 
     pub fn reconfigure(&mut self, topology: &Topology) {
@@ -74,6 +76,7 @@ impl LedgerCheck {
     pub fn receive(&mut self, id: u64, response: &Response, io: &dyn Io) -> Option<LedgerWord> {
         let &Question { asked_at, revision, .. } =
             self.questions.iter().find(|question| question.id == id)?;
+        self.epoch.admits(Epoch::of(response.head.term)).then_some(())?;
         if response.head.revision < revision {
             // What is known would hide the heads and notes that come in the place of the lost ones. So would a late answer.
             tracing::warn!("the base ledger has lost its end: reading it afresh");

@@ -152,20 +152,23 @@ impl Run {
             if operator::has_started(&self.cluster.survey(role)).is_ok() {
                 return Err(Check::Durable.fails(format!("the {role}s went on without being told to")));
             }
-            self.wait(|run| match operator::resume(&run.cluster.survey(role)) {
-                Ok(orders) => {
-                    orders
-                        .into_iter()
-                        .for_each(|(id, order)| drop(run.cluster.tell_replica(id, Some(order))));
-                    None
-                }
-                Err(refusal) => Some(format!("the {role}s cannot resume: {refusal:?}")),
-            })?;
+            self.resume_log(role)?;
         }
         self.await_service()?;
         self.await_finality()?;
         self.nemesis.release();
         Ok(())
+    }
+
+    /// Waits until `resume` would go ahead with a log, and gives its orders.
+    pub(super) fn resume_log(&mut self, role: Role) -> Result<(), Violation> {
+        self.wait(|run| match operator::resume(&run.cluster.survey(role)) {
+            Ok(orders) => {
+                orders.into_iter().for_each(|(id, order)| drop(run.cluster.tell_replica(id, Some(order))));
+                None
+            }
+            Err(refusal) => Some(format!("the {role}s cannot resume: {refusal:?}")),
+        })
     }
 
     /// Keeps nodes down, and lets the clients see that they are.

@@ -11,6 +11,7 @@ mod corrections;
 mod disaster;
 #[cfg(test)]
 mod gaps;
+mod left_out;
 mod mistakes;
 mod mixed;
 mod objections;
@@ -159,6 +160,14 @@ impl Run {
         if self.cluster.scenario.is_mixed {
             self.raise_level_behind_a_strike()?;
             self.resume_beside_a_damaged_end()?;
+            if self.rng.random_ratio(1, 3) {
+                let role = pick(&mut self.rng, &crate::scenario::LOG_ROLES);
+                let (left_out, fate) =
+                    (self.leave_out_a_hung_replica(role)?, pick(&mut self.rng, &left_out::ArchivesFate::ALL));
+                let are_emptied = self.rng.random();
+                self.wake_beside_forgetful_disks(&left_out, are_emptied, fate)?;
+                self.heal()?;
+            }
         }
         if self.has_disaster {
             keelhaul_engine::simulate_slow_calls(self.cluster.scenario.has_strikes);

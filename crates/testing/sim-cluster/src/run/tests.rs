@@ -1,5 +1,6 @@
 //! Faults that a seed reaches too seldom, dealt by hand to the same cluster and held to the same checks.
 
+mod epochs;
 mod rosters;
 mod thief;
 mod upkeep;

@@ -1,0 +1,159 @@
+//! Where epochs and floors are kept: in a file on each archive's disk, and in an object for each archive in the backup.
+//!
+//! An archive starts from the greatest that any of them holds. So a copy that is old, damaged or missing only knows less.
+
+use std::{io, time::Duration};
+
+use keelhaul_disk::{Disk, Worker, record};
+use keelhaul_protocol::{
+    NodeId, Role, Time,
+    epochs::{Epoch, Floors},
+    ledger::Head,
+    timing::log_limited,
+};
+use keelhaul_store::{VenueStore, if_intact};
+use serde::{Deserialize, Serialize};
+
+/// The name of the file, and of the folder in the backup.
+const NAME: &str = "epochs";
+const POLL_PERIOD: Duration = Duration::from_millis(5);
+const RETRY_PERIOD: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Kept {
+    pub sequencers: Floors,
+    pub ledgers: Floors,
+}
+
+/// What the file holds. A recovery begins the sequencers' log anew, so what another generation kept does not count.
+#[derive(Serialize, Deserialize)]
+struct File {
+    generation: (u32, [u8; 16]),
+    kept: Kept,
+}
+
+impl Kept {
+    pub fn of(&mut self, role: Role) -> &mut Floors {
+        if role == Role::Ledger { &mut self.ledgers } else { &mut self.sequencers }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.sequencers.merge(other.sequencers);
+        self.ledgers.merge(other.ledgers);
+    }
+}
+
+/// The disk or the store. Either may hang while the other works.
+struct Place {
+    /// What it is known to hold. Nothing is known until it has been read.
+    holds: Option<Kept>,
+    worker: Worker<io::Result<Kept>>,
+    retry_at: Time,
+}
+
+impl Place {
+    /// Does a job unless it holds what is `wanted`, and says when to look again. A job gives what the place then holds.
+    fn advance<Job>(&mut self, wanted: Kept, now: Time, job: impl FnOnce(Option<Kept>) -> Job) -> Time
+    where
+        Job: FnOnce() -> io::Result<Kept> + Send + 'static,
+    {
+        let is_behind = |holds: Option<Kept>| {
+            holds.is_none_or(|mut merged| {
+                merged.merge(wanted);
+                Some(merged) != holds
+            })
+        };
+        if is_behind(self.holds) && !self.worker.is_busy() && now >= self.retry_at {
+            self.worker.start(job(self.holds));
+        }
+        match self.worker.poll() {
+            Some(Ok(holds)) => self.holds = Some(holds),
+            Some(Err(error)) => {
+                log_limited!(warn, %error, "cannot read or save the logs' epochs and floors");
+                self.retry_at = now + RETRY_PERIOD;
+            }
+            None => {}
+        }
+        if is_behind(self.holds) { self.retry_at.max(now + POLL_PERIOD) } else { Time::MAX }
+    }
+}
+
+pub struct Copies {
+    id: NodeId,
+    disk: Box<dyn Disk>,
+    store: VenueStore,
+    on_disk: Place,
+    in_store: Place,
+}
+
+impl Copies {
+    pub fn open(id: NodeId, disk: Box<dyn Disk>, store: VenueStore) -> Self {
+        let bytes = record::read(&mut *disk.share(), NAME, 0).ok().and_then(Result::ok);
+        let file = bytes.and_then(|bytes| postcard::from_bytes::<File>(&bytes).ok());
+        let kept = file.filter(|file| file.generation == generation(&store)).map(|file| file.kept);
+        let place = |holds, is_simulated| Place {
+            holds,
+            worker: Worker::new(NAME, is_simulated),
+            retry_at: Time::ZERO,
+        };
+        let on_disk = place(Some(kept.unwrap_or_default()), disk.is_simulated());
+        Self { id, on_disk, in_store: place(None, store.backup().is_simulated()), disk, store }
+    }
+
+    pub fn has_read_store(&self) -> bool {
+        self.in_store.holds.is_some()
+    }
+
+    /// All that would outlast a restart.
+    pub fn merged(&self) -> Kept {
+        let mut merged = self.on_disk.holds.unwrap_or_default();
+        merged.merge(self.in_store.holds.unwrap_or_default());
+        merged
+    }
+
+    /// Reads the store if it has yet to, and saves this in both places. Says when to look again.
+    pub fn advance(&mut self, kept: Kept, now: Time) -> Time {
+        let disk_due = self.on_disk.advance(kept, now, |_| {
+            let (mut disk, file) = (self.disk.share(), File { generation: generation(&self.store), kept });
+            move || record::replace(&mut *disk, NAME, &encode(&file)).map(|()| kept)
+        });
+        disk_due.min(self.in_store.advance(kept, now, |holds| {
+            let (store, id) = (self.store.clone(), self.id);
+            move || if holds.is_none() { read(&store) } else { write(&store, id, kept).map(|()| kept) }
+        }))
+    }
+}
+
+/// Gives the archives of a new generation their first floor: a head of the base ledger on which its succession is final.
+pub fn save_succession(store: &VenueStore, head: &Head) -> io::Result<()> {
+    let floor = head.floor();
+    let ledgers =
+        Floors { epoch: Epoch::of(floor.term), newest: floor, succession: floor, ..Floors::default() };
+    write(store, "recovery", Kept { ledgers, ..Kept::default() })
+}
+
+fn read(store: &VenueStore) -> io::Result<Kept> {
+    let (backup, mut kept) = (store.backup(), Kept::default());
+    for object in backup.list(NAME)? {
+        let bytes = if_intact(backup.get(&object.key))?;
+        kept.merge(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default());
+    }
+    Ok(kept)
+}
+
+fn write(store: &VenueStore, writer: impl std::fmt::Display, kept: Kept) -> io::Result<()> {
+    store.backup().put(&format!("{NAME}/{writer}"), encode(&kept).into())
+}
+
+fn generation(store: &VenueStore) -> (u32, [u8; 16]) {
+    (store.generation(), store.name())
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("encoding into memory cannot fail")
+}
+
+#[test]
+fn the_format_is_pinned() {
+    keelhaul_golden::Schema::default().with::<File>("the file").assert_pinned("archive-epochs");
+}

@@ -1,0 +1,119 @@
+//! An archive's side of [epochs and floors](keelhaul_protocol::epochs), for the sequencers' log and the base ledger's.
+
+mod copies;
+
+use std::collections::BTreeMap;
+
+use keelhaul_disk::Disk;
+use keelhaul_protocol::{
+    NodeId, Role, Time,
+    archive::Position,
+    epochs::{Answer, Claim, Epoch, Floors, Lead},
+    ledger::{EntryRef, Head},
+};
+use keelhaul_store::VenueStore;
+
+pub use self::copies::save_succession;
+use self::copies::{Copies, Kept};
+
+pub(crate) struct FloorKeeper {
+    kept: Kept,
+    /// That as of the last change that is worth saving. The base ledger's empty slots are not.
+    to_save: Kept,
+    copies: Copies,
+    /// The last claim of each replica that was promised.
+    promised: BTreeMap<NodeId, Claim>,
+    /// The term of the last leader of the ledgers that has said that it holds the floor.
+    believed_term: u64,
+    /// The newest head's tip, last final entry and number of notes.
+    chain_end: (EntryRef, EntryRef, u64),
+}
+
+impl FloorKeeper {
+    pub fn open(id: NodeId, disk: Box<dyn Disk>, store: VenueStore) -> Self {
+        let copies = Copies::open(id, disk, store);
+        let kept = copies.merged();
+        let (promised, chain_end) = Default::default();
+        Self { kept, to_save: kept, copies, promised, believed_term: kept.ledgers.newest.term, chain_end }
+    }
+
+    /// The latest epoch of the sequencers, and of the ledgers.
+    pub fn epochs(&self) -> [Epoch; 2] {
+        [self.kept.sequencers.epoch, self.kept.ledgers.epoch]
+    }
+
+    /// Whether blocks from this epoch of the sequencers may be stored.
+    pub fn admits_blocks(&mut self, epoch: Epoch) -> bool {
+        self.kept.sequencers.epoch.admits(epoch)
+    }
+
+    /// Whether a head of the base ledger may be believed. If so, it raises the floor.
+    pub fn admits_head(&mut self, head: &Head) -> bool {
+        let floors = &mut self.kept.ledgers;
+        if head.term != self.believed_term || !floors.epoch.admits(Epoch::of(head.term)) {
+            return false;
+        }
+        if head.term == floors.newest.term && head.index >= floors.newest.index {
+            floors.newest.index = head.index;
+            let chain_end = (head.tip(), head.finalized, head.notes);
+            if std::mem::replace(&mut self.chain_end, chain_end) != chain_end {
+                self.to_save = self.kept;
+            }
+        }
+        true
+    }
+
+    /// Answers a replica, given the last entry of the sequencers' log that this archive holds.
+    pub fn answer(
+        &mut self,
+        replica: NodeId,
+        claim: Option<Claim>,
+        lead: Option<Lead>,
+        void_below: Epoch,
+        held: Position,
+    ) -> Answer {
+        let has_read_store = self.copies.has_read_store();
+        let claim = claim.filter(|_| has_read_store);
+        let floors = self.kept.of(replica.role);
+        if let Some(claim) = claim.filter(|claim| claim.epoch > floors.epoch) {
+            tracing::warn!(%replica, epoch = claim.epoch.0, "promising a new epoch");
+            floors.epoch = claim.epoch;
+            self.promised.insert(replica, claim);
+        }
+        floors.void_below = floors.void_below.max(void_below);
+        if let Some(Lead { holds, committed }) = lead
+            && floors.epoch.admits(Epoch::of(committed.term))
+            && replica.role == Role::Ledger
+            && (holds >= floors.newest || committed.term == self.believed_term)
+        {
+            self.believed_term = committed.term;
+            // A floor that is yet to be read would be hidden by one of a later term.
+            if has_read_store && committed.term > floors.newest.term {
+                floors.newest = committed;
+            }
+        }
+        let floors = *floors;
+        let verdict = claim.and_then(|claim| {
+            let is_promised = self.promised.get(&replica) == Some(&claim);
+            let is_saved = self.copies.merged().of(replica.role).epoch >= claim.epoch;
+            (is_saved || !is_promised).then_some((claim, is_promised))
+        });
+        Answer { floors, held, has_read_store, verdict }
+    }
+
+    /// Reads and writes what is due, and says when to look again.
+    pub fn advance(&mut self, now: Time) -> Time {
+        let gist = |kept: Kept| {
+            [kept.sequencers, kept.ledgers].map(|it: Floors| (it.epoch, it.void_below, it.newest.term))
+        };
+        if gist(self.kept) != gist(self.to_save) {
+            self.to_save = self.kept;
+        }
+        let due = self.copies.advance(self.to_save, now);
+        for kept in [&mut self.kept, &mut self.to_save] {
+            kept.merge(self.copies.merged());
+        }
+        self.believed_term = self.believed_term.max(self.kept.ledgers.newest.term);
+        due
+    }
+}
