@@ -89,9 +89,26 @@ pub fn read_lines(mut reader: impl BufRead) -> impl Iterator<Item = Result<(u64,
                     break Err(Malformed { field: None, problem: "longer than 16 MiB".to_owned() });
                 }
                 Ok(_) if text.trim_ascii_end().is_empty() => {}
-                Ok(_) => break json::parse(text.trim_ascii_end(), None),
+                Ok(_) => break parse_line(text.trim_ascii_end()),
             }
         };
         Some(parsed.map(|transaction| (line, transaction)).map_err(|fault| FileError::Line { line, fault }))
+    })
+}
+
+/// A line that is no JSON object at all usually shows that the whole file has another form, so its error says more.
+fn parse_line(text: &[u8]) -> Result<Transaction, Malformed> {
+    const SHOWN_CHARS: usize = 24;
+    json::parse(text, None).map_err(|fault| {
+        if fault.field.is_some() {
+            return fault;
+        }
+        let beginning = String::from_iter(String::from_utf8_lossy(text).chars().take(SHOWN_CHARS));
+        let advice = if text.contains(&b'\r') && !text.contains(&0) {
+            "A lone CR ends no line: save the file with LF or CRLF"
+        } else {
+            "The file must be JSON Lines in UTF-8: one whole object on each line, with no array, comma or comment around it"
+        };
+        Malformed { field: None, problem: format!("{}. It begins {beginning:?}. {advice}", fault.problem) }
     })
 }

@@ -280,3 +280,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_error_for_a_file_of_another_form_names_the_cause() {
+    let line = r#"{"op":"set_date_limit","by":0,"days":1}"#;
+    for (file, cause) in [
+        (format!("{line}\r{line}\r"), "A lone CR"),
+        (format!("[{line},\n{line}]"), "no array"),
+        (format!("{line},\n{line}"), "comma"),
+        (line.replace(',', ",\n"), "one whole object on each line"),
+        (format!("# Monday\n{line}"), r##"begins "# Monday""##),
+        (format!("{line}\n\u{feff}{line}"), r#"begins "\u{feff}"#),
+        (format!("{line}\r\n\x1a"), r#"begins "\u{1a}""#),
+        (line.replace("limit", "limit\u{a0}"), r#"not a known operation: "set_date_limit\u{a0}""#),
+    ] {
+        let error = files::read_transactions(file.as_bytes()).find_map(Result::err).unwrap().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}

@@ -53,8 +53,10 @@ pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerI
     let op = fields.text("op")?;
     let operation = match Movement::take_fields(&op, fields)? {
         Some(movement) => Operation::Move(movement),
-        None => Operation::take_fields(&op, fields)?
-            .ok_or_else(|| Malformed::new("op", "is not a known operation"))?,
+        None => Operation::take_fields(&op, fields)?.ok_or_else(|| {
+            let shown = String::from_iter(op.chars().take(32));
+            Malformed::new("op", format_args!("is not a known operation: \"{}\"", shown.escape_default()))
+        })?,
     };
     Ok((operation, fields.get("by")?))
 }
