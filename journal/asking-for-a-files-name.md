@@ -1,5 +1,7 @@
 # Asking for a file's name
 
+[A later design](a-file-is-its-name.md) replaced all of this.
+
 **The problem.** `submit` knew a file by its contents, and guessed twice. A file that equalled yesterday's was taken for a second run, so the command said "Confirmed" and paid nothing.
 A finished file with a line appended was taken for a new one, and paid again. Both guesses are sometimes right, and only the sender knows when.
 

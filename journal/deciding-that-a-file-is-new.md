@@ -1,5 +1,7 @@
 # Deciding that a file is new
 
+[A later design](a-file-is-its-name.md) replaced all of this.
+
 **The problem.** For the third release running, `submit` paid lines twice because it took a version of a file for a new one. [The last attempt](when-submit-cannot-tell.md) still asked for a name only where it could
 show a relation, such as that one file begins with all of another, and it asked before the run had left any trace in the log.
 

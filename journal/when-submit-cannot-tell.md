@@ -1,5 +1,7 @@
 # When `submit` cannot tell
 
+[A later design](a-file-is-its-name.md) replaced all of this.
+
 **The problem.** [`submit` asks for a name](asking-for-a-files-name.md) when it finds an earlier file that this one may be. Five listed ways still paid twice, and they had one cause:
 where the venue had forgotten, lost or might not show the earlier file, it answered "none", and not "I cannot tell".
 

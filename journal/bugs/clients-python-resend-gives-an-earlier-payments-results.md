@@ -11,3 +11,5 @@
 **Test.** `test_a_thread_that_resends_anothers_request_does_not_get_the_results_of_its_own_earlier_one`.
 
 **Cost.** After an interrupt just as a request ends, `resend` raises `ValueError` again. That is a known issue, and its test is expected to fail.
+
+[A second fix](clients-python-resend-forgets-an-interrupted-call.md) closed that issue.

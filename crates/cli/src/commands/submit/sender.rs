@@ -75,8 +75,8 @@ pub async fn apply(
             "this file has only {count}: if it is another file, give it a new name with --stream"
         );
         sender.open_output()?;
-        if is_closed && lines.peek().is_some() {
-            bail!(closed(applied));
+        if is_closed && let Some(next) = lines.next() {
+            bail!("{}. They begin at line {} of this file", closed(applied), next?.0);
         }
         sender.send(lines, request_size::next).await
     };

@@ -24,8 +24,9 @@ async fn a_closed_stream_refuses_every_later_number_through_a_restart_and_still_
             let late = venue.broker(1, 0).submit("day", number, json!([transfer(10, 11, 4)])).await;
             assert_refused(late, 409, "stream_conflict");
         }
-        venue.write_payments(&[1, 2, 4]);
-        assert!(venue.refusal(&submit("file --stream day --as 1")).contains("closed after 2"));
+        venue.write("file", &[&payment(1, 1), "", &payment(1, 2), &payment(1, 4)]);
+        let said = venue.refusal(&submit("file --stream day --as 1"));
+        assert!(said.contains("closed after 2") && said.contains("begin at line 4"), "{said}");
         venue.write_payments(&[1, 2]);
         venue.run(&submit("file --stream day --as 1 --strict --results again"));
         assert_eq!(
