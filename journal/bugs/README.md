@@ -253,6 +253,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Python's `Replayed` escaped `except Refused`, even where the call had added nothing](clients-python-replay-is-no-refusal.md)
 - [Python's `Replayed` escaped `except Refused`, and a reopened stream jammed](clients-python-replayed-escapes-refused.md)
 - [Python's `resend` confirmed a payment that it never sent](clients-python-resend-gives-an-earlier-payments-results.md)
+- [Python's `resend` knew nothing of a call that was interrupted just as it ended](clients-python-resend-forgets-an-interrupted-call.md)
+- [Python gave 0 for a balance that the query had not read](clients-python-calls-an-unread-balance-zero.md)
 - [A second sender on a Python stream got `ok` for the first one's payment](clients-python-stream-misses-a-second-sender.md)
 - [Behind a proxy that retries, a Python stream raised `Refused` for its own payment](clients-python-stream-refused-though-paid-behind-proxy.md)
 - [A Python stream raised `Refused` for a payment that this very call made](clients-python-stream-refuses-what-it-applied.md)
