@@ -17,6 +17,21 @@ pub struct Unopened {
     pub(crate) member: Option<u8>,
 }
 
+/// What a movement can fail with once its accounts are found. Any other status, also of a later level, gets a record.
+const FAILURES_WITH_OPEN_ACCOUNTS: [Status; 11] = [
+    Status::NotPermitted,
+    Status::Frozen,
+    Status::Suspended,
+    Status::Matured,
+    Status::OffMarket,
+    Status::OverLimit,
+    Status::Overflow,
+    Status::TooSmall,
+    Status::RuleDenied,
+    Status::RuleFailed,
+    Status::InsufficientFunds,
+];
+
 fn named(transaction: &Transaction) -> impl Iterator<Item = (usize, AccountId)> {
     transaction.named_accounts().flat_map(|(first, count)| first.range(count)).enumerate()
 }
@@ -28,8 +43,7 @@ fn shows_open(
     detail: Option<&Detail>,
     account: AccountId,
 ) -> bool {
-    let passed_accounts =
-        !matches!(status, Status::UnknownAsset | Status::WrongKind | Status::UnknownAccount);
+    let passed_accounts = FAILURES_WITH_OPEN_ACCOUNTS.contains(&status);
     match &transaction.operation {
         Operation::Move(_) => passed_accounts,
         Operation::Atomic(members) => {
@@ -37,7 +51,7 @@ fn shows_open(
             let checked = members.iter().take(failed + usize::from(passed_accounts));
             checked.flat_map(|member| member.accounts()).any(|it| it == account)
         }
-        Operation::OpenAccounts { count, .. } => *count == 1,
+        Operation::OpenAccounts { count, .. } => *count == 1 && status == Status::AlreadyExists,
         Operation::Issue { .. } => status == Status::Overflow,
         Operation::Retire { .. } => status == Status::InsufficientFunds,
         _ => false,

@@ -8,4 +8,5 @@ mod level_4;
 mod model;
 mod properties;
 mod row_proofs;
+mod unopened;
 mod vectors;
