@@ -105,8 +105,12 @@ async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretc
 }
 
 impl Feed {
-    /// Whether it has passed the end of the log, as most sequencers have just confirmed that.
+    /// Whether it has passed the end of the log, as most sequencers have just confirmed that. Clients stay with a gateway
+    /// that says so, so one that cannot read the log does not.
     async fn is_at_end(&self) -> bool {
+        if !self.caller.service.live_log().ends_before(self.next) {
+            return false;
+        }
         let pong = self.caller.service.call(Call::Ping).await;
         matches!(pong, Ok(Reply::Pong { log_end: Some(end), .. }) if end < self.next)
     }
