@@ -27,7 +27,8 @@ type checker struct {
 	acks     []ack    // by time; seq is the highest so far
 	headers  []header
 	calendar map[int64][2]uint64 // each business day's first and last transaction
-	reached  mark                // by the ledger's last entry
+	ruled    map[uint32]bool
+	reached  mark // by the ledger's last entry
 }
 
 type ack struct {

@@ -189,6 +189,19 @@ func (c *checker) noResolver(during Span) bool {
 	})
 }
 
+// ruledAssets are those for which the set-up has a `set_rule`.
+func (c *checker) ruledAssets() map[uint32]bool {
+	if c.ruled == nil {
+		c.ruled = map[uint32]bool{}
+		for id := 0; id < len(c.Chunks) && c.Chunks[id].Kind == "set-up"; id++ {
+			for _, t := range c.transactions(id, &c.Chunks[id]) {
+				c.ruled[t.Asset] = c.ruled[t.Asset] || t.Op == "set_rule"
+			}
+		}
+	}
+	return c.ruled
+}
+
 // checkTooLarge allows that answer only to a request that is new, and might call rules more often than any request may.
 func (c *checker) checkTooLarge(attempt *Attempt) {
 	const callsAlwaysTaken = 16
@@ -197,7 +210,7 @@ func (c *checker) checkTooLarge(attempt *Attempt) {
 		for _, t := range c.transactions(id, &c.Chunks[id]) {
 			count++
 			for _, member := range append(t.Txs, t) {
-				if member.Asset >= firstBond && member.Asset < assetsEnd {
+				if c.ruledAssets()[member.Asset] {
 					calls++
 				}
 			}

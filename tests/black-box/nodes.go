@@ -167,12 +167,30 @@ func (p *process) tearNewestFile() {
 	damageFirst(1, p.filesThatGrow(), func(file *os.File, size int64) { must(file.Truncate(max(0, size-1-rand.Int64N(tearBytesMax)))) })
 }
 
+// writtenEnd is where the next write would begin. A log's file is grown with zeros ahead of its entries, which may end in zeros themselves.
+// Each entry is two copies of a header, whose third number is the length of the payload that follows.
+func writtenEnd(name string, contents []byte) int64 {
+	const copyBytes, lengthAt = 12 + 4*8, 12 + 2*8
+	if !strings.HasPrefix(name, "log-") {
+		return int64(len(contents))
+	}
+	end, nonzero := uint64(0), uint64(len(bytes.TrimRight(contents, "\x00")))
+	for end < nonzero {
+		rest := contents[end:]
+		if len(rest) < 2*copyBytes || !bytes.Equal(rest[:copyBytes], rest[copyBytes:2*copyBytes]) { // an earlier fault has been here
+			return int64(len(contents))
+		}
+		end += 2*copyBytes + little.Uint64(rest[lengthAt:])
+	}
+	return int64(min(end, uint64(len(contents))))
+}
+
 // endNewestFileInRubbish is a write that a loss of power cut short. Nothing that was synced is lost.
 func (p *process) endNewestFileInRubbish() {
-	damageFirst(1, p.filesThatGrow(), func(file *os.File, size int64) {
+	damageFirst(1, p.filesThatGrow(), func(file *os.File, _ int64) {
 		rubbish := make([]byte, 1+rand.IntN(tearBytesMax))
 		cryptorand.Read(rubbish)
-		_, err := file.WriteAt(rubbish, size)
+		_, err := file.WriteAt(rubbish, writtenEnd(filepath.Base(file.Name()), []byte(readFile(file.Name()))))
 		must(err)
 	})
 }
