@@ -19,7 +19,7 @@ impl Client {
     }
 
     /// This client, for a read or a feed whose `from` or `min_seq` was saved in a generation. That gets
-    /// [`Code::Recovered`] if a recovery has not kept the position.
+    /// [`Code::Recovered`](crate::Code::Recovered) if a recovery has not kept the position.
     #[must_use]
     pub fn saved_in(&self, generation: Option<String>) -> Self {
         Self { saved_in: generation, ..self.clone() }
