@@ -1,7 +1,6 @@
 //! The stream that a file's name means: whose it is, how far it has come, and closing it.
 
 use std::{
-    collections::BTreeSet,
     fmt,
     time::{Duration, Instant},
 };
@@ -14,7 +13,7 @@ use keelhaul_protocol::{log::StreamId, streams::owner_in_name};
 
 const BACKUP_POLL_PERIOD: Duration = Duration::from_millis(100);
 /// How many brokers' streams are looked at together.
-const LOOKUPS_MAX: usize = 8;
+const LOOKUPS_MAX: usize = 256;
 
 pub struct Target {
     /// It uses the owner's streams.
@@ -94,7 +93,9 @@ impl Target {
         })?;
         say!("Closed, with {applied} lines applied.");
         if applied == 0 {
-            remark!("warning: {self} was never used: if lines were sent under another name, close that one");
+            remark!(
+                "warning: {self} was never used: if lines were sent under another name or owner, close that one"
+            );
         }
         Ok(())
     }
@@ -102,16 +103,16 @@ impl Target {
     /// To close the venue's unused stream in place of a broker's would say that a file's lines are all still to be sent.
     async fn ensure_no_broker_has_the_name(&self) -> anyhow::Result<()> {
         let name = &self.stream.name;
-        let brokers = BTreeSet::from_iter(self.client.keys().await?.iter().map(|key| key.broker));
-        let look = async |broker: u32| {
-            let target = Self::of(&self.client, Some(BrokerId(broker.try_into()?)), name);
+        let look = async |broker: u16| {
+            let target = Self::of(&self.client, Some(BrokerId(broker)), name);
             ensure!(
                 target.reach().await?.applied == 0,
                 "broker {broker} has a stream called {name}, and the venue has none: say which to close with --for"
             );
             Ok(())
         };
-        stream::iter(brokers).map(look).buffered(LOOKUPS_MAX).try_collect().await
+        // A broker's key may be revoked, and `--for` needs none.
+        stream::iter(1..=u16::MAX).map(look).buffered(LOOKUPS_MAX).try_collect().await
     }
 
     /// Waits until the store has all that is sequenced by now.

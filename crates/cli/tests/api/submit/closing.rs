@@ -45,7 +45,9 @@ async fn closing_changes_no_balance_at_any_level_and_the_log_can_be_replayed_and
             venue.broker(0, 0).submit("levels", u64::from(level) - 1, raise).await.unwrap();
         }
         for key in [0, 1] {
-            assert!(venue.said(&format!("--close {level} --as {key}")).contains("0 lines"));
+            // Without an owner, the venue's key first looks at every broker's stream, which takes seconds.
+            let owner = if level == 1 { String::new() } else { format!(" --for {key}") };
+            assert!(venue.said(&format!("--close {level} --as {key}{owner}")).contains("0 lines"));
         }
     }
     for what in ["log", "results", "balances"] {
@@ -73,6 +75,10 @@ async fn the_venue_does_not_close_its_own_unused_stream_in_place_of_a_brokers() 
     assert!(venue.refusal(&submit("--close day")).contains("broker 1 has a stream called day"));
     assert!(venue.said("--close day --for 0").contains("0 lines"));
     assert!(venue.said("--close day --for 1").contains("1 lines"));
+
+    venue.write("keyless", &[r#"{"op":"transfer","by":700,"from":10,"to":11,"asset":1,"amount":1}"#]);
+    venue.run(&submit("keyless --stream night --for 700"));
+    assert!(venue.refusal(&submit("--close night")).contains("broker 700 has a stream called night"));
 }
 
 #[tokio::test]
