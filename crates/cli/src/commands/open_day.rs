@@ -59,6 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         ensure_none_is_missed(&bonds, level, today, args.date)?;
         let mut plan = Plan::new(today, args.date);
+        plan.is_closed = level >= FeatureLevel::FOURTH && is_closed(&client, args.date).await?;
         plan.add(&client, &bonds, at).await?;
         if !args.json {
             report::before(&plan);
@@ -70,7 +71,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
             if level >= FeatureLevel::FOURTH {
                 let has_clerks = status.nodes.iter().any(|node| node.role == Role::Clerk.to_string());
-                let declared = declare_all(&client, &mut plan, bonds, has_clerks);
+                let do_clerks_pay = has_clerks && !plan.is_closed;
+                let declared = declare_all(&client, &mut plan, bonds, do_clerks_pay);
                 declared.await.context("stopped part of the way: run this again to go on")?;
             }
             is_complete = plan.payments.values().all(|it| it.state.is_done());
@@ -93,6 +95,12 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
         "{date} is further from {today} than the venue's date limit allows. If it is right, raise that with set_date_limit"
     );
     Ok(())
+}
+
+/// Whether this is the business date, and has had its `close_day`.
+async fn is_closed(client: &Client, date: Date) -> anyhow::Result<bool> {
+    let tried = client.dry_run(&by_venue([Operation::CloseDay { date }])).await?;
+    Ok(tried.results.iter().any(|result| result.status == Status::AlreadyExists.name()))
 }
 
 /// Nothing would suspend or pay an untracked bond, so the date must not pass one of its payments.
@@ -119,7 +127,7 @@ async fn declare_all(
     client: &Client,
     plan: &mut Plan,
     bonds: Vec<Bond>,
-    has_clerks: bool,
+    do_clerks_pay: bool,
 ) -> anyhow::Result<()> {
     let mut tried = BTreeSet::new();
     declare_next(client, plan, &bonds, &mut tried).await?;
@@ -134,7 +142,7 @@ async fn declare_all(
         bonds.retain(|bond| bond.due.is_some_and(|due| !tried.contains(&(due, bond.asset))));
         if declare_next(client, plan, &bonds, &mut tried).await? {
             progressed_at = Instant::now();
-        } else if bonds.is_empty() || !has_clerks || progressed_at.elapsed() > CLERKS_TIMEOUT {
+        } else if bonds.is_empty() || !do_clerks_pay || progressed_at.elapsed() > CLERKS_TIMEOUT {
             return Ok(());
         } else {
             tokio::time::sleep(POLL_PERIOD).await;

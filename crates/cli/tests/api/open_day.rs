@@ -300,7 +300,9 @@ async fn no_payment_of_an_older_bond_is_passed_before_level_4_is_active_and_the_
         assert!(venue.complaint(words).contains("run `keelhaul activate 4`"));
     }
 
-    let said = String::from_utf8(venue.run("activate 4 --cluster cluster.json")).unwrap();
+    let output = venue.command("activate 4 --cluster cluster.json").output().unwrap();
+    let [said, warned] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert!(output.status.success() && warned.contains("still held: 1, of which the first is 4"), "{warned}");
     let line = |asset, due| format!("{{\"op\":\"track\",\"by\":0,\"asset\":{asset},\"due\":\"{due}\"}}\n");
     let lines = [line(2, "2028-01-17"), line(3, "2028-01-14"), line(5, "2028-01-17")].concat();
     assert_eq!(String::from_utf8(venue.read("track.jsonl")).unwrap(), lines);
@@ -317,6 +319,17 @@ async fn no_payment_of_an_older_bond_is_passed_before_level_4_is_active_and_the_
     let declared = json!([[3, COUPON, "declared"], [2, COUPON, "declared"]]);
     assert_eq!(venue.open_day("2028-01-17 --confirm"), (0, declared, json!([])));
     assert_eq!(venue.listed(3).await["suspended"], false);
+}
+
+#[tokio::test]
+async fn a_closed_day_is_not_called_open() {
+    let venue = Venue::on_a_friday().await;
+    let said =
+        |date| String::from_utf8(venue.run(&format!("open-day {date} --confirm --cluster cluster.json")));
+    assert!(said("2028-01-14").unwrap().contains("2028-01-14 is open"));
+    venue.apply(&[json!({"op": "close_day", "date": "2028-01-14"})]).await;
+    assert!(said("2028-01-14").unwrap().contains("2028-01-14 stays closed"));
+    assert!(said("2028-01-17").unwrap().contains("2028-01-17 is open"));
 }
 
 #[tokio::test]

@@ -21,6 +21,13 @@ pub async fn write(client: &Client, level: FeatureLevel, path: &Path) -> anyhow:
             "The venue has bonds but no business date. Open its first day, and run this again to track them."
         );
     }
+    if let matured @ [first, ..] = &bonds.perhaps_unredeemed()[..] {
+        remark!(
+            "warning: bonds that have matured and are still held: {}, of which the first is {first}. `open-day` redeems none \
+             of them unless you add its `track`",
+            matured.len()
+        );
+    }
     let tracks = bonds.to_track();
     if tracks.is_empty() {
         return Ok(());

@@ -51,6 +51,15 @@ impl Bonds {
         let track = |it: &Bond| Some(Operation::Track { asset: it.asset, due: it.due_to_track(self.today)? });
         self.list.iter().filter_map(track).collect()
     }
+
+    /// The untracked ones that have matured and are still held, for which [`Self::to_track`] has no guess.
+    pub fn perhaps_unredeemed(&self) -> Vec<AssetId> {
+        let is_left = |it: &&Bond| {
+            let has_matured = it.schedule.next_after(self.today).is_none();
+            has_matured && !it.is_tracked && it.supply > 0 && it.due_to_track(self.today).is_none()
+        };
+        self.list.iter().filter(is_left).map(|it| it.asset).collect()
+    }
 }
 
 #[derive(Clone)]

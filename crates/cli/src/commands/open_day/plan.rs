@@ -25,6 +25,9 @@ pub struct Plan {
     pub today: Date,
     #[serde(serialize_with = "as_text")]
     pub date: Date,
+    /// Whether that day has been closed, which nothing undoes.
+    #[serde(rename = "closed")]
+    pub is_closed: bool,
     #[serde(serialize_with = "as_list")]
     pub payments: BTreeMap<Key, Payment>,
     pub short: Vec<Shortfall>,
@@ -94,7 +97,7 @@ type Funds = BTreeMap<(AccountId, AssetId), u64>;
 
 impl Plan {
     pub fn new(today: Date, date: Date) -> Self {
-        Self { today, date, payments: BTreeMap::new(), short: Vec::new() }
+        Self { today, date, is_closed: false, payments: BTreeMap::new(), short: Vec::new() }
     }
 
     /// Adds all that some bonds owe by its date. They were read by the transaction `at`.

@@ -32,7 +32,9 @@ pub fn before(plan: &Plan) {
 pub fn after(plan: &Plan) {
     let left = Vec::from_iter(plan.payments.values().filter(|it| !it.state.is_done()));
     let declared = plan.payments.values().filter(|it| it.state == State::Declared).count();
-    say!("{} is open. Payments declared now: {declared}.", plan.date);
+    let state =
+        if plan.is_closed { "stays closed, so nothing moves until you open a later day" } else { "is open" };
+    say!("{} {state}. Payments declared now: {declared}.", plan.date);
     if !left.is_empty() {
         say!(
             "Not declared: {}. docs/operators/opening-a-day.md says what to do about each state.",
