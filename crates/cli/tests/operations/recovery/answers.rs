@@ -381,6 +381,22 @@ fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
 }
 
 #[test]
+#[should_panic(expected = "an entry ends within the request")]
+fn known_issue_below_level_4_a_request_with_more_batches_than_fit_in_an_entry_is_anchored_whole() {
+    use keelhaul_audit::LedgerSource;
+    let venue = Venue::new();
+    let (desk, txs) = (Desk::open(&venue), vec![json!({"op": "set_date", "date": "2027-01-05"}); 1_100]);
+    let last = desk.settle(&desk.insist(0, "transactions", Some(json!({"id": new_id(), "txs": txs}))));
+    let manifest = desk.cluster.manifest();
+    let mut ledger =
+        keelhaul_base_ledger::http::Client::new(&manifest.ledgers, manifest.ledger_authority()).unwrap();
+    for height in 1..=ledger.head().unwrap().finalized.height.0 {
+        let anchored = ledger.watermarks_at(keelhaul_protocol::ledger::Height(height)).unwrap().anchored.seq;
+        assert!(!(5..last).contains(&anchored.0), "an entry ends within the request");
+    }
+}
+
+#[test]
 fn up_moves_a_store_only_if_asked_and_then_no_old_plan_recovers_from_the_stale_one() {
     let venue = Venue::new();
     drop(Desk::open(&venue));
