@@ -102,6 +102,12 @@ impl Instructions {
         let mut guesses = vec![ceiling, flat, entry.most_funded(net_cost, 0, facts), priced, least];
         guesses.extend(entry.most_claimable(facts));
         guesses.extend(round_lots.filter(|_| record.rule != RuleId::NONE));
+        // Rounded coupons can make the smallest part or the largest too dear, and the rule may deny the other.
+        if record.rule != RuleId::NONE && entry.claim(facts) > 0 {
+            let top = priced.min(entry.most_claimable(facts).unwrap_or(priced));
+            let steps = (0..top.max(1).ilog2() + 1).map(|power| 1 << power);
+            guesses.extend(steps.flat_map(|step| [least + step, top.saturating_sub(step)]));
+        }
         guesses.retain(|it| (least..=ceiling).contains(it));
         guesses.sort_unstable();
         guesses.dedup();

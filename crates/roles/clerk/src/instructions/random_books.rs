@@ -66,10 +66,6 @@ fn settle(items: Vec<Item>) -> Transaction {
     Transaction { by: BrokerId::VENUE, operation: Operation::Settle { items } }
 }
 
-fn bond_terms(day: u32) -> String {
-    format!(r#"coupon_bps=10000 frequency=1 maturity="2060-01-{day}""#)
-}
-
 impl Book {
     fn new(step: Duration) -> Self {
         Self::listing(step, |book, asset, terms| {
@@ -95,9 +91,14 @@ impl Book {
         book
     }
 
-    /// At level 4, where asset 2 is a bond that pays each 10 January, and asset 3 an untracked one that does each 20 January.
     /// A coupon is 100%, so that no claim is rounded.
     fn of_bonds(step: Duration) -> Self {
+        Self::of_bonds_paying(1, step)
+    }
+
+    /// At level 4, where asset 2 is a bond that pays 100% a year from 10 January, and asset 3 an untracked one from 20 January.
+    fn of_bonds_paying(frequency: u8, step: Duration) -> Self {
+        let bond_terms = |day| format!(r#"coupon_bps=10000 frequency={frequency} maturity="2060-01-{day}""#);
         Self::listing(step, |book, asset, terms| {
             if asset == 3 {
                 book.send(&format!(
@@ -189,16 +190,15 @@ impl Book {
 
     /// The most of it that could settle alone. Clerks owe no small second part, and none that only rounding pays for.
     fn most(&mut self, (id, has_part): (InstructionId, bool)) -> Option<u64> {
-        let deal = Instruction::read(&self.state, id)?.deal;
-        let (all, cash) = (deal.quantity.0, self.available(id.buyer, CASH));
-        let least = if !deal.partial {
+        let instruction = Instruction::read(&self.state, id)?;
+        let all = instruction.deal.quantity.0;
+        let least = if !instruction.deal.partial {
             all
         } else if has_part {
             all.div_ceil(8)
         } else {
             1
         };
-        let before = self.state.balance(id.buyer, CASH).0;
         (least..=all).rev().find(|&quantity| {
             let part = settle(vec![Item { id, quantity: Some(Amount(quantity)) }]);
             if execute(&part, &mut Recording::new(&mut self.copy, |_| {}), &mut self.runner).status
@@ -206,9 +206,27 @@ impl Book {
             {
                 return false;
             }
-            let after = std::mem::replace(&mut self.copy, self.state.clone()).balance(id.buyer, CASH).0;
-            cash + after > before || (deal.cash_amount.0 * quantity).is_multiple_of(all)
+            let after = std::mem::replace(&mut self.copy, self.state.clone());
+            let left = |account| after.balance(account, CASH).0 - Reserved::of(&after, account, CASH).0;
+            let [buyers, sellers] = self.saved_by_rounding(&instruction, quantity);
+            left(id.buyer) >= buyers && left(id.seller) >= sellers
         })
+    }
+
+    /// The whole units that the buyer and the seller would need beyond what a part costs them, if it cost its exact share of
+    /// the whole. The seller's counts only if the claim is rounded.
+    fn saved_by_rounding(&self, instruction: &Instruction, quantity: u64) -> [u64; 2] {
+        let (deal, today) = (instruction.deal, self.state.date());
+        let (all, record) = (deal.quantity.0, self.state.asset(deal.asset).unwrap());
+        let claim = |it| instruction.claim(record, Default::default(), Amount(it), today).unwrap().0;
+        // All these are in parts of a unit, of which `all` make one.
+        let (claimed, share_of_claim) = (claim(quantity) * all, claim(all) * quantity);
+        let buyers = deal.cash_amount.0 * quantity % all + claimed.saturating_sub(share_of_claim);
+        let fee = |cash: u64| cash * u64::from(record.listing.security.unwrap().fee_bps) / 10_000;
+        let fees = (fee(deal.cash_amount.0 * quantity), fee(deal.cash_amount.0 * quantity / all) * all);
+        let sellers = share_of_claim.saturating_sub(claimed) + fees.0 - fees.1;
+        [buyers, if quantity < all && claim(1) * all != claim(all) { sellers } else { 0 }]
+            .map(|it| it.div_ceil(all))
     }
 
     /// Executes what the clerk chose, which must take nothing that an older instruction could have used.
@@ -297,20 +315,38 @@ fn in_random_books_nothing_that_could_settle_alone_is_left_or_overtaken() {
 fn in_random_books_of_late_bonds_nothing_is_left_or_overtaken() {
     // In these, the seller can pay the claim of only a part, and the rule allows no small one.
     let hard = [6_050, 6_181, 14_790, 29_695];
-    judge_random_books(
-        seeds(500).chain(hard),
-        Book::of_bonds,
-        |_, _| {},
-        |book, random| match random.random_range(0..8) {
-            0..5 => {
-                let unpaid = random.random_range(0..8);
-                book.pass_days(random.random_range(0..=200), |asset| asset != unpaid);
-            }
-            5 => book.send(r#"track asset=3 due="2030-01-20""#),
-            6 => book.send(r#"track asset=3 due="2031-01-20""#),
-            _ => book.pass_days(0, |_| true),
-        },
-    );
+    judge_random_books(seeds(500).chain(hard), Book::of_bonds, |_, _| {}, move_the_date_or_track);
+}
+
+#[test]
+fn in_random_books_with_rounded_claims_nothing_is_left_or_overtaken() {
+    let of_monthly_bonds = |step| Book::of_bonds_paying(12, step);
+    judge_random_books(seeds(500), of_monthly_bonds, |_, _| {}, move_the_date_or_track);
+}
+
+fn move_the_date_or_track(book: &mut Book, random: &mut ChaCha8Rng) {
+    match random.random_range(0..8) {
+        0..5 => {
+            let unpaid = random.random_range(0..8);
+            book.pass_days(random.random_range(0..=200), |asset| asset != unpaid);
+        }
+        5 => book.send(r#"track asset=3 due="2030-01-20""#),
+        6 => book.send(r#"track asset=3 due="2031-01-20""#),
+        _ => book.pass_days(0, |_| true),
+    }
+}
+
+#[test]
+#[should_panic(expected = "is left undone")]
+fn known_issue_a_part_settles_though_rounded_claims_leave_only_one_that_its_rule_allows() {
+    let of_monthly_bonds = |step| Book::of_bonds_paying(12, step);
+    judge_random_books([9_209].into_iter(), of_monthly_bonds, |_, _| {}, move_the_date_or_track);
+}
+
+#[test]
+#[should_panic(expected = "were overtaken")]
+fn known_issue_a_part_of_a_late_delivery_keeps_the_cash_for_its_claim() {
+    judge_random_books([15_852].into_iter(), Book::of_bonds, |_, _| {}, move_the_date_or_track);
 }
 
 #[test]
