@@ -47,6 +47,7 @@ A clerk tries a `settle` with the code that executes it, so claims and overdue b
 
 **A wrong guess.** The random books first had coupons of 8% a month on up to 16 units, and failed at seed 23: a part of 4 could settle, though the whole's price said that the buyer could afford less. Three coupons were each rounded, which paid for it.
 Clerks already owe no part that only rounding pays for, but the judge could recognise that only for the price. The books now have coupons of 100%, so no claim is rounded. A buyer who is short by less than one unit for each coupon may therefore wait.
+That hid a fault of the clerks, and [the rounded books are back](checking-level-4.md#the-clerks-rounded-books).
 
 ## What was left
 
