@@ -54,7 +54,7 @@ pub struct Config {
     pub generation: u32,
     /// The name that the base ledger knows this generation by, if a recovery has drawn one.
     pub generation_name: Option<GenerationName>,
-    /// For a ledger: the generation that began the base ledger, unless that is the venue's first.
+    /// The generation that began the base ledger, unless that is the venue's first.
     pub ledger_name: Option<GenerationName>,
     /// For each earlier generation, the last transaction of its tables that the recoveries since have kept.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

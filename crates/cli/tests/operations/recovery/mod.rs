@@ -136,8 +136,7 @@ impl Venue {
         let before = contents(self.dir.path());
         let rehearsal = recover(&self.dir, "");
         assert!(contents(self.dir.path()) == before, "a rehearsal changes nothing");
-        let word = if rehearsal["may_keep_overruled"] == true { " --folders current" } else { "" };
-        let report = recover(&self.dir, &format!(" --confirm --take-over{word}"));
+        let report = recover(&self.dir, &format!(" --confirm --take-over{}", word_on_folders(&rehearsal)));
         assert!(["kept_through", "certain_through", "root"].iter().all(|it| rehearsal[it] == report[it]));
         report
     }
@@ -152,7 +151,10 @@ impl Venue {
 
     /// The venue must hold exactly so many transactions, publish them all, and pass an audit.
     fn check(&self, kept: u64) {
-        let cluster = self.start();
+        self.check_running(&self.start(), kept, "");
+    }
+
+    fn check_running(&self, cluster: &LocalCluster, kept: u64, audit_flags: &str) {
         let connection = Connection::new(&cluster.manifest());
         until("all is final and stored", || {
             let status = connection.status();
@@ -162,8 +164,8 @@ impl Venue {
         assert_eq!(connection.threads.block_on(connection.client.stream_next("desk")), Ok(kept + 1));
         let mut serial = Serial::new();
         serial.execute_all(&self.transactions[..kept as usize]);
-        let audit: Value =
-            serde_json::from_str(&keelhaul(&self.dir, "audit --cluster cluster.json --json")).unwrap();
+        let audit = keelhaul(&self.dir, &format!("audit --cluster cluster.json --json{audit_flags}"));
+        let audit: Value = serde_json::from_str(&audit).unwrap();
         assert_eq!(audit["root"], hex::encode(serial.root()));
     }
 }
@@ -183,6 +185,11 @@ fn report_of(mut recovery: Command) -> Value {
     let report = success(recovery.arg("--json"));
     println!("{report}");
     serde_json::from_str(&report).unwrap()
+}
+
+/// The flag that a rehearsal asks for, if the venue died with requests on their way into its log.
+fn word_on_folders(rehearsal: &Value) -> &'static str {
+    if rehearsal["may_keep_overruled"] == true { " --folders current" } else { "" }
 }
 
 fn kept(report: &Value) -> u64 {

@@ -1,6 +1,7 @@
 //! `recover --new-ledger`: a venue that has only its store and its plan left.
 
 use super::*;
+use crate::process::Running;
 
 /// The exit code of an audit, its JSON and what else it says.
 fn audit(dir: &Path, flags: &str) -> (i32, Value, String) {
@@ -24,6 +25,7 @@ fn a_pruned_history_goes_onto_a_new_ledger_unchanged_but_only_when_asked_for() {
     let refusal = || failure(&mut recover_command(&venue.dir, " --new-ledger --confirm"));
     assert!(refusal().contains("holds entries, so it is not lost"));
     fs::rename(venue.path("data/ledger-0"), venue.path("old-ledger")).unwrap();
+    fs::copy(venue.path("config/ledger-0.toml"), venue.path("old-ledger.toml")).unwrap();
     fs::remove_dir_all(venue.path("data")).unwrap();
     assert!(venue.recovery_fails().contains("give --new-ledger"));
 
@@ -41,10 +43,22 @@ fn a_pruned_history_goes_onto_a_new_ledger_unchanged_but_only_when_asked_for() {
     assert_eq!(line["corrections"][0]["generation"], report["generation"]);
     let (code, line, _) = audit(venue.dir.path(), &accepting(&report));
     assert_eq!((code, &line["root"]), (0, &report["root"]));
+    venue.check_running(&cluster, kept(&report), &accepting(&report));
 
-    cluster.kill(crate::node("ledger-0")).unwrap();
+    // A poster turns to another replica only if its own is silent.
+    LEDGERS.into_iter().for_each(|name| cluster.kill(crate::node(name)).unwrap());
     let words = "node --config config/ledger-0.toml --data-dir old-ledger".split(' ');
     assert!(failure(Command::new(PROGRAM).args(words).current_dir(&venue.dir)).contains("has replaced"));
+
+    // With its old file it starts, but neither a node nor a recovery believes it.
+    let words = "node --config old-ledger.toml --data-dir old-ledger --log-file old-ledger.log".split(' ');
+    let woken = Running::start(Command::new(PROGRAM).args(words).current_dir(&venue.dir));
+    let log = cluster.log_path(crate::node("poster-0"));
+    until("a poster refuses it", || fs::read_to_string(&log).unwrap().contains("differ in `ledger_name`"));
+    drop((woken, cluster));
+    venue.destroy(&LEDGERS);
+    fs::rename(venue.path("old-ledger"), venue.path("data/ledger-0")).unwrap();
+    assert!(venue.recovery_fails().contains("has replaced"));
 }
 
 #[test]
@@ -84,7 +98,6 @@ mod small {
     use keelhaul_manifest::Manifest;
 
     use super::*;
-    use crate::process::Running;
 
     struct Machines {
         running: BTreeMap<String, Running>,

@@ -18,8 +18,8 @@ use crate::{
 /// 0.5 spoke 8, and took 9 too.
 const WIRE_VERSION: u32 = 10;
 /// The only terms that count on a link with a ledger. The base ledger outlives every generation of the venue, and an old
-/// one must still reach it, to learn that it has been replaced.
-const LEDGER_TERMS: [&str; 3] = ["venue", "slot_ms", "nodes"];
+/// one must still reach it, to learn that it has been replaced. But no node may hear a lost ledger once another has its place.
+const LEDGER_TERMS: [&str; 4] = ["venue", "slot_ms", "nodes", "ledger_name"];
 /// Room for a dozen terms.
 pub const HELLO_BYTES_MAX: usize = 512;
 
@@ -72,11 +72,7 @@ impl Membership {
             return Err(invalid(format!("{from} was not expected on this connection")));
         }
         let is_with_ledger = [from.role, self.identity.id.role].contains(&Role::Ledger);
-        let counts = |name: &str| match name {
-            // A replica of a lost ledger must not join the one that has replaced it.
-            "ledger_name" => from.role == Role::Ledger,
-            _ => !is_with_ledger || LEDGER_TERMS.contains(&name),
-        };
+        let counts = |name: &str| !is_with_ledger || LEDGER_TERMS.contains(&name);
         match self.hello.terms.iter().find(|&(name, value)| counts(name) && terms.get(name) != Some(value)) {
             Some((name, _)) => Err(invalid(format!(
                 "{from}'s file and this node's differ in `{name}`: restart the one that is out of date with a fresh copy"

@@ -395,7 +395,7 @@ impl Plan {
             venue: self.venue.clone(),
             generation: self.generation,
             generation_name: self.generation_name,
-            ledger_name: self.ledger_name.filter(|_| id.role == Role::Ledger),
+            ledger_name: self.ledger_name,
             tables_kept: self.tables_kept.clone(),
             formats: self.formats,
             publish: self.publish,

@@ -53,7 +53,8 @@ impl DataDir {
             clear(path).with_context(|| format!("cannot empty {}", path.display()))?;
         }
         let voters = check()?.map(|voters| format!("{VOTERS_PREFIX}{voters}"));
-        let ledger = config.ledger_name.map(|name| format!("{LEDGER_PREFIX}{name}"));
+        let ledger_name = config.ledger_name.filter(|_| config.name.role == Role::Ledger);
+        let ledger = ledger_name.map(|name| format!("{LEDGER_PREFIX}{name}"));
         if ledger.as_ref().is_some_and(|stamp| !path.join(stamp).exists()) {
             ensure!(
                 files_on_disk(path)?.is_empty() || is_unused(path)?,

@@ -44,7 +44,7 @@ pub fn rehearse(dir: &Path, assurances: Assurances, progress: fn(Stage)) -> anyh
         (gather(&plan, &mut survivors, ledger.as_mut(), assurances, progress)?, survivors.others);
     let mut report = with_others(keelhaul_recovery::rehearse(&mut sources).report, &others);
     folders::heed_unreadable(&others, &mut report);
-    heed_plan(&plan, has_followed, &mut report);
+    heed_plan(&plan, has_followed, &mut sources, &mut report);
     report.warnings.extend(folders::ensure_homes_are_writable(&plan).err().map(|it| format!("{it:#}")));
     report.warnings.extend(ensure_ledger_can_record(&plan, &sources).err().map(|it| it.to_string()));
     Ok(report)
@@ -80,7 +80,7 @@ pub fn recover(
         (gather(&plan, &mut survivors, ledger.as_mut(), assurances, progress)?, survivors.others);
     let mut rehearsal = keelhaul_recovery::rehearse(&mut sources);
     folders::heed_unreadable(&others, &mut rehearsal.report);
-    heed_plan(&plan, has_followed, &mut rehearsal.report);
+    heed_plan(&plan, has_followed, &mut sources, &mut rehearsal.report);
     if rehearsal.report.refusal.is_some() {
         return Ok((with_others(rehearsal.report, &others), dir));
     }
@@ -156,9 +156,10 @@ fn archive_config(plan: &Plan) -> anyhow::Result<Config> {
 
 /// A recovery ends by writing every node's file, which it cannot with a certificate that has expired.
 /// Nor can it tell damage from the objects of a later key, unless it `has_followed` the store's.
-fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, report: &mut Report) {
+fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, sources: &mut Sources, report: &mut Report) {
     let config = plan.store_config().context("the nodes' files cannot be made from plan.json");
-    if let Err(error) = config.and(has_followed) {
+    if let Err(error) = config.and(has_followed).and_then(|()| new_ledger::ensure_not_replaced(plan, sources))
+    {
         report.kept = None;
         report.refusal.get_or_insert(format!("{error:#}"));
     }

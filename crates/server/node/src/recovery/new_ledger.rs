@@ -9,8 +9,9 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use keelhaul_protocol::{Role, settlement::GenerationName};
+use keelhaul_recovery::Sources;
 
 use super::{folders, living};
 use crate::{
@@ -39,6 +40,23 @@ pub fn is_any_at_work(plan: &Plan) -> anyhow::Result<bool> {
         }
     }
     Ok(is_at_work)
+}
+
+/// Fails if the ledger among the sources is one that was lost, and has turned up again. It knows nothing of what became final
+/// on the plan's, so an old copy of the store would agree with it.
+pub fn ensure_not_replaced(plan: &Plan, sources: &mut Sources) -> anyhow::Result<()> {
+    if plan.ledger_name.is_none() || sources.assurances.has_lost_ledger {
+        return Ok(());
+    }
+    let names = sources.store.for_reading(0).names().context("cannot read the store")?;
+    // A generation that the store lacks is later than all that it has.
+    let number_of = |name: GenerationName| names.iter().find(|it| it.1 == name.0).map_or(u32::MAX, |it| it.0);
+    ensure!(
+        sources.ledger.new_ledger()?.map(|it| number_of(it.generation)) >= plan.ledger_name.map(number_of),
+        "this is the base ledger that `keelhaul recover --new-ledger` has replaced: stop it, and start the one that took its \
+         place. If that is lost too, move the ledgers' folders away and give --new-ledger"
+    );
+    Ok(())
 }
 
 /// Whether any ledger runs, if only on an empty folder.
