@@ -40,6 +40,7 @@ mod s3_server;
 mod spoilt_store;
 mod stalls;
 mod status;
+mod store_prefix;
 mod stores;
 mod strangers;
 mod up;

@@ -578,12 +578,13 @@ fn one_archive_and_one_sequencer_are_enough_without_a_snapshot_and_the_old_nodes
 fn a_recovery_that_is_stopped_while_it_writes_the_store_or_moves_the_folders_is_finished_by_the_next() {
     let venue = Venue::new();
     let LastWords { acknowledged, .. } = venue.trade_and_die();
+    let flags = format!(" --confirm --take-over{}", word_on_folders(&recover(&venue.dir, "")));
     // The first cannot store its snapshot. The second stops with some of the old folders moved away.
     for obstacle in ["store/backup/1/snapshots", "recovery-2/sequencer-1"] {
         let obstacle = venue.path(obstacle);
         fs::create_dir_all(obstacle.parent().unwrap()).unwrap();
         std::os::unix::fs::symlink("/dev/null", &obstacle).unwrap();
-        let said = failure(&mut recover_command(&venue.dir, " --confirm --take-over --folders current"));
+        let said = failure(&mut recover_command(&venue.dir, &flags));
         assert!(said.contains("unfinished"), "{said}");
         failure(Command::new(PROGRAM).args(["up", "--dir"]).arg(venue.dir.path()));
         fs::remove_file(obstacle).unwrap();

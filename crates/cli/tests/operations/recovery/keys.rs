@@ -303,3 +303,23 @@ fn no_key_renews_unapproved_though_nothing_shows_that_the_store_lacks_a_revocati
     );
     assert_eq!(keys.map(|key| api.renew(&key)["status"].clone()), [200, 401]);
 }
+
+#[test]
+fn a_revocation_that_only_the_ledger_has_holds_once_the_keys_are_approved() {
+    let venue = Venue::new();
+    let api = Api::of(&venue);
+    let (honest, stolen) = (api.key(8), api.add(json!({"broker": 7})));
+    api.trade_and_stop(&venue);
+    copy(&venue.path("store"), &venue.path("earlier"));
+    let api = Api::of(&venue);
+    api.revoke(&stolen);
+    api.trade_and_stop(&venue);
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    fs::rename(venue.path("earlier"), venue.path("store")).unwrap();
+    assert_eq!(lose_every_disk(&venue)["may_have_lost"], "revocations");
+
+    let api = Api::of(&venue);
+    assert_eq!(api.renew(&honest)["error"]["code"], "forbidden");
+    let api = api.approved();
+    assert_eq!([honest, text(&stolen["key"])].map(|key| api.renew(&key)["status"].clone()), [200, 401]);
+}
