@@ -209,10 +209,10 @@ async fn on_the_small_side_of_a_partition_no_read_denies_what_the_other_side_has
     });
     assert_eq!(answers, BTreeMap::new());
     assert_refused(agent.call_once(Method::GET, "/v1/status", String::new()).await, 503, "unavailable");
-    let mut older = agent.grpc(StatusRequest {});
-    older.metadata_mut().remove("keelhaul-allow-stale");
-    let answer = KeelhaulClient::connect(agent.url.clone()).await.unwrap().get_status(older).await;
-    assert!(answer.unwrap().get_ref().executed_at_least.is_some());
+    let mut plain = agent.grpc(StatusRequest {});
+    plain.metadata_mut().remove("keelhaul-allow-stale");
+    let answer = KeelhaulClient::connect(agent.url.clone()).await.unwrap().get_status(plain).await;
+    assert_eq!(answer.unwrap_err().code(), tonic::Code::Unavailable);
     let own_view =
         agent.http().get(format!("{}/v1/status", agent.url)).header("Keelhaul-Allow-Stale", "true");
     let status: Value = own_view.bearer_auth(&agent.key).send().await.unwrap().json().await.unwrap();
