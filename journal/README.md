@@ -17,6 +17,22 @@ If you read only a few, read these, in this order:
 
 ## All entries
 
+**The decisions of version 0.6**
+
+- [Opening a day without reading history](a-day-without-history.md)
+- [A file is its name](a-file-is-its-name.md)
+- [Coming back without the base ledger](a-new-ledger.md)
+- [A store has an id](a-store-has-an-id.md)
+- [An upgrade is one stop](an-upgrade-is-one-stop.md)
+- [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
+- [Checking level 4 where things meet](checking-level-4.md)
+- [CI in 15 minutes](ci-in-15-minutes.md)
+- [Epochs and floors](epochs-and-floors.md)
+- [Feature level 4 in the core](feature-level-4-in-the-core.md)
+- [One table of operations](one-table-of-operations.md)
+- [Replacing a file](replacing-a-file.md)
+- [Versions of the store's key](versions-of-the-stores-key.md)
+
 **The decisions of version 0.5**
 
 - [Two near sites and a far one](a-far-site.md)
