@@ -28,7 +28,7 @@ const PROCEDURES: [(&str, Procedure); 13] = [
     ("remove an executor", remove_an_executor),
     ("replace a sequencer, archive or ledger", replace_every_node_with_a_disk),
     ("change the number of sequencers or ledgers", add_two_replicas_and_remove_two_others),
-    ("restart all nodes, as for an upgrade", restart_all_nodes),
+    ("restart all nodes", restart_all_nodes),
     ("switch new behaviour on", switch_new_behaviour_on),
     ("change a setting", change_a_setting),
     ("recover from a damaged disk", recover_from_damaged_disks),
