@@ -50,14 +50,13 @@ func (r *run) readCatalog() (v catalog, ok bool) {
 	var status struct {
 		Level uint32 `json:"feature_level"`
 	}
-	var page struct {
-		Date   string
-		Assets []assetRecord
-	}
-	if r.ask(r.anyGateway(), 0, "/v1/status", nil, &status).Code != "ok" || r.ask(r.anyGateway(), 0, "/v1/assets", nil, &page).Code != "ok" {
+	var page struct{ Assets []assetRecord }
+	var newest struct{ Entry shownEntry } // for the date, which an earlier release does not give with the assets
+	read := func(path string, answer any) bool { return r.ask(r.anyGateway(), 0, path, nil, answer).Code == "ok" }
+	if !read("/v1/status", &status) || !read(fmt.Sprint("/v1/transactions/", r.acknowledged.Load()), &newest) || !read("/v1/assets", &page) {
 		return v, false
 	}
-	v = catalog{status.Level, dayOf(page.Date), page.Assets}
+	v = catalog{status.Level, dayOf(newest.Entry.Date), page.Assets}
 	r.catalog.Store(&v)
 	return v, true
 }

@@ -51,7 +51,7 @@ func falseRoot() (bool, error) {
 		forged.root[0]++
 		forgedHash := forged.hash()
 		return bytes.Replace(bytes.Replace(entry.Payload, honest.root[:], forged.root[:], 1), p.mark.headerHash[:], forgedHash[:], 1), forged.number
-	})
+	}, func() {})
 	for gateway, url := range r.Gateways {
 		r.observe(claim, eventually(time.Minute, func() bool { return r.exchange(url+"/health", "", nil, nil).HTTP == 503 }), "%s is healthy", url)
 		written := r.ask(gateway, 1, "/v1/transactions", []byte(`{"txs":[`+payment+`]}`), nil)
@@ -248,14 +248,29 @@ func (s *saboteur) falseBody() {
 		head := bytes.TrimSuffix(entry.Payload[:len(entry.Payload)-len(body)], binary.AppendUvarint(nil, p.mark.end.crc))
 		checksum := crc32.ChecksumIEEE(append(stream, body...))
 		return slices.Concat(head, binary.AppendUvarint(nil, uint64(checksum)), body), p.mark.published.batch
-	})
+	}, s.expectDivergence)
 	eventually(time.Minute, func() bool { return s.post(1, payment).Code == "halted" })
 	s.expect(claim, "halted", s.post(1, payment))
 	s.expect(claim, "ok", s.ask(0, 1, "/v1/query", []byte(`{"accounts":[1000]}`), nil))
 }
 
+// expectDivergence needs a false body on which there is no verdict yet, since no node reads beyond one.
+func (s *saboteur) expectDivergence() {
+	archives := s.role("archive")
+	for _, when := range []string{"running", "restarted"} {
+		if when == "restarted" {
+			s.crash("lost-role", archives, nil)
+		}
+		for _, p := range archives {
+			diverged := eventually(serviceLimit, func() bool { return p.metric("stream_diverged") == 1 })
+			s.observe("an archive whose stream is not the ledger's says so", diverged, "%s, %s", p.Name, when)
+		}
+	}
+}
+
 // postFalsehood plays a dishonest venue: it takes back the newest entry, and signs and posts a forgery of it, in which one batch is wrong.
-func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64)) {
+// The referees are paused until beforeTheVerdict is done.
+func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) (payload []byte, batch uint64), beforeTheVerdict func()) {
 	entry, posters := s.newestEntry(), s.role("poster")
 	p, err := parsePosting(entry.Payload)
 	must(err)
@@ -263,10 +278,13 @@ func (s *saboteur) postFalsehood(claim string, forge func(LedgerEntry, posting) 
 	payload, batch := forge(entry, p)
 	entry.Payload = payload
 	body, _ := json.Marshal(map[string]any{"height": entry.Height, "parent": entry.Parent, "payload": entry.signedAnew(s.SigningSeed)})
-	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/rewrite", s.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
-	s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
-	s.expect("the ledger rejects a repeated append", "stale", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
-	start(posters...)
+	s.pauseDuring(s.role("referee"), func() {
+		s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/rewrite", s.LedgerToken, []byte(`{"depth":1,"replace":false}`), nil))
+		s.expect(claim, "ok", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
+		s.expect("the ledger rejects a repeated append", "stale", s.exchange(s.Ledgers[0]+"/v1/append", s.LedgerToken, body, nil))
+		start(posters...)
+		beforeTheVerdict()
+	})
 	for _, referee := range s.role("referee") {
 		alerts := eventually(time.Minute, func() bool {
 			return referee.metric("wrong_batch") == batch && referee.metric("challenges_upheld_total") > 0
@@ -302,9 +320,9 @@ func (s *saboteur) repeatsAcross(halt, beforeRestart func()) {
 			beforeRestart()
 			s.crash("kill-everything", s.all, nil)
 			s.awaitHealth()
-			for _, p := range s.role("archive") {
-				diverged := eventually(serviceLimit, func() bool { return p.metric("stream_diverged") == 1 })
-				s.observe("an archive whose stream is not the ledger's says so", diverged, "%s", p.Name)
+			for _, p := range s.role("poster") {
+				halted := eventually(serviceLimit, func() bool { return p.metric("halted_batch") > 0 })
+				s.observe("after a restart each poster still shows the halt", halted, "%s", p.Name)
 			}
 		}
 		for gateway := range s.Gateways {
