@@ -44,4 +44,4 @@ Not tried: the race of an archive with the thinning of snapshots, a false signed
 
 That last test had failed once, and the flag was added on a guess. The guess holds. The test freezes the nodes one by one under load, so a log can end with a request that no majority has. In one of three runs, the first rehearsal said `may_keep_overruled`, and `--confirm` refuses that without the flag. The message of the first failure was not kept.
 
-Some tests had never been seen to fail. Each of these faults was put in behind a switch, and its test failed: an empty ledger is taken unasked, an old ledger's folder is taken (that test hangs until the node is ended), an audit passes an unaccepted ledger, it ignores its saved state, keys renew unapproved, and an existing store's prefix is refused.
+Some tests had never been seen to fail. Each of these faults was put in behind a switch, and its test failed: an empty ledger is taken unasked, an old ledger's folder is taken (that test hangs until the node is ended), an audit passes an unaccepted ledger, it ignores its saved state, keys renew unapproved, an uncommitted end is kept without `--folders`, and an existing store's prefix is refused.
