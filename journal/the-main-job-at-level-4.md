@@ -49,13 +49,15 @@ These were development builds on four busy cores, unless it says otherwise.
 | `smalljob` | the release | all kept, and all 37 forgeries caught |
 | `chaos`, 8 rounds; `recoveries`, 1 | b99a8174 | 3,900,000 transactions at a load of up to 450. Every result and root agreed. 24,000 answers were late, and in each an archive took over two minutes to become healthy. `recoveries` found the leak. |
 | `upgrade` | 998d44d5 to fc0f690b | 885,000 transactions. All kept, but that one answer took 5.1 s. |
+| `crosscheck` | fc0f690b | 2,200,000 transactions at a load of up to 490. It showed the leak again. 51,000 answers were late, and an archive took over two minutes. |
+| `recoveries`, 1 round | e50345f3 | 1,000,000 transactions at that load, with no leak. 38,000 answers were late, and an archive took over two minutes. |
 | `surface`, `falseroot`, `halt` | e50345f3 | all kept, with the scene that is described below |
-| the operator's `file_that_is_closed`, `every_folder_missing`, `resumed_without_one` | e50345f3 | kept |
+| the operator's `file_that_is_closed`, `every_folder_missing`, `resumed_without_one`, `keys_and_feeds_after_lost_tails` | e50345f3 | kept |
 | its `interrupted_submit`, `file_mended_or_grown`, `level_2_through_faults`, `clerks_through_faults` | e50345f3 | At a load of over 300, large pages of the log took 5 to 11 s. Nothing else failed. |
 
 ## What it found
 
-- **A leak.** A transfer of the venue's that failed as `day_closed` was shown to the broker who got one of its accounts only later. `recoveries` found it, and a11264b6 mends it.
+- **A leak.** A transfer of the venue's that failed as `day_closed` was shown to the broker who got one of its accounts only later. `recoveries` found it, and a11264b6 mends it. A script then found eleven more operations of a closed day rightly hidden.
 - **`stream_diverged` stays 0** after an upheld false body and a restart, since readers stop at the verdict's last good height. That is by design, so `surface` and `halt` failed by an outdated scene. They now pause the referee, and every archive shows the metric before the verdict, both running and restarted.
 
 The check had four faults of its own. It asked the Python client only for assets below 100. It judged `too_large` by the usual cast's assets, also in a market: the main job's 10 such answers passed once that was mended. It did not know that a statement of a day to come is `not_found`.
