@@ -31,7 +31,7 @@ An epoch is the high half of a Raft term, so no message of consensus and no file
 3. With half of the archives' promises, the replica enters the epoch if its log holds their floors as of then. For the sequencers, those are the witnesses' positions. For the ledgers, each is the term and the index of a committed entry.
 4. Archives, resolvers, posters, gateways, referees and the sequencers' leases ignore what an earlier epoch commits. An auditor's command does not, since it should report such a ledger.
 
-**What survives.** With true or empty disks and no overruled excuse, every commit does, as before. Otherwise all does that an archive which answers has heard of. A commit that none has heard of can still be lost, if an operator confirms an old disk, or one starts beside a left-out replica in the moments after a `resume`.
+**What survives.** With true or empty disks and no overruled excuse, every commit does, as before. Otherwise all does that an archive which answers has heard of, but for [one case](#the-model) with two processes of one replica. A commit that none has heard of can still be lost, if an operator confirms an old disk, or one starts beside a left-out replica in the moments after a `resume`.
 
 ## What building it changed
 
@@ -75,9 +75,15 @@ These have two terms, one more entry of any kind, and one restart on a true, old
 |---|---|---|---|
 | 3 | suspended; excused | 2 | 20.1; 41.8 |
 | 3 | suspended again; counted again; nothing of note | 1 | 11.4; 9.6; 2.0 |
-| 3 | excused, with two processes of the leader | 1 | 22.8 |
+| 3 | excused, with two processes of the leader; of a follower | 1 | 22.8; 22.1 |
+| 3 | a third added to two | 1 | 3.6 |
+| 4, with no election in the first epoch | a learner; counted | 1 | 10.1; 18.2 |
 
-All hold.
+All hold. A fourth replica that is a learner again did not finish in the time that we gave it, nor did four with early elections. Without a roster and with two restarts, any number of empty disks hold in up to 3.3 million states, and any number of old ones in 12.9.
+Two voters that shrink to one fork if that one's disk is put back, as it is then no minority.
+
+**One case forks with every protection in place,** `ResumesBesideATwin`. A replica is resumed on an old copy while its earlier process runs on, and another restarts. The left-out leader stands again before the archives have heard of any commit, and has not heard of the new process.
+Both processes then vote in one term of the later epoch, so two leaders are believed. `resume` tells the operator to rule that out. To close it, a claim could name its life, and the archives pass that on to later claimants. That is neither built nor checked.
 
 With three replicas after an excuse, and with four after a learner was added, it forks without the floor, without the epoch, and without the fence.
 
