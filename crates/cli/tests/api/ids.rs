@@ -255,7 +255,11 @@ async fn an_old_id_is_answered_from_the_store_after_a_restart_and_after_a_recove
         venue.cluster.wait_until_ready(&venue.cluster.nodes()).unwrap();
         if is_disaster {
             let refusal = assert_refused(broker.submit_with_id(&id, txs.clone()).await, 409, "recovered");
-            let renewed = broker.post("/v1/keys/renew", json!({"generation": refusal["generation"]})).await;
+            let (generation, manifest) =
+                (json!({"generation": refusal["generation"]}), venue.cluster.manifest());
+            let operator = Caller { key: manifest.keys[&0].clone(), ..venue.broker(0, 0) };
+            operator.post("/v1/keys/approve", generation.clone()).await.unwrap();
+            let renewed = broker.post("/v1/keys/renew", generation).await;
             broker.key = renewed.unwrap()["key"].as_str().unwrap().to_owned();
         }
         assert_eq!(
