@@ -38,6 +38,18 @@ The wait cost no processor time, so in a queue it mattered less than we had thou
 We did not split the simulation's seeds into tests. They use all cores already, and their check of coverage needs every seed's result.
 The reconciliation on S3 took 415 s and 707 s of processor time, against 90 s and 55 s on a folder. Its server had been built without optimisation, and now has `opt-level` 1, which costs a new machine 4 minutes of a core. The test then took 62 s and 53 s.
 
+## The result
+
+| step | seconds by the clock | minutes of a core |
+|---|--:|--:|
+| the build from a fresh clone, beside the lints | 344 | 85 |
+| 2,095 tests, beside the rest of the lints | 590 | 164 |
+| the two samples | 124 | 21 |
+
+That is 17.6 minutes, against 36. The first line is from a run that a lint then stopped, and the others from the next run in that clone. Other builds and venues shared the machine in both.
+**No run has had idle cores, so 15 minutes is not yet shown.** With the lints the work is about 9 minutes of 32 cores, and the last step adds 2 in which most are idle.
+A new machine also builds `cargo-nextest` (6 minutes of a core), `s3s-fs` (4), `cargo-deny` and `cargo-machete`, and installs Debian's packages, beside the build.
+
 ## What went wrong
 
 - With `nice`, the lints took 1,074 s beside the build and the tests, and ended last. They now have the usual priority.
