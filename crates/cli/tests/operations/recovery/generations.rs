@@ -430,10 +430,10 @@ fn of_recoveries_from_two_copies_of_the_ledgers_folders_only_one_runs_beside_eit
     }
     cluster.topology().nodes.into_iter().for_each(|id| cluster.restart(id).unwrap());
     assert_takes_nothing(&venue, &cluster);
-    // The other copy is below this recovery's floor, unless both came to the same place in the same term.
+    // The other copy is below the archives' floor, unless both came to the same place in the same term.
     let all_say = |names: &[&str], words| names.iter().all(|name| health(&cluster, name).contains(words));
     until("the ledgers or the venue have stopped", || {
-        all_say(&LEDGERS, "for the last recovery")
+        all_say(&LEDGERS, "has seen committed")
             || all_say(&SEQUENCERS, "the venue was recovered")
                 && all_say(&ARCHIVES, "the venue was recovered")
     });
