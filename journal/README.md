@@ -23,6 +23,7 @@ If you read only a few, read these, in this order:
 - [A file is its name](a-file-is-its-name.md)
 - [Coming back without the base ledger](a-new-ledger.md)
 - [A store has an id](a-store-has-an-id.md)
+- [An independent attack on the new ledger and the store's key](an-independent-attack-on-the-store.md)
 - [An upgrade is one stop](an-upgrade-is-one-stop.md)
 - [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
 - [Checking level 4 where things meet](checking-level-4.md)
@@ -31,6 +32,7 @@ If you read only a few, read these, in this order:
 - [Feature level 4 in the core](feature-level-4-in-the-core.md)
 - [One table of operations](one-table-of-operations.md)
 - [Replacing a file](replacing-a-file.md)
+- [The main job at level 4](the-main-job-at-level-4.md)
 - [Versions of the store's key](versions-of-the-stores-key.md)
 
 **The decisions of version 0.5**
