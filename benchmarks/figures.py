@@ -75,7 +75,7 @@ def key_figures(report: Json) -> Json:
 
 
 def print_threads(report: Json) -> None:
-    row = "  {:<10}{:>7}  {:<16}{:>6}{:>10}{:>7}{:>7}  {}".format
+    row = "  {:<10}{:>7}  {:<16}{:>6}{:>12}{:>7}{:>7}  {}".format
     print(row("role", "all µs", "busiest thread", "µs", "fills at", "waited", "MiB", "each process waited, s"))
     seconds = report["hosts"][0]["seconds"]
     for role, processes in sorted(roles(report).items(), key=lambda it: -max(one["busiest_cpu_s"] for one in it[1])):

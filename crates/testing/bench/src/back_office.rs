@@ -9,7 +9,7 @@ use std::{
 use chrono::DateTime;
 use keelhaul_clearing::Seq;
 use keelhaul_client::{Client, Failure, Options, rpc::StatementRequest};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout_at};
 
 use crate::{Trial, load_thread::Log, report::MISS_LATENCY};
 
@@ -89,11 +89,19 @@ async fn timed<T>(
 
 async fn list_assets(client: Client, end: Instant, log: Arc<Log>) {
     sleep_until(log.start.into()).await;
-    while Instant::now() < end {
-        if !timed("asset_lists", Instant::now(), &log, client.assets()).await {
-            sleep(RETRY_DELAY).await;
+    let list = async || {
+        while Instant::now() < end {
+            if !timed("asset_lists", Instant::now(), &log, client.assets()).await {
+                sleep(RETRY_DELAY).await;
+            }
         }
+    };
+    // A listing of the warm-up's is given up, as it is not timed and could outlast the load.
+    let timed_from = log.start + log.record().schedule.timed_from();
+    if timed_from > log.start {
+        _ = timeout_at(timed_from.into(), list()).await;
     }
+    list().await;
 }
 
 /// Counts each page by the age of its first entry, which takes this machine's clock to be the venue's.

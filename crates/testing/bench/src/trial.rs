@@ -142,10 +142,14 @@ impl Trial<'_> {
                 let lane =
                     Lane { index: self.part.index * self.lanes + index, count: self.part.count * self.lanes };
                 let (log, runtime) = (log.clone(), &runtime);
-                scope.spawn(move || {
+                let offer = move || {
                     let _context = runtime.enter();
                     load_thread::run(self, lane, connections, log);
-                })
+                };
+                thread::Builder::new()
+                    .name("lane".into())
+                    .spawn_scoped(scope, offer)
+                    .expect("threads can be started")
             };
             let threads: Vec<_> = logs.iter().zip(connections.clone()).zip(0..).map(spawn).collect();
             let is_over = || threads.iter().all(|thread| thread.is_finished());
