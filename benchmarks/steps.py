@@ -31,6 +31,7 @@ from venue import build, parser_of, scratch, words
 
 OVERLOAD_SECONDS = 4
 WARM_UP_SECONDS = 3
+COSTS = ("cold_", "nodes_", "resolver_", "load_")
 
 
 class Steps:
@@ -45,7 +46,7 @@ class Steps:
 
     def offer(self, rate: str, seconds: str, *flags: str) -> Json:
         report = self.under_load(rate, seconds, flags, lambda: self.venue.watch_lags(int(seconds) - 1.5))
-        costs = {name: figure for name, figure in key_figures(report).items() if name.endswith(("_us", "cold_p99_ms"))}
+        costs = {name: figure for name, figure in key_figures(report).items() if name.startswith(COSTS)}
         lags = {f"{stage}_lag": "{}->{}".format(*lags) for stage, lags in report["lags"].items()}
         return in_brief(report) | costs | lags
 
