@@ -20,9 +20,13 @@ use keelhaul_protocol::{
 
 use crate::{RESOLVER, host::StandIn};
 
-/// With this, a million assets take 3 s to list, as they do through a real gateway.
-const ASSET_PAGE_PERIOD: Duration = Duration::from_millis(25);
+/// With this pause between pages, a million assets take over 3 s to list, as they do through a real gateway.
+const ASSET_PAGE_GAP: Duration = Duration::from_millis(25);
+/// A page that has not come by then was dropped.
+const ASSET_PAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const ASSET_PAGE_ID: u64 = 0;
+/// It asks for nothing else, as the listing uses up a broker's share of the time for reads.
+const LISTING_BROKER: BrokerId = BrokerId(u16::MAX);
 
 /// A request, and when each of its transactions was due.
 pub type Sent = (Packed<Transaction>, Vec<Duration>);
@@ -113,14 +117,14 @@ fn ask(id: u64, reader: BrokerId, read: Read, io: &mut dyn Io) {
 }
 
 impl StandIn for Gateway {
-    fn receive(&mut self, _: NodeId, message: Message, _: &mut dyn Io) {
+    fn receive(&mut self, _: NodeId, message: Message, io: &mut dyn Io) {
         let Message::Results(message) = message else { return };
         match message {
             ResultMessage::Results(results) => results.iter().for_each(|result| self.on_result(result)),
             ResultMessage::Progress(_) => self.hears_progress = true,
             ResultMessage::ReadResult { found: ReadResult::Assets(assets, ..), .. } => {
                 let last = assets.get(READ_RECORDS_MAX - 1).map_or(AssetId(0), |asset| asset.0);
-                self.listing.iter_mut().for_each(|(first, _)| *first = last);
+                self.listing = self.listing.and(Some((last, io.now() + ASSET_PAGE_GAP)));
             }
             ResultMessage::ReadResult { id, found, .. } => {
                 let failure = (!matches!(found, ReadResult::Balances(..)))
@@ -136,9 +140,9 @@ impl StandIn for Gateway {
     fn advance(&mut self, io: &mut dyn Io) -> Time {
         let Some((first, due)) = &mut self.listing else { return Time::MAX };
         if io.now() >= *due {
-            *due = io.now() + ASSET_PAGE_PERIOD;
+            *due = io.now() + ASSET_PAGE_TIMEOUT;
             let page = Read::AssetsFrom { first: *first, limit: READ_RECORDS_MAX as u32 };
-            ask(ASSET_PAGE_ID, BrokerId(1), page, io);
+            ask(ASSET_PAGE_ID, LISTING_BROKER, page, io);
         }
         *due
     }
