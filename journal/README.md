@@ -19,6 +19,7 @@ If you read only a few, read these, in this order:
 
 **The decisions of version 0.6**
 
+- [A benchmark that can be believed](a-benchmark-to-believe.md)
 - [Opening a day without reading history](a-day-without-history.md)
 - [A file is its name](a-file-is-its-name.md)
 - [Coming back without the base ledger](a-new-ledger.md)
