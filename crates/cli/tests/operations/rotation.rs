@@ -192,7 +192,19 @@ fn a_local_cluster_undoes_no_step_of_a_rotation_and_still_reaches_its_nodes() {
 
 #[test]
 fn a_venue_from_0_4_replaces_its_signing_key_and_can_then_be_recovered() {
-    let dir = unpack(&keelhaul_golden::folder().join("venue-48b8ed49-activated-backlog.tar.xz"));
+    assert_signing_key_is_replaced(unpack(
+        &keelhaul_golden::folder().join("venue-48b8ed49-activated-backlog.tar.xz"),
+    ));
+}
+
+#[test]
+fn so_does_one_that_was_migrated() {
+    let dir = unpack(&keelhaul_golden::folder().join("venue-0.4.0.tar.gz"));
+    crate::kept_venues::migrate(&dir);
+    assert_signing_key_is_replaced(dir);
+}
+
+fn assert_signing_key_is_replaced(dir: TempDir) {
     let options = || Options { slot_ms: Some(120), ..Options::default() };
     let key_after = |account: u32| {
         let connection = Connection::new(&manifest(&dir));

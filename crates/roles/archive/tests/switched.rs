@@ -4,10 +4,15 @@
 
 #[path = "archive"]
 mod shared {
+    pub mod backup;
+    pub mod damage;
     pub mod faults;
+    pub mod loading;
     pub mod questions;
     pub mod rig;
     pub mod script;
+    pub mod slow_readers;
+    pub mod slow_refill;
 }
 
 use std::time::Duration;

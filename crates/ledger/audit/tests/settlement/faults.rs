@@ -48,8 +48,14 @@ fn is_step(message: &Message) -> bool {
     }
 }
 
-/// Kills the archives and a lone poster just after each message of one whole slot, which they begin by recovering.
+/// Kills a lone poster, with the archives and without, just after each message of one whole slot, which all begin by
+/// recovering.
 fn kill_at_every_step(rewrite: Option<Rewrite>) {
+    kill_these_at_every_step(&[Role::Poster], rewrite);
+    kill_these_at_every_step(&[Role::Poster, Role::Archive], rewrite);
+}
+
+fn kill_these_at_every_step(victims: &'static [Role], rewrite: Option<Rewrite>) {
     let history = Rc::new(History::new(traffic(1, 1500), repeat(50)));
     for fatal_step in 1.. {
         let mut stage = Stage::new(fatal_step, history.clone());
@@ -58,7 +64,7 @@ fn kill_at_every_step(rewrite: Option<Rewrite>) {
         let steps = Rc::new(Cell::new(0));
         let counted = steps.clone();
         stage.world.set_filter(move |from, _, message| {
-            if counted.get() >= fatal_step && from.role != Role::Ledger {
+            if counted.get() >= fatal_step && victims.contains(&from.role) {
                 return Delivery::Drop;
             }
             counted.set(counted.get() + u64::from(is_step(message)));
@@ -70,12 +76,14 @@ fn kill_at_every_step(rewrite: Option<Rewrite>) {
             return assert!(fatal_step > 20, "a slot has only {fatal_step} steps");
         }
         stage.world.set_filter(|_, _, _| Delivery::Pass);
-        stage.start_archives();
+        if victims.contains(&Role::Archive) {
+            stage.start_archives();
+        }
         stage.start_poster(0);
         if let Some(rewrite) = rewrite {
             assert_eq!(stage.chain().rewrite(rewrite), Ok(rewrite.depth));
         }
-        assert_settles(&mut stage, &format!("killed at step {fatal_step}"));
+        assert_settles(&mut stage, &format!("{victims:?} killed at step {fatal_step}"));
     }
 }
 
