@@ -26,8 +26,8 @@ use crate::{
     logs::{Log, Logs},
 };
 
-const UNREAD_LEDGER: &str =
-    "cannot read the base ledger; start the ledgers, or if their disks are lost, give --new-ledger";
+const UNREAD_LEDGER: &str = "cannot read the base ledger; start the ledgers, and if they wait for the archives, run `keelhaul resume \
+     --confirm --accept-lost-ledger-entries`. If most of their disks are lost, give --new-ledger";
 const WAY_OUT: &str = "take that source away only if you accept the loss";
 
 /// The sources of one generation, opened.
