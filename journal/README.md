@@ -24,6 +24,7 @@ If you read only a few, read these, in this order:
 - [A file is its name](a-file-is-its-name.md)
 - [Coming back without the base ledger](a-new-ledger.md)
 - [A store has an id](a-store-has-an-id.md)
+- [An independent attack on `resume` and the upgrade](an-independent-attack-on-resume-and-the-upgrade.md)
 - [An independent attack on the new ledger and the store's key](an-independent-attack-on-the-store.md)
 - [An upgrade is one stop](an-upgrade-is-one-stop.md)
 - [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
@@ -31,6 +32,7 @@ If you read only a few, read these, in this order:
 - [CI in 15 minutes](ci-in-15-minutes.md)
 - [Epochs and floors](epochs-and-floors.md)
 - [Feature level 4 in the core](feature-level-4-in-the-core.md)
+- [An independent check of changed tests](independent-check-of-changed-tests.md)
 - [One table of operations](one-table-of-operations.md)
 - [Replacing a file](replacing-a-file.md)
 - [The main job at level 4](the-main-job-at-level-4.md)

@@ -48,3 +48,9 @@ Each upgrade went on to `activate 4`. The older exports of the log, the results 
 ## Not tried
 
 S3, TLS, a far site, a half-posted batch, a halted venue's upgrade, a forgotten older sequencer, shrinking a log during a `resume`, and two recoveries from two copies of the ledgers while one venue already runs.
+
+## The refusal was undone
+
+56caf7d6 had `recover` refuse ledgers below the store's floor. Two tests of `one_history.rs` and the scenario `all_disks_put_back` then failed, since they put every disk back and expect a plain `recover` to go on.
+The refusal may well be right and those tests wrong, but nobody else had checked a replacement, so the refusal was taken out again. Until it returns, `recovered_on_a_left_out_ledger` fails too.
+It should return with an option in place of moving `epochs/` away, and with a hash in the floor.

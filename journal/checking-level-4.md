@@ -18,7 +18,7 @@ In Java, four of the client's classes have namesakes among the generated ones, s
 
 ## What held
 
-[One script](../experiments/level-4-seams/seams.py) starts a venue of 998d44d5 with waiting instructions and two killed runs of `submit`, upgrades it, and tracks its 12 bonds. It then opens 12 days, some of them 65 days apart, while:
+[One script](../tests/level-4-seams/seams.py) starts a venue of 998d44d5 with waiting instructions and two killed runs of `submit`, upgrades it, and tracks its 12 bonds. It then opens 12 days, some of them 65 days apart, while:
 
 - a node is killed every few seconds;
 - four `open-day`s race, of which two are killed;

@@ -56,3 +56,7 @@ A new machine also builds `cargo-nextest` (6 minutes of a core), `s3s-fs` (4), `
 - `cargo test --tests --test NAME` leaves out a target that has `test = false`, and says nothing.
 - Two tests failed only at a load of over 400, as both raced a timer of 2 s. One sent 33 MiB while the gateway read it away, and now checks that the gateway reads for that long.
   The other cut a leader off through files that were each synced, and now writes them without a sync. It still has only those 2 s.
+
+## On idle cores
+
+A fresh clone of d5981e07 took about 10 minutes: 171 s to build, 342 s for 2,134 tests, and 120 s for the samples. The tools were installed already. Three tests, a scenario and the check of types failed in that run.

@@ -62,3 +62,8 @@ These were development builds on four busy cores, unless it says otherwise.
 
 The check had four faults of its own. It asked the Python client only for assets below 100. It judged `too_large` by the usual cast's assets, also in a market: the main job's 10 such answers passed once that was mended. It did not know that a statement of a day to come is `not_found`.
 And its loss of power wrote rubbish after a log's last byte that was not zero, which destroyed a synced entry that ended in zeros. In one venue's files that was 2 or 23 bytes too early in 16 of the 24 that ended in zeros.
+
+## A second run
+
+A release build of a18b7dec, at a load of 225 with 0.4% stolen, beside other venues on the same disk. All 10,138,100 transactions were the model's, and the disaster lost the last 190 ms. With no fault p99 was 28 ms, and amid kills 594.
+Nothing was `overloaded` this time. But 75,505 transactions were given up, the first of them as `unavailable` in a stall of about 1.5 s just after a ledger's restart. The cause was not looked for. So the verdict is again *broken*, by service alone.

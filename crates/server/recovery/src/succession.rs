@@ -36,9 +36,6 @@ const NOT_LOST: &str = "the base ledger holds entries, so it is not lost: recove
                         disks survive to resume it, stop those ledgers and move their folders away";
 const BLANK: &str = "the base ledger is empty, though the venue has a history: bring back the ledgers' disks, or if they \
                      are lost, give --new-ledger";
-const BELOW_FLOOR: &str = "the base ledger lacks an entry that an archive has seen committed, so a recovery would take back \
-                           final entries: start the ledgers on their true disks. If those are lost, accept that by moving \
-                           epochs/ out of the store's newest backup/N";
 
 /// The base ledger, asked as its operator, and the clock by which a recovery waits for it.
 pub trait BaseLedger: LedgerSource {
@@ -78,10 +75,6 @@ impl Predecessor {
         let store = sources.store.for_reading(0);
         let leases = Leases::read(&store).context("cannot read the store")?;
         let read_at = sources.ledger.pause(Duration::ZERO);
-        let generation = Lineage::read(sources)?.generation;
-        // No archive runs that could hold the ledgers to it. Beside a live venue it rises, so it is read before the head.
-        let floor = keelhaul_archive::ledger_floor(&sources.store.for_reading(generation).skipping())
-            .context("cannot read the store")?;
         let key = sources.ledger.published_key()?;
         let is_retired = key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
         let correction_count = key.as_ref().map_or(0, |key| key.corrections.len());
@@ -93,15 +86,13 @@ impl Predecessor {
         ensure!(!is_new || is_empty || has_no_batch && sources.ledger.new_ledger()?.is_some(), NOT_LOST);
         let newest = standing.tip.generation;
         let mut known = store.names().context("cannot read the store")?;
+        let generation = Lineage::read(sources)?.generation;
         known.extend([(sources.store.generation(), sources.store.name()), (generation, Default::default())]);
 
         // No entry has the height 0, so this only shows whether the ledger knows the operator.
         let probe = Append { height: Height(0), parent: Default::default(), payload: Default::default() };
         let may_append =
             sources.ledger.ask(Request::Append(probe))?.reply == Reply::Rejected(Rejection::Stale);
-        let is_below_floor =
-            !is_new && (standing.head.term < floor.term || standing.head.index < floor.index);
-        let obstacles = [(is_retired, RETIRED), (!may_append, FORBIDDEN), (is_below_floor, BELOW_FLOOR)];
         let halted_at =
             Halts::read(sources)?.upheld.filter(|_| !sources.assurances.corrects).map(|batch| batch.0);
         Ok(Self {
@@ -110,7 +101,7 @@ impl Predecessor {
             names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
             rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
             is_newest: known.contains(&(generation, newest.0)) && !is_new,
-            obstacle: obstacles.into_iter().find_map(|(holds, obstacle)| holds.then_some(obstacle)),
+            obstacle: is_retired.then_some(RETIRED).or((!may_append).then_some(FORBIDDEN)),
             halted_at,
             correction_count,
             is_blank: is_empty && key.is_none(),

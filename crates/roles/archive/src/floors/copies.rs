@@ -7,7 +7,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::{Disk, Worker, record};
 use keelhaul_protocol::{
     NodeId, Role, Time,
-    epochs::{Epoch, Floor, Floors},
+    epochs::{Epoch, Floors},
     ledger::Head,
     timing::log_limited,
 };
@@ -130,12 +130,6 @@ pub fn save_succession(store: &VenueStore, head: &Head) -> io::Result<()> {
     let ledgers =
         Floors { epoch: Epoch::of(floor.term), newest: floor, succession: floor, ..Floors::default() };
     write(store, "recovery", Kept { ledgers, ..Kept::default() })
-}
-
-/// The last entry of the base ledger that the store knows to be committed, unless an operator has accepted its loss.
-pub fn ledger_floor(store: &VenueStore) -> io::Result<Floor> {
-    let Floors { newest, void_below, succession, .. } = read(store)?.ledgers;
-    Ok(if Epoch::of(newest.term) < void_below { succession } else { newest })
 }
 
 fn read(store: &VenueStore) -> io::Result<Kept> {

@@ -13,8 +13,8 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::VenueStore;
 
+pub use self::copies::save_succession;
 use self::copies::{Copies, Kept};
-pub use self::copies::{ledger_floor, save_succession};
 
 pub(crate) struct FloorKeeper {
     kept: Kept,
