@@ -134,7 +134,8 @@ fn a_venue_whose_folders_are_all_missing_does_not_begin_again() {
     broker.trade_during(|_| {});
     cluster.stop_for(|_, dir| Ok(fs::remove_dir_all(dir.join("data"))?)).unwrap();
     await_reason(&manifest, "sequencer-0", RECOVER);
-    assert!(fails(&dir, "bootstrap --dir .").contains("but the store holds entry"));
+    // Every try must fail, but the ledgers may object before the sequencers have heard of the store.
+    until("it names the store", || fails(&dir, "bootstrap --dir .").contains("but the store holds entry"));
     assert_serves_nothing(&manifest);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
