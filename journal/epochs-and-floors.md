@@ -27,11 +27,11 @@ The sequencers' witnesses caught that. The ledgers had none, so `resume` kept a 
 An epoch is the high half of a Raft term, so no message of consensus and no file of a log has changed. Older folders are in epoch 0.
 
 1. A replica needs a new epoch for a cold start that has not heard every voter, to count an excused replica on an operator's word, and as a leader whose epoch has ended.
-2. It claims one above any that it has heard of. An archive promises it only if it is above its own, and only once it has read the store. It saves the promise before it answers.
+2. It claims one above any that it has heard of. An archive promises it only if it is above its own, and only once it has read the store. It saves the promise, and [the claimant's life](#a-claim-names-its-life), before it answers.
 3. With half of the archives' promises, the replica enters the epoch if its log holds their floors as of then. For the sequencers, those are the witnesses' positions. For the ledgers, each is the term and the index of a committed entry.
 4. Archives, resolvers, posters, gateways, referees and the sequencers' leases ignore what an earlier epoch commits. An auditor's command does not, since it should report such a ledger.
 
-**What survives.** With true or empty disks and no overruled excuse, every commit does, as before. Otherwise all does that an archive which answers has heard of, but for [one case](#the-model) with two processes of one replica. A commit that none has heard of can still be lost, if an operator confirms an old disk, or one starts beside a left-out replica in the moments after a `resume`.
+**What survives.** With true or empty disks and no overruled excuse, every commit does, as before. Otherwise all does that an archive which answers has heard of. A commit that none has heard of can still be lost, if an operator confirms an old disk, or one starts beside a left-out replica in the moments after a `resume`.
 
 ## What building it changed
 
@@ -57,6 +57,26 @@ It can still stop if such ledgers start while no archive is up, or if an earlier
 - *A leader can show that it holds a floor by naming it exactly.* An archive that came back with an older floor than the leader had heard from it was then never satisfied, and settlement stopped. Four seeds and a test on real processes showed it.
 - Our first run of the model "forked" in three steps with each protection taken away. Its checker had not been told of the entries that were committed at the start.
 
+## A claim names its life
+
+At first one case forked in the model with every protection in place, and stayed a known issue. A replica is resumed on an old copy while its earlier process runs on, and another restarts. The left-out leader stands again before the archives have heard of any commit, and has not heard of the new process.
+Both processes then vote in one term of the later epoch, so two leaders are believed.
+
+[Lives](bugs/log-replaced-sequencer-returns.md) are safe because a new one joins only once every majority has a peer that knows of it. `resume` breaks just that. But whoever was left out can come back only by a claim, or by taking the term from a peer, and a peer's message names the lives that it knows.
+So a claim names its life, the archives save the newest of each replica with the promise, and a claimant takes those in before it enters its epoch. A claim ends with its life. The life also does the job of the claim's random nonce, which is gone.
+
+| option | verdict |
+|---|---|
+| `resume` tells the operator to rule it out | That was the known issue. |
+| The archives keep only the last claimant's life | Not built. The resumed replica's peer claims too, and would overwrite it. |
+| They keep the lives in memory | Not built. The left-out leader may wake long after an archive's restart. |
+| **They save the newest of each replica** | Chosen. It adds no message and no write to a claim. |
+
+Half of two archives is one, so two claims may be promised by different ones. Replicas therefore pass on what any archive has named, whenever they ask. The model has one archive, and does not check that.
+
+Without the lives, the model forks as before (`ClaimsNameNoLife`). With them, the same bounds hold in 56.0 million states.
+[A test](../crates/platform/replicated-log/tests/log/twins.rs) has real replicas and an archive that hears of no commit. If the claimant ignores the lives, each process is part of a majority that commits, and their entries differ.
+
 ## Resuming unasked
 
 With a floor, a majority of whole disks could go on by itself after 2 s without a full census. That would delete excuses, and end every wait for a third replica.
@@ -79,18 +99,16 @@ These have two terms, one more entry of any kind, and one restart on a true, old
 | 3 | a third added to two | 1 | 3.6 |
 | 4, with no election in the first epoch | a learner; counted | 1 | 10.1; 18.2 |
 
-All hold. A fourth replica that is a learner again did not finish in the time that we gave it, nor did four with early elections. Without a roster and with two restarts, any number of empty disks hold in up to 3.3 million states, and any number of old ones in 12.9.
+All hold. A fourth replica that is a learner again did not finish in the time that we gave it, nor did four with early elections. Without a roster and with two restarts, any number of empty disks hold in up to 3.3 million states, and any number of old ones in 12.9. With one old disk at a time and two processes of the leader, they hold in 56.0, and of a follower in 53.6.
 Two voters that shrink to one fork if that one's disk is put back, as it is then no minority.
-
-**One case forks with every protection in place,** `ResumesBesideATwin`. A replica is resumed on an old copy while its earlier process runs on, and another restarts. The left-out leader stands again before the archives have heard of any commit, and has not heard of the new process.
-Both processes then vote in one term of the later epoch, so two leaders are believed. `resume` tells the operator to rule that out. To close it, a claim could name its life, and the archives pass that on to later claimants. That is neither built nor checked.
 
 With three replicas after an excuse, and with four after a learner was added, it forks without the floor, without the epoch, and without the fence.
 
-**Not covered:** two restarts together with a roster, five replicas, and archives that disagree or forget. [The simulation](../crates/testing/sim-cluster/src/run/tests/epochs.rs) has the archives restart, lose their disks, and lose the store's copy, with three sequencers and five.
+**Not covered:** two restarts together with a roster, two processes with both a roster and a second epoch, five replicas, and archives that disagree or forget. [The simulation](../crates/testing/sim-cluster/src/run/tests/epochs.rs) has the archives restart, lose their disks, and lose the store's copy, with three sequencers and five.
 [The four scenes](../crates/cli/tests/operations/resuming.rs) run on real processes.
 
 ## What remains
 
 - A floor is a term and an index. If all ledgers are put back and run on past it before any archive returns, an entry of the same term may be another.
 - The ledgers' cold start now depends on the venue's archives whenever one of them is missing, though they stand in for a public chain. A stolen archive can stop them with a false floor, until `--accept-lost-ledger-entries`, or with a false succession until a recovery.
+- A stolen archive can also name a life that none can outdo, as a stolen replica always could. The next claimant then shuts that replica out.

@@ -4,10 +4,12 @@
 //! first has the archives promise it a new [`Epoch`], and goes on only if its log holds their *floor*. From then on, what a
 //! leader of an earlier epoch commits is ignored. `journal/epochs-and-floors.md` has the argument.
 
+use std::collections::BTreeMap;
+
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::archive::Position;
+use crate::{NodeId, Role, archive::Position};
 
 /// The high half of a Raft term. So it is in every message of consensus, and on every replica's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
@@ -70,8 +72,41 @@ impl Floors {
 pub struct Claim {
     /// It is promised only if it is above every other.
     pub epoch: Epoch,
-    /// Random, so that a promise to one process is not taken for one to another of its name.
-    pub nonce: u64,
+    /// The one that asks. No other may use the promise.
+    pub life: Life,
+}
+
+/// The number and the incarnation of one run of a replica. Of two under one name, only the greater counts.
+pub type Life = (u64, u64);
+
+/// The newest life of each replica that has been promised an epoch.
+///
+/// Such a life has joined without telling every peer, so a peer that it left out may still count an earlier process of its
+/// name. That peer learns better here, before it can take a later epoch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimants(BTreeMap<NodeId, Life>);
+
+impl Claimants {
+    /// The newest life of this replica, if it is among them.
+    pub fn life_of(&self, replica: NodeId) -> Option<Life> {
+        self.0.get(&replica).copied()
+    }
+
+    /// Those of one log.
+    pub fn of(&self, role: Role) -> Self {
+        Self(self.0.iter().filter(|(id, _)| id.role == role).map(|(&id, &life)| (id, life)).collect())
+    }
+
+    /// Takes in one life, unless a newer one of that replica is known.
+    pub fn note(&mut self, replica: NodeId, life: Life) {
+        let newest = self.0.entry(replica).or_default();
+        *newest = life.max(*newest);
+    }
+
+    /// Takes in what another copy knows.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&replica, &life)| self.note(replica, life));
+    }
 }
 
 /// What a leader reports if its log holds every floor that it has heard of.
@@ -84,10 +119,12 @@ pub struct Lead {
 }
 
 /// What an archive tells a replica.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Answer {
     /// Those of the asker's log.
     pub floors: Floors,
+    /// Those of the asker's log.
+    pub claimants: Claimants,
     /// The last entry of the sequencers' log that it holds.
     pub held: Position,
     /// Whether it has read the store since it started. Until then its disk may be old or empty, so it may know too little.
@@ -97,7 +134,7 @@ pub struct Answer {
 }
 
 /// Between a replica of either log and an archive.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EpochMessage {
     /// From a replica that leads, or that has no leader.
     Ask {
@@ -107,6 +144,8 @@ pub enum EpochMessage {
         lead: Option<Lead>,
         /// The latest [`Floors::void_below`] that it knows of.
         void_below: Epoch,
+        /// Those that any archive has named to it, as this one may have missed a claim.
+        claimants: Claimants,
     },
     /// The answer.
     Answer(Answer),

@@ -9,7 +9,7 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Topology,
-    epochs::{Answer, Claim, Epoch, EpochMessage, Floor, Floors, Lead},
+    epochs::{Answer, Claim, Claimants, Epoch, EpochMessage, Floor, Floors, Lead},
     log::{Outage, OutageKind},
     timing::{FAILOVER_MAX, Periodic},
 };
@@ -38,6 +38,8 @@ pub struct Epochs {
     heard_at: BTreeMap<NodeId, Duration>,
     /// All of that together, and what this replica has made void itself.
     known: Floors,
+    /// All that any has named.
+    pub claimants: Claimants,
     bid: Option<Bid>,
     /// Whether an operator has let it go on below the archives' newest floor, or without hearing them.
     pub accepts_loss: bool,
@@ -53,6 +55,7 @@ impl Epochs {
             floors: BTreeMap::new(),
             heard_at: BTreeMap::new(),
             known: Floors::default(),
+            claimants: Claimants::default(),
             bid: None,
             accepts_loss: false,
             asking_since: None,
@@ -74,6 +77,7 @@ impl Epochs {
         let was_promised = self.promised(member).is_some();
         self.floors.entry(archive).or_default().merge(answer.floors);
         self.known.merge(answer.floors);
+        self.claimants.merge(&answer.claimants);
         if answer.has_read_store {
             self.heard_at.insert(archive, member.now());
         }
@@ -145,19 +149,19 @@ impl Epochs {
     }
 
     /// Claims a new epoch while it `needs` one. A claim that is out is seen through even if the need has passed, since it
-    /// fences the present leader all the same.
-    pub fn claim(&mut self, needs: bool, member: &Member, io: &mut dyn Io) {
+    /// fences the present leader all the same. But it ends with the life that it names.
+    pub fn claim(&mut self, needs: bool, member: &Member) {
         let is_promised = self.promised(member).is_some();
         self.bid.take_if(|bid| {
             let is_moot =
                 Epoch::of(member.raft.term) >= bid.claim.epoch || member.now() >= bid.began_at + FAILOVER_MAX;
-            bid.is_refused && !is_promised || is_moot && !needs
+            bid.is_refused && !is_promised || is_moot && !needs || bid.claim.life != member.lives.own.into()
         });
         if needs && self.bid.is_none() {
             // Replicas that claim at once ask for different epochs, or each might be refused for ever.
             let latest = self.known.epoch.max(Epoch::of(member.raft.term));
-            let claim =
-                Claim { epoch: Epoch(latest.0.saturating_add(member.raft.id as u32)), nonce: io.random() };
+            let epoch = Epoch(latest.0.saturating_add(member.raft.id as u32));
+            let claim = Claim { epoch, life: member.lives.own.into() };
             self.bid =
                 Some(Bid { claim, promised: BTreeSet::new(), began_at: member.now(), is_refused: false });
             self.timer = Periodic::new(ASK_PERIOD);
@@ -191,7 +195,8 @@ impl Epochs {
                     .filter(|_| leads)
                     .map(|it| Lead { holds: it.newest, committed });
                 let claim = self.bid.as_ref().map(|bid| bid.claim);
-                io.send(archive, EpochMessage::Ask { claim, lead, void_below: self.known.void_below }.into());
+                let (void_below, claimants) = (self.known.void_below, self.claimants.clone());
+                io.send(archive, EpochMessage::Ask { claim, lead, void_below, claimants }.into());
             }
         }
         if is_asking { self.timer.next() } else { Duration::MAX }

@@ -5,11 +5,12 @@
 //! which are the newest that it knows of, and a life is ignored by whoever knows of a newer one.
 //!
 //! That is enough, because a life joins only once so many peers have saved its name that every majority has one of them.
+//! One that joins in a new epoch may have told fewer, so the archives pass its name on to whoever claims a later one.
 //! A life that learns of a newer one withdraws, and later recovers as a newer one still.
 
 use std::collections::BTreeMap;
 
-use keelhaul_protocol::Timestamp;
+use keelhaul_protocol::{Timestamp, epochs};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::{Incarnation, Peer};
@@ -19,6 +20,18 @@ use crate::wire::{Incarnation, Peer};
 pub struct Life {
     pub number: u64,
     pub incarnation: Incarnation,
+}
+
+impl From<Life> for epochs::Life {
+    fn from(life: Life) -> Self {
+        (life.number, life.incarnation.0)
+    }
+}
+
+impl From<epochs::Life> for Life {
+    fn from((number, incarnation): epochs::Life) -> Self {
+        Self { number, incarnation: Incarnation(incarnation) }
+    }
 }
 
 /// What one replica knows of lives.

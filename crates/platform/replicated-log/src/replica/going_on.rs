@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 };
 
 use super::Replica;
-use crate::{log::Position, persistence::Durable};
+use crate::{log::Position, member::peer_of, persistence::Durable};
 
 /// What an owner has against going on from the log that ended here.
 pub struct Review {
@@ -39,6 +39,9 @@ impl Replica {
     pub fn hear_archive(&mut self, archive: NodeId, answer: &Answer, io: &mut dyn Io) -> bool {
         self.begin_turn(io);
         let is_promised = self.epochs.hear(archive, answer, &self.member);
+        if self.epochs.is_claiming() {
+            self.learn_of_claimants();
+        }
         if is_promised && self.review.is_some() {
             self.object_to_cold_start(Some(OutageKind::Unwitnessed.into()));
         }
@@ -87,7 +90,7 @@ impl Replica {
     }
 
     /// Joins, enters a new epoch or resigns, if it is time to. Returns whether it did.
-    pub(super) fn go_on(&mut self, durable: &Durable, io: &mut dyn Io) -> Result<bool, Fatal> {
+    pub(super) fn go_on(&mut self, durable: &Durable) -> Result<bool, Fatal> {
         let member = &self.member;
         if self.recovery.as_ref().is_some_and(|recovery| recovery.may_join(durable, member)) {
             return self.join().map(|()| true);
@@ -113,7 +116,7 @@ impl Replica {
             return Ok(true);
         }
         // A claim fences whoever leads, so none is begun for a log that could not use it.
-        self.epochs.claim(needs_epoch && (objection.is_none() || self.epochs.is_claiming()), member, io);
+        self.epochs.claim(needs_epoch && (objection.is_none() || self.epochs.is_claiming()), member);
         if objection.is_some() || self.recovery.is_some() && !starts_cold {
             return Ok(false);
         }
@@ -129,6 +132,15 @@ impl Replica {
             self.member.vouch_for(self.attendance.stand_ins(&self.member));
         }
         Ok(true)
+    }
+
+    /// Whoever enters an epoch must know of the lives that took the earlier ones. Its peers then learn of them with its term.
+    fn learn_of_claimants(&mut self) {
+        for replica in self.peers().into_iter().chain([self.member.id]) {
+            if let Some(life) = self.epochs.claimants.life_of(replica) {
+                self.member.lives.note(peer_of(replica), life.into());
+            }
+        }
     }
 
     fn enter(&mut self, epoch: Epoch) {

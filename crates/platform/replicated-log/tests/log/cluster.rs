@@ -78,6 +78,12 @@ impl Cluster {
         (before..size).for_each(|index| self.start(index));
     }
 
+    /// Lists a node that is no replica.
+    pub fn list(&mut self, id: NodeId) {
+        self.topology.nodes.push(id);
+        self.world.reconfigure(&self.topology);
+    }
+
     /// Gives each replica a site of its own. The first is preferred.
     pub fn spread_over_sites(&mut self) {
         self.topology.sites =

@@ -4,7 +4,9 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use keelhaul_disk::SimulatedDisk;
-use keelhaul_protocol::{Fatal, Io, Message, Node, NodeId, Report, Time, log::LogIndex};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Time, epochs::EpochMessage, log::LogIndex,
+};
 use keelhaul_replicated_log::Replica;
 
 /// All that any replica has ever called committed, or has led.
@@ -58,6 +60,9 @@ impl Host {
 
 impl Node for Host {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        if let Message::Epoch(EpochMessage::Answer(answer)) = &message {
+            self.replica.hear_archive(from, answer, &mut Lagging { io, lag: &|| self.lag });
+        }
         let Message::Consensus(bytes) = message else { return Ok(()) };
         self.replica.receive(from, &bytes, &mut Lagging { io, lag: &|| self.lag })
     }

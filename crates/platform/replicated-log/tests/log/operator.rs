@@ -10,7 +10,7 @@ use crate::{
 };
 
 impl Cluster {
-    fn tell(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
+    pub fn tell(&mut self, id: NodeId, order: Option<Order>) -> Option<Survey> {
         self.world.call(id, |host: &mut Host, io| host.replica.answer_operator(order, io).unwrap())
     }
 

@@ -1,6 +1,13 @@
 //! Two processes run under one replica's name, as when a machine that was replaced comes back.
 
+use std::time::Duration;
+
 use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_protocol::{
+    Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
+    epochs::{Answer, Claim, Epoch, EpochMessage},
+};
+use keelhaul_replicated_log::operator;
 use keelhaul_sim_world::{NetworkConditions, twin_of};
 use rand::Rng;
 
@@ -8,6 +15,40 @@ use crate::{
     cluster::{Cluster, node},
     host::Host,
 };
+
+const ARCHIVE: NodeId = NodeId { role: Role::Archive, index: 0 };
+
+/// An archive that promises epochs, and has yet to hear of any commit.
+#[derive(Default)]
+struct LaggingArchive {
+    answer: Answer,
+    promised: Vec<Claim>,
+}
+
+impl Node for LaggingArchive {
+    fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
+        let Message::Epoch(EpochMessage::Ask { claim, .. }) = message else { return Ok(()) };
+        if let Some(claim) = claim.filter(|claim| claim.epoch > self.answer.floors.epoch) {
+            self.answer.floors.epoch = claim.epoch;
+            self.answer.claimants.note(from, claim.life);
+            self.promised.push(claim);
+        }
+        let verdict = claim.map(|claim| (claim, self.promised.contains(&claim)));
+        let answer = Answer { verdict, has_read_store: true, ..self.answer.clone() };
+        io.send(from, EpochMessage::Answer(answer).into());
+        Ok(())
+    }
+
+    fn advance(&mut self, _: &mut dyn Io) -> Result<Time, Fatal> {
+        Ok(Time::MAX)
+    }
+
+    fn reconfigure(&mut self, _: &Topology) {}
+
+    fn report(&self) -> Report {
+        Report::healthy()
+    }
+}
 
 impl Cluster {
     /// Starts a second process of a replica, on an empty disk or a copy of the first's, and has it take over every link.
@@ -116,6 +157,38 @@ fn no_storm_of_splits_and_restarts_around_two_lives_changes_a_committed_entry() 
         }
         cluster.end_twin(doubled);
         cluster.settle();
+    }
+}
+
+/// With that process, it would have a second majority in an epoch that the archives believe.
+#[test]
+fn a_left_out_leader_that_stands_again_does_not_count_the_earlier_process_of_a_resumed_replica() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::new(3, seed);
+        cluster.list(ARCHIVE);
+        cluster.world.start(ARCHIVE, LaggingArchive::default());
+        cluster.settle();
+        let [left_out, doubled, other] = cluster.ranks();
+        cluster.start_twin(doubled, true);
+        cluster.split(doubled, &[other]);
+        cluster.world.lead_to_twin(node(doubled), ARCHIVE);
+        cluster.start(other);
+        cluster.world.run_for(Duration::from_secs(1));
+        let process = |id| if id == node(doubled) { twin_of(id) } else { id };
+        let mut surveys = operator::Surveys::from_iter([(node(left_out), None)]);
+        surveys.extend([doubled, other].map(node).map(|id| (id, cluster.tell(process(id), None))));
+        for (id, order) in operator::resume(&surveys).unwrap() {
+            cluster.tell(process(id), Some(order));
+        }
+        cluster.until("the twin has joined", |cluster| cluster.has_twin_joined(doubled));
+        cluster.until("the left-out leader stands again", |cluster| {
+            Epoch::of(cluster.host(left_out).unwrap().replica.term()) > Epoch(0)
+        });
+        cluster.world.run_for(Duration::from_secs(2));
+        let before = cluster.committed();
+        cluster.load_for(3_000);
+        assert!(cluster.committed() > before, "the twin's side goes on");
+        assert!(!cluster.is_ready(doubled), "the earlier process has withdrawn");
     }
 }
 

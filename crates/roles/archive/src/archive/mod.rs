@@ -502,7 +502,8 @@ impl Node for Archive {
                 io.send(from, LogMessage::Witness { held, store_end }.into());
                 Ok(())
             }
-            Message::Epoch(EpochMessage::Ask { claim, lead, void_below }) => {
+            Message::Epoch(EpochMessage::Ask { claim, lead, void_below, claimants }) => {
+                self.floors.note_claimants(&claimants.of(from.role));
                 let answer = self.floors.answer(from, claim, lead, void_below, self.storage.position());
                 io.send(from, EpochMessage::Answer(answer).into());
                 Ok(())

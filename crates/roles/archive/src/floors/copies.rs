@@ -7,7 +7,7 @@ use std::{io, time::Duration};
 use keelhaul_disk::{Disk, Worker, record};
 use keelhaul_protocol::{
     NodeId, Role, Time,
-    epochs::{Epoch, Floors},
+    epochs::{Claimants, Epoch, Floors},
     ledger::Head,
     timing::log_limited,
 };
@@ -19,10 +19,11 @@ const NAME: &str = "epochs";
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 const RETRY_PERIOD: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
     pub sequencers: Floors,
     pub ledgers: Floors,
+    pub claimants: Claimants,
 }
 
 /// What the file holds. A recovery begins the sequencers' log anew, so what another generation kept does not count.
@@ -37,9 +38,10 @@ impl Kept {
         if role == Role::Ledger { &mut self.ledgers } else { &mut self.sequencers }
     }
 
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.sequencers.merge(other.sequencers);
         self.ledgers.merge(other.ledgers);
+        self.claimants.merge(&other.claimants);
     }
 }
 
@@ -53,18 +55,19 @@ struct Place {
 
 impl Place {
     /// Does a job unless it holds what is `wanted`, and says when to look again. A job gives what the place then holds.
-    fn advance<Job>(&mut self, wanted: Kept, now: Time, job: impl FnOnce(Option<Kept>) -> Job) -> Time
+    fn advance<Job>(&mut self, wanted: &Kept, now: Time, job: impl FnOnce(Option<&Kept>) -> Job) -> Time
     where
         Job: FnOnce() -> io::Result<Kept> + Send + 'static,
     {
-        let is_behind = |holds: Option<Kept>| {
-            holds.is_none_or(|mut merged| {
+        let is_behind = |holds: Option<&Kept>| {
+            holds.is_none_or(|holds| {
+                let mut merged = holds.clone();
                 merged.merge(wanted);
-                Some(merged) != holds
+                merged != *holds
             })
         };
-        if is_behind(self.holds) && !self.worker.is_busy() && now >= self.retry_at {
-            self.worker.start(job(self.holds));
+        if is_behind(self.holds.as_ref()) && !self.worker.is_busy() && now >= self.retry_at {
+            self.worker.start(job(self.holds.as_ref()));
         }
         match self.worker.poll() {
             Some(Ok(holds)) => self.holds = Some(holds),
@@ -74,7 +77,7 @@ impl Place {
             }
             None => {}
         }
-        if is_behind(self.holds) { self.retry_at.max(now + POLL_PERIOD) } else { Time::MAX }
+        if is_behind(self.holds.as_ref()) { self.retry_at.max(now + POLL_PERIOD) } else { Time::MAX }
     }
 }
 
@@ -106,20 +109,21 @@ impl Copies {
 
     /// All that would outlast a restart.
     pub fn merged(&self) -> Kept {
-        let mut merged = self.on_disk.holds.unwrap_or_default();
-        merged.merge(self.in_store.holds.unwrap_or_default());
+        let mut merged = self.on_disk.holds.clone().unwrap_or_default();
+        self.in_store.holds.iter().for_each(|holds| merged.merge(holds));
         merged
     }
 
     /// Reads the store if it has yet to, and saves this in both places. Says when to look again.
-    pub fn advance(&mut self, kept: Kept, now: Time) -> Time {
+    pub fn advance(&mut self, kept: &Kept, now: Time) -> Time {
         let disk_due = self.on_disk.advance(kept, now, |_| {
-            let (mut disk, file) = (self.disk.share(), File { generation: generation(&self.store), kept });
-            move || record::replace(&mut *disk, NAME, &encode(&file)).map(|()| kept)
+            let file = File { generation: generation(&self.store), kept: kept.clone() };
+            let mut disk = self.disk.share();
+            move || record::replace(&mut *disk, NAME, &encode(&file)).map(|()| file.kept)
         });
         disk_due.min(self.in_store.advance(kept, now, |holds| {
-            let (store, id) = (self.store.clone(), self.id);
-            move || if holds.is_none() { read(&store) } else { write(&store, id, kept).map(|()| kept) }
+            let (store, id, kept, is_read) = (self.store.clone(), self.id, kept.clone(), holds.is_some());
+            move || if is_read { write(&store, id, &kept).map(|()| kept) } else { read(&store) }
         }))
     }
 }
@@ -129,20 +133,20 @@ pub fn save_succession(store: &VenueStore, head: &Head) -> io::Result<()> {
     let floor = head.floor();
     let ledgers =
         Floors { epoch: Epoch::of(floor.term), newest: floor, succession: floor, ..Floors::default() };
-    write(store, "recovery", Kept { ledgers, ..Kept::default() })
+    write(store, "recovery", &Kept { ledgers, ..Kept::default() })
 }
 
 fn read(store: &VenueStore) -> io::Result<Kept> {
     let (backup, mut kept) = (store.backup(), Kept::default());
     for object in backup.list(NAME)? {
         let bytes = if_intact(backup.get(&object.key))?;
-        kept.merge(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default());
+        kept.merge(&bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default());
     }
     Ok(kept)
 }
 
-fn write(store: &VenueStore, writer: impl std::fmt::Display, kept: Kept) -> io::Result<()> {
-    store.backup().put(&format!("{NAME}/{writer}"), encode(&kept).into())
+fn write(store: &VenueStore, writer: impl std::fmt::Display, kept: &Kept) -> io::Result<()> {
+    store.backup().put(&format!("{NAME}/{writer}"), encode(kept).into())
 }
 
 fn generation(store: &VenueStore) -> (u32, [u8; 16]) {

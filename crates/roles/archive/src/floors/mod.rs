@@ -1,6 +1,8 @@
 //! An archive's side of [epochs and floors](keelhaul_protocol::epochs), for the sequencers' log and the base ledger's.
 
 mod copies;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 
@@ -8,7 +10,7 @@ use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     NodeId, Role, Time,
     archive::Position,
-    epochs::{Answer, Claim, Epoch, Floors, Lead},
+    epochs::{Answer, Claim, Claimants, Epoch, Floors, Lead},
     ledger::{EntryRef, Head},
 };
 use keelhaul_store::VenueStore;
@@ -34,7 +36,8 @@ impl FloorKeeper {
         let copies = Copies::open(id, disk, store);
         let kept = copies.merged();
         let (promised, chain_end) = Default::default();
-        Self { kept, to_save: kept, copies, promised, believed_term: kept.ledgers.newest.term, chain_end }
+        let believed_term = kept.ledgers.newest.term;
+        Self { to_save: kept.clone(), kept, copies, promised, believed_term, chain_end }
     }
 
     /// The latest epoch of the sequencers, and of the ledgers.
@@ -57,10 +60,15 @@ impl FloorKeeper {
             floors.newest.index = head.index;
             let chain_end = (head.tip(), head.finalized, head.notes);
             if std::mem::replace(&mut self.chain_end, chain_end) != chain_end {
-                self.to_save = self.kept;
+                self.to_save = self.kept.clone();
             }
         }
         true
+    }
+
+    /// Learns of claims that other archives have promised.
+    pub fn note_claimants(&mut self, claimants: &Claimants) {
+        self.kept.claimants.merge(claimants);
     }
 
     /// Answers a replica, given the last entry of the sequencers' log that this archive holds.
@@ -74,12 +82,13 @@ impl FloorKeeper {
     ) -> Answer {
         let has_read_store = self.copies.has_read_store();
         let claim = claim.filter(|_| has_read_store);
-        let floors = self.kept.of(replica.role);
-        if let Some(claim) = claim.filter(|claim| claim.epoch > floors.epoch) {
+        if let Some(claim) = claim.filter(|claim| claim.epoch > self.kept.of(replica.role).epoch) {
             tracing::warn!(%replica, epoch = claim.epoch.0, "promising a new epoch");
-            floors.epoch = claim.epoch;
+            self.kept.of(replica.role).epoch = claim.epoch;
+            self.kept.claimants.note(replica, claim.life);
             self.promised.insert(replica, claim);
         }
+        let floors = self.kept.of(replica.role);
         floors.void_below = floors.void_below.max(void_below);
         if let Some(Lead { holds, committed }) = lead
             && floors.epoch.admits(Epoch::of(committed.term))
@@ -95,23 +104,26 @@ impl FloorKeeper {
         let floors = *floors;
         let verdict = claim.and_then(|claim| {
             let is_promised = self.promised.get(&replica) == Some(&claim);
-            let is_saved = self.copies.merged().of(replica.role).epoch >= claim.epoch;
+            let mut saved = self.copies.merged();
+            let is_saved = saved.of(replica.role).epoch >= claim.epoch
+                && saved.claimants.life_of(replica) >= Some(claim.life);
             (is_saved || !is_promised).then_some((claim, is_promised))
         });
-        Answer { floors, held, has_read_store, verdict }
+        Answer { floors, claimants: self.kept.claimants.of(replica.role), held, has_read_store, verdict }
     }
 
     /// Reads and writes what is due, and says when to look again.
     pub fn advance(&mut self, now: Time) -> Time {
-        let gist = |kept: Kept| {
+        let gist = |kept: &Kept| {
             [kept.sequencers, kept.ledgers].map(|it: Floors| (it.epoch, it.void_below, it.newest.term))
         };
-        if gist(self.kept) != gist(self.to_save) {
-            self.to_save = self.kept;
+        if gist(&self.kept) != gist(&self.to_save) || self.kept.claimants != self.to_save.claimants {
+            self.to_save = self.kept.clone();
         }
-        let due = self.copies.advance(self.to_save, now);
+        let due = self.copies.advance(&self.to_save, now);
+        let saved = self.copies.merged();
         for kept in [&mut self.kept, &mut self.to_save] {
-            kept.merge(self.copies.merged());
+            kept.merge(&saved);
         }
         self.believed_term = self.believed_term.max(self.kept.ledgers.newest.term);
         due

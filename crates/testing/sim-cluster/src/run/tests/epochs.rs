@@ -85,9 +85,10 @@ fn a_restart_beside_an_excused_replica_takes_an_epoch_and_one_beside_all_does_no
 
 /// Has the archives promise an epoch to a replica that never enters it, as when it dies in the middle of a `resume`.
 fn promise_in_vain(run: &mut Run, role: Role) -> Result<(), Violation> {
-    let claim = Some(Claim { epoch: Epoch(7), nonce: 0 });
+    let claim = Some(Claim { epoch: Epoch(7), life: (0, 0) });
     for id in ARCHIVES {
-        let ask = EpochMessage::Ask { claim, lead: None, void_below: Epoch(0) };
+        let ask =
+            EpochMessage::Ask { claim, lead: None, void_below: Epoch(0), claimants: Default::default() };
         run.cluster.world.send(NodeId { role, index: 0 }, id, ask.into());
     }
     run.pass(Duration::from_millis(300))
