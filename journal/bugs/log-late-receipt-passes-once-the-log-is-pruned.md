@@ -38,3 +38,32 @@ A later look, by reasoning, found no small fix either. No command runs in this s
 
 **What this one does not do.** It misses the fork if the log is pruned past the receipts, and besides *every* sequencer has lost the record of its first join after the restore: by an empty disk, by 4,096 later joins, or by a clock that was put back too.
 Closing that would take a random name for each term in the log, kept through pruning. We did not build it.
+
+## Naming each leader's entries
+
+Both fixes above inferred a fork from lives, clocks and saved joins, and each left cases in which "cannot compare" still counted as a match.
+
+**The wrong answer.** A broker is told that it paid. All disks and the store go back, and the id is `not_found`, or pays again. Only the absent gateway knows. It returned, its receipt passed and was replaced, and the venue went on with every node healthy.
+
+| option | why not, or why |
+|---|---|
+| Ask the archives or the store for the hash | The archives prune too, and the tables, which stay, have no hash of the log. Batches' headers say nothing of entries after the last seal. |
+| The gateway stops or restarts when nobody can check | That stops honest gateways, or forgets the only evidence. The other gateways go on answering. |
+| Share the joins among the sequencers | It still rests on clocks, and on who signed. |
+| An entry that lists all terms | It grows, must be found by each new leader, and must be appended again before each pruning. |
+| **A name for each leader's entries, in their hashes** | It is exact, and no entry, block or backup changes its format. |
+
+These were weighed by reasoning. Nothing was timed.
+
+**Fix.** The second half of an entry's hash names its *stretch*: the first index that this leader appended in its term, and a random number. A leader appends one entry at an index, so two logs that have the same stretch there are the same up to there.
+Each entry already has the hash before it, so a stretch's first entry names its parent. [Sequencers keep those pairs](../../crates/roles/sequencer/src/lineage.rs) for ever, and walk back from their last commit to the receipt's index.
+A pair is true in every history, so it can be taken from any peer or old disk, and none can stop an honest venue. A sequencer with an empty disk asks its peers. Until it can judge, it passes nothing, and the gateway keeps its receipt.
+
+**It deleted** the file of joins and its limit, the signer and the life in a receipt, the gateway's receipt for each sequencer, the rule for spares, and all reliance on clocks.
+
+**Tests.** `a_late_receipt_for_a_pruned_entry_is_judged_after_every_disk_was_replaced` and `a_late_receipt_for_a_pruned_entry_is_judged_by_sequencers_that_did_not_sign_it` both failed before.
+
+**Cost.** The hash keeps 128 bits of digest. It guards against accidents, and nobody but the leader could ever compute it. The file grows by at most 40 bytes for each term, and is synced at the first pruning after one.
+
+**What it does not do.** If every sequencer loses a pair while the log survives, an older receipt is neither passed nor a proof: the sequencers log that, and give that gateway no other until it restarts.
+A leader whose *memory* is put back with the disks, and which keeps its term, goes on in the same stretch, so that fork shows only until the entry is pruned.

@@ -29,6 +29,31 @@ impl ChainHash {
     }
 }
 
+/// The entries that one leader appended in one term. Their hashes end in this name, so two logs that have the same stretch
+/// at an index are the same up to there. The default stands for all entries that no leader has named.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stretch {
+    /// The first of them.
+    pub first: LogIndex,
+    /// Random, since a log that was put back uses its terms and indexes again.
+    pub nonce: u64,
+}
+
+impl Stretch {
+    /// Reads the name in the log's hash up to `index`. A hash without one gives a first entry that no log reaches.
+    pub fn of(hash: ChainHash, index: LogIndex) -> Self {
+        let word = |place: usize| u64::from_le_bytes(hash.0.as_chunks().0[place]);
+        let named = Self { first: LogIndex(word(2)), nonce: word(3) };
+        if (LogIndex(1)..=index).contains(&named.first) { named } else { Self::default() }
+    }
+
+    /// Puts the name in place of the second half of a new entry's hash.
+    pub fn mark(self, mut link: Link) -> Link {
+        link.hash.0[16..].copy_from_slice([self.first.0, self.nonce].map(u64::to_le_bytes).as_flattened());
+        link
+    }
+}
+
 /// An entry's place in the chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {

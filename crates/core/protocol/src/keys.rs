@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::keyring::Keyring;
 use crate::{
-    Hash, NodeId, Timestamp,
+    Hash, Timestamp,
     chain::ChainHash,
     log::{LogIndex, receipts::LogReceipt},
     settlement::{BatchNumber, GenerationName},
@@ -231,9 +231,8 @@ impl HaltKey {
 
     fn receipt_signature(&self, receipt: &LogReceipt) -> blake3::Hash {
         let key = blake3::derive_key("keelhaul log receipt key", &self.0);
-        let &LogReceipt { index, hash, signer, life, signature: _ } = receipt;
-        let numbers = [index.0, signer.index.into(), life.0, life.1].map(u64::to_le_bytes);
-        blake3::Hasher::new_keyed(&key).update(numbers.as_flattened()).update(&hash.0).finalize()
+        let &LogReceipt { index, hash, signature: _ } = receipt;
+        blake3::Hasher::new_keyed(&key).update(&index.0.to_le_bytes()).update(&hash.0).finalize()
     }
 }
 
@@ -260,14 +259,8 @@ impl HaltKeys {
     }
 
     /// Makes the receipt for a log that is committed up to this entry.
-    pub fn sign_receipt(
-        &self,
-        index: LogIndex,
-        hash: ChainHash,
-        signer: NodeId,
-        life: (u64, u64),
-    ) -> LogReceipt {
-        let unsigned = LogReceipt { index, hash, signer, life, signature: Hash::default() };
+    pub fn sign_receipt(&self, index: LogIndex, hash: ChainHash) -> LogReceipt {
+        let unsigned = LogReceipt { index, hash, signature: Hash::default() };
         LogReceipt { signature: self.0.lock().0.receipt_signature(&unsigned).into(), ..unsigned }
     }
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Hash, NodeId, RequestId, Time, Timestamp,
     archive::Position,
-    chain::{ChainHash, Link},
+    chain::{ChainHash, Link, Stretch},
     clocks::{ClockDoubt, ClockReading, Skew},
     epochs::{Epoch, Floor},
     keys::{HaltOrder, KeyGrant, KeyProof},
@@ -331,6 +331,9 @@ pub enum OutageKind {
         theirs.hash, theirs.index.0
     )]
     Forked { witness: Witness, theirs: Position, ours: ChainHash },
+    /// The same, where the entry is pruned or damaged, and so only the leader that appended it is known.
+    #[display("has another history than {witness}, whose entry {} is from another leader", theirs.index.0)]
+    Parted { witness: Witness, theirs: Position },
     /// It has started, and a peer's log is of another history: the two differ at this entry, if not before.
     #[display(
         "has another history than {peer}, as entry {} shows: move away the folder of whichever is not the true one",
@@ -362,7 +365,15 @@ impl OutageKind {
     /// Whether it lasts until an operator acts, however many nodes return.
     pub fn is_lasting(self) -> bool {
         use OutageKind::*;
-        matches!(self, EmptyDisks | Shorter { .. } | Forked { .. } | Estranged { .. } | BelowFloor { .. })
+        matches!(
+            self,
+            EmptyDisks
+                | Shorter { .. }
+                | Forked { .. }
+                | Parted { .. }
+                | Estranged { .. }
+                | BelowFloor { .. }
+        )
     }
 }
 
@@ -413,7 +424,10 @@ impl fmt::Display for Outage {
                     self.remedy()
                 )
             }
-            OutageKind::Shorter { .. } | OutageKind::Forked { .. } | OutageKind::BelowFloor { .. } => {
+            OutageKind::Shorter { .. }
+            | OutageKind::Forked { .. }
+            | OutageKind::Parted { .. }
+            | OutageKind::BelowFloor { .. } => {
                 write!(formatter, ": {}", self.remedy())
             }
             _ if self.waiting_for.is_empty() => Ok(()),
@@ -545,4 +559,8 @@ pub enum LogMessage {
     ProposeRuling(LogIndex, Ruling),
     /// From a resolver to the others, again and again while it objects. Sequencers pass it on, in case those are cut apart.
     Objection(Objection),
+    /// From a sequencer to the others: what came before this stretch of the log?
+    AskLineage(Stretch),
+    /// The answer: that stretch and those before it, newest first.
+    Lineage(Vec<Stretch>),
 }

@@ -130,7 +130,9 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
             link.is(&[Sequencer], &[Gateway, Resolver]) || link.is(&[Resolver], &[Gateway]) && !is_borne_out
         }
         LogMessage::AskClock(_) => link.is(&[Sequencer], &[Sequencer, Resolver]),
-        LogMessage::Clock(..) => link.is(&[Sequencer], &[Sequencer]),
+        LogMessage::Clock(..) | LogMessage::AskLineage(_) | LogMessage::Lineage(_) => {
+            link.is(&[Sequencer], &[Sequencer])
+        }
         LogMessage::AskWitness => link.is(&[Sequencer], &[Archive, Resolver, Executor]),
         LogMessage::Witness { store_end: Some(_), .. } => link.is(&[Archive], &[Sequencer]),
         LogMessage::Witness { store_end: None, .. } => link.is(&[Archive, Resolver, Executor], &[Sequencer]),

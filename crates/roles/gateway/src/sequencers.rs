@@ -41,8 +41,6 @@ struct Link {
     unanswered_since: Option<Time>,
     /// Newest first.
     round_trips: [Duration; ROUND_TRIP_SAMPLES],
-    /// The last that it gave.
-    receipt: Option<LogReceipt>,
 }
 
 impl Link {
@@ -95,7 +93,6 @@ impl Sequencers {
                 answer: None,
                 unanswered_since: None,
                 round_trips,
-                receipt: None,
             })
         };
         self.links = topology.nearest_first(Role::Sequencer, gateway).into_iter().map(link).collect();
@@ -112,8 +109,7 @@ impl Sequencers {
                 io.send_each(self.archives.iter().copied(), question);
             }
             for link in &mut self.links {
-                let testimony =
-                    Some(Testimony { receipt: self.receipt, own_receipt: link.receipt, seq, verdict });
+                let testimony = Some(Testimony { receipt: self.receipt, seq, verdict });
                 link.unanswered_since.get_or_insert(now);
                 io.send(link.sequencer, LogMessage::Ping(now, io.uptime(), testimony).into());
             }
@@ -137,9 +133,6 @@ impl Sequencers {
 
     /// One for the same entry replaces the last too, as it may be signed with a newer key.
     pub fn on_receipt(&mut self, receipt: LogReceipt) {
-        if let Some(link) = self.links.iter_mut().find(|link| link.sequencer == receipt.signer) {
-            link.receipt = Some(receipt);
-        }
         if self.receipt.is_none_or(|known| known.index <= receipt.index) {
             self.receipt = Some(receipt);
         }

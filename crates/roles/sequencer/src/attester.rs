@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use keelhaul_disk::Disk;
 use keelhaul_protocol::{
     Fatal, NodeId, Time,
     archive::Position,
@@ -11,11 +10,11 @@ use keelhaul_protocol::{
         OutageKind, SequencerStatus, Witness,
         receipts::{Attestation, Testimony},
     },
-    timing::FAILOVER_MAX,
+    timing::{FAILOVER_MAX, log_limited},
 };
 use keelhaul_replicated_log::Replica;
 
-use crate::{joins::Joins, payload, witnesses};
+use crate::{lineage::Lineage, payload, witnesses};
 
 /// A receipt that the log has yet to be found to hold.
 struct Claim {
@@ -36,7 +35,6 @@ pub struct Attester {
     /// The first and the furthest receipt of each other gateway. Only a match ends the first, so a proof outlasts the
     /// gateway's restart. One that a follower has reported is under that follower's name.
     unmatched: BTreeMap<NodeId, Vec<Claim>>,
-    joins: Joins,
     /// How one of those contradicts this node's log as it leads, and since when.
     contradiction: Option<(OutageKind, Time)>,
     /// The log counts as checked until then. That lapses without a leader, as the others may meanwhile be put back.
@@ -44,22 +42,19 @@ pub struct Attester {
 }
 
 impl Attester {
-    pub fn new(id: NodeId, disk: Box<dyn Disk>) -> Self {
+    pub fn new(id: NodeId) -> Self {
         let (now, compared, unmatched, contradiction, checked_until) = Default::default();
-        Self { id, now, compared, unmatched, joins: Joins::open(disk), contradiction, checked_until }
+        Self { id, now, compared, unmatched, contradiction, checked_until }
     }
 
     /// Call it in every turn, before anything is appended.
-    pub fn advance(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
-        if replica.is_ready() && !self.joins.has_joined(replica.life()) {
-            self.joins.note(replica.life(), replica.last())?;
-        }
+    pub fn advance(&mut self, replica: &mut Replica, lineage: &mut Lineage, now: Time) -> Result<(), Fatal> {
         if replica.outage().is_some() {
             self.compared.clear();
         } else if now < self.checked_until {
             self.checked_until = now + FAILOVER_MAX;
         }
-        self.compare(replica, now)
+        self.compare(replica, lineage, now)
     }
 
     /// A follower may only lag, but a leader holds all that was committed. One that lacks a receipt's entry has been
@@ -85,23 +80,36 @@ impl Attester {
 
     /// Takes such a report. It proves nothing by itself unless the follower has committed that far.
     pub fn hear_doubt(&mut self, follower: NodeId, status: SequencerStatus) {
-        use OutageKind::{Forked, Shorter};
+        use OutageKind::{Forked, Parted, Shorter};
         let kind = status.outage.map(|outage| outage.kind);
-        if let Some(Shorter { witness, theirs, .. } | Forked { witness, theirs, .. }) = kind {
+        if let Some(
+            Shorter { witness, theirs, .. } | Forked { witness, theirs, .. } | Parted { witness, theirs },
+        ) = kind
+        {
             let proof = kind.filter(|_| theirs.index <= status.committed);
             let claim = Claim { witness, theirs, heard_at: self.now, proof };
             self.unmatched.entry(follower).or_insert_with(|| vec![claim]);
         }
     }
 
-    fn compare(&mut self, replica: &mut Replica, now: Time) -> Result<(), Fatal> {
+    fn compare(&mut self, replica: &mut Replica, lineage: &mut Lineage, now: Time) -> Result<(), Fatal> {
         let (last, committed, leads) =
             (replica.last(), replica.committed(), replica.leader() == Some(self.id));
-        let mut found = None;
-        for shown in self.unmatched.values_mut() {
+        let (mut found, mut unjudged) = (None, BTreeSet::new());
+        for (&shower, shown) in &mut self.unmatched {
             while let Some(claim) = shown.first_mut().filter(|it| leads || it.theirs.index <= committed) {
-                let theirs = claim.theirs;
-                let contradiction = witnesses::compare(replica, last, claim.witness, theirs, claim.proof)?;
+                let &mut Claim { witness, theirs, proof, .. } = claim;
+                let contradiction = match witnesses::compare(replica, last, witness, theirs)? {
+                    Some(contradiction) => contradiction,
+                    None => match lineage.holds(replica, theirs)? {
+                        Some(holds) => (!holds).then_some(OutageKind::Parted { witness, theirs }),
+                        None => {
+                            log_limited!(warn, %witness, "cannot check a receipt until a peer tells of the pruned log");
+                            unjudged.insert(shower);
+                            proof
+                        }
+                    },
+                };
                 if theirs.index <= committed {
                     claim.proof = contradiction;
                 }
@@ -112,8 +120,9 @@ impl Attester {
                 shown.remove(0);
             }
         }
-        self.compared
-            .extend(self.unmatched.extract_if(.., |_, shown| shown.is_empty()).map(|(gateway, _)| gateway));
+        // What could not be judged does not pass. Its gateway gets no other receipt, and so shows it again.
+        let ended = self.unmatched.extract_if(.., |_, shown| shown.is_empty()).map(|(gateway, _)| gateway);
+        self.compared.extend(ended.filter(|gateway| !unjudged.contains(gateway)));
         let since = self.contradiction.map_or(now, |(_, since)| since);
         (self.contradiction, self.now) = (found.filter(|_| leads).map(|kind| (kind, since)), now);
         Ok(())
@@ -125,27 +134,12 @@ impl Attester {
         gateway: NodeId,
         testimony: Option<Testimony>,
         replica: &mut Replica,
+        lineage: &mut Lineage,
         keys: &HaltKeys,
         now: Time,
     ) -> Result<Option<Attestation>, Fatal> {
-        if !self.joins.has_joined(replica.life()) || replica.outage().is_some() {
+        if !replica.is_ready() || replica.outage().is_some() {
             return Ok(None);
-        }
-        let witness = Witness::Node(gateway);
-        let claim = |theirs, proof| Claim { witness, theirs, heard_at: now, proof };
-        if let Some(Testimony { own_receipt: Some(own), seq, .. }) = testimony
-            && own.signer == self.id
-            && let Some(last) = self.joins.limit_of(own.life)
-            // A spare may have run in its place meanwhile. All that the spare signed is beyond what this one has committed.
-            && (last.next()..=replica.committed()).contains(&own.index)
-        {
-            let theirs = Position { index: own.index, seq, hash: own.hash, ..Position::default() };
-            let shown = self.unmatched.entry(gateway).or_default();
-            if shown.iter().all(|known| known.proof.is_none()) {
-                shown.insert(0, claim(theirs, Some(OutageKind::Shorter { witness, theirs, last })));
-            }
-            self.compared.remove(&gateway);
-            self.compare(replica, now)?;
         }
         let verdict = testimony.and_then(|it| it.verdict);
         if let Some(position) = testimony.and_then(witnesses::position_of) {
@@ -153,9 +147,14 @@ impl Attester {
                 let shown = self.unmatched.entry(gateway).or_default();
                 if shown.last().is_none_or(|known| known.theirs.index < position.index) {
                     shown.truncate(1);
-                    shown.push(claim(position, None));
+                    shown.push(Claim {
+                        witness: Witness::Node(gateway),
+                        theirs: position,
+                        heard_at: now,
+                        proof: None,
+                    });
                 }
-                self.compare(replica, now)?;
+                self.compare(replica, lineage, now)?;
             }
             if !self.compared.contains(&gateway) {
                 return Ok(None);
@@ -169,9 +168,6 @@ impl Attester {
         }
         let (index, is_checked) = (replica.committed(), now < self.checked_until);
         let hash = payload::hash_through(replica, index)?;
-        Ok(hash.map(|hash| Attestation {
-            receipt: keys.sign_receipt(index, hash, self.id, replica.life()),
-            is_checked,
-        }))
+        Ok(hash.map(|hash| Attestation { receipt: keys.sign_receipt(index, hash), is_checked }))
     }
 }

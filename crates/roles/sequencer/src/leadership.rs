@@ -10,7 +10,7 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp, Topology,
-    chain::{ChainHash, ChainKey},
+    chain::{ChainHash, ChainKey, Stretch},
     clocks::Skew,
     log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal, rulings::Ruling},
 };
@@ -66,15 +66,25 @@ impl OpenChannel {
 
 /// The end of the hash chain, to which the leader links each entry that it appends.
 pub struct ChainEnd {
-    pub key: ChainKey,
-    pub hash: ChainHash,
+    key: ChainKey,
+    hash: ChainHash,
+    nonce: u64,
+    /// The first entry that this leader appended.
+    first: Option<LogIndex>,
 }
 
 impl ChainEnd {
+    /// No other leader, in any history, may have the same `nonce`.
+    pub fn new(key: ChainKey, hash: ChainHash, nonce: u64) -> Self {
+        Self { key, hash, nonce, first: None }
+    }
+
     /// Appends a command, unless the replica's queue is full.
     pub fn append(&mut self, command: &Command, replica: &mut Replica) -> Option<LogIndex> {
-        let (link, payload) = payload::encode_next(&self.key, self.hash, replica.next_index(), command);
-        replica.propose(payload).inspect(|_| self.hash = link.hash)
+        let index = replica.next_index();
+        let stretch = Stretch { first: self.first.unwrap_or(index), nonce: self.nonce };
+        let (link, payload) = payload::encode_next(&self.key, stretch, self.hash, index, command);
+        replica.propose(payload).inspect(|_| (self.hash, self.first) = (link.hash, Some(stretch.first)))
     }
 }
 

@@ -8,8 +8,8 @@
 mod attester;
 mod clocks;
 mod inbox;
-mod joins;
 mod leadership;
+mod lineage;
 pub mod payload;
 mod subscribers;
 mod witnesses;
@@ -39,6 +39,7 @@ use crate::{
     clocks::Clocks,
     inbox::Inbox,
     leadership::{ChainEnd, Leadership},
+    lineage::Lineage,
     subscribers::Subscribers,
     witnesses::Witnesses,
 };
@@ -57,6 +58,7 @@ pub struct Sequencer {
     clocks: Clocks,
     witnesses: Witnesses,
     attester: Attester,
+    lineage: Lineage,
     subscribers: Subscribers,
     /// Whether its own log holds what its leader has committed.
     catch_up: CatchUp<LogIndex>,
@@ -82,14 +84,15 @@ impl Sequencer {
     ) -> Result<Self, Fatal> {
         let disk_watch = DiskWatch::new(&*disk);
         let clocks = Clocks::new(disk.share())?;
-        let attester = Attester::new(id, disk.share());
+        let lineage = Lineage::open(disk.share());
         let mut replica = Replica::open(id, topology, settings, disk)?;
         Ok(Self {
             id,
             topology: topology.clone(),
             disk_watch,
             witnesses: Witnesses::new(&mut replica),
-            attester,
+            attester: Attester::new(id),
+            lineage,
             replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
@@ -162,14 +165,17 @@ impl Sequencer {
             LogMessage::Ping(sent, uptime, testimony) => {
                 self.clocks.tell(from, uptime, io);
                 let keys = &self.halt_keys;
-                let mut testimony =
+                let testimony =
                     testimony.filter(|it| it.receipt.is_none_or(|receipt| keys.has_signed_receipt(&receipt)));
-                if let Some(testimony) = &mut testimony {
-                    testimony.own_receipt.take_if(|receipt| !keys.has_signed_receipt(receipt));
-                }
                 self.witnesses.hear_gateway(from, testimony);
-                let attestation =
-                    self.attester.answer(from, testimony, &mut self.replica, keys, io.uptime())?;
+                let attestation = self.attester.answer(
+                    from,
+                    testimony,
+                    &mut self.replica,
+                    &mut self.lineage,
+                    keys,
+                    io.uptime(),
+                )?;
                 io.send(from, LogMessage::Pong(sent, self.status(), attestation.map(Box::new)).into());
             }
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
@@ -179,6 +185,10 @@ impl Sequencer {
                 }
             }
             LogMessage::Status(status) => self.attester.hear_doubt(from, status),
+            LogMessage::AskLineage(orphan) => {
+                io.send(from, self.lineage.answer(orphan, &mut self.replica)?.into())
+            }
+            LogMessage::Lineage(ancestry) => self.lineage.hear(&ancestry),
             LogMessage::AskTime(asked_at) => self.clocks.tell(from, asked_at, io),
             LogMessage::AskClock(asked_at) => self.clocks.answer(from, asked_at, io),
             LogMessage::Clock(asked_at, reading) => self.clocks.hear(from, asked_at, reading, io),
@@ -221,6 +231,7 @@ impl Sequencer {
         else {
             return Ok(());
         };
+        self.lineage.save(&mut self.replica)?;
         self.replica.prune(through.min(LogIndex(linked.0.saturating_sub(1))))
     }
 
@@ -232,7 +243,8 @@ impl Sequencer {
         if let (Some(term), None) = (term, &self.leadership)
             && let Some(hash) = payload::hash_through(&mut self.replica, LogIndex(u64::MAX))?
         {
-            let chain = ChainEnd { key: self.chain_key, hash };
+            let (_, incarnation) = self.replica.life();
+            let chain = ChainEnd::new(self.chain_key, hash, incarnation.wrapping_add(term));
             self.leadership =
                 Some(Leadership::new(term, chain, self.replica.next_index(), now, &self.topology));
         }
@@ -323,7 +335,9 @@ impl Node for Sequencer {
         self.inbox.expire(io.now(), grace);
         self.clocks.follow_roster(self.replica.other_voters());
         self.clocks.advance(self.leadership.is_some(), self.replica.leader().is_some(), io);
-        self.attester.advance(&mut self.replica, io.uptime())?;
+        let peers = self.topology.of(Role::Sequencer).filter(|&peer| peer != self.id);
+        self.lineage.advance(&mut self.replica, peers, io)?;
+        self.attester.advance(&mut self.replica, &mut self.lineage, io.uptime())?;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !self.attester.is_contradicted()) {
             leadership.announce(&mut self.replica);
             if let Some(stamp) = self.clocks.stamp() {

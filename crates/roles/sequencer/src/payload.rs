@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_clearing::Packer;
 use keelhaul_protocol::{
     Fatal,
-    chain::{ChainHash, ChainKey, Link},
+    chain::{ChainHash, ChainKey, Link, Stretch},
     log::{Command, LogEntry, LogIndex},
 };
 use keelhaul_replicated_log::Replica;
@@ -21,11 +21,12 @@ pub fn encode(link: Link, command: &Command) -> Bytes {
 /// Links a new entry to the one before, and gives its bytes.
 pub(crate) fn encode_next(
     key: &ChainKey,
+    stretch: Stretch,
     previous: ChainHash,
     index: LogIndex,
     command: &Command,
 ) -> (Link, Bytes) {
-    encode_with(command, |encoded| key.link(previous, index, encoded))
+    encode_with(command, |encoded| stretch.mark(key.link(previous, index, encoded)))
 }
 
 fn encode_with(command: &Command, link_of: impl FnOnce(&[u8]) -> Link) -> (Link, Bytes) {
@@ -51,9 +52,14 @@ pub fn decode(payload: &[u8]) -> Result<LogEntry, Fatal> {
 
 /// The hash of a replica's log up to an entry, committed or not. It is unknown if the entry that says is pruned or damaged.
 pub(crate) fn hash_through(replica: &mut Replica, index: LogIndex) -> Result<Option<ChainHash>, Fatal> {
+    Ok(link_through(replica, index)?.map(|link| link.hash))
+}
+
+/// The last link up to an entry, likewise.
+pub(crate) fn link_through(replica: &mut Replica, index: LogIndex) -> Result<Option<Link>, Fatal> {
     Ok(match replica.last_proposed(index)? {
-        Some((LogIndex(0), _)) => Some(ChainHash::default()),
-        Some((_, payload)) => postcard::from_bytes(&payload).ok().map(|link: Link| link.hash),
+        Some((LogIndex(0), _)) => Some(Link::default()),
+        Some((_, payload)) => postcard::from_bytes(&payload).ok(),
         None => None,
     })
 }

@@ -113,7 +113,7 @@ impl Witnesses {
     fn contradiction(&self, replica: &mut Replica) -> Result<Option<OutageKind>, Fatal> {
         let last = replica.last();
         for (&witness, &theirs) in &self.shown {
-            if let Some(kind) = compare(replica, last, witness, theirs, None)? {
+            if let Some(kind) = compare(replica, last, witness, theirs)?.flatten() {
                 return Ok(Some(kind));
             }
         }
@@ -125,18 +125,17 @@ pub fn position_of(Testimony { receipt, seq, .. }: Testimony) -> Option<Position
     receipt.map(|receipt| Position { index: receipt.index, seq, hash: receipt.hash, ..Position::default() })
 }
 
-/// Says how a witness contradicts the log up to `last`, if it does. What is pruned or damaged cannot be compared here,
-/// so that gives what is `known` otherwise. A witness that differs there stops at the next link.
+/// Says how a witness contradicts the log up to `last`, if it does. There is no answer where that is pruned or damaged.
+/// A node that differs there stops at the next link.
 pub fn compare(
     replica: &mut Replica,
     last: LogIndex,
     witness: Witness,
     theirs: Position,
-    known: Option<OutageKind>,
-) -> Result<Option<OutageKind>, Fatal> {
+) -> Result<Option<Option<OutageKind>>, Fatal> {
     if theirs.index > last {
-        return Ok(Some(OutageKind::Shorter { witness, theirs, last }));
+        return Ok(Some(Some(OutageKind::Shorter { witness, theirs, last })));
     }
-    let Some(ours) = payload::hash_through(replica, theirs.index)? else { return Ok(known) };
-    Ok((ours != theirs.hash).then_some(OutageKind::Forked { witness, theirs, ours }))
+    let ours = payload::hash_through(replica, theirs.index)?;
+    Ok(ours.map(|ours| (ours != theirs.hash).then_some(OutageKind::Forked { witness, theirs, ours })))
 }

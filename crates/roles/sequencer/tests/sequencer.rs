@@ -6,7 +6,7 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Message, NodeId, Role, Timestamp, Topology,
     archive::Position,
-    chain::{ChainHash, ChainKey},
+    chain::{ChainHash, ChainKey, Stretch},
     clocks::StoreTime,
     keys::{HaltKey, HaltOrder, KeyProof},
     log::{
@@ -217,7 +217,11 @@ fn the_chain_runs_on_through_pruning_and_a_change_of_leader() {
     let mut hash = ChainHash::default();
     for (index, LogEntry { link, command }) in (1..).map(LogIndex).zip(&log) {
         let Some(link) = *link else { continue };
-        assert_eq!(link, ChainKey::of("venue").link(hash, index, &postcard::to_stdvec(command).unwrap()));
+        let plain = ChainKey::of("venue").link(hash, index, &postcard::to_stdvec(command).unwrap());
+        let stretch = Stretch::of(link.hash, index);
+        assert_eq!(link, stretch.mark(plain));
+        assert_eq!(stretch.first == index, *command == Command::SwitchFormats);
+        assert!(stretch.first == index || stretch == Stretch::of(hash, index));
         hash = link.hash;
     }
     assert_eq!(log.iter().filter(|entry| matches!(entry.command, Command::Bundle(_))).count(), 2);
@@ -246,7 +250,6 @@ fn a_cold_start_is_refused_by_any_witness_that_has_more_or_has_another_history()
 fn ping(shown: Option<(LogReceipt, Option<bool>)>) -> LogMessage {
     let testimony = shown.map(|(receipt, verdict)| Testimony {
         receipt: Some(receipt),
-        own_receipt: Some(receipt),
         seq: Default::default(),
         verdict,
     });
@@ -318,15 +321,29 @@ fn a_receipt_that_comes_after_the_start_stops_a_log_that_was_put_back() {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Given {
+    signer: NodeId,
+    receipt: LogReceipt,
+}
+
 impl Scene {
+    fn receipts(&mut self) -> Vec<Given> {
+        let given = |(signer, said)| match said {
+            LogMessage::Pong(.., Some(it)) => Some(Given { signer, receipt: it.receipt }),
+            _ => None,
+        };
+        self.tell(GATEWAY, &ping(None)).into_iter().filter_map(given).collect()
+    }
+
     /// Commits ten bundles and starts cold, on copies from before them if `is_put_back`. Then it commits so many more.
     /// It gives each sequencer's receipt from before that start.
-    fn with_late_receipts(is_put_back: bool, bundles: u64) -> (Self, Vec<LogReceipt>) {
+    fn with_late_receipts(is_put_back: bool, bundles: u64) -> (Self, Vec<Given>) {
         let mut scene = Self::new();
         scene.leader().unwrap();
         let copies = scene.disks.each_ref().map(SimulatedDisk::snapshot);
         assert!((0..10).all(|number| scene.commit(number)));
-        let receipts = scene.attestations(None).iter().map(|it| it.receipt).collect();
+        let receipts = scene.receipts();
         scene.kill_sequencers();
         scene.disks.iter().zip(&copies).filter(|_| is_put_back).for_each(|(disk, copy)| disk.restore(copy));
         scene.start_cold(Position::default());
@@ -335,19 +352,19 @@ impl Scene {
         (scene, receipts)
     }
 
-    fn show_to_signers(&mut self, receipts: &[LogReceipt]) {
-        for &receipt in receipts {
-            self.world.send(GATEWAY, receipt.signer, ping(Some((receipt, Some(true)))).into());
+    fn show_to_signers(&mut self, receipts: &[Given]) {
+        for &Given { signer, receipt } in receipts {
+            self.world.send(GATEWAY, signer, ping(Some((receipt, Some(true)))).into());
         }
         self.wait_seconds(4);
     }
 
-    fn prune_past(&mut self, receipts: &[LogReceipt]) {
+    fn prune_past(&mut self, receipts: &[Given]) {
         for index in 0..3 {
             self.tell(NodeId { role: Role::Archive, index }, &LogMessage::Release(LogIndex(999)));
         }
-        for receipt in receipts {
-            assert!(self.world.report(receipt.signer).unwrap().metric("log_pruned_index") > receipt.index.0);
+        for &Given { signer, receipt } in receipts {
+            assert!(self.world.report(signer).unwrap().metric("log_pruned_index") > receipt.index.0);
         }
     }
 }
@@ -357,7 +374,7 @@ fn a_late_receipt_that_reaches_only_followers_stops_the_log_if_that_was_put_back
     for (is_put_back, bundles) in [(false, 0), (false, 20), (true, 0), (true, 20)] {
         let (mut scene, receipts) = Scene::with_late_receipts(is_put_back, bundles);
         let leader = scene.leader().unwrap();
-        let receipt = *receipts.iter().find(|it| it.signer == leader).unwrap();
+        let receipt = receipts.iter().find(|it| it.signer == leader).unwrap().receipt;
         for follower in scene.sequencers().into_iter().filter(|&id| id != leader) {
             scene.world.send(GATEWAY, follower, ping(Some((receipt, Some(true)))).into());
         }
@@ -381,20 +398,12 @@ fn a_late_receipt_for_a_pruned_entry_stops_the_log_if_that_was_put_back() {
 #[test]
 fn a_receipt_for_a_pruned_entry_stops_nothing_if_it_is_of_this_incarnation_or_forged() {
     let (mut scene, _) = Scene::with_late_receipts(false, 5);
-    let receipts = Vec::from_iter(scene.attestations(None).iter().map(|it| it.receipt));
+    let receipts = scene.receipts();
     assert!((5..10).all(|number| scene.commit(number)));
     scene.prune_past(&receipts);
-    let true_one = receipts[0];
-    let forged =
-        [LogReceipt { life: (1, 1), ..true_one }, LogReceipt { signer: receipts[1].signer, ..true_one }];
-    for own in forged.into_iter().chain([true_one]) {
-        let testimony = Testimony {
-            receipt: Some(true_one),
-            own_receipt: Some(own),
-            seq: Default::default(),
-            verdict: None,
-        };
-        scene.tell(GATEWAY, &LogMessage::Ping(Duration::ZERO, Duration::ZERO, Some(testimony)));
+    let true_one = receipts[0].receipt;
+    for shown in [LogReceipt { hash: ChainHash([1; 32]), ..true_one }, true_one] {
+        scene.attestations(Some((shown, None)));
     }
     assert!(scene.commit(10));
 }
@@ -407,9 +416,8 @@ fn a_sequencer_that_wakes_takes_no_receipt_of_a_spare_in_its_place_for_a_proof()
     scene.world.set_paused(sleeper, true);
     scene.sequencers().into_iter().for_each(|other| scene.world.cut(other, sleeper));
     assert!((5..10).all(|number| scene.commit(number)));
-    let given = scene.attestations(None)[0].receipt;
-    let keys = keelhaul_protocol::keys::HaltKeys::from(HALT_KEY);
-    let shown = ping(Some((keys.sign_receipt(given.index, given.hash, sleeper, (u64::MAX, 1)), None))).into();
+    let given = scene.receipts()[0];
+    let shown = ping(Some((given.receipt, None))).into();
     assert!((10..15).all(|number| scene.commit(number)));
     scene.prune_past(&[given]);
     scene.world.set_paused(sleeper, false);
@@ -436,6 +444,60 @@ fn a_late_receipt_for_a_pruned_entry_stops_a_fork_whose_sequencers_all_restarted
 }
 
 #[test]
+fn a_late_receipt_for_a_pruned_entry_is_judged_after_every_disk_was_replaced() {
+    for is_put_back in [false, true] {
+        let (mut scene, receipts) = Scene::with_late_receipts(is_put_back, 20);
+        for (number, id) in (20..).zip(scene.sequencers()) {
+            scene.prune_past(&receipts);
+            scene.world.kill(id);
+            scene.disks[usize::from(id.index)] = SimulatedDisk::new();
+            scene.restart(id);
+            scene.wait_seconds(4);
+            assert!(scene.commit(number));
+        }
+        scene.prune_past(&receipts);
+        scene.start_cold(Position::default());
+        scene.leader().unwrap();
+        let renewed = scene.attestations(Some((receipts[0].receipt, Some(true))));
+        assert_eq!(renewed.len(), if is_put_back { 0 } else { 3 });
+        scene.wait_seconds(4);
+        assert_eq!(scene.commit(23), !is_put_back);
+    }
+}
+
+#[test]
+fn a_late_receipt_for_a_pruned_entry_is_judged_by_sequencers_that_did_not_sign_it() {
+    for is_put_back in [false, true] {
+        let (mut scene, receipts) = Scene::with_late_receipts(is_put_back, 20);
+        scene.prune_past(&receipts);
+        scene.world.kill(receipts[0].signer);
+        scene.leader().unwrap();
+        scene.attestations(Some((receipts[0].receipt, Some(true))));
+        scene.wait_seconds(4);
+        assert_eq!(scene.commit(20), !is_put_back);
+    }
+}
+
+#[test]
+fn a_receipt_that_no_sequencer_can_judge_neither_passes_nor_stops_the_log() {
+    let (mut scene, receipts) = Scene::with_late_receipts(false, 20);
+    scene.start_cold(Position::default());
+    scene.leader().unwrap();
+    scene.prune_past(&receipts);
+    scene.kill_sequencers();
+    scene.disks.iter_mut().for_each(|disk| keelhaul_disk::Disk::remove(disk, "lineage").unwrap());
+    scene.start_cold(Position::default());
+    scene.leader().unwrap();
+    for _ in 0..2 {
+        assert!(scene.attestations(Some((receipts[0].receipt, Some(true)))).is_empty());
+        scene.wait_seconds(2);
+    }
+    assert!(scene.commit(20));
+    let fresh = scene.receipts()[0].receipt;
+    assert_eq!(scene.attestations(Some((fresh, None))).len(), 3, "a restarted gateway was not taken");
+}
+
+#[test]
 fn a_late_receipt_is_judged_even_if_the_copies_were_from_several_lives_before_it() {
     for put_back in [&[0][..], &[0, 1, 2]] {
         let mut scene = Scene::new();
@@ -446,7 +508,7 @@ fn a_late_receipt_is_judged_even_if_the_copies_were_from_several_lives_before_it
             scene.leader().unwrap();
         }
         assert!((0..10).all(|number| scene.commit(number)));
-        let receipts = Vec::from_iter(scene.attestations(None).iter().map(|it| it.receipt));
+        let receipts = scene.receipts();
         scene.kill_sequencers();
         put_back.iter().for_each(|&index| scene.disks[index].restore(&copies[index]));
         scene.start_cold(Position::default());

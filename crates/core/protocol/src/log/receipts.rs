@@ -8,7 +8,7 @@ use keelhaul_clearing::Seq;
 use serde::{Deserialize, Serialize};
 
 use super::LogIndex;
-use crate::{Hash, NodeId, chain::ChainHash};
+use crate::{Hash, chain::ChainHash};
 
 /// A sequencer's word that the log was committed up to a point. It is signed, or a stolen gateway could stop a cold start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,10 +17,6 @@ pub struct LogReceipt {
     pub index: LogIndex,
     /// The hash of the log up to there.
     pub hash: ChainHash,
-    /// The sequencer that gave it.
-    pub signer: NodeId,
-    /// The number and the incarnation of that sequencer's life, which is new each time that it joins the log.
-    pub life: (u64, u64),
     /// A hash of all that, keyed by the [`HaltKey`](crate::keys::HaltKey).
     pub signature: Hash,
 }
@@ -30,8 +26,6 @@ pub struct LogReceipt {
 pub struct Testimony {
     /// The furthest that it was given since it accepted the history. Until then it has acknowledged nothing.
     pub receipt: Option<LogReceipt>,
-    /// The last that this very sequencer gave it. Only that one can judge it once the log is pruned.
-    pub own_receipt: Option<LogReceipt>,
     /// The last transaction that it knows of. It is only shown to operators.
     pub seq: Seq,
     /// Whether that history has passed the check against the base ledger or failed it, if the gateway knows.
