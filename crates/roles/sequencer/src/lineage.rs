@@ -3,7 +3,12 @@
 //! Only one leader ever makes a stretch, so what it follows is true in every history. Whatever an old copy of the file or a
 //! peer says can therefore be added. A sequencer notes it before it prunes, and asks its peers for what it has skipped or lost.
 
-use std::{collections::BTreeMap, io::ErrorKind, iter::successors, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    io::ErrorKind,
+    iter::successors,
+    time::Duration,
+};
 
 use keelhaul_disk::{Disk, record};
 use keelhaul_protocol::{
@@ -75,7 +80,7 @@ impl Lineage {
             match record::replace(&mut *self.disk, FILE, &bytes) {
                 Ok(()) => self.saved_count = self.parents.len(),
                 Err(error) if error.kind() == ErrorKind::StorageFull => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
         Ok(())
@@ -99,9 +104,9 @@ impl Lineage {
         let Some(last) = last_stretch(replica)? else { return Ok(None) };
         let mut child = last;
         while child != self.whole && child != Stretch::default() {
-            if !self.parents.contains_key(&child) {
+            if let Entry::Vacant(unknown) = self.parents.entry(child) {
                 let Some(link) = payload::link_through(replica, child.first)? else { return Ok(Some(child)) };
-                self.parents.insert(child, Stretch::of(link.previous, LogIndex(child.first.0 - 1)));
+                unknown.insert(Stretch::of(link.previous, LogIndex(child.first.0 - 1)));
             }
             child = self.parents[&child];
         }
