@@ -37,3 +37,5 @@ A plan never goes back to an older version by itself, since a thief could delete
 ## Not done
 
 Annexes and postscripts stay sealed with the first key. Every archive must make the same bytes, so that key would have to change at an entry of the log. Its thief can read the names of streams and the ids of keys, but can change neither. Nothing was measured on a large store.
+
+The annexes' key has since been made to [change at an entry of the log](the-annexes-key-follows-the-log.md).

@@ -62,6 +62,8 @@ pub enum Command {
     SwitchFormats,
     /// What the resolvers have agreed about earlier entries. There is none before the switch.
     Ruling(Ruling),
+    /// From here on, annexes are sealed with this version of the store's key, unless a later one is in force.
+    AnnexKey(usize),
 }
 
 impl Command {

@@ -39,7 +39,7 @@ use keelhaul_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub use crate::admission::{Admission, Credentials, Examined};
-pub use crate::annex::{Annex, AnnexKey, BROKER_CHANGES_MAX};
+pub use crate::annex::{Annex, AnnexKey, AnnexKeys, BROKER_CHANGES_MAX};
 pub use crate::authorization::Authorizer;
 pub use crate::batch_ends::Sealed;
 pub use crate::keys::{EXPIRED_KEYS_SHOWN, KEYS_MAX};
@@ -136,6 +136,9 @@ pub struct Registry {
     switched_at: Seq,
     #[serde(skip)]
     draft: Draft,
+    /// The version of the key that seals annexes.
+    #[serde(skip)]
+    annex_key: usize,
 }
 
 impl Registry {
@@ -156,6 +159,10 @@ impl Registry {
             }
             Command::SwitchFormats => {
                 self.switch_formats();
+                Admitted::Nothing
+            }
+            Command::AnnexKey(version) => {
+                self.raise_annex_key(*version);
                 Admitted::Nothing
             }
             Command::Seal | Command::Halt(_) | Command::EndRange | Command::Ruling(_) | Command::Nothing => {

@@ -47,6 +47,8 @@ enum Page {
     Changes(Vec<(u64, Change)>),
     RecentStreams(BrokerId, Recent),
     Holes(Vec<(BrokerId, Holes)>),
+    /// It is left out for the first version.
+    AnnexKey(usize),
 }
 
 impl Registry {
@@ -66,6 +68,7 @@ impl Registry {
         let holes = in_pages(std::mem::take(&mut self.streams.holes).into_iter());
         let (are_all_ids_lost, draft) = (self.ids.are_all_lost, Box::new(std::mem::take(&mut self.draft)));
         let switched = self.switched_at().map(|at| Page::Switched { at, are_all_ids_lost, draft });
+        let annex_key = (self.annex_key > 0).then_some(Page::AnnexKey(self.annex_key));
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(runs.map(|(broker, runs)| Page::FileRuns(broker, Arc::unwrap_or_clone(runs))))
@@ -77,7 +80,8 @@ impl Registry {
             .chain(switched)
             .chain(changes.map(Page::Changes))
             .chain(recent.map(|(broker, list)| Page::RecentStreams(broker, Arc::unwrap_or_clone(list))))
-            .chain(holes.map(Page::Holes));
+            .chain(holes.map(Page::Holes))
+            .chain(annex_key);
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -91,6 +95,7 @@ impl Registry {
             }
             Page::Changes(changes) => self.draft.annex.changes.extend(changes),
             Page::RecentStreams(broker, list) => _ = self.draft.recent.lists.insert(broker, list.into()),
+            Page::AnnexKey(version) => self.annex_key = version,
             Page::Holes(holes) => self.streams.holes.extend(holes),
             Page::Keys(keys) => keys.into_iter().for_each(|(id, grant)| self.keys.insert(id, grant)),
             Page::FileRuns(broker, mut runs) => {

@@ -45,7 +45,7 @@ mod site_watch;
 mod stages;
 mod storage;
 
-pub use keelhaul_history::{annex_key, proofs_in};
+pub use keelhaul_history::{annex_keys, proofs_in};
 
 pub use archive::Archive;
 pub use backup::{NewBackup, check_snapshots};

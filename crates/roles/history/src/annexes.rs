@@ -7,14 +7,15 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use keelhaul_sequencing::AnnexKey;
+use keelhaul_sequencing::{AnnexKey, AnnexKeys};
 use keelhaul_store::VenueStore;
 
 use crate::index::Span;
 
-/// It comes from the store's first key, which no poster has.
-pub fn annex_key(store: &VenueStore) -> AnnexKey {
-    AnnexKey(store.derive("the key of the annexes", &[]))
+/// Each comes from one version of the store's key, which no poster has.
+pub fn annex_keys(store: &VenueStore) -> AnnexKeys {
+    let store = store.clone();
+    AnnexKeys::new(move |version| store.derive_from(version, "the key of the annexes").map(AnnexKey))
 }
 
 /// The annexes that one file keeps, each with its batch's transactions unless it only stands in for a lost one.
@@ -23,8 +24,10 @@ pub struct FileAnnexes(Vec<(Option<RangeInclusive<Seq>>, Bytes)>);
 
 impl FileAnnexes {
     /// Finds out whose each is.
-    pub fn open(key: &AnnexKey, sealed: Vec<Bytes>) -> Self {
-        Self(sealed.into_iter().map(|sealed| (key.open(&sealed).map(|annex| annex.span()), sealed)).collect())
+    pub fn open(keys: &AnnexKeys, sealed: Vec<Bytes>) -> Self {
+        Self(
+            sealed.into_iter().map(|sealed| (keys.open(&sealed).map(|annex| annex.span()), sealed)).collect(),
+        )
     }
 
     /// That of a batch which ends in the file. It is empty if the batch is from before the switch. If the history now ends

@@ -39,7 +39,7 @@ mod writer;
 
 use std::{io, ops::Range, time::Duration};
 
-pub use annexes::{FileAnnexes, annex_key};
+pub use annexes::{FileAnnexes, annex_keys};
 use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{

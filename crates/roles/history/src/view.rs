@@ -87,7 +87,7 @@ impl HistoryView {
     /// The annex of a batch that is stored.
     pub fn stored_annex(&self, first: Seq, last: Seq) -> io::Result<Option<bytes::Bytes>> {
         let sealed = self.file_of(last)?.0.annexes()?;
-        Ok(crate::FileAnnexes::open(&crate::annex_key(&self.files.store), sealed).of(&(first..=last)))
+        Ok(crate::FileAnnexes::open(&crate::annex_keys(&self.files.store), sealed).of(&(first..=last)))
     }
 
     /// The file that holds a stored transaction, and the span that the index was made from.

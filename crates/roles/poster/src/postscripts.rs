@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     ledger::{LedgerMessage, Reply, Request},
     recoveries::Closure,
 };
-use keelhaul_sequencing::{AnnexKey, Registry};
+use keelhaul_sequencing::{AnnexKey, AnnexKeys, Registry};
 
 use crate::expiries::Expiries;
 
@@ -21,7 +21,7 @@ const REVIEW_PERIOD: Duration = Duration::from_millis(25);
 const LEDGER_PATIENCE: Duration = Duration::from_millis(1_500);
 
 pub(crate) struct Postscripts<N> {
-    key: AnnexKey,
+    keys: AnnexKeys,
     registry_of: fn(&N) -> &Registry,
     /// The version of the keys at the last review.
     keys_version: Option<u64>,
@@ -40,10 +40,10 @@ pub(crate) struct Postscripts<N> {
 }
 
 impl<N> Postscripts<N> {
-    pub fn new(key: AnnexKey, registry_of: fn(&N) -> &Registry, slot: Duration) -> Self {
+    pub fn new(keys: AnnexKeys, registry_of: fn(&N) -> &Registry, slot: Duration) -> Self {
         let (keys_version, owed_keys, posted_keys, review_at, others_due_at, next) = Default::default();
         Self {
-            key,
+            keys,
             registry_of,
             keys_version,
             owed_keys,
@@ -61,7 +61,7 @@ impl<N> Postscripts<N> {
         let Message::Ledger(LedgerMessage::Response { response, .. }) = message else { return };
         let Reply::Notes(notes) = &response.reply else { return };
         for sealed in notes.iter().filter_map(Notice::postscript) {
-            let closures = self.key.open_postscript(&sealed);
+            let closures = self.keys.open_postscript(&sealed);
             self.expiries.on_posted(&closures, now);
             self.posted_keys.extend(closures.into_iter().filter(|it| matches!(it, Closure::Key(_))));
             (self.next, self.waiting_since) = (None, None);
@@ -96,7 +96,8 @@ impl<N> Postscripts<N> {
             registry.last_closures().into_iter().filter(|it| now >= self.others_due_at && !is_posted(it));
         let urgent = self.owed_keys.iter().rev().copied().chain(self.expiries.due(now));
         let fresh = Vec::from_iter(urgent.chain(others).take(CLOSURES_MAX));
-        self.next = (!fresh.is_empty()).then(|| Request::Post { body: note(&self.key, &fresh), stamp: 0 });
+        let key = self.keys.in_force(registry).ok().filter(|_| !fresh.is_empty());
+        self.next = key.map(|key| Request::Post { body: note(&key, &fresh), stamp: 0 });
     }
 }
 

@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     ledger::{Append, Head, LedgerMessage, Request},
     mirror::{Auditors, MirrorMessage},
 };
-use keelhaul_sequencing::{AnnexKey, Registry};
+use keelhaul_sequencing::{AnnexKeys, Registry};
 
 use crate::{
     Compression, Observer,
@@ -113,8 +113,8 @@ impl<N: Node> Signing<N> {
 
     /// Has it also post the archive's revocations, and the other closures that no batch follows.
     #[must_use]
-    pub fn with_postscripts(self, key: AnnexKey, registry_of: fn(&N) -> &Registry) -> Self {
-        Self { postscripts: Some(Postscripts::new(key, registry_of, self.topology.slot)), ..self }
+    pub fn with_postscripts(self, keys: AnnexKeys, registry_of: fn(&N) -> &Registry) -> Self {
+        Self { postscripts: Some(Postscripts::new(keys, registry_of, self.topology.slot)), ..self }
     }
 
     /// Has it also tell the mirrors of the auditors' keys.

@@ -102,6 +102,8 @@ pub struct Leadership {
     pub chain: ChainEnd,
     /// Whether this term has its [`Command::SwitchFormats`].
     has_announced: bool,
+    /// The last version that this term has put in a [`Command::AnnexKey`].
+    annex_key: usize,
     /// No ruling is at this index or later. A new leader does not know where the last one is, so it assumes the worst.
     unruled_from: LogIndex,
     /// The ends of batches, and those of ranges.
@@ -119,6 +121,7 @@ impl Leadership {
             term,
             chain,
             has_announced: false,
+            annex_key: 0,
             unruled_from: next_index,
             cuts,
             channels: BTreeMap::new(),
@@ -130,10 +133,14 @@ impl Leadership {
         self.term
     }
 
-    /// Appends [`Command::SwitchFormats`] once. While the queue has no room for it, it has none for a bundle.
-    pub fn announce(&mut self, replica: &mut Replica) {
+    /// Appends [`Command::SwitchFormats`] once, and each new version of the key. While the queue has no room for those, it has
+    /// none for a bundle.
+    pub fn announce(&mut self, annex_key: usize, replica: &mut Replica) {
         self.has_announced =
             self.has_announced || self.chain.append(&Command::SwitchFormats, replica).is_some();
+        if annex_key > self.annex_key && self.chain.append(&Command::AnnexKey(annex_key), replica).is_some() {
+            self.annex_key = annex_key;
+        }
     }
 
     /// Appends a ruling only if its proposer, who had `seen` the log up to some entry, knew of all the earlier ones.

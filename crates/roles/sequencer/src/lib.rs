@@ -52,6 +52,8 @@ pub struct Sequencer {
     replica: Replica,
     chain_key: ChainKey,
     halt_keys: HaltKeys,
+    /// Gives the version of the store's key that is in use.
+    key_in_use: Box<dyn Fn() -> usize + Send>,
     /// Present while this node leads.
     leadership: Option<Leadership>,
     inbox: Inbox,
@@ -96,6 +98,7 @@ impl Sequencer {
             replica,
             chain_key: ChainKey::of(venue),
             halt_keys: halt_keys.into(),
+            key_in_use: Box::new(|| 0),
             leadership: None,
             inbox: Inbox::default(),
             clocks,
@@ -108,6 +111,12 @@ impl Sequencer {
             bundles_received: 0,
             bundles_relayed: 0,
         })
+    }
+
+    /// While it leads, it has annexes sealed with whichever version of the store's key this gives.
+    #[must_use]
+    pub fn with_key_in_use(self, key_in_use: impl Fn() -> usize + Send + 'static) -> Self {
+        Self { key_in_use: Box::new(key_in_use), ..self }
     }
 
     /// Carries out an operator's order, if there is one, and says how this sequencer stands. One whose disk is exhausted
@@ -339,7 +348,7 @@ impl Node for Sequencer {
         self.lineage.advance(&mut self.replica, peers, io)?;
         self.attester.advance(&mut self.replica, &mut self.lineage, io.uptime())?;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| !self.attester.is_contradicted()) {
-            leadership.announce(&mut self.replica);
+            leadership.announce((self.key_in_use)(), &mut self.replica);
             if let Some(stamp) = self.clocks.stamp() {
                 let until = self.clocks.stamp_serves_until(io);
                 self.bundles_appended +=

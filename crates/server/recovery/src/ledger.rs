@@ -111,12 +111,10 @@ impl Bodies {
             let Some(mut frame) = published.next_frame(survey.ledger)? else { return Ok(None) };
             if frame.transactions.is_empty()
                 && frame.header.number > sealed
-                && let Some((annex, transactions)) = mirrors::fetch(
-                    survey.mirrors,
-                    &keelhaul_history::annex_key(&survey.store),
-                    &frame.header,
-                    |time| _ = survey.ledger.pause(time),
-                )?
+                && let Some((annex, transactions)) =
+                    mirrors::fetch(survey.mirrors, &survey.annex_keys, &frame.header, |time| {
+                        _ = survey.ledger.pause(time)
+                    })?
             {
                 (frame.first, frame.transactions, frame.annex) =
                     (frame.header.first, transactions.iter().collect(), annex);

@@ -44,6 +44,7 @@ use anyhow::Context;
 use keelhaul_disk::Disk;
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_protocol::{NodeId, Timestamp, archive::Position, settlement::GenerationName};
+use keelhaul_sequencing::AnnexKeys;
 use keelhaul_store::VenueStore;
 
 pub use crate::{
@@ -79,6 +80,8 @@ pub struct Folder {
 pub struct Sources<'a> {
     /// The store, as the newest generation that the operator knows of.
     pub store: VenueStore,
+    /// Every version that may have sealed an annex. The base ledger may have later ones than the store.
+    pub annex_keys: AnnexKeys,
     /// The base ledger.
     pub ledger: &'a mut dyn BaseLedger,
     /// Its slot.
@@ -132,6 +135,8 @@ pub struct Recovered {
     pub tables_kept: Vec<u64>,
     /// Its API keys.
     pub keys: NewKeys,
+    /// The version of the store's key that seals its annexes, and so must be in its nodes' files.
+    pub annex_key: usize,
 }
 
 /// What a rehearsal found.
@@ -238,6 +243,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
             ledger_name: survey.ledger.new_ledger()?.map(|it| it.generation),
             start: rebuilt.start,
             time: rebuilt.time,
+            annex_key: rebuilt.annex_key,
             tables_kept: survey.lineage.tables_kept,
             keys,
         },

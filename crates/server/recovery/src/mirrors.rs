@@ -8,7 +8,7 @@ use keelhaul_clearing::{Packed, Transaction};
 use keelhaul_disk::Disk;
 use keelhaul_mirror::{BodyFile, Storage, read_body_file};
 use keelhaul_protocol::settlement::{BatchNumber, Header};
-use keelhaul_sequencing::AnnexKey;
+use keelhaul_sequencing::AnnexKeys;
 
 use crate::{Condition, Report, annexes};
 
@@ -61,11 +61,11 @@ impl MirrorSource {
 /// It fails if either is lacking, and a mirror that may have it cannot be read.
 pub(crate) fn fetch(
     mirrors: &[MirrorSource],
-    key: &AnnexKey,
+    keys: &AnnexKeys,
     header: &Header,
     mut pause: impl FnMut(Duration),
 ) -> anyhow::Result<Option<(Bytes, Packed<Transaction>)>> {
-    let is_true = |annex: &Bytes| key.open(annex).is_some_and(|annex| *annex.span().start() == header.first);
+    let is_true = |annex: &Bytes| keys.open(annex).is_some_and(|annex| *annex.span().start() == header.first);
     let (mut found, mut unanswered, mut tries) = (None, Vec::from_iter(mirrors), 0);
     loop {
         let mut failure = None;
@@ -115,7 +115,7 @@ fn a_body_is_lacking_only_once_every_mirror_has_said_so() {
             false => Ok(Vec::new()),
         };
         let mirror = MirrorSource { name: "mirror-1".into(), held: Ok(BatchNumber(1)), read: Box::new(read) };
-        let found = fetch(&[mirror], &AnnexKey([0; 32]), &header, drop);
+        let found = fetch(&[mirror], &AnnexKeys::new(|_| None), &header, drop);
         found.map(|found| found.is_some()).map_err(|error| error.to_string())
     };
     assert_eq!(fetch_after(TRIES - 1), Ok(false));

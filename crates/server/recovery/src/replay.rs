@@ -20,7 +20,7 @@ use keelhaul_protocol::{
     log::{Command, rulings::Ruling},
     settlement::BatchNumber,
 };
-use keelhaul_sequencing::{Admission, Admitted, Annex, AnnexKey, Credentials, Examined, Registry};
+use keelhaul_sequencing::{Admission, Admitted, Annex, Credentials, Examined, Registry};
 use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
@@ -43,6 +43,7 @@ pub(crate) struct Rebuilt {
     pub start: Position,
     /// The venue's last time. The log's is later, if a jump of the clocks was taken back.
     pub time: Timestamp,
+    pub annex_key: usize,
     /// The state and the registry after the last batch that had a header, if those are known exactly.
     pub checkpoint: Option<(Image, Registry)>,
 }
@@ -109,7 +110,6 @@ struct Replay<'a, 'b> {
     /// The last entry of the old log that was reached.
     reached: Position,
     bodies: Bodies,
-    annex_key: AnnexKey,
     tabled: TabledAnnexes,
     gaps: Gaps,
     rulings: Rulings,
@@ -138,7 +138,6 @@ impl<'a, 'b> Replay<'a, 'b> {
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, tabled, gaps) = Default::default();
         Ok(Self {
-            annex_key: keelhaul_history::annex_key(&survey.store),
             survey,
             output,
             open: OpenBatch::after(sealed.last()),
@@ -238,7 +237,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         if self.is_exact {
             self.survey.logs.follow(record.end.index, record.link())?;
             let admitted = self.registry.admit(self.reached.index.next(), record.link(), &record.command)?;
-            let (sequenced, annex) = self.as_recorded(&admitted);
+            let (sequenced, annex) = self.as_recorded(&admitted)?;
             ensure!(
                 sequenced == record.sequenced && annex == record.annex,
                 "entry {} is not what the log makes of it",
@@ -267,7 +266,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let mut admission = Admission { keys, registry: &mut self.registry, level };
         let admitted =
             admission.admit(self.reached.index.next(), link, &mut command, Some(&mut credentials))?;
-        let (sequenced, annex) = self.as_recorded(&admitted);
+        let (sequenced, annex) = self.as_recorded(&admitted)?;
         self.reached = self.registry.position();
         self.survey.logs.follow(self.reached.index, link)?;
         let (end, time, particulars) = (self.reached, self.registry.time(), Default::default());
@@ -327,8 +326,9 @@ impl<'a, 'b> Replay<'a, 'b> {
     }
 
     /// Says for each of an entry's requests whether it got sequence numbers, and gives the annex of any batch that it seals.
-    fn as_recorded(&self, admitted: &Admitted) -> (Vec<bool>, Bytes) {
-        (admitted.are_sequenced().collect(), HistoryRecord::annex_for(admitted, &self.annex_key))
+    fn as_recorded(&self, admitted: &Admitted) -> anyhow::Result<(Vec<bool>, Bytes)> {
+        let key = self.survey.annex_keys.in_force(&self.registry)?;
+        Ok((admitted.are_sequenced().collect(), HistoryRecord::annex_for(admitted, &key)))
     }
 
     fn check_results(&mut self, record: &mut HistoryRecord) -> anyhow::Result<()> {
@@ -363,7 +363,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         }
         (self.is_exact, self.gaps.is_in_open_batch) = (false, true);
         let held = Seq(seq.0 + u64::from(self.is_open_empty()));
-        let tabled = self.tabled.batch_end_from(&self.survey.tables, &self.annex_key, held);
+        let tabled = self.tabled.batch_end_from(&self.survey.tables, &self.survey.annex_keys, held);
         let batch_end = tabled
             .context("cannot read the store")?
             .into_iter()
@@ -459,14 +459,15 @@ impl<'a, 'b> Replay<'a, 'b> {
 
     /// The open batch's annex, sealed and opened, or else that of a longer batch which began alike.
     fn find_annex(&mut self, in_seal: Bytes) -> anyhow::Result<Option<(Bytes, Annex)>> {
-        let (batch, key, sealed) = (self.open_span(), self.annex_key, BatchNumber(self.sealed.len() as u64));
+        let (batch, keys, sealed) =
+            (self.open_span(), self.survey.annex_keys.clone(), BatchNumber(self.sealed.len() as u64));
         let covers =
             |annex: &Annex| annex.span().start() == batch.start() && annex.span().end() >= batch.end();
-        let open = |bytes: Bytes| key.open(&bytes).filter(covers).map(|annex| (bytes, annex));
+        let open = |bytes: Bytes| keys.open(&bytes).filter(covers).map(|annex| (bytes, annex));
         if !in_seal.is_empty() {
             return Ok(open(in_seal));
         }
-        let tabled = self.tabled.of(&self.survey.tables, &key, &batch).context("cannot read the store")?;
+        let tabled = self.tabled.of(&self.survey.tables, &keys, &batch).context("cannot read the store")?;
         let (has_none, found) = (tabled.as_ref().is_some_and(Bytes::is_empty), tabled.and_then(open));
         if has_none
             || found.as_ref().is_some_and(|(_, annex)| annex.span() == batch)
@@ -487,10 +488,16 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (records, remade) =
             self.gaps.seal(&mut self.registry, annex, [&from_ledger, &self.survey.lineage.lost]);
         records.into_iter().try_for_each(|record| self.write(record))?;
+        if !self.is_exact {
+            // The entry that changed the key may be among those that are lost.
+            let (in_use, opened) = (self.survey.store.key_in_use(), self.survey.annex_keys.newest_opened());
+            self.registry.raise_annex_key(in_use.max(opened));
+        }
+        let key = self.survey.annex_keys.in_force(&self.registry)?;
         Ok(match (found, remade) {
             (Some((sealed, annex)), _) if annex.span() == self.open_span() => sealed,
             (None, Some(_)) if !is_whole => annexes::LOST,
-            (_, remade) => remade.map(|annex| self.annex_key.seal(&annex)).unwrap_or_default(),
+            (_, remade) => remade.map(|annex| key.seal(&annex)).unwrap_or_default(),
         })
     }
 
@@ -573,7 +580,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         if survey.lifts_halt {
             registry.lift_halt();
         }
-        self.kept.has_gap |= annexes::restore_postscripts(survey.ledger, &self.annex_key, &mut registry)
+        self.kept.has_gap |= annexes::restore_postscripts(survey.ledger, &survey.annex_keys, &mut registry)
             .context("cannot read the base ledger")?;
         self.kept.may_have_lost = survey.keys.judge(&registry, &self.kept);
         self.kept.awaits_earlier_approval = survey.keys.await_approval(&registry);
@@ -581,7 +588,8 @@ impl<'a, 'b> Replay<'a, 'b> {
             last > Seq(0) || registry.keys().is_empty(),
             "the venue has changed its keys but has no transaction, so make a new one"
         );
-        let time = registry.key_time();
+        registry.raise_annex_key(survey.annex_keys.newest_opened());
+        let (time, annex_key) = (registry.key_time(), registry.annex_key());
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,
             None => Position::default(),
@@ -595,6 +603,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             cut: Position { seq: last, ..self.reached },
             start,
             time,
+            annex_key,
             checkpoint: self.checkpoint,
         })
     }

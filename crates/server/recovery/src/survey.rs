@@ -13,7 +13,7 @@ use keelhaul_protocol::{
     chain::Link,
     settlement::{BatchNumber, Header},
 };
-use keelhaul_sequencing::Registry;
+use keelhaul_sequencing::{AnnexKeys, Registry};
 use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
@@ -35,6 +35,7 @@ pub(crate) struct Survey<'a> {
     pub lineage: Lineage,
     /// It skips what cannot be read, which [`Self::rebuild`] answers for.
     pub store: VenueStore,
+    pub annex_keys: AnnexKeys,
     pub ledger: &'a mut dyn crate::BaseLedger,
     pub mirrors: &'a [crate::MirrorSource],
     pub anchors: Anchors,
@@ -159,6 +160,7 @@ impl<'a> Survey<'a> {
             mended_after,
             keys,
             later_backups,
+            annex_keys: sources.annex_keys.clone(),
             progress: sources.progress,
         })
     }

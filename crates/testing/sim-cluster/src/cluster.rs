@@ -229,7 +229,7 @@ impl Cluster {
                 let key = SigningKey::derive(&[0; 32]);
                 let signer = Signer { key, has_unsigned_past: false, compression };
                 let signing = Signing::new(archive, id, topology, signer)
-                    .with_postscripts(keelhaul_archive::annex_key(&destination), Archive::registry)
+                    .with_postscripts(keelhaul_archive::annex_keys(&destination), Archive::registry)
                     .with_floor(Archive::admits_head)
                     .with_auditors(Archive::registry);
                 world.start(

@@ -15,7 +15,7 @@ fn files(venue: &Venue, folder: &str) -> Vec<PathBuf> {
 }
 
 /// Sends a transaction under an id, until the gateway knows what to say, or says that it cannot know.
-fn send_with_id(cluster: &LocalCluster, id: RequestId) -> Value {
+pub(super) fn send_with_id(cluster: &LocalCluster, id: RequestId) -> Value {
     let (manifest, body) = (
         cluster.manifest(),
         json!({"id": id.to_string(), "txs": [{"op": "set_date", "date": "2031-01-01"}]}),

@@ -6,6 +6,7 @@
 //! A batch's annex has all changes since the batch before. One that no transaction follows waits in the [`Draft`], and in
 //! each checkpoint, for the next batch. Each annex is a pure function of the log, so all archives make the same bytes.
 
+mod key_versions;
 mod postscript;
 mod recent;
 mod sealing;
@@ -21,8 +22,8 @@ use keelhaul_protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::recent::{Recent, RecentStreams};
-pub use self::sealing::AnnexKey;
 use self::uses::{Source, Use, Uses};
+pub use self::{key_versions::AnnexKeys, sealing::AnnexKey};
 use crate::{Registry, Sealed, StreamKey, closed::Closed, ids::LOST_REACH_MS, spans::Spans, streams::Kept};
 
 /// The most changes that one broker may put in an annex. They need no transaction, so nothing else would bound them.

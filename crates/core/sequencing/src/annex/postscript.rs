@@ -17,9 +17,9 @@ impl AnnexKey {
         self.for_postscripts().encrypt(&closures)
     }
 
-    /// What a postscript says, which is nothing unless it was sealed with this key.
-    pub fn open_postscript(&self, sealed: &[u8]) -> Vec<Closure> {
-        self.for_postscripts().decrypt(sealed).unwrap_or_default()
+    /// What a postscript says, if it was sealed with this key.
+    pub fn open_postscript(&self, sealed: &[u8]) -> Option<Vec<Closure>> {
+        self.for_postscripts().decrypt(sealed)
     }
 
     fn for_postscripts(&self) -> Self {

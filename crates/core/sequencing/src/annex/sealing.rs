@@ -9,7 +9,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundK
 
 use super::Annex;
 
-/// The secret that a venue's annexes are sealed with, for good.
+/// One version of the secret that a venue's annexes are sealed with.
 #[derive(Clone, Copy)]
 pub struct AnnexKey(pub Hash);
 

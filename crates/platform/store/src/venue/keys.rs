@@ -109,6 +109,16 @@ impl VenueStore {
         self.hash(&self.owner.key, name, bytes).into()
     }
 
+    /// Such a secret from one version of the key, if this view has that.
+    pub fn derive_from(&self, version: usize, name: &str) -> Option<[u8; 32]> {
+        self.keys.ring().keys.get(version).map(|key| self.hash(key, name, &[]).into())
+    }
+
+    /// The version with which objects are proven.
+    pub fn key_in_use(&self) -> usize {
+        self.keys.ring().in_use
+    }
+
     /// The proof for an object that is about to be written, and whose bytes must stay in a public format, as a Parquet file's.
     pub fn prove(&self, name: &str, bytes: &[u8]) -> Proof {
         let ring = self.keys.ring();

@@ -106,7 +106,7 @@ impl Archive {
         let floors = FloorKeeper::open(id, disk.share(), store.clone());
         let mut files = Files::new(disk);
         let mut storage =
-            Storage::open(&mut files, settings, keelhaul_history::annex_key(&store), Time::ZERO)?;
+            Storage::open(&mut files, settings, keelhaul_history::annex_keys(&store), Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
         Ok(Self {
             id,
@@ -200,6 +200,9 @@ impl Archive {
         match message {
             // Each answer brings the next request, so it is not enough to stop asking.
             ArchiveMessage::Blocks(..) if self.disk_watch.is_exhausted() => {}
+            ArchiveMessage::Blocks(..) if let Err(error) = self.storage.annex_key() => {
+                log_limited!(error, %error, "it takes no more blocks");
+            }
             ArchiveMessage::Blocks(blocks, epoch)
                 if blocks.is_empty() || self.floors.admits_blocks(epoch) =>
             {

@@ -33,7 +33,7 @@ use keelhaul_protocol::{
     log::{Command, LogIndex},
     settlement::BatchNumber,
 };
-use keelhaul_sequencing::{AnnexKey, Registry};
+use keelhaul_sequencing::{AnnexKey, AnnexKeys, Registry};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -87,7 +87,7 @@ impl Recent {
 
 pub(crate) struct Storage {
     pub settings: Settings,
-    annex_key: AnnexKey,
+    annex_keys: AnnexKeys,
     pub registry: Registry,
     pub batches: Batches,
     pub moves: Moves,
@@ -115,7 +115,7 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    pub fn open(files: &mut Files, settings: Settings, annex_key: AnnexKey, now: Time) -> io::Result<Self> {
+    pub fn open(files: &mut Files, settings: Settings, annex_keys: AnnexKeys, now: Time) -> io::Result<Self> {
         files.block_writer.catch_up(files.disk.as_mut())?;
         let (manifest, registry) = Manifest::load_newest(files)?;
         let unpruned = Floors { history: LogIndex(0), writes: manifest.position.index, is_short: false };
@@ -125,7 +125,7 @@ impl Storage {
         finished.iter_mut().for_each(|segment| segment.finished_at = now);
         let mut storage = Self {
             settings,
-            annex_key,
+            annex_keys,
             registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
             moves: Moves::load(files, manifest.position.seq)?,
@@ -178,7 +178,7 @@ impl Storage {
             FLOORS,
             &Floors { history: manifest.floor().index, writes: manifest.position.index, is_short },
         )?;
-        Self::open(files, self.settings, self.annex_key, now)
+        Self::open(files, self.settings, self.annex_keys.clone(), now)
     }
 
     /// Takes in some of the blocks that the files hold beyond the tail. False if there are none.
@@ -190,7 +190,8 @@ impl Storage {
         // The changes come first, so that the history's footer is never read as an entry.
         for (change, entry) in records::decode(changes).zip(records::decode(entries)) {
             let Some(block) = join(entry, change) else { break };
-            let ends_segment = self.take(block, now).map_err(|fork| fork.met_in("one of its files"))?;
+            let ends_segment =
+                self.take(block, &self.annex_key()?, now).map_err(|fork| fork.met_in("one of its files"))?;
             self.tail.assume_flushed();
             if ends_segment {
                 self.finish_segment(files, now)?;
@@ -333,10 +334,16 @@ impl Storage {
         self.sweep(files)
     }
 
-    /// Stores blocks, the first of which must be the next.
+    /// The key for the annexes of the next block.
+    pub fn annex_key(&self) -> io::Result<AnnexKey> {
+        self.annex_keys.in_force(&self.registry)
+    }
+
+    /// Stores blocks, the first of which must be the next, as far as it has the keys for their annexes.
     pub fn append(&mut self, files: &mut Files, blocks: Vec<Block>, now: Time) -> io::Result<()> {
         for block in blocks {
-            if self.take(block, now).map_err(|fork| fork.met_in("a block that it was sent"))? {
+            let Ok(annex_key) = self.annex_key() else { break };
+            if self.take(block, &annex_key, now).map_err(|fork| fork.met_in("a block that it was sent"))? {
                 self.finish_segment(files, now)?;
             }
         }
@@ -344,7 +351,7 @@ impl Storage {
     }
 
     /// Adds a block to the tail, and says whether the segment ends with it.
-    fn take(&mut self, block: Block, now: Time) -> Result<bool, Fork> {
+    fn take(&mut self, block: Block, annex_key: &AnnexKey, now: Time) -> Result<bool, Fork> {
         let Block { index, link, command, outcomes, particulars, writes } = block;
         let before = self.position();
         let admitted = self.registry.admit(index, link, &command)?;
@@ -360,7 +367,7 @@ impl Storage {
             outcomes,
             particulars,
             revocation_count: self.registry.revocation_count(),
-            annex: HistoryRecord::annex_for(&admitted, &self.annex_key),
+            annex: HistoryRecord::annex_for(&admitted, annex_key),
         };
         let sealed = end.batch > before.batch;
         let (change, bytes_before) =

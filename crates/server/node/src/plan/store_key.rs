@@ -36,12 +36,23 @@ impl Plan {
         Self { store_key_versions, ..self.clone() }.store_config()?.open_store()
     }
 
+    /// A copy that has the keys of all rotations which this one may have missed.
+    pub(crate) fn with_any_store_key(&self) -> Self {
+        let newest = self.store_key_versions.newest + ROTATIONS_MISSED_MAX;
+        Self { store_key_versions: Versions { newest, ..self.store_key_versions }, ..self.clone() }
+    }
+
+    /// Gives the nodes a version that seals annexes, although the store may not know it.
+    pub(crate) fn provide_store_key(&mut self, version: usize) {
+        self.store_key_versions.newest = self.store_key_versions.newest.max(version);
+    }
+
     /// Learns from the store of any rotation that this copy of the plan has missed. It never goes back to an older key, which
     /// a thief may have used to make what looks like an old copy.
     pub(crate) fn follow_store_key(&mut self, prepare: fn(VenueStore) -> VenueStore) -> anyhow::Result<()> {
         let Versions { oldest_valid, in_use, newest, next } = self.store_key_versions;
-        let widened = Versions { newest: newest + ROTATIONS_MISSED_MAX, ..self.store_key_versions };
-        let marked = prepare(self.store_with(widened)?).keys_marked().context("cannot read the store")?;
+        let store = self.with_any_store_key().store_config()?.open_store()?;
+        let marked = prepare(store).keys_marked().context("cannot read the store")?;
         let [lowest, highest] =
             [marked.proving.first(), marked.proving.last()].map(|it| it.copied().unwrap_or(0));
         self.store_key_versions = Versions {

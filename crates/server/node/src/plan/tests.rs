@@ -1079,17 +1079,6 @@ fn after_a_rotation_a_stolen_store_key_proves_only_what_it_had_proven() {
 }
 
 #[test]
-#[should_panic(expected = "the annexes' key stays")]
-fn known_issue_a_rotation_replaces_the_annexes_key() {
-    let dir = TempDir::new().unwrap();
-    let plan = try_init(&dir, MACHINES, &[]).unwrap();
-    let key = || keelhaul_archive::annex_key(&read(&plan, "archive-0").open_store().unwrap()).0;
-    let stolen = key();
-    (0..3).for_each(|_| _ = try_rotate(&dir, false).unwrap());
-    assert!(key() != stolen, "the annexes' key stays");
-}
-
-#[test]
 fn a_thiefs_mark_of_a_later_generation_does_not_count_after_a_rotation() {
     let dir = TempDir::new().unwrap();
     let stolen = read(&try_init(&dir, MACHINES, &[]).unwrap(), "archive-0");

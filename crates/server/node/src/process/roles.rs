@@ -56,7 +56,9 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
             };
             let (store, own_disk) = (open_store()?, disk.share());
             let open = move || {
-                let sequencer = Sequencer::new(id, &topology, settings, &venue, halt_keys, disk)?;
+                let keyed = store.clone();
+                let sequencer = Sequencer::new(id, &topology, settings, &venue, halt_keys, disk)?
+                    .with_key_in_use(move || keyed.key_in_use());
                 Ok(Leaseholder::sequencer(sequencer, id, &topology, store, own_disk))
             };
             process.host(open, api)
@@ -82,7 +84,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
                 let signing = Signing::new(archive, id, &topology, signer)
                     .with_keys(Box::new(move || keys.borrow().clone()))
-                    .with_postscripts(keelhaul_archive::annex_key(&store), Archive::registry)
+                    .with_postscripts(keelhaul_archive::annex_keys(&store), Archive::registry)
                     .with_floor(Archive::admits_head)
                     .with_auditors(Archive::registry);
                 Ok(Leaseholder::archive(signing, Signing::is_superseded, id, &topology, store))

@@ -120,6 +120,7 @@ pub fn recover(
     (plan.generation, plan.tables_kept) = (recovered.generation, recovered.tables_kept.clone());
     (plan.generation_name, plan.ledger_name) = (Some(recovered.name), recovered.ledger_name);
     plan.formats = keelhaul_protocol::Formats::V0_5;
+    plan.provide_store_key(recovered.annex_key);
     plan.adopt_keys(&recovered.keys);
     plan_lock.write(&plan).and_then(|()| renew_manifest(&plan)).context(unfinished)?;
     replace_folders(&plan, &sources.folders, &records, &recovered).context(unfinished)?;
@@ -188,6 +189,7 @@ fn gather<'a>(
     let resolver = plan.nodes(Role::Resolver).next().context("a cluster needs at least one resolver")?;
     let archive = archive_config(plan)?;
     Ok(Sources {
+        annex_keys: keelhaul_archive::annex_keys(&archive_config(&plan.with_any_store_key())?.open_store()?),
         store: archive.open_store()?.patient(),
         ledger,
         folders: std::mem::take(&mut survivors.folders),

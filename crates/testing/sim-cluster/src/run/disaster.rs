@@ -149,6 +149,7 @@ impl Run {
                 MirrorSource::of_folder(id.to_string(), cluster.drive(id).share()).expect("the disk works")
             })),
             store: cluster.venue_store(),
+            annex_keys: keelhaul_archive::annex_keys(&cluster.venue_store()),
             founders: cluster.scenario.topology.founders_of(Role::Sequencer).collect(),
             keys: KeyPlan {
                 original: cluster::original_keys(),
