@@ -13,7 +13,7 @@ use std::{
 };
 
 use clap::Parser;
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Packer, Seq, View};
+use keelhaul_clearing::{AccountId, BrokerId, Notes, Operation, Packer, Seq, View};
 use keelhaul_history::{Historian, Tables};
 use keelhaul_protocol::{
     NodeId, Report, Role, Timestamp,
@@ -72,6 +72,7 @@ fn execute(params: Params, count: u64) -> Receiver<ExecutedBundle> {
                 time: Timestamp(1_799_000_000_000 + bundle),
                 requests: requests.take(),
                 transactions: transactions.iter().collect(),
+                notes: Notes::NONE,
                 outcomes: outcomes.take(),
                 particulars: Particulars { date, details: details.take() },
                 revocation_count: 0,

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{BrokerId, Packed};
+use keelhaul_clearing::{BrokerId, Notes, Packed};
 use keelhaul_protocol::{
     NodeId, RequestId, Role, Timestamp,
     log::{Bundle, Channel, Command, LogIndex, Reference, Request},
@@ -113,6 +113,7 @@ fn measure<T: Table>(traffic: &str, ids_per_ms: usize) {
             Request::Submit {
                 reference,
                 transactions: Packed::from_parts(1, Default::default()),
+                notes: Notes::NONE,
                 recall: None,
             }
         };

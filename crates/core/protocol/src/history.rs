@@ -3,8 +3,8 @@
 pub mod moment;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Operation, Outcome, Packed, Packer, Reason,
-    Seq, SettledLeg, Status, Terms, Transaction, Unopened, for_each_leg,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Note, Notes, Operation, Outcome, Packed,
+    Packer, Reason, Seq, SettledLeg, Status, Terms, Transaction, Unopened, for_each_leg,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub struct ExecutedBundle {
     pub requests: Packed<(u32, Option<Reference>)>,
     /// The transactions.
     pub transactions: Packed<Transaction>,
+    /// Their references and memos.
+    pub notes: Notes,
     /// One for each.
     pub outcomes: Packed<Outcome>,
     /// The rest.
@@ -55,8 +57,10 @@ pub struct Entry<'a> {
     pub outcome: Outcome,
     /// What else execution found.
     pub detail: Option<Detail>,
-    /// The submitter's reference, if it gave one.
+    /// Its request's id, or its number in a stream.
     pub reference: Option<Reference<&'a str>>,
+    /// Its `reference` and `memo`.
+    pub note: Note<&'a str>,
 }
 
 /// That a `set_account` gave an account to another broker.
@@ -166,6 +170,7 @@ impl ExecutedBundle {
             time: entries[0].time,
             requests: requests.take(),
             transactions: entries.iter().map(|entry| &entry.transaction).collect(),
+            notes: entries.iter().map(|entry| entry.note).collect(),
             outcomes: entries.iter().map(|entry| entry.outcome).collect(),
             particulars: Particulars { date: entries[0].date, details: details.take() },
             revocation_count: 0,
@@ -180,7 +185,13 @@ impl ExecutedBundle {
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         let details = self.particulars.details.bytes();
-        let lists = [self.requests.bytes(), self.transactions.bytes(), self.outcomes.bytes(), details];
+        let lists = [
+            self.requests.bytes(),
+            self.transactions.bytes(),
+            self.notes.bytes(),
+            self.outcomes.bytes(),
+            details,
+        ];
         size_of::<Self>() + lists.iter().map(|list| list.len()).sum::<usize>()
     }
 
@@ -216,15 +227,15 @@ impl ExecutedBundle {
         });
         let mut details = self.particulars.details.iter().peekable();
         let mut date = self.particulars.date;
-        let parts = self.transactions.iter().zip(self.outcomes.iter()).zip(references);
-        (0..).zip(parts).map(move |(place, ((transaction, outcome), reference))| {
+        let parts = self.transactions.iter().zip(self.outcomes.iter()).zip(references).zip(self.notes.iter());
+        (0..).zip(parts).map(move |(place, (((transaction, outcome), reference), note))| {
             if let (&Operation::SetDate { date: new }, Status::Ok) = (&transaction.operation, outcome.status)
             {
                 date = new;
             }
             let detail = details.next_if(|&(of, _)| of == place).map(|(_, detail)| detail);
             let seq = Seq(self.first.0 + u64::from(place));
-            Entry { seq, time: self.time, date, transaction, outcome, detail, reference }
+            Entry { seq, time: self.time, date, transaction, outcome, detail, reference, note }
         })
     }
 }

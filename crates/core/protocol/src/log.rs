@@ -3,7 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Notes, Packed, Seq, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -20,6 +20,7 @@ use crate::{
 
 pub mod receipts;
 pub mod rulings;
+mod stored;
 
 use receipts::{Attestation, Testimony};
 use rulings::{Objection, Ruling};
@@ -176,10 +177,12 @@ pub enum Reference<Name = String> {
 }
 
 /// Stands for a whole request. It has 63 bits, so that a table's column holds it.
-pub fn fingerprint(transactions: &Packed<Transaction>) -> u64 {
-    u64::from_le_bytes(
-        *blake3::hash(transactions.bytes()).as_bytes().first_chunk().expect("a hash has 32 bytes"),
-    ) >> 1
+pub fn fingerprint(transactions: &Packed<Transaction>, notes: &Notes) -> u64 {
+    let mut hash = blake3::hash(transactions.bytes());
+    if !notes.is_empty() {
+        hash = blake3::keyed_hash(hash.as_bytes(), notes.bytes());
+    }
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) >> 1
 }
 
 impl<Name: AsRef<str>> Reference<Name> {
@@ -244,7 +247,7 @@ impl<Name: AsRef<str>> Reference<Name> {
 }
 
 /// Something that a client asked for, already authenticated and checked for form.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Sequences all of these or none.
     Submit {
@@ -252,6 +255,8 @@ pub enum Request {
         reference: Option<Reference>,
         /// The transactions.
         transactions: Packed<Transaction>,
+        /// Their references and memos, which a resolver passes on unread.
+        notes: Notes,
         /// What the gateway has found out about its stream, if the registry did not know that.
         recall: Option<Recall>,
     },
@@ -274,9 +279,10 @@ impl Request {
         Some((reference.as_ref(), transactions))
     }
 
-    /// The size of its transactions.
+    /// The size of its transactions, with their notes.
     pub fn transaction_bytes(&self) -> usize {
-        self.submission().map_or(0, |(_, transactions)| transactions.bytes().len())
+        let Self::Submit { transactions, notes, .. } = self else { return 0 };
+        transactions.bytes().len() + notes.bytes().len()
     }
 }
 

@@ -198,7 +198,7 @@ impl Registry {
 
     fn admit_request(&mut self, request: &Request, now: Now, ended: &mut Vec<Sealed>) -> Disposition {
         match request {
-            Request::Submit { reference, transactions, recall } => {
+            Request::Submit { reference, transactions, recall, .. } => {
                 let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
                 match self.take_reference(reference.as_ref(), *recall, first, transactions, now) {
                     Ok(key) => self.sequence(reference.as_ref(), key, transactions, ended),

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Notes, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Timestamp,
     archive::Position,
@@ -68,8 +68,8 @@ impl<'a> Bridge<'a> {
             std::mem::take(&mut bundle.requests).into_iter().zip(sequenced.drain(..))
         {
             match &request {
-                Request::Submit { reference: None, transactions, .. } if is_sequenced => {
-                    self.restore_streams(transactions, |request| taken.push((request, true)));
+                Request::Submit { reference: None, transactions, notes, .. } if is_sequenced => {
+                    self.restore_streams(transactions, notes.clone(), |request| taken.push((request, true)));
                     continue;
                 }
                 Request::Submit { reference, transactions, .. } if is_sequenced => {
@@ -88,7 +88,12 @@ impl<'a> Bridge<'a> {
         (bundle.requests, *sequenced) = taken.into_iter().unzip();
     }
 
-    fn restore_streams(&mut self, transactions: &Packed<Transaction>, mut keep: impl FnMut(Request)) {
+    fn restore_streams(
+        &mut self,
+        transactions: &Packed<Transaction>,
+        mut notes: Notes,
+        mut keep: impl FnMut(Request),
+    ) {
         let mut rest = transactions.iter().peekable();
         while let Some(by) = rest.peek().map(|next| next.by) {
             let done = self.registry.position.seq.0 - self.registry.sealed.0;
@@ -98,7 +103,8 @@ impl<'a> Bridge<'a> {
             let reference = stream.map(|(stream, number)| Reference::Stream(stream, number));
             let transactions = rest.by_ref().take(count as usize).collect();
             self.submit(reference.as_ref(), &transactions);
-            keep(Request::Submit { reference, transactions, recall: None });
+            let notes = notes.split_to(transactions.len());
+            keep(Request::Submit { reference, transactions, notes, recall: None });
         }
     }
 

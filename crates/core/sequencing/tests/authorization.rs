@@ -1,7 +1,7 @@
 //! A request counts only if its key allows it where it stands in the log, whatever the gateway says.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Movement, Operation, Packed, Transaction,
+    AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Movement, Notes, Operation, Packed, Transaction,
 };
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
@@ -68,6 +68,7 @@ fn transfers_by(brokers: &[u16]) -> Request {
     Request::Submit {
         reference: None,
         transactions: brokers.iter().map(|&by| transfer(by, 1)).collect(),
+        notes: Notes::NONE,
         recall: None,
     }
 }
@@ -103,7 +104,12 @@ fn a_brokers_key_acts_for_that_broker_alone() {
     }
     let reference = Some(Reference::Stream(StreamId { broker: BrokerId(8), name: "theirs".into() }, 1));
     assert!(!venue.takes(
-        Request::Submit { reference, transactions: [transfer(7, 1)].iter().collect(), recall: None },
+        Request::Submit {
+            reference,
+            transactions: [transfer(7, 1)].iter().collect(),
+            notes: Notes::NONE,
+            recall: None
+        },
         "seven"
     ));
     assert!(!venue.takes(set_key("seven", "mine", Some(KeyGrant::full(BrokerId::VENUE))), "seven"));
@@ -115,9 +121,10 @@ fn what_is_malformed_is_never_sequenced_even_with_the_venues_key() {
     let miscounted = [0, 1, 3, u32::MAX].map(|count| Packed::from_parts(count, whole.bytes().clone()));
     let others = [Packed::from_parts(1, vec![0xff; 40].into()), [transfer(0, u64::MAX)].iter().collect()];
     for transactions in miscounted.into_iter().chain(others) {
-        assert!(
-            !Venue::default().takes(Request::Submit { reference: None, transactions, recall: None }, "venue")
-        );
+        assert!(!Venue::default().takes(
+            Request::Submit { reference: None, transactions, notes: Notes::NONE, recall: None },
+            "venue"
+        ));
     }
 }
 
@@ -201,6 +208,7 @@ fn misplaced(level: u16, requests: &[&[Operation]]) -> Vec<bool> {
             .iter()
             .map(|it| Transaction { by: BrokerId::VENUE, operation: it.clone() })
             .collect(),
+        notes: Notes::NONE,
         recall: None,
     };
     let requests = Vec::from_iter(requests.iter().map(request));

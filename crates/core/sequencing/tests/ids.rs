@@ -1,6 +1,6 @@
 //! What the registry makes of requests with ids.
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Date, Notes, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, RequestId, Role, Timestamp,
     clocks::Skew,
@@ -39,6 +39,7 @@ fn submit_skewed(registry: &mut Registry, time: u64, shown: u64, broker: u16, id
     let requests = vec![Request::Submit {
         reference,
         transactions: vec![transaction(broker); 2].iter().collect(),
+        notes: Notes::NONE,
         recall: None,
     }];
     let (time, skew) = (Timestamp(time), Skew::between(Timestamp(time), Timestamp(shown)));
@@ -288,8 +289,12 @@ fn a_recovery_remembers_an_id_that_was_taken_ahead_of_the_logs_time() {
     let channel =
         Channel { gateway: NodeId { role: Role::Gateway, index: 0 }, nonce: 0, opened: LogIndex(0) };
     let reference = Some(Reference::Id(BrokerId(1), id));
-    let requests =
-        vec![Request::Submit { reference, transactions: [transaction(1)].iter().collect(), recall: None }];
+    let requests = vec![Request::Submit {
+        reference,
+        transactions: [transaction(1)].iter().collect(),
+        notes: Notes::NONE,
+        recall: None,
+    }];
     let row = Bundle { requests, time: Timestamp(NOW), ..Bundle::new(channel, 0, []) };
     Bridge::new(registry, None).take(row.time, &mut Command::Bundle(row), &mut vec![true]);
     assert_eq!(submit(registry, NOW + 5 * MINUTE, 1, id), repeat(1));

@@ -1,6 +1,6 @@
 //! What a key from before a recovery can still do in the log, whatever a gateway lets through.
 
-use keelhaul_clearing::{BrokerId, json};
+use keelhaul_clearing::{BrokerId, Notes, json};
 use keelhaul_protocol::{
     Hash, NodeId, Role, Timestamp,
     keys::{Access, Epoch, KeyGrant, KeyProof, Keyring, initial_venue_keys},
@@ -73,7 +73,7 @@ impl Venue {
         let payment =
             json::parse(br#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#, Some(BrokerId(7)));
         let transactions = [payment.unwrap()].iter().collect();
-        self.takes(Request::Submit { reference: None, transactions, recall: None }, key)
+        self.takes(Request::Submit { reference: None, transactions, notes: Notes::NONE, recall: None }, key)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the registry makes of a log.
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Date, Notes, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
     log::{Bundle, Channel, Command, Recall, Reference, Request, StreamId},
@@ -57,7 +57,8 @@ fn send_with(
     let (gateway, opened) = (NodeId { role: Role::Gateway, index: 0 }, registry.position().index);
     let channel = Channel { gateway, nonce: 0, opened };
     let reference = Some(Reference::Stream(StreamId { broker: BrokerId(broker), name: name.into() }, first));
-    let requests = vec![Request::Submit { reference, transactions: list.iter().collect(), recall }];
+    let requests =
+        vec![Request::Submit { reference, transactions: list.iter().collect(), notes: Notes::NONE, recall }];
     match admit(
         registry,
         &Command::Bundle(Bundle {

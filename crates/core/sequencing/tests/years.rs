@@ -1,6 +1,6 @@
 //! A venue that is used in the ordinary way for a long time runs out of nothing.
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Date, Notes, Operation, Seq, Transaction};
 use keelhaul_protocol::{
     Hash, NodeId, Role, Timestamp,
     keys::KeyGrant,
@@ -114,7 +114,11 @@ fn submit_file(registry: &mut Registry, history: &[Seq], number: usize) -> Dispo
     let mut submit = |recall| {
         let (reference, transactions) =
             (Some(Reference::Stream(stream.clone(), 1)), [&line].into_iter().collect());
-        send(registry, history.len() as u64 * MINUTE, Request::Submit { reference, transactions, recall })
+        send(
+            registry,
+            history.len() as u64 * MINUTE,
+            Request::Submit { reference, transactions, notes: Notes::NONE, recall },
+        )
     };
     match submit(None) {
         Repeat(Precedent::Forgotten { through }) => {

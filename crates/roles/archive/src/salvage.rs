@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_clearing::{Packed, Packer, Seq, Transaction, Unopened, View};
+use keelhaul_clearing::{Note, Packed, Packer, Seq, Transaction, Unopened, View};
 use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
@@ -320,18 +320,24 @@ impl HistoryRecord {
         Self { end, sequenced, ..Self::of_command(Command::Bundle(bundle), time) }
     }
 
-    /// The record of transactions that follow `after`, and that have yet to be executed.
+    /// The record of transactions that follow `after`, and that have yet to be executed. They come from the base ledger, which has no notes.
     pub fn of_transactions(after: Seq, time: Timestamp, transactions: Packed<Transaction>) -> Self {
         let last = Seq(after.0 + transactions.len() as u64);
-        Self::of_requests(last, time, vec![Request::Submit { reference: None, transactions, recall: None }])
+        let notes = std::iter::repeat_n(Note::Lost, transactions.len()).collect();
+        Self::of_requests(
+            last,
+            time,
+            vec![Request::Submit { reference: None, transactions, notes, recall: None }],
+        )
     }
 
     /// The record of rows from the tables.
     pub fn of_bundle(bundle: &ExecutedBundle) -> Self {
-        let mut transactions = bundle.transactions.iter();
+        let (mut transactions, mut notes) = (bundle.transactions.iter(), bundle.notes.iter());
         let requests = bundle.requests.iter().map(|(count, reference)| Request::Submit {
             reference,
             transactions: transactions.by_ref().take(count as usize).collect(),
+            notes: notes.by_ref().take(count as usize).collect(),
             recall: None,
         });
         let record = Self::of_requests(bundle.last(), bundle.time, requests.collect());

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{Amount, BrokerId, Outcome, Packed, Seq, Status, json};
+use keelhaul_clearing::{Amount, BrokerId, Notes, Outcome, Packed, Seq, Status, json};
 use keelhaul_gateway::{Call, Gateway, Settings, Submission};
 use keelhaul_protocol::{
     Io, Message, Node, NodeId, Role, Time, Topology,
@@ -115,6 +115,7 @@ fn measure(brokers: u16, rate: u32) {
                 key,
                 reference: None,
                 transactions: transactions.clone(),
+                notes: Notes::NONE,
                 wants_legs: false,
             })
         }));

@@ -1,7 +1,7 @@
 //! What can be asked of a gateway, and what it answers.
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Notes, Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash,
     archive::{Lookup, LookupResult},
@@ -39,11 +39,18 @@ pub struct Submission {
     pub reference: Option<Reference>,
     /// The transactions.
     pub transactions: Packed<Transaction>,
+    /// Their references and memos.
+    pub notes: Notes,
     /// Whether the answer must have the legs, which only an archive can give.
     pub wants_legs: bool,
 }
 
 impl Submission {
+    /// The size of its transactions, with their notes.
+    pub fn size_bytes(&self) -> usize {
+        self.transactions.bytes().len() + self.notes.bytes().len()
+    }
+
     /// Its stream, and the first transaction's number in it.
     pub fn stream(&self) -> Option<(&StreamId, u64)> {
         self.reference.as_ref()?.stream()

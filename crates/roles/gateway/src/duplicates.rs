@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Detail, Outcome, Packer, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Detail, NotesPacker, Outcome, Packer, Seq, Transaction};
 use keelhaul_protocol::{
     api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
     archive::{Lookup, LookupResult},
-    history::ExecutedBundle,
+    history::{Entry, ExecutedBundle},
     log::{Reference, fingerprint},
     results::{Precedent, Reasons},
 };
@@ -48,7 +48,7 @@ impl DuplicateLookups {
     /// Lets a lookup begin, if there is room.
     pub fn begin(&mut self, submission: &Submission) -> Option<Permit> {
         let mut permit = Permit { broker: submission.broker, weight: 0 };
-        self.grow(&mut permit, 1 + submission.transactions.bytes().len() / WEIGHT_BYTES).then(|| {
+        self.grow(&mut permit, 1 + submission.size_bytes() / WEIGHT_BYTES).then(|| {
             self.begun += 1;
             permit
         })
@@ -115,6 +115,7 @@ pub(crate) struct Search {
 #[derive(Default)]
 struct Original {
     transactions: Packer<Transaction>,
+    notes: NotesPacker,
     piece_of: Option<u64>,
     /// How many more transactions it has than the submission.
     surplus: usize,
@@ -128,7 +129,9 @@ impl Search {
         through: Seq,
         permit: Permit,
     ) -> (Self, Lookup) {
-        let whole = reference(submission).piece_of().unwrap_or_else(|| fingerprint(&submission.transactions));
+        let whole = reference(submission)
+            .piece_of()
+            .unwrap_or_else(|| fingerprint(&submission.transactions, &submission.notes));
         let mut search = Self { permit, precedent, through, from: Seq(0), whole, original: Box::default() };
         let lookup = match precedent {
             Precedent::Id { first } => search.read_from(first, submission.transactions.len()),
@@ -194,8 +197,9 @@ impl Search {
             }
             self.original.piece_of = entry.reference.and_then(|it| it.piece_of());
             self.original.transactions.push(&entry.transaction);
-            match submission.transactions.pop_front() {
-                Some(sent) if sent == entry.transaction => known.push(entry.seq, entry.outcome, entry.detail),
+            self.original.notes.push(entry.note);
+            match pop_and_compare(submission, &entry) {
+                Some(true) => known.push(entry.seq, entry.outcome, entry.detail),
                 None if own.piece_of().is_some() => self.original.surplus += 1,
                 _ => return Err(conflict(self.precedent)),
             }
@@ -213,7 +217,9 @@ impl Search {
             };
             Ok(Some(self.read_from(self.from, count)))
         } else if self.whole
-            != self.original.piece_of.unwrap_or_else(|| fingerprint(&self.original.transactions.take()))
+            != self.original.piece_of.unwrap_or_else(|| {
+                fingerprint(&self.original.transactions.take(), &self.original.notes.take())
+            })
         {
             Err(conflict(self.precedent))
         } else if sent == applied {
@@ -239,7 +245,7 @@ impl Search {
             if entry.reference != Some(reference(submission).borrowed()) {
                 continue;
             }
-            if submission.transactions.pop_front() != Some(entry.transaction) {
+            if pop_and_compare(submission, &entry) != Some(true) {
                 return Err(conflict(self.precedent));
             }
             known.push(entry.seq, entry.outcome, entry.detail);
@@ -276,6 +282,12 @@ impl Search {
     }
 }
 
+/// Drops a submission's first transaction, if it has any, and says whether that repeats an entry.
+fn pop_and_compare(submission: &mut Submission, entry: &Entry) -> Option<bool> {
+    let (transaction, note) = (submission.transactions.pop_front()?, submission.notes.pop_front());
+    Some(transaction == entry.transaction && entry.note.is_repeated_by(note.borrowed()))
+}
+
 fn reference(submission: &Submission) -> &Reference {
     submission.reference.as_ref().expect("only a request with a reference can be a duplicate")
 }
@@ -300,6 +312,7 @@ fn a_flood_makes_few_lookups_and_leaves_every_broker_some() {
         key: keelhaul_protocol::keys::KeyProof::of("key"),
         reference: None,
         transactions: Default::default(),
+        notes: Default::default(),
         wants_legs: false,
     };
     let mut lookups = DuplicateLookups::default();

@@ -105,7 +105,7 @@ impl Task {
     /// About its size in a bundle, with its reference and its key's proof. Those count towards `Message::item_bytes_max`.
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Submit { submission, .. } => submission.transactions.bytes().len() + 128,
+            Self::Submit { submission, .. } => submission.size_bytes() + 128,
             Self::SetKey(change, _) => 128 + size_of_val(&change.initial_venue_keys[..]),
             Self::Barrier(_) | Self::Expiry(_) => 0,
         }
@@ -114,16 +114,19 @@ impl Task {
     /// What it adds to a bundle.
     pub fn request(&self) -> Option<(Request, KeyProof)> {
         match self {
-            Self::Submit { submission: Submission { reference, transactions, key, .. }, recall, .. } => {
-                Some((
-                    Request::Submit {
-                        reference: reference.clone(),
-                        transactions: transactions.clone(),
-                        recall: *recall,
-                    },
-                    *key,
-                ))
-            }
+            Self::Submit {
+                submission: Submission { reference, transactions, notes, key, .. },
+                recall,
+                ..
+            } => Some((
+                Request::Submit {
+                    reference: reference.clone(),
+                    transactions: transactions.clone(),
+                    notes: notes.clone(),
+                    recall: *recall,
+                },
+                *key,
+            )),
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
             Self::Barrier(_) | Self::Expiry(_) => None,
         }

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
 use clap::Parser;
-use keelhaul_clearing::{BrokerId, Transaction};
+use keelhaul_clearing::{BrokerId, Notes, Transaction};
 use keelhaul_protocol::{
     Io, Message, Node, NodeId, RequestId, Role, Shard, Time, Timestamp, Topology,
     archive::{ArchiveMessage, ArchiveStatus},
@@ -99,8 +99,12 @@ impl Rig {
         let now = (1 << 40) + self.transaction_count / TRANSACTIONS_PER_MS;
         let requests = transactions.chunk_by(|one, next| one.by == next.by).map(|request| {
             let reference = Some(Reference::Id(request[0].by, RequestId::new(now, rand::random())));
-            let submission =
-                Request::Submit { reference, transactions: request.iter().collect(), recall: None };
+            let submission = Request::Submit {
+                reference,
+                transactions: request.iter().collect(),
+                notes: Notes::NONE,
+                recall: None,
+            };
             (submission, self.keys[usize::from(request[0].by.0)])
         });
         let channel = Channel { gateway: node(Role::Gateway), nonce: 1, opened: LogIndex(0) };

@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, OnceLock, Weak},
 };
 
-use keelhaul_clearing::{Outcome, Packed, Reason, Seq, Transaction};
+use keelhaul_clearing::{Notes, Outcome, Packed, Reason, Seq, Transaction};
 use keelhaul_protocol::{
     archive::Block,
     log::{Reference, Request, StreamId},
@@ -62,9 +62,11 @@ impl RecentRequests {
         submissions
             .filter_map(|submission| match submission {
                 (
-                    Request::Submit { reference: Some(reference), transactions, .. },
+                    Request::Submit { reference: Some(reference), transactions, notes, .. },
                     &Disposition::Repeat(precedent),
-                ) => Some(self.compare(reference, precedent, transactions).unwrap_or(Original::NotKept)),
+                ) => {
+                    Some(self.compare(reference, precedent, transactions, notes).unwrap_or(Original::NotKept))
+                }
                 _ => None,
             })
             .collect()
@@ -75,6 +77,7 @@ impl RecentRequests {
         reference: &Reference,
         precedent: Precedent,
         repeat: &Packed<Transaction>,
+        repeated_notes: &Notes,
     ) -> Option<Original> {
         let first = match (reference, precedent) {
             (_, Precedent::Id { first }) => first,
@@ -88,9 +91,18 @@ impl RecentRequests {
             &self.entries[self.entries.partition_point(|&(start, _)| start <= first).checked_sub(1)?];
         let (_, place) = entry.starts[entry.starts.binary_search_by_key(&first, |&(start, _)| start).ok()?];
         let block = entry.block.upgrade()?;
-        let (original, transactions) = block.command.requests()[place].submission()?;
+        let Request::Submit { reference: original, transactions, notes, .. } =
+            &block.command.requests()[place]
+        else {
+            return None;
+        };
+        let original = original.as_ref();
         // Encodings are canonical, so equal transactions are equal bytes.
         if original == Some(reference) && transactions.bytes() == repeat.bytes() {
+            // The gateway reads the notes, and so can tell whether a recovery has lost them.
+            if notes != repeated_notes {
+                return None;
+            }
             let outcomes = entry.decoded_outcomes.get_or_init(|| block.outcomes.iter().collect());
             return Some(Original::Same {
                 first,
@@ -140,6 +152,7 @@ mod tests {
         Request::Submit {
             reference: Some(reference.clone()),
             transactions: transactions.collect(),
+            notes: Notes::NONE,
             recall: None,
         }
     }

@@ -223,6 +223,7 @@ pub fn issue(first: u32, count: u32) -> Entry<'static> {
     use keelhaul_clearing::{Amount, Outcome, Transaction};
     Entry {
         seq: Seq(1),
+        note: Default::default(),
         time: Default::default(),
         date: Default::default(),
         transaction: Transaction {

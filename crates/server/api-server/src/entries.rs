@@ -8,7 +8,7 @@ mod lazy;
 pub mod soundness;
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{BrokerId, Detail, Operation, Seq, SettledLeg, Status, json};
+use keelhaul_clearing::{BrokerId, Detail, Note, Operation, Seq, SettledLeg, Status, json};
 use keelhaul_protocol::{
     history::{Audience, Entry, ExecutedBundle},
     log::Reference,
@@ -88,8 +88,9 @@ impl Stretch {
         self.public.extend((entry.audience() == Audience::Everyone).then_some(place));
         let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
         self.marks.extend((is_mark && entry.outcome.status == Status::Ok).then_some(place));
-        let Entry { seq, time, date, transaction, outcome, detail, reference } = entry;
-        let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
+        let Entry { seq, time, date, transaction, outcome, detail, reference, .. } = entry;
+        let entry =
+            Entry { seq, time, date, transaction, outcome, detail, reference: None, note: Note::None };
         self.entries.push((entry, reference.as_ref().map(Reference::owned)));
     }
 

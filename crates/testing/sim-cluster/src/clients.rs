@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{AssetId, BrokerId, Seq, Transaction};
+use keelhaul_clearing::{AssetId, BrokerId, Notes, Seq, Transaction};
 use keelhaul_gateway::{Call, Reply, Results, Submission};
 use keelhaul_history_checker::{Due, Exchange, Failed, Question, Record, Submit};
 use keelhaul_protocol::{
@@ -208,6 +208,7 @@ impl Clients {
                 broker: reference.as_ref().map_or(BrokerId::VENUE, Reference::broker),
                 reference: reference.clone(),
                 transactions: transactions.clone(),
+                notes: Notes::NONE,
                 wants_legs: false,
             }),
             Request::Read(question, _) => reading::first_call(question),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use keelhaul_bench::Schedule;
-use keelhaul_clearing::{Operation, Packed, Transaction};
+use keelhaul_clearing::{Notes, Operation, Packed, Transaction};
 use keelhaul_protocol::{
     NodeId, RequestId, Role, Timestamp,
     log::{Bundle, Channel, LogIndex, Reference, Request},
@@ -56,7 +56,15 @@ impl<'a> Sender<'a> {
         let submissions = requests.iter().map(|(key, (transactions, _))| {
             let (broker, proof) = self.rig.keys[*key];
             let reference = Some(Reference::Id(broker, RequestId::new(now, rand::random())));
-            (Request::Submit { reference, transactions: transactions.clone(), recall: None }, proof)
+            (
+                Request::Submit {
+                    reference,
+                    transactions: transactions.clone(),
+                    notes: Notes::NONE,
+                    recall: None,
+                },
+                proof,
+            )
         });
         let bundle = Bundle::new(channel, number, submissions);
         let requests: Vec<_> = requests.into_iter().map(|(_, sent)| sent).collect();

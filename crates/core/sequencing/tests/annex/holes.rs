@@ -1,5 +1,6 @@
 //! Batches that came from the base ledger without an annex.
 
+use keelhaul_clearing::Notes;
 use keelhaul_protocol::{
     log::Recall,
     results::{
@@ -33,7 +34,7 @@ fn send_recalled(
         Some(Recall { through: registry.position().seq, next: shown.0.into(), last_used: Seq(shown.1) });
     let reference = Some(Reference::Stream(stream(broker, name), number));
     let transactions = [payment(BrokerId(broker), 1)].iter().collect();
-    answer(registry, START, Request::Submit { reference, transactions, recall })
+    answer(registry, START, Request::Submit { reference, transactions, notes: Notes::NONE, recall })
 }
 
 /// Takes in a batch without its annex. Its first transaction has lost its stream, and any others have these.

@@ -6,7 +6,7 @@ mod sizes;
 mod traffic;
 mod v0_4;
 
-use keelhaul_clearing::{BrokerId, Packed, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Notes, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     RequestId, Timestamp,
     log::{Command, Reference, Request, StreamId},
@@ -63,6 +63,7 @@ fn take_rows(
     let submit = |reference, transactions: Packed<Transaction>| Request::Submit {
         reference,
         transactions,
+        notes: Notes::NONE,
         recall: None,
     };
     let requests = match has_references {
@@ -155,7 +156,11 @@ fn a_batch_in_which_a_false_future_is_taken_back_loses_no_id_of_the_time_between
     let id = |time| Reference::Id(broker, RequestId::new(time, 0));
     for time in [future, START] {
         let transactions = [payment(broker, 1)].iter().collect();
-        answer(registry, time, Request::Submit { reference: Some(id(time)), transactions, recall: None });
+        answer(
+            registry,
+            time,
+            Request::Submit { reference: Some(id(time)), transactions, notes: Notes::NONE, recall: None },
+        );
     }
     let (annex, mut recovered) = (seal(registry), Registry::default());
     let mut bridge = Bridge::new(&mut recovered, annex.as_deref());

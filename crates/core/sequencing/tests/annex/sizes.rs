@@ -1,5 +1,6 @@
 //! How much of the base ledger annexes take. With `--nocapture` this prints the journal's figures.
 
+use keelhaul_clearing::Notes;
 use std::collections::BTreeMap;
 
 use super::*;
@@ -37,7 +38,12 @@ fn annex_bytes(batch_size: u64, stream_count: u64, request_size_max: u64, has_id
                 let (broker, id) =
                     (BrokerId(1 + broker as u16), RequestId::new(time - dice.below(2_000), left.into()));
                 let transactions = (0..count).map(|day| payment(broker, day)).collect();
-                Request::Submit { reference: Some(Reference::Id(broker, id)), transactions, recall: None }
+                Request::Submit {
+                    reference: Some(Reference::Id(broker, id)),
+                    transactions,
+                    notes: Notes::NONE,
+                    recall: None,
+                }
             } else {
                 request(broker, dice.below(stream_count), count)
             });

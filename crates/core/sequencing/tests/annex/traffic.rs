@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{BrokerId, Date, Operation, Packed, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Date, Notes, Operation, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     NodeId, RequestId, Role, Timestamp,
     keys::KeyGrant,
@@ -31,7 +31,12 @@ pub fn payment(by: BrokerId, day: u64) -> Transaction {
 }
 
 pub fn on_stream(stream: &StreamId, number: u64, transactions: Packed<Transaction>) -> Request {
-    Request::Submit { reference: Some(Reference::Stream(stream.clone(), number)), transactions, recall: None }
+    Request::Submit {
+        reference: Some(Reference::Stream(stream.clone(), number)),
+        transactions,
+        notes: Notes::NONE,
+        recall: None,
+    }
 }
 
 pub fn admit(registry: &mut Registry, command: &Command) -> Admitted {
@@ -112,8 +117,12 @@ impl Traffic {
             };
             payment(by, dice.below(50))
         }));
-        let submit =
-            |reference, recall| Request::Submit { reference, transactions: lines.iter().collect(), recall };
+        let submit = |reference, recall| Request::Submit {
+            reference,
+            transactions: lines.iter().collect(),
+            notes: Notes::NONE,
+            recall,
+        };
         let digest = [dice.below(4) as u8; 16];
         match dice.below(12) {
             0 => {

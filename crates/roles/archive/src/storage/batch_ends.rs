@@ -4,11 +4,11 @@
 //! and in the second each is followed by a write of the date. Whoever must know about batches takes them apart here.
 
 use bytes::Bytes;
-use keelhaul_clearing::{Packed, Seq, Write};
+use keelhaul_clearing::{Noted, Notes, Packed, Seq, Transaction, Write};
 use keelhaul_protocol::{
     archive::Position,
     history::Particulars,
-    log::{Bundle, Command, Request},
+    log::{Bundle, Command, Reference, Request},
     settlement::BatchNumber,
 };
 use keelhaul_sequencing::{Admitted, AnnexKey, Sealed};
@@ -86,11 +86,19 @@ impl HistoryRecord {
     pub(crate) fn rejoin(&mut self, annex: Bytes, part: Self) {
         let ends = self.batch_ends().into_iter().map(|(_, last, annex)| (last, annex));
         let ends = Vec::from_iter(ends.chain([(self.end.seq, annex)]));
-        let mut requests = Vec::from_iter(self.submissions().map(|(id, lines)| (id.cloned(), lines.clone())));
-        let mut later = part.submissions().map(|(id, lines)| (id.cloned(), lines.clone()));
+        let owned = |(id, transactions, notes): (Option<&Reference>, &Packed<Transaction>, &Notes)| {
+            (id.cloned(), Noted { transactions: transactions.clone(), notes: notes.clone() })
+        };
+        let mut requests = Vec::from_iter(self.noted_submissions().map(owned));
+        let mut later = part.noted_submissions().map(owned);
         let ((_, cut), (_, rest)) = requests.last_mut().zip(later.next()).expect("both have the request");
         *cut = cut.iter().chain(rest.iter()).collect();
-        let submit = |(reference, transactions)| Request::Submit { reference, transactions, recall: None };
+        let submit = |(reference, Noted { transactions, notes })| Request::Submit {
+            reference,
+            transactions,
+            notes,
+            recall: None,
+        };
         let Command::Bundle(bundle) = &mut self.command else { unreachable!("only a bundle has requests") };
         bundle.requests = requests.into_iter().chain(later).map(submit).collect();
         self.sequenced = vec![true; bundle.requests.len()];
@@ -109,12 +117,17 @@ impl HistoryRecord {
 fn take_requests(rest: &mut Vec<(Request, bool)>, mut count: usize) -> Vec<(Request, bool)> {
     let mut taken = Vec::new();
     while let Some(mut next) = rest.pop_if(|(_, is_sequenced)| count > 0 || !*is_sequenced) {
-        if let (Request::Submit { reference, transactions, .. }, true) = &mut next {
+        if let (Request::Submit { reference, transactions, notes, .. }, true) = &mut next {
             if transactions.len() > count {
                 let mut later = transactions.clone();
                 *transactions = std::iter::from_fn(|| later.pop_front()).take(count).collect();
+                let mut later_notes = notes.clone();
+                *notes = later_notes.split_to(count);
                 let reference = reference.clone().map(|it| it.advanced(count as u64));
-                rest.push((Request::Submit { reference, transactions: later, recall: None }, true));
+                rest.push((
+                    Request::Submit { reference, transactions: later, notes: later_notes, recall: None },
+                    true,
+                ));
             }
             count -= transactions.len();
         }

@@ -8,13 +8,13 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use keelhaul_clearing::{Outcome, Packed, Packer, Seq, Transaction, Write};
+use keelhaul_clearing::{Notes, NotesPacker, Outcome, Packed, Packer, Seq, Transaction, Write};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{ArchiveFile, Position},
     chain::{ChainHash, Link},
     history::{ExecutedBundle, Particulars},
-    log::{Command, LogIndex, Reference, StreamId},
+    log::{Command, LogIndex, Reference, Request, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -76,8 +76,19 @@ impl HistoryRecord {
 
     /// The requests whose transactions got sequence numbers.
     pub fn submissions(&self) -> impl Iterator<Item = (Option<&Reference>, &Packed<Transaction>)> {
-        let requests = self.command.requests().iter().zip(&self.sequenced);
-        requests.filter_map(|(request, &is_sequenced)| request.submission().filter(|_| is_sequenced))
+        self.noted_submissions().map(|(reference, transactions, _)| (reference, transactions))
+    }
+
+    /// The same, with their notes.
+    pub(crate) fn noted_submissions(
+        &self,
+    ) -> impl Iterator<Item = (Option<&Reference>, &Packed<Transaction>, &Notes)> {
+        self.command.requests().iter().zip(&self.sequenced).filter_map(|pair| match pair {
+            (Request::Submit { reference, transactions, notes, .. }, true) => {
+                Some((reference.as_ref(), transactions, notes))
+            }
+            _ => None,
+        })
     }
 
     /// The transactions that got sequence numbers.
@@ -88,15 +99,18 @@ impl HistoryRecord {
     /// What brokers may be shown of it, if it has transactions.
     pub(crate) fn executed(&self) -> Option<ExecutedBundle> {
         let (mut requests, mut transactions) = (Packer::default(), Packer::default());
-        for (reference, packed) in self.submissions() {
+        let mut notes = NotesPacker::default();
+        for (reference, packed, own_notes) in self.noted_submissions() {
             requests.push_alike(&(packed.len() as u32, reference));
             transactions.append(packed);
+            notes.append(own_notes, packed.len());
         }
         (!self.outcomes.is_empty()).then(|| ExecutedBundle {
             first: self.first(),
             time: self.time,
             requests: requests.take(),
             transactions: transactions.take(),
+            notes: notes.take(),
             outcomes: self.outcomes.clone(),
             particulars: self.particulars.clone(),
             revocation_count: self.revocation_count,

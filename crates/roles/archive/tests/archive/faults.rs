@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use keelhaul_archive::Settings;
-use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Seq, Shard, Transaction, Write};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Notes, Operation, Seq, Shard, Transaction, Write};
 use keelhaul_disk::{Disk, DiskImage};
 use keelhaul_protocol::{
     Role,
@@ -304,6 +304,7 @@ fn an_archive_stores_no_block_from_a_level_that_it_does_not_know() {
     bundle.requests.push(Request::Submit {
         reference: None,
         transactions: [raise].iter().collect(),
+        notes: Notes::NONE,
         recall: None,
     });
     block.writes = [Write::FeatureLevel(level)].iter().collect();

@@ -2,8 +2,8 @@
 //! not follow from the transactions.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, AssetId, BrokerId, Date, Operation, Outcome, Packed, Seq, Shard, Status,
-    Transaction, Write,
+    Account, AccountId, Amount, AssetId, BrokerId, Date, Notes, Operation, Outcome, Packed, Seq, Shard,
+    Status, Transaction, Write,
 };
 use keelhaul_protocol::{
     Role,
@@ -125,7 +125,12 @@ impl Script {
                     rng.random(),
                 ),
             });
-            Request::Submit { reference, transactions: transactions.collect(), recall: None }
+            Request::Submit {
+                reference,
+                transactions: transactions.collect(),
+                notes: Notes::NONE,
+                recall: None,
+            }
         });
         let openings = (0..self.new_streams_per_bundle).map(|place| {
             let name = format!("{number:064}{place:064}");
@@ -133,7 +138,12 @@ impl Script {
                 Some(Reference::Stream(StreamId { broker: BrokerId(2 + (place % 200) as u16), name }, 1));
             let transaction =
                 Transaction { by: BrokerId(2), operation: Operation::SetDate { date: Date(0) } };
-            Request::Submit { reference, transactions: [transaction].iter().collect(), recall: None }
+            Request::Submit {
+                reference,
+                transactions: [transaction].iter().collect(),
+                notes: Notes::NONE,
+                recall: None,
+            }
         });
         let requests = requests.chain(openings);
         let channel = Channel { gateway: node(Role::Gateway, 0), nonce: 1, opened: LogIndex(0) };

@@ -263,7 +263,7 @@ impl<Ticket> Admission<Ticket> {
             self.brake.add_sequenced(id, transactions.len());
             self.measure_calls(id, size, rule_time, held_up, now);
         } else {
-            self.shares.add_unsequenced(id, transactions.bytes().len());
+            self.shares.add_unsequenced(id, submission_of(job).size_bytes());
         }
         self.schedule(id, now);
     }

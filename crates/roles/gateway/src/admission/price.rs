@@ -21,9 +21,12 @@ use keelhaul_rules::worst_case_time;
 use rustc_hash::FxHashMap;
 
 use super::window::{STALL_MIN, scaled};
+use crate::call::Submission;
 
 /// The price of the checks and legs of one movement, with its way through the log and onto the disks.
 const MOVEMENT_TIME: Duration = Duration::from_micros(1);
+/// So many bytes of references and memos are priced as one movement.
+const NOTE_BYTES_PER_MOVEMENT: usize = 256;
 /// Until a broker's calls are measured, each is taken to be a costly one that all the executors share.
 const COSTLY_CALL_TIME: Duration = Duration::from_micros(640);
 /// With few executors it is held to this, so that a guess does not hold back a market's opening for long.
@@ -70,6 +73,12 @@ impl SubAssign for Size {
 impl Size {
     /// That of a request with nothing in it.
     pub const EMPTY_REQUEST: Self = Self { movements: 1, calls: 0, moves: 0, worst: Duration::ZERO };
+}
+
+/// How many movements the notes of a request's first transactions count as. Each is taken to be of the mean size.
+pub(super) fn movements_for_notes(submission: &Submission, count: u32) -> u32 {
+    let bytes = submission.notes.bytes().len() * count as usize;
+    (bytes / (submission.transactions.len() * NOTE_BYTES_PER_MOVEMENT)) as u32
 }
 
 /// The price of a request without its calls.

@@ -15,7 +15,11 @@ use keelhaul_protocol::{
 };
 use tracing::warn;
 
-use super::{Admission, Reservation, THROTTLE_TIME, price::Size, submission_of};
+use super::{
+    Admission, Reservation, THROTTLE_TIME,
+    price::{Size, movements_for_notes},
+    submission_of,
+};
 use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
 
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
@@ -104,6 +108,10 @@ impl<Ticket> Admission<Ticket> {
                 ));
             }
             size = self.rules.add(size, &transaction);
+            if !submission.notes.is_empty() {
+                size.movements +=
+                    movements_for_notes(submission, fits + 1) - movements_for_notes(submission, fits);
+            }
             if size.moves > BUNDLE_MOVES_MAX {
                 return Err(too_large(fits));
             }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_clearing::{AssetId, BrokerId, RuleId};
+use keelhaul_clearing::{AssetId, BrokerId, Notes, RuleId};
 use keelhaul_protocol::{
     Io, NodeId,
     api::{Code, Failure},
@@ -34,8 +34,14 @@ impl<Ticket> Gateway<Ticket> {
     pub(super) fn on_clerk(&mut self, clerk: NodeId, message: ClerkMessage, io: &mut dyn Io) {
         let ClerkMessage::Submit { id, key, first, transactions, calls } = message else { return };
         let reference = Some(Reference::Stream(clerical::stream(), first));
-        let submission =
-            Submission { broker: BrokerId::VENUE, key, reference, transactions, wants_legs: false };
+        let submission = Submission {
+            broker: BrokerId::VENUE,
+            key,
+            reference,
+            transactions,
+            notes: Notes::NONE,
+            wants_legs: false,
+        };
         let caller = Caller::Clerk(Box::new(ClerkCall { clerk, id, calls, suspended: BTreeMap::new() }));
         self.take_call(caller, Call::Submit(submission), Default::default(), io);
     }

@@ -64,7 +64,7 @@ fn a_sender_is_told_where_its_own_request_was_cut_and_no_other() {
             unreachable!()
         };
         let (broker, id) = (BrokerId(7), RequestId::new(NOW, id));
-        let piece = Reference::Piece(broker, id, fingerprint(&whole.transactions));
+        let piece = Reference::Piece(broker, id, fingerprint(&whole.transactions, &whole.notes));
         request.reference = Some(if take < marks.len() { piece } else { Reference::Id(broker, id) });
         scene.ask(0, Call::Submit(request)).map(drop).map_err(|it| (it.code, it.fits))
     };
@@ -97,7 +97,7 @@ fn few_small_pieces_at_a_time_read_all_of_a_longer_original() {
     let scene = &mut scene();
     submit(scene, ID, &[10, 11, 12, 13]).unwrap();
     let Call::Submit(mut piece) = submission(7, None, [10, 11, 12, 13]) else { unreachable!() };
-    let whole = fingerprint(&piece.transactions);
+    let whole = fingerprint(&piece.transactions, &piece.notes);
     piece.reference = Some(Reference::Piece(BrokerId(7), RequestId::new(NOW, ID), whole));
     piece.transactions = [marked(10)].iter().collect();
     for (count, codes) in [(500, &[Code::IdConflict, Code::Overloaded][..]), (100, &[Code::IdConflict])] {

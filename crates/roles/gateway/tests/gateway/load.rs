@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Movement, Notes, Operation, Packed, Transaction,
+};
 use keelhaul_gateway::{Call, Submission};
 use keelhaul_protocol::api::{Code, Share};
 use keelhaul_protocol::keys::KeyProof;
@@ -94,6 +96,7 @@ pub fn submit(broker: u16, transactions: Packed<Transaction>) -> Call {
         key: KeyProof::of("first"),
         reference: None,
         transactions,
+        notes: Notes::NONE,
         wants_legs: false,
     })
 }

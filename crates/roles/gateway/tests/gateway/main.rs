@@ -17,7 +17,7 @@ mod streams;
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
-use keelhaul_clearing::{AssetId, BrokerId, Operation, Price, Transaction};
+use keelhaul_clearing::{AssetId, BrokerId, Notes, Operation, Price, Transaction};
 use keelhaul_gateway::{Call, Gateway, Reply, Settings, Submission};
 use keelhaul_protocol::keys::KeyProof;
 use keelhaul_protocol::{
@@ -44,6 +44,7 @@ fn submission(broker: u16, first: Option<u64>, marks: impl IntoIterator<Item = u
         key: KeyProof::of("first"),
         reference,
         transactions: marks.into_iter().map(marked).collect(),
+        notes: Notes::NONE,
         wants_legs: false,
     })
 }

@@ -4,7 +4,9 @@
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
-use keelhaul_clearing::{Amount, AssetId, Movement, Operation, Outcome, RuleId, Seq, Status, Transaction};
+use keelhaul_clearing::{
+    Amount, AssetId, Movement, Notes, Operation, Outcome, RuleId, Seq, Status, Transaction,
+};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Lookup, LookupResult},
@@ -180,6 +182,7 @@ impl Model {
                     time: Default::default(),
                     requests: [(1, self.references[from.0 as usize - 1].clone())].iter().collect(),
                     transactions: [crate::marked(mark)].iter().collect(),
+                    notes: Notes::NONE,
                     outcomes: [outcome_of(mark)].iter().collect(),
                     particulars: Default::default(),
                     revocation_count: 0,

@@ -313,7 +313,9 @@ impl FileReader {
 
     fn verified(&self, number: usize, bytes: Bytes) -> io::Result<Bytes> {
         let group = &self.directory.groups[number];
-        if blake3::hash(&bytes) != group.hash || group.column_bytes.len() != self.columns.len() {
+        let lacking = self.columns.get(group.column_bytes.len()..);
+        let is_of_table = lacking.is_some_and(|columns| columns.iter().all(|column| column.is_nullable));
+        if blake3::hash(&bytes) != group.hash || !is_of_table {
             return Err(damaged(&self.key, format_args!("the hash of row group {number} is wrong")));
         }
         Ok(bytes)
@@ -373,6 +375,11 @@ impl FileReader {
             if count == 0 {
                 break;
             }
+        }
+        // A table gains only columns of text, at its end. They are null in the files that were written before.
+        for place in (group.column_bytes.len()..self.columns.len()).filter(|&it| is_wanted(&self.columns[it]))
+        {
+            rows.texts[place - NUMBERS] = vec![None; count];
         }
         Ok(rows)
     }

@@ -7,8 +7,8 @@ use std::{collections::HashMap, io};
 
 use bytes::Bytes;
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Operation, Outcome, Price, Reason, Seq,
-    Status, Transaction, json,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, Movement, Note, Operation, Outcome, Price, Reason,
+    Seq, Status, Transaction, json,
 };
 use keelhaul_protocol::{
     RequestId, Timestamp,
@@ -53,8 +53,12 @@ const COLUMNS: &[Column] = &[
     Column::nullable("id", Kind::UniqueText),
     // Why a rule stopped it.
     Column::nullable("reason", Kind::Text),
+    // Older files lack these three. The last is `ledger` if a recovery from there has lost the others.
+    Column::nullable("reference", Kind::UniqueText),
+    Column::nullable("memo", Kind::UniqueText),
+    Column::nullable("recovered_from", Kind::Text),
 ];
-pub(super) type Table = Rows<15, 7>;
+pub(super) type Table = Rows<15, 10>;
 
 pub(crate) fn key(first: Seq) -> String {
     file_key("transactions", first)
@@ -65,7 +69,7 @@ pub(crate) fn open(files: &ParquetFiles, first: Seq) -> io::Result<FileReader> {
 }
 
 pub(crate) struct Writer {
-    file: FileWriter<15, 7>,
+    file: FileWriter<15, 10>,
     group_rows: usize,
     /// The streams that occur in the row group that is being filled.
     streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
@@ -158,7 +162,12 @@ impl Writer {
         ];
         let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
         let reason = entry.reason().map(|reason| reason.to_string().into_bytes().into());
-        self.file.rows.push(numbers, [word(op), word(status), stream, text, members, id, reason]);
+        let [reference, memo] =
+            [entry.note.reference(), entry.note.memo()].map(|text| text.map(ByteArray::from));
+        let recovered_from = word("ledger").filter(|_| matches!(entry.note, Note::Lost));
+        let texts =
+            [word(op), word(status), stream, text, members, id, reason, reference, memo, recovered_from];
+        self.file.rows.push(numbers, texts);
         is_first
     }
 
@@ -201,7 +210,7 @@ fn movement_from(op: &str, [asset, from, to, quantity, price]: [i64; 5]) -> Opti
 fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
     let [seq, time, date, by, amount, stream_broker, number, piece_of, member, charge, movement @ ..] =
         rows.numbers_at(row);
-    let [op, status, stream, text, members, id, reason] =
+    let [op, status, stream, text, members, id, reason, own_reference, memo, recovered_from] =
         rows.texts.each_ref().map(|column| column[row].as_ref().and_then(|text| text.as_utf8().ok()));
     let transaction = match text {
         // It was checked when it was submitted, and a rule is slow to check again.
@@ -236,6 +245,7 @@ fn entry_at(rows: &Table, row: usize) -> Option<Entry<'_>> {
         outcome: Outcome { status: status?.parse::<Status>().ok()?, amount: Amount(amount.cast_unsigned()) },
         detail,
         reference,
+        note: recovered_from.map_or(Note::new(own_reference, memo), |_| Note::Lost),
     })
 }
 

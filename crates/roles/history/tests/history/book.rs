@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Date, Packer, Seq, Transaction, Unopened, View, for_each_leg,
+    AccountId, Amount, AssetId, BrokerId, Date, Notes, Packer, Seq, Transaction, Unopened, View, for_each_leg,
 };
 use keelhaul_protocol::{
     RequestId, Timestamp,
@@ -98,6 +98,7 @@ impl Book {
             time,
             requests: requests.take(),
             transactions: transactions.iter().collect(),
+            notes: Notes::NONE,
             outcomes: outcomes.take(),
             particulars: Particulars { date, details: details.take() },
             revocation_count: 0,

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, num::NonZero};
 
+use keelhaul_clearing::Notes;
 use keelhaul_protocol::{
     Message, Node, NodeId, Role, Time, Topology,
     archive::ArchiveMessage,
@@ -54,6 +55,7 @@ fn draw_request(random: &mut StdRng) -> (Request, KeyProof) {
             .iter()
             .map(|it| keelhaul_clearing::json::parse(it.as_bytes(), None).unwrap())
             .collect(),
+        notes: Notes::NONE,
         recall: None,
     };
     (request, if sender == 0 || random.random() { venue } else { broker })

@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, num::NonZero};
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Notes, Seq};
 use keelhaul_protocol::{
     Message, Node, Role, Topology,
     archive::ArchiveMessage,
@@ -139,8 +139,12 @@ impl Venue {
     fn bundle(&mut self, broker: u16, first: u64, lines: &[&str]) -> Command {
         let parse = |line: &&str| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap();
         let reference = Some(Reference::Stream(stream(broker), first));
-        let request =
-            Request::Submit { reference, transactions: lines.iter().map(parse).collect(), recall: None };
+        let request = Request::Submit {
+            reference,
+            transactions: lines.iter().map(parse).collect(),
+            notes: Notes::NONE,
+            recall: None,
+        };
         let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
         self.bundle_count += 1;
         Command::Bundle(Bundle::new(channel, self.bundle_count - 1, [(request, KeyProof::of("venue"))]))

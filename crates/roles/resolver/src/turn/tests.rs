@@ -4,7 +4,9 @@ mod long_reads;
 
 use std::{cell::Cell, num::NonZero};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, Transaction};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Movement, Notes, Operation, Packed, Transaction,
+};
 use keelhaul_protocol::{
     Message, NodeId, Topology,
     archive::Block,
@@ -92,7 +94,12 @@ fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
     let transactions = vec![Transaction { by: BrokerId::VENUE, operation: Operation::Move(sweep) }; 2000];
     resolver.intake.push(entry(
         1,
-        Request::Submit { reference: None, transactions: transactions.iter().collect(), recall: None },
+        Request::Submit {
+            reference: None,
+            transactions: transactions.iter().collect(),
+            notes: Notes::NONE,
+            recall: None,
+        },
     ));
     resolver.turn(&mut gateway).unwrap();
     assert_eq!(resolver.pipeline.sequenced(), Seq(2000));
@@ -146,9 +153,10 @@ impl SlowVenue {
         let transactions =
             lines.iter().map(|line| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap()).collect();
         let index = self.resolver.received().next();
-        self.resolver
-            .intake
-            .push(entry(index.0, Request::Submit { reference: None, transactions, recall: None }));
+        self.resolver.intake.push(entry(
+            index.0,
+            Request::Submit { reference: None, transactions, notes: Notes::NONE, recall: None },
+        ));
     }
 
     fn commit_calls(&mut self, count: usize) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, Notes};
 use keelhaul_protocol::{
     Role,
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Reference, Request, StreamId},
@@ -50,7 +50,12 @@ fn requests_that_the_log_turns_down_waste_few_chunks_and_change_no_result() {
     for (number, honest) in (0..).zip(traffic.chunks(10)) {
         // It leaves a gap in its stream, so its transactions get no numbers and all guesses after it are wrong.
         let reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
-        let request = Request::Submit { reference, transactions: honest[..3].iter().collect(), recall: None };
+        let request = Request::Submit {
+            reference,
+            transactions: honest[..3].iter().collect(),
+            notes: Notes::NONE,
+            recall: None,
+        };
         let bundles = vec![Bundle::new(channel, number, [(request, crate::rig::venue_key())])];
         for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
             let proposal = Proposal { first_uncommitted: number, bundles: bundles.clone() };
@@ -74,8 +79,12 @@ fn repeated_requests_do_not_stop_chunks_from_going_early() {
         // Each comes four times, both before and after its first copy is committed.
         let stream = StreamId { broker: BrokerId(1), name: format!("copies-{}", number / 4) };
         let reference = Some(Reference::Stream(stream, 1));
-        let request =
-            Request::Submit { reference, transactions: traffic[..3].iter().collect(), recall: None };
+        let request = Request::Submit {
+            reference,
+            transactions: traffic[..3].iter().collect(),
+            notes: Notes::NONE,
+            recall: None,
+        };
         let bundles = vec![Bundle::new(channel, number, [(request, crate::rig::venue_key())])];
         for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
             let proposal = Proposal { first_uncommitted: number, bundles: bundles.clone() };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Amount, BrokerId, Operation, RuleId, Seq, Transaction};
+use keelhaul_clearing::{Amount, BrokerId, Notes, Operation, RuleId, Seq, Transaction};
 use keelhaul_protocol::{
     Message, Role,
     log::{Bundle, Channel, LogIndex, LogMessage, Proposal, Reference, Request, StreamId},
@@ -118,7 +118,12 @@ fn a_chunk_that_was_cut_on_a_wrong_guess_never_installs_a_module() {
         // A broker leaves a gap in its stream, so its trade gets no number.
         let channel = Channel { gateway: node(Role::Gateway, 1), nonce: 2, opened: LogIndex(0) };
         let reference = Some(Reference::Stream(StreamId { broker: BrokerId(1), name: "gap".into() }, 7));
-        let request = Request::Submit { reference, transactions: trades[..1].iter().collect(), recall: None };
+        let request = Request::Submit {
+            reference,
+            transactions: trades[..1].iter().collect(),
+            notes: Notes::NONE,
+            recall: None,
+        };
         let bundles = vec![Bundle::new(channel, 0, [(request, venue_key())])];
         for sequencer in (0..3).map(|index| node(Role::Sequencer, index)) {
             let proposal = Proposal { first_uncommitted: 0, bundles: bundles.clone() };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_archive::Archive;
-use keelhaul_clearing::{Outcome, Packed, Seq, Transaction};
+use keelhaul_clearing::{Notes, Outcome, Packed, Seq, Transaction};
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_executor::Executor;
 use keelhaul_protocol::{
@@ -89,7 +89,7 @@ impl Node for Feeder {
         while self.sent < self.answered + self.in_flight_max
             && let Some(transactions) = self.bundles.get(self.sent as usize).cloned()
         {
-            let request = Request::Submit { reference: None, transactions, recall: None };
+            let request = Request::Submit { reference: None, transactions, notes: Notes::NONE, recall: None };
             let bundle = Bundle::new(CHANNEL, self.sent, [(request, venue_key())]);
             self.tell(
                 Role::Sequencer,

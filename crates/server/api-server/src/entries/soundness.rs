@@ -70,7 +70,16 @@ async fn any_entry_that_decodes_is_shown_or_refused() {
         let bytes = bytes.map(|byte| byte % if byte < 160 { 3 } else { 40 });
         let Ok((transaction, outcome, detail)) = postcard::from_bytes(&bytes) else { continue };
         let (seq, (time, date)) = (Seq(1 + u64::from(round % 100 == 99)), Default::default());
-        let entry = Entry { seq, time, date, transaction, outcome, detail, reference: None };
+        let entry = Entry {
+            seq,
+            time,
+            date,
+            transaction,
+            outcome,
+            detail,
+            reference: None,
+            note: Default::default(),
+        };
         let Ok(stretch) = stretch_of(&service, vec![entry], Seq(1)).await else {
             refused += 1;
             continue;

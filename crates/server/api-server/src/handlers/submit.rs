@@ -10,7 +10,7 @@ use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
 use keelhaul_clearing::{
-    BrokerId, Demands, FeatureLevel, Malformed, Operation, Outcome, Packer, Seq, Transaction,
+    BrokerId, Demands, FeatureLevel, Malformed, Notes, Operation, Outcome, Packer, Seq, Transaction,
 };
 use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent};
 use keelhaul_protocol::{
@@ -246,7 +246,7 @@ fn check_and_pack(
     let reference = match (reference, take, piece_of) {
         (reference, None, None) => reference,
         (Some(Reference::Id(broker, id)), Some(take), None) if (1..count).contains(&(take as usize)) => {
-            let whole = fingerprint(&transactions);
+            let whole = fingerprint(&transactions, &Notes::NONE);
             transactions = transactions.iter().take(take as usize).collect();
             Some(Reference::Piece(broker, id, whole))
         }
@@ -268,7 +268,7 @@ fn check_and_pack(
     let (wants_legs, is_dry_run) = (legs == Some(true), dry_run == Some(true));
     let legs = if wants_legs { transactions.iter().map(|it| legs_max(&it.operation)).sum() } else { 0 };
     let (submission, packed) = (
-        Submission { broker, key, reference, transactions, wants_legs },
+        Submission { broker, key, reference, transactions, notes: Notes::NONE, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
     Ok(CheckedRequest { submission, level, level_allowed: None, demands, legs, warning, is_dry_run, packed })

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Seq, Transaction};
+use keelhaul_clearing::{BrokerId, Notes, Seq, Transaction};
 use keelhaul_gateway::{Call, Reply, Submission};
 use keelhaul_protocol::{NodeId, Role, Site, Time, results::Read, timing::HEALTHY_LAG_MAX};
 use keelhaul_sim_world::{NetworkConditions, World};
@@ -234,6 +234,7 @@ fn submission(transactions: impl IntoIterator<Item = Transaction>) -> Call {
         broker: BrokerId::VENUE,
         reference: None,
         transactions: transactions.into_iter().collect(),
+        notes: Notes::NONE,
         wants_legs: false,
     })
 }

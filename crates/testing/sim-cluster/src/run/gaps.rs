@@ -8,7 +8,7 @@ mod mirrors;
 mod thief;
 mod twice;
 
-use keelhaul_clearing::{BrokerId, json};
+use keelhaul_clearing::{BrokerId, Notes, json};
 use keelhaul_gateway::{Results, Submission};
 use keelhaul_protocol::{RequestId, Timestamp, api::Code, log::Reference};
 use keelhaul_recovery::{Kept, Recovered, Report};
@@ -54,6 +54,7 @@ impl Run {
             broker: BrokerId::VENUE,
             reference: Some(Reference::Id(BrokerId::VENUE, id(number))),
             transactions: (1..=REQUEST_SIZE).map(|place| payment(number * REQUEST_SIZE + place)).collect(),
+            notes: Notes::NONE,
             wants_legs: false,
         };
         numbers.map(request).collect()

@@ -1,7 +1,7 @@
 //! No two generations acknowledge at once, and no outage of the store or the ledger alone stops one.
 
 use keelhaul_audit::LedgerSource;
-use keelhaul_clearing::{BrokerId, json};
+use keelhaul_clearing::{BrokerId, Notes, json};
 use keelhaul_gateway::Submission;
 use keelhaul_ledger_format::{BatchEnd, Succession};
 use keelhaul_protocol::{
@@ -158,6 +158,7 @@ fn payment() -> Call {
         broker: BrokerId::VENUE,
         reference: None,
         transactions: json::parse(text, Some(BrokerId::VENUE)).into_iter().collect(),
+        notes: Notes::NONE,
         wants_legs: false,
     })
 }

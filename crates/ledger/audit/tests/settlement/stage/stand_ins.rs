@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use keelhaul_base_ledger::Chain;
-use keelhaul_clearing::{Outcome, Packer, Seq, Status};
+use keelhaul_clearing::{Notes, Outcome, Packer, Seq, Status};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
@@ -64,6 +64,7 @@ impl StandIn {
                     (page.take(), Outcome { status: Status::Ok, amount: Default::default() });
                 let bundle = ExecutedBundle {
                     first: from,
+                    notes: Notes::NONE,
                     outcomes: std::iter::repeat_n(outcome, transactions.len()).collect(),
                     transactions,
                     time: Default::default(),

@@ -1,6 +1,6 @@
 //! Reads that take several turns show one state, though payments go on meanwhile.
 
-use keelhaul_clearing::Status;
+use keelhaul_clearing::{Notes, Status};
 use keelhaul_protocol::results::balances::BalanceQuery;
 use keelhaul_state::Serial;
 
@@ -48,9 +48,10 @@ impl Venue {
         let transactions: Packed<_> = lines.into_iter().map(|line| parse(&line)).collect();
         self.log.extend(transactions.iter());
         let index = self.resolver.received().next();
-        self.resolver
-            .intake
-            .push(entry(index.0, Request::Submit { reference: None, transactions, recall: None }));
+        self.resolver.intake.push(entry(
+            index.0,
+            Request::Submit { reference: None, transactions, notes: Notes::NONE, recall: None },
+        ));
     }
 
     fn turn(&mut self) {

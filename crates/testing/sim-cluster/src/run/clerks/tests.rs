@@ -2,7 +2,7 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc};
 
-use keelhaul_clearing::{Amount, Outcome, Packed, RuleId, View, json};
+use keelhaul_clearing::{Amount, Notes, Outcome, Packed, RuleId, View, json};
 use keelhaul_gateway::Submission;
 use keelhaul_protocol::{
     Message, api::Code, clerical, clerical::ClerkMessage, keys::KeyProof, log::Reference,
@@ -74,8 +74,14 @@ impl Venue {
         reference: Option<Reference>,
         transactions: Packed<Transaction>,
     ) -> Result<Vec<Status>, Code> {
-        let submission =
-            Submission { key, broker: BrokerId::VENUE, reference, transactions, wants_legs: false };
+        let submission = Submission {
+            key,
+            broker: BrokerId::VENUE,
+            reference,
+            transactions,
+            notes: Notes::NONE,
+            wants_legs: false,
+        };
         let cluster = &mut self.0.cluster;
         cluster.call(cluster.of(Role::Gateway)[0], 1, Call::Submit(submission));
         loop {

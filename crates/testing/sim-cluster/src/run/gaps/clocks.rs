@@ -1,5 +1,6 @@
 //! Gaps in a venue whose clocks are wrong, or once were.
 
+use keelhaul_clearing::Notes;
 use keelhaul_protocol::{
     keys::{KeyGrant, KeyProof},
     results::{Read, ReadResult},
@@ -338,7 +339,8 @@ fn close_ids_in_a_false_future(is_followed: bool) -> Result<(), Violation> {
         let reference = Some(Reference::Id(broker, RequestId::new(run.true_time(), 0)));
         let key = KeyProof::of(&run.cluster.keys.recoveries.renewed("another"));
         run.cluster.call_and_wait(Call::SetKey { key: key.key_id(), grant, author })?;
-        let fresh = Submission { key, broker, reference, transactions, wants_legs: false };
+        let fresh =
+            Submission { key, broker, reference, transactions, notes: Notes::NONE, wants_legs: false };
         assert_eq!(run.try_one(fresh), Ok(()), "{step} {is_trading}");
         if is_trading {
             assert_eq!(run.try_one(run.requests(20..21).remove(0)), Ok(()));

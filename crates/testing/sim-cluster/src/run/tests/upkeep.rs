@@ -3,7 +3,7 @@
 
 use std::sync::mpsc;
 
-use keelhaul_clearing::{BrokerId, Operation, RuleId, Transaction};
+use keelhaul_clearing::{BrokerId, Notes, Operation, RuleId, Transaction};
 use keelhaul_gateway::Submission;
 use keelhaul_protocol::{
     Message,
@@ -49,6 +49,7 @@ fn install_ballast(run: &mut Run, rule: u32) -> bool {
         key: venue_key(),
         reference: None,
         transactions,
+        notes: Notes::NONE,
         wants_legs: false,
     };
     run.cluster.call_and_wait(Call::Submit(submission)).is_ok()
