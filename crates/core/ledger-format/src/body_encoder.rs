@@ -16,7 +16,10 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, Header},
 };
 
-use crate::{BatchEnd, CodecSegment, Cursor, Frame, frame::BLOCK_BYTES_MAX, frame_checker::FrameChecker};
+use crate::{
+    BatchEnd, CodecSegment, Cursor, Frame, Step, Watermarks, frame::BLOCK_BYTES_MAX,
+    frame_checker::FrameChecker,
+};
 
 /// A frame is some milliseconds of work, and its few bytes of overhead vanish.
 const FRAME_TRANSACTIONS_MAX: usize = 1024;
@@ -214,6 +217,22 @@ impl BodyEncoder {
         };
         let following = &self.bytes[before.len()..index(limit.max(cursor.offset))?];
         (self.start.past(before) == cursor).then_some(following)
+    }
+
+    /// Whether an entry has this stream's bytes, and says truly which bodies they end. `None` if those are not at hand.
+    pub fn has_made(
+        &self,
+        before: &Watermarks,
+        Step { watermarks: after, body_hash, .. }: &Step,
+    ) -> Option<bool> {
+        if self.origin != before.origin() || self.ready() < after.cursor.offset {
+            return None;
+        }
+        let index = |at: Cursor| usize::try_from(at.offset.checked_sub(self.start.offset)?).ok();
+        let bytes = self.bytes.get(index(before.cursor)?..index(after.cursor)?)?;
+        let end = self.last_body_by(after.cursor.offset);
+        let due = end.map_or((before.published, before.segment), |end| (end.boundary, end.segment));
+        Some(blake3::hash(bytes) == *body_hash && due == (after.published, after.segment))
     }
 
     /// The last body in the window that ends at or before an offset.

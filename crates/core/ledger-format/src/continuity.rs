@@ -60,6 +60,8 @@ pub(crate) struct Advance {
     pub claimed: Watermarks,
     /// The end of a stream that is only this body.
     body: Cursor,
+    /// Unlike the checksum, no other bytes can be made to match it.
+    pub body_hash: Hash,
     /// Whether its certificate's signatures hold, if it has one.
     is_vouched_for: Option<bool>,
 }
@@ -70,6 +72,7 @@ impl Advance {
             headers: headers.clone(),
             claimed: *watermarks,
             body: Cursor::default().past(body),
+            body_hash: blake3::hash(body).into(),
             is_vouched_for: certificate.map(|it| it.holds_for(watermarks.published.batch)),
         }
     }

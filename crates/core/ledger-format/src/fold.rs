@@ -94,6 +94,10 @@ impl Digest {
         self.advance.as_ref().map_or(&[], |advance| &advance.headers)
     }
 
+    pub(crate) fn body_hash(&self) -> Hash {
+        self.advance.as_ref().map_or_else(Hash::default, |advance| advance.body_hash)
+    }
+
     /// The state after the entry, if a reader may begin here, and not at height 1.
     ///
     /// Its watermarks are held to nothing before it, so one of the entries that come `later` must continue them. A succession

@@ -37,4 +37,4 @@ pub use payload::{
 };
 pub use published_key::PublishedKey;
 pub use signing::{PublicKey, SigningKey};
-pub use tail::{ChainTail, Standing};
+pub use tail::{ChainTail, Standing, Step};

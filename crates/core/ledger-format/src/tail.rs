@@ -29,6 +29,21 @@ pub struct Standing {
     pub is_tip_skipped: bool,
     /// While a verdict stands that names a last good height, the watermarks there. Those of the three ends may be false.
     pub last_good: Option<Watermarks>,
+    /// The entry that the tail [holds](ChainTail::hold), and every later one up to the tip.
+    pub steps: Vec<Step>,
+}
+
+/// An entry, and the watermarks after it.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// Its height.
+    pub height: Height,
+    /// Its hash.
+    pub hash: Hash,
+    /// What the fold makes of it.
+    pub watermarks: Watermarks,
+    /// The hash of its part of the body stream.
+    pub body_hash: Hash,
 }
 
 #[derive(Debug)]
@@ -66,6 +81,9 @@ pub struct ChainTail {
     /// The entry that the fold needs next, and whether it lies below the last final one.
     wanted: Option<(Height, bool)>,
     last_good: Option<LastGood>,
+    /// The height after which no entry is passed over, and the state at the last such height that was folded.
+    hold: Option<Height>,
+    held: Option<(Hash, ChainState)>,
     standing: Option<Standing>,
 }
 
@@ -73,6 +91,11 @@ impl ChainTail {
     /// For a node that knows its chain to be signed from the start. Nothing counts until the key is published.
     pub fn awaiting_key() -> Self {
         Self { awaits_key: true, ..Self::default() }
+    }
+
+    /// From the next answer on, the standing has a step for this final entry and each one after it.
+    pub fn hold(&mut self, height: Height) {
+        self.hold = self.hold.max(Some(height));
     }
 
     /// Takes in any answer, however late.
@@ -126,7 +149,7 @@ impl ChainTail {
         if note.number == self.notes_read + 1 {
             self.notes_read = note.number;
             if PublishedKey::learn(&mut self.key, note) {
-                (self.entries, self.base) = Default::default();
+                (self.entries, self.base, self.held) = Default::default();
             }
             match Notice::read(note) {
                 Some(Notice::Verdict(verdict)) => {
@@ -168,11 +191,32 @@ impl ChainTail {
         Ok(Some(watermarks))
     }
 
+    fn fold_steps(&mut self, head: &Head) -> Result<Vec<Step>, Height> {
+        let Some(hold) = self.hold.map(|it| it.min(head.finalized.height)) else { return Ok(Vec::new()) };
+        let (mut at, mut path) = ((head.tip().height, head.tip().hash), Vec::new());
+        while at.0 > hold {
+            let known = self.entries.get(&at).ok_or(at.0)?;
+            path.push((at, &known.digest));
+            at = (Height(at.0.0 - 1), known.parent);
+        }
+        let mut state = self.state_after(at, self.held.or(self.base))?;
+        self.held = Some((at.1, state));
+        let mut steps =
+            vec![Step { height: at.0, hash: at.1, watermarks: state.watermarks, body_hash: Hash::default() }];
+        for ((height, hash), digest) in path.into_iter().rev() {
+            state.step(digest);
+            steps.push(Step { height, hash, watermarks: state.watermarks, body_hash: digest.body_hash() });
+        }
+        Ok(steps)
+    }
+
     fn fold(&mut self, head: Head) -> Result<Standing, Height> {
         let last_good = self.fold_last_good(&head)?;
         let finalized = self.state_at(head.finalized)?;
+        let steps = self.fold_steps(&head)?;
         self.base = Some((head.finalized.hash, finalized));
-        self.entries.retain(|&(height, _), _| height > head.finalized.height);
+        let kept_after = steps.first().map_or(head.finalized.height, |held| held.height);
+        self.entries.retain(|&(height, _), _| height > kept_after);
         let (included, tip) = (self.state_at(head.included())?, self.state_at(head.tip())?);
         let before_tip = head.pending.iter().nth_back(1).map_or(Ok(included), |&link| self.state_at(link))?;
         Ok(Standing {
@@ -182,19 +226,28 @@ impl ChainTail {
             tip,
             is_tip_skipped: tip.skipped_count > before_tip.skipped_count,
             last_good,
+            steps,
         })
     }
 
     /// The state after an entry, or the height to read to find it. It is folded from as far back as is known.
     fn state_at(&self, link: EntryRef) -> Result<ChainState, Height> {
-        let (mut height, mut hash, mut path) = (link.height, link.hash, Vec::new());
+        self.state_after((link.height, link.hash), self.base)
+    }
+
+    fn state_after(
+        &self,
+        (mut height, mut hash): (Height, Hash),
+        base: Option<(Hash, ChainState)>,
+    ) -> Result<ChainState, Height> {
+        let mut path = Vec::new();
         while let Some(known) = self.entries.get(&(height, hash))
-            && self.base.is_none_or(|(base, _)| base != hash)
+            && base.is_none_or(|(base, _)| base != hash)
         {
             path.push(&known.digest);
             (height, hash) = (Height(height.0.saturating_sub(1)), known.parent);
         }
-        let mut state = match self.base {
+        let mut state = match base {
             Some((base, state)) if base == hash => state,
             _ if height == Height(0) => ChainState::default(),
             _ => loop {

@@ -149,11 +149,30 @@ pub struct SettlementProgress {
     pub rewrites: u64,
     /// The last transaction before the first certificate.
     pub before_certificates: Option<Seq>,
+    /// The last final entry up to which archives have found their own bytes on the ledger.
+    pub vouched: crate::ledger::Height,
+    /// Whether the ledger claims more than the sender vouches for, so that another may know of later stages.
+    pub is_partial: bool,
 }
 
 impl SettlementProgress {
     /// The last transaction up to which the ledger has every body.
     pub fn published(&self) -> Seq {
-        self.before_certificates.unwrap_or(self.certified)
+        self.before_certificates.map_or(self.certified, |before| before.min(self.certified))
+    }
+
+    /// The newer of two reports. If that is partial, it keeps what the other has vouched for.
+    #[must_use]
+    pub fn merge(self, known: Option<&Self>) -> Self {
+        let Some(known) = known.cloned() else { return self };
+        let (mut newer, older) = if self.revision >= known.revision { (self, known) } else { (known, self) };
+        if newer.is_partial {
+            let standing = if older.rewrites == newer.rewrites { older.certified } else { older.finalized };
+            newer.certified = newer.certified.max(standing.min(newer.anchored));
+            newer.finalized = newer.finalized.max(older.finalized.min(newer.certified));
+            newer.released = newer.released.max(older.released.min(newer.finalized));
+            newer.vouched = newer.vouched.max(older.vouched);
+        }
+        newer
     }
 }

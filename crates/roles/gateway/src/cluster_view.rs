@@ -44,6 +44,7 @@ pub(crate) struct ClusterView {
     connected_at: Time,
     logged_outage: Option<String>,
     settled: Option<SettlementProgress>,
+    first_reports: BTreeMap<NodeId, SettlementProgress>,
     poster_heard_at: Time,
     /// Present while those who tell of the ledger are silent, or out of touch with it.
     pub observer: Option<Observer>,
@@ -149,9 +150,18 @@ impl ClusterView {
         self.progress.executed = self.progress.executed.max(seq);
     }
 
-    pub fn on_settled(&mut self, settled: SettlementProgress) {
-        if self.settled.as_ref().is_none_or(|known| settled.revision >= known.revision) {
-            self.settled = Some(settled);
+    /// A partial report may be behind what this gateway showed before its restart, so it shows no stages until it has
+    /// a whole one, or has heard every archive.
+    pub fn on_settled(&mut self, from: NodeId, settled: SettlementProgress) {
+        if self.settled.is_some() || !settled.is_partial {
+            self.settled = Some(settled.merge(self.settled.as_ref()));
+            return;
+        }
+        self.first_reports.insert(from, settled);
+        if self.topology.of(Role::Archive).all(|archive| self.first_reports.contains_key(&archive)) {
+            self.settled = std::mem::take(&mut self.first_reports)
+                .into_values()
+                .reduce(|one, other| one.merge(Some(&other)));
         }
     }
 
@@ -173,7 +183,7 @@ impl ClusterView {
         }
         let observer = self.observer.get_or_insert_with(|| Observer::new(gateway, &self.topology));
         let (wake, settled, check) = (observer.advance(io), observer.progress(), observer.fork_check());
-        settled.into_iter().for_each(|settled| self.on_settled(settled));
+        settled.into_iter().for_each(|settled| self.on_settled(gateway, settled));
         check.into_iter().for_each(|check| self.fork_guard.on_check(check));
         wake
     }

@@ -11,7 +11,7 @@ use keelhaul_ledger_format::{
     BatchEnd, BodyEncoder, Certificate, ChainState, Cursor, Payload, Watermarks, anchor, compose,
 };
 use keelhaul_protocol::{
-    Hash, Io, NodeId, Report, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
+    Hash, Io, NodeId, Report, Role, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
     mirror::Publish, settlement::BatchNumber,
 };
 
@@ -21,6 +21,7 @@ use crate::{
     feeds::{BodyFeed, HeaderFeed},
     ledger_watcher::LedgerView,
     schedule::{Action, SlotState, next_action},
+    voucher::Voucher,
 };
 
 /// An entry that has not shown on the ledger after this long is made again.
@@ -70,6 +71,8 @@ pub(crate) struct Composer {
     /// The last batch that another archive has said to be in the backup, and so could anchor.
     pub anchorable_elsewhere: BatchNumber,
     bodies: BodyFeed,
+    voucher: Voucher,
+    has_mirrors: bool,
     /// The parent of the last entry that was made, and when another may be made for it.
     offered: (Hash, Time),
     /// The end of the ledger's stream when it was last compared with this one.
@@ -85,11 +88,18 @@ impl Composer {
             certifier: Certifier::new(id, topology),
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology, compression),
+            voucher: Voucher::default(),
+            has_mirrors: topology.of(Role::Mirror).next().is_some(),
             offered: Default::default(),
             compared: Cursor::default(),
             status: StreamStatus::default(),
             anchorable_elsewhere: BatchNumber(0),
         }
+    }
+
+    pub fn reconfigure(&mut self, topology: &Topology) {
+        self.certifier.reconfigure(topology);
+        self.has_mirrors = topology.of(Role::Mirror).next().is_some();
     }
 
     pub fn receive(&mut self, id: u64, result: &LookupResult, now: Time) {
@@ -103,14 +113,15 @@ impl Composer {
     }
 
     /// Keeps the feeds going. It gives the child of the observer's tip if that is due, and says when to be called again.
-    pub fn advance(&mut self, observer: &Observer, io: &mut dyn Io) -> (Option<Draft>, Time) {
-        let (Observer { watcher, fork_checker, .. }, now) = (observer, io.now());
+    pub fn advance(&mut self, observer: &mut Observer, io: &mut dyn Io) -> (Option<Draft>, Time) {
+        let (Observer { watcher, fork_checker, vouched, .. }, now) = (observer, io.now());
         let Some(view) = &watcher.view else { return (None, Time::MAX) };
-        let (finalized, tip) = (&view.standing.finalized.watermarks, &view.standing.tip.watermarks);
+        let tip = &view.standing.tip.watermarks;
         let (mut payload, mut wake) = (None, self.headers.advance(tip, io));
         let newest = self.newest_batch(tip);
         wake = wake.min(self.certifier.advance(newest, io));
-        self.bodies.collect(finalized, now);
+        self.bodies.collect(&vouched.map(|it| it.finalized.watermarks).unwrap_or_default(), now);
+        *vouched = self.voucher.review(&view.standing, self.bodies.encoder.as_deref(), self.has_mirrors);
         let publishes = self.publishes();
         if publishes {
             self.review_stream(tip);
@@ -125,8 +136,11 @@ impl Composer {
                 Action::Skip => {}
             }
         }
-        if fork_checker.has_matched() && publishes {
-            wake = wake.min(self.bodies.advance(finalized, tip, io));
+        if let Some(finalized) = vouched.map(|it| it.finalized) {
+            watcher.tail.hold(finalized.height);
+            if fork_checker.has_matched() && publishes {
+                wake = wake.min(self.bodies.advance(&finalized.watermarks, tip, io));
+            }
         }
         (payload, wake)
     }

@@ -11,6 +11,8 @@ use keelhaul_protocol::{
 };
 use tracing::{error, warn};
 
+use crate::voucher::Vouched;
+
 /// The ledger as of one head.
 #[derive(Clone, Debug)]
 pub(crate) struct LedgerView {
@@ -20,26 +22,30 @@ pub(crate) struct LedgerView {
 }
 
 impl LedgerView {
-    /// The stages. How fast the backlog drains is known only to whoever compresses it.
-    pub fn progress(&self) -> SettlementProgress {
+    /// The stages, as far as they are vouched for. How fast the backlog drains is known only to whoever compresses it.
+    pub fn progress(&self, vouched: Option<Vouched>) -> SettlementProgress {
         let Standing { head, finalized, included, .. } = &self.standing;
+        let (true_final, true_included) =
+            vouched.map(|it| (it.finalized.watermarks, it.included.watermarks)).unwrap_or_default();
         SettlementProgress {
             revision: head.revision,
             anchored: included.watermarks.anchored.seq,
-            certified: included.watermarks.published.seq,
-            finalized: finalized.watermarks.published.seq,
+            certified: included.watermarks.published.seq.min(true_included.published.seq),
+            finalized: finalized.watermarks.published.seq.min(true_final.published.seq),
             // After a restart the whole segment is compressed again, so archives keep it from its start.
-            released: finalized.watermarks.segment.after.seq,
+            released: finalized.watermarks.segment.after.seq.min(true_final.segment.after.seq),
             drain_bytes_per_second: 0,
             rewrites: head.rewrites,
             before_certificates: included.watermarks.certified.map(|certified| certified.after.seq),
+            vouched: vouched.map(|it| it.finalized.height).unwrap_or_default(),
+            is_partial: true_included.published < included.watermarks.published,
         }
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct LedgerWatcher {
-    tail: ChainTail,
+    pub tail: ChainTail,
     /// Of the newest head: its revision, when its slot ends, and how many notes it has.
     revision: u64,
     slot_end: Time,

@@ -31,6 +31,7 @@ mod poster;
 mod postscripts;
 mod schedule;
 mod signing;
+mod voucher;
 mod warm_up;
 
 pub use composer::Compression;

@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use crate::{fork_check::ForkChecker, ledger_watcher::LedgerWatcher};
+use crate::{fork_check::ForkChecker, ledger_watcher::LedgerWatcher, voucher::Vouched};
 
 /// How often an announcement is repeated.
 pub(crate) const ANNOUNCE_PERIOD: Duration = Duration::from_millis(400);
@@ -26,6 +26,8 @@ pub struct Observer {
     epoch: Epoch,
     pub(crate) watcher: LedgerWatcher,
     pub(crate) fork_checker: ForkChecker,
+    /// Only an archive has any.
+    pub(crate) vouched: Option<Vouched>,
     /// When a timely answer last showed that the view was of the ledger's newest head.
     view_confirmed_at: Option<Time>,
     announced: Option<SettlementProgress>,
@@ -40,6 +42,7 @@ impl Observer {
             epoch: Epoch::default(),
             watcher: LedgerWatcher::new(),
             fork_checker: ForkChecker::new(id, topology),
+            vouched: None,
             view_confirmed_at: None,
             announced: None,
             announce_timer: Periodic::new(ANNOUNCE_PERIOD),
@@ -109,7 +112,11 @@ impl Observer {
     /// How far settlement has come, if the ledger's headers are the venue's own. The stages of another history must not
     /// be shown as this one's, nor let the archives prune it.
     pub fn progress(&self) -> Option<SettlementProgress> {
-        self.watcher.view.as_ref().filter(|_| self.fork_checker.has_matched()).map(|view| view.progress())
+        self.watcher
+            .view
+            .as_ref()
+            .filter(|_| self.fork_checker.has_matched())
+            .map(|view| view.progress(self.vouched))
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -131,9 +138,20 @@ impl Observer {
         &mut self,
         topology: &Topology,
         drain_bytes_per_second: u64,
+        known: Option<&SettlementProgress>,
         io: &mut dyn Io,
     ) -> Time {
-        let progress = self.progress();
+        let progress = self.progress().zip(self.watcher.view.as_ref()).map(|(own, view)| {
+            let Standing { finalized, included, .. } = &view.standing;
+            // A correction may have taken back what was vouched for.
+            let known = known.map(|known| SettlementProgress {
+                revision: 0,
+                certified: known.certified.min(included.watermarks.published.seq),
+                finalized: known.finalized.min(finalized.watermarks.published.seq),
+                ..known.clone()
+            });
+            own.merge(known.as_ref())
+        });
         // The revision changes all the time, and can wait for the timer.
         let stages = progress.clone().map(|progress| SettlementProgress { revision: 0, ..progress });
         if self.announce_timer.due(io.now()) || stages != self.announced {

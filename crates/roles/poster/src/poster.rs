@@ -102,7 +102,7 @@ impl Node for Poster {
         }
         self.append.take_if(|_| self.observer.watcher.upheld.is_some());
         let wake = self.observer.advance_writing(&mut self.append, io).min(self.halt_timer.next());
-        Ok(wake.min(self.observer.announce(&self.topology, 0, io)))
+        Ok(wake.min(self.observer.announce(&self.topology, 0, None, io)))
     }
 
     fn check_invariants(&self) {

@@ -12,6 +12,7 @@ use keelhaul_protocol::{
     keys::Keyring,
     ledger::{Append, Head, LedgerMessage, Request},
     mirror::{Auditors, MirrorMessage},
+    settlement::SettlementProgress,
 };
 use keelhaul_sequencing::{AnnexKeys, Registry};
 
@@ -49,6 +50,7 @@ pub struct Signing<N> {
     read_keys: Option<ReadKeys>,
     registry_of: Option<fn(&N) -> &Registry>,
     admits_head: fn(&mut N, &Head) -> bool,
+    settlement_of: fn(&N) -> Option<SettlementProgress>,
 }
 
 /// Gives the archives' key as it is now, and during a rotation the one that another archive may be using already.
@@ -108,6 +110,7 @@ impl<N: Node> Signing<N> {
             read_keys: None,
             registry_of: None,
             admits_head: |_, _| true,
+            settlement_of: |_| None,
         }
     }
 
@@ -127,6 +130,12 @@ impl<N: Node> Signing<N> {
     #[must_use]
     pub fn with_floor(self, admits_head: fn(&mut N, &Head) -> bool) -> Self {
         Self { admits_head, ..self }
+    }
+
+    /// Has it go on from what the archive has saved or heard of settlement.
+    #[must_use]
+    pub fn with_settlement(self, settlement_of: fn(&N) -> Option<SettlementProgress>) -> Self {
+        Self { settlement_of, ..self }
     }
 
     fn on_mirror_message(&mut self, from: NodeId, message: &MirrorMessage, io: &mut dyn Io) {
@@ -177,6 +186,14 @@ impl<N: Node> Signing<N> {
             (self.signer.key, next_key) = read_keys();
         }
         let Self { topology, signer, observer, composer, .. } = self;
+        let known = (self.settlement_of)(&self.archive);
+        let start = observer.watcher.view.as_ref().filter(|it| it.standing.steps.is_empty());
+        // With no record, as after a recovery, it begins at what is final.
+        let start =
+            start.filter(|_| observer.fork_checker.has_matched()).map(|it| it.standing.head.finalized.height);
+        if let Some(height) = known.as_ref().map(|it| it.vouched).or(start) {
+            observer.watcher.tail.hold(height);
+        }
         let objection = signer.objection(observer, topology);
         let awaits_its_file = next_key.is_some() && next_key == observer.watcher.key().map(|it| it.key);
         let mut publication = signer.publication(observer, topology).filter(|_| !awaits_its_file);
@@ -201,7 +218,11 @@ impl<N: Node> Signing<N> {
             _ => &mut publication,
         };
         let wake = wake.min(observer.advance_writing(write, io));
-        wake.min(observer.announce(topology, composer.status.drain_bytes_per_second, io))
+        if observer.vouched.is_none() && observer.fork_checker.has_matched() {
+            // The next answer of the ledger has the first steps.
+            return wake;
+        }
+        wake.min(observer.announce(topology, composer.status.drain_bytes_per_second, known.as_ref(), io))
     }
 }
 
@@ -297,7 +318,7 @@ impl<N: Node> Node for Signing<N> {
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
         self.observer.reconfigure(topology);
-        self.composer.certifier.reconfigure(topology);
+        self.composer.reconfigure(topology);
         self.archive.reconfigure(topology);
     }
 

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::Chain;
 use keelhaul_clearing::Seq;
-use keelhaul_ledger_format::{BatchEnd, Payload, Watermarks};
+use keelhaul_ledger_format::{BatchEnd, Cursor, Payload, Watermarks};
 use keelhaul_protocol::{ledger::Height, settlement::BatchNumber};
 
 use crate::{
@@ -68,4 +68,42 @@ fn a_lie_that_only_decoding_shows_is_believed_no_more_once_the_verdict_is_given(
     let verdict = challenge(&mut stage, 3);
     assert_eq!(stages_after_a_start(&mut stage), AFTER_TWO);
     assert_eq!((verdict.wrong, verdict.last_good), (Some(BatchNumber(3)), Some(Height(2))));
+}
+
+#[test]
+fn a_lie_that_only_decoding_shows_is_never_believed_with_no_referee_and_through_restarts() {
+    let lies: [fn(&mut Payload, Cursor); 3] = [
+        |third, _| third.body = Default::default(),
+        |third, _| third.body.truncate(third.body.len() - 1),
+        // Adding the CRC's polynomial leaves the length and the checksum those of the true body.
+        |third, before| {
+            let mut body = third.body.to_vec();
+            body[20..].iter_mut().zip([0x41, 0x06, 0x71, 0xdb, 0x01]).for_each(|(byte, bits)| *byte ^= bits);
+            assert_eq!(before.past(&body), third.watermarks.cursor);
+            third.body = body.into();
+        },
+    ];
+    for (case, lie) in lies.into_iter().enumerate() {
+        for archives_are_up in [true, false] {
+            let (mut stage, mut third) = stage_with_two_batches();
+            let before = stage.chain().watermarks_at(Height(2)).unwrap().cursor;
+            lie(&mut third, before);
+            third.watermarks.cursor = before.past(&third.body);
+            if archives_are_up {
+                stage.start_archives();
+                stage.run_for(SLOT);
+                assert_eq!(stage.shared.borrow().settled.finalized, AFTER_TWO[1]);
+            }
+            let repeat = Payload { headers: Vec::new(), body: Default::default(), ..third.clone() };
+            extend(&mut stage.chain(), [vec![third], vec![repeat; 20]].concat().iter().map(Payload::encode));
+            for _ in 0..2 {
+                stage.run_for(SLOT);
+                stage.start_archives();
+                stage.run_for(SLOT);
+                let settled = stage.shared.borrow().settled.clone();
+                let stages = [settled.anchored, settled.published(), settled.finalized];
+                assert_eq!(stages, [Seq(3 * BATCH as u64), AFTER_TWO[1], AFTER_TWO[1]], "case {case}");
+            }
+        }
+    }
 }

@@ -43,6 +43,8 @@ use crate::{
 /// How often it prunes, and tells the sequencers what they may prune.
 const RELEASE_PERIOD: Duration = Duration::from_secs(1);
 
+/// The file that says how far the base ledger is vouched for.
+const VOUCHED: &str = "vouched";
 /// An archive that has heard nothing of settlement for this long after its start goes by what it had saved.
 const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -80,6 +82,8 @@ pub struct Archive {
     stages: Stages,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
+    /// The same as it is on the disk, without what changes all the time.
+    saved_settlement: Option<SettlementProgress>,
     /// When it had its first turn, and how long ago that was at its last.
     started_at: Option<Time>,
     age: Duration,
@@ -108,6 +112,7 @@ impl Archive {
         let mut storage =
             Storage::open(&mut files, settings, keelhaul_history::annex_keys(&store), Time::ZERO)?;
         storage.batches.votes.note_sole_voters(topology);
+        let saved_settlement = files.load(VOUCHED)?;
         Ok(Self {
             id,
             topology: topology.clone(),
@@ -133,6 +138,7 @@ impl Archive {
             historian: Historian::new(store, id.index, topology.slot),
             stages: Stages::new(topology.slot),
             settlement: None,
+            saved_settlement,
             started_at: None,
             age: Duration::ZERO,
             catch_up: CatchUp::default(),
@@ -259,14 +265,22 @@ impl Archive {
         &self.storage.registry
     }
 
+    /// What the archives have vouched for on the base ledger, also before this one's restart.
+    pub fn settlement(&self) -> Option<SettlementProgress> {
+        self.settlement.clone().or_else(|| self.saved_settlement.clone())
+    }
+
     fn on_settlement(&mut self, settlement: SettlementProgress) -> Result<(), Fatal> {
-        if self.settlement.as_ref().is_some_and(|known| known.revision > settlement.revision) {
-            return Ok(());
-        }
+        let settlement = settlement.merge(self.settlement().as_ref());
+        let saved =
+            SettlementProgress { revision: 0, drain_bytes_per_second: 0, is_partial: false, ..settlement };
         let published = self.settlement.insert(settlement).certified;
         let noted = self.storage.batches.publish(&mut self.files, published);
         if self.tolerate(noted)?.is_some() && !self.disk_watch.is_exhausted() {
             self.storage.batches.save_published(&mut self.files)?;
+            if self.saved_settlement.as_ref() != Some(&saved) {
+                self.files.save(VOUCHED, self.saved_settlement.insert(saved))?;
+            }
         }
         Ok(())
     }

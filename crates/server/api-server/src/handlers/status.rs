@@ -64,7 +64,7 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
     let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
     // The stages are heard of from different nodes. A later one proves all that come before it.
     let certified = settled.map(|it| it.certified.max(it.finalized));
-    let published = settled.and_then(|it| it.before_certificates).or(certified);
+    let published = settled.and_then(|it| it.before_certificates).min(certified).or(certified);
     let anchored = settled.map(|it| it.anchored).max(certified);
     let in_store = overview.stored.max(overview.backed_up);
     let executed =

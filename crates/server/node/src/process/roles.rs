@@ -86,6 +86,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_keys(&store), Archive::registry)
                     .with_floor(Archive::admits_head)
+                    .with_settlement(Archive::settlement)
                     .with_auditors(Archive::registry);
                 Ok(Leaseholder::archive(signing, Signing::is_superseded, id, &topology, store))
             };

@@ -93,7 +93,8 @@ impl Stage {
         let (id, archive) = (node(Role::Archive, index), StandIn { shared: self.shared.clone(), history });
         let has_unsigned_past = self.has_unsigned_past;
         let signer = Signer { key, has_unsigned_past, compression: self.compression() };
-        self.world.start(id, Signing::new(archive, id, &self.topology, signer));
+        let signing = Signing::new(archive, id, &self.topology, signer);
+        self.world.start(id, signing.with_settlement(|it| Some(it.shared.borrow().settled.clone())));
     }
 
     fn compression(&self) -> Compression {

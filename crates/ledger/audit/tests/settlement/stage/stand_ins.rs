@@ -108,8 +108,9 @@ impl Node for StandIn {
                 response.head.slot_left_ms = shared.slot_left.as_millis() as u64;
                 io.send(from, Message::Ledger(LedgerMessage::Response { id, response }));
             }
-            Message::Settlement(settled) if settled.revision >= self.shared.borrow().settled.revision => {
+            Message::Settlement(settled) => {
                 let known = &mut self.shared.borrow_mut().settled;
+                let settled = settled.merge(Some(known));
                 assert!(settled.finalized >= known.finalized, "what is final stays final");
                 *known = settled;
             }
