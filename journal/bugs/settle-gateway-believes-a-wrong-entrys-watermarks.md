@@ -22,6 +22,27 @@ It takes the venue's signing key, or a faulty archive.
 | Let the archives post on after a false entry | They would post its bytes again, and the audit's reader, which takes them, would find a second fault that might be in an earlier batch. |
 | Keep bodies in the fold, for the cursor's checksum | `recover` holds the entries of a whole backlog. CRC-32s can be joined, so a digest keeps only the body's own. |
 
-**Left.** Until the verdict, an overstated `published` is believed, and `final` then falls to the truth.
+## Before the verdict
+
+That fix left an overstated `published` believed until the verdict, and for ever without a referee. The archives pruned by it too.
+
+Every archive makes the same stream, so each now [compares](../../crates/roles/poster/src/voucher.rs) the entries with its own, in order, and reports the stages only as far as they agree. That costs one BLAKE3 hash of each body on either side, and no change of format.
+The height that was reached is saved and shared, since a node that starts reads only the chain's end, where two lies can agree. A report that stops short of the ledger's claim is *partial*, and cannot lower what its receiver knows. So a slow or restarted archive takes no mark back.
+
+These were weighed and not built.
+
+| option | why not |
+|---|---|
+| Report no more than the referee has decoded | Finality and pruning would stop without one. |
+| Compare the cursor's checksum, as `stream_diverged` does | It is a CRC-32. The test changes five bytes of a body and keeps it. |
+| Vouch only for entries that the archive signed itself | Entries are cut by timing, so only the winner of a slot would know its own, and not after a restart. |
+| Decode in every watcher | It repeats the referee's decoding on each archive and gateway, and needs the same saved height. |
+| Report nothing while an archive compresses again | That can take minutes after a restart, and `anchored` would stand still too. |
+
+## Left
+
+Archives of which none has a record begin at the last final entry. That is so after an upgrade and after `recover`, which decodes the whole ledger only with `--correct`. It could always do so and write the record, at the price of that time in every recovery.
+
+With mirrors, a certificate is believed as before, and with it the bodies that were not yet compared: the ledger cannot show whose the mirrors' keys are.
 
 **Tests.** [watermarks.rs](../../crates/ledger/audit/tests/settlement/watermarks.rs).
