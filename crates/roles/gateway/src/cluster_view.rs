@@ -151,18 +151,20 @@ impl ClusterView {
     }
 
     /// A partial report may be behind what this gateway showed before its restart, so it shows no stages until it has
-    /// a whole one, or has heard every archive.
+    /// a whole one, has heard every archive, or sees for itself that the ledger claims no more.
     pub fn on_settled(&mut self, from: NodeId, settled: SettlementProgress) {
         if self.settled.is_some() || !settled.is_partial {
             self.settled = Some(settled.merge(self.settled.as_ref()));
             return;
         }
         self.first_reports.insert(from, settled);
-        if self.topology.of(Role::Archive).all(|archive| self.first_reports.contains_key(&archive)) {
-            self.settled = std::mem::take(&mut self.first_reports)
-                .into_values()
-                .reduce(|one, other| one.merge(Some(&other)));
-        }
+        let merged = self.first_reports.values().cloned().reduce(|one, other| one.merge(Some(&other)));
+        let has_heard_all = self.topology.of(Role::Archive).all(|it| self.first_reports.contains_key(&it));
+        // An archive that is cut off from the ledger names no revision.
+        self.settled = merged.filter(|merged| {
+            merged.revision > 0
+                && (has_heard_all || self.observer.as_ref().is_some_and(|it| it.is_covered_by(merged)))
+        });
     }
 
     pub fn on_posters_check(&mut self, check: ForkCheck, now: Time) {

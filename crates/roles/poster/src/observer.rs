@@ -12,7 +12,11 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use crate::{fork_check::ForkChecker, ledger_watcher::LedgerWatcher, voucher::Vouched};
+use crate::{
+    fork_check::ForkChecker,
+    ledger_watcher::{LedgerView, LedgerWatcher},
+    voucher::Vouched,
+};
 
 /// How often an announcement is repeated.
 pub(crate) const ANNOUNCE_PERIOD: Duration = Duration::from_millis(400);
@@ -119,6 +123,14 @@ impl Observer {
             .map(|view| view.progress(self.vouched))
     }
 
+    /// Whether those stages are all that the ledger claims.
+    pub fn is_covered_by(&self, stages: &SettlementProgress) -> bool {
+        self.watcher.view.as_ref().is_some_and(|LedgerView { standing, .. }| {
+            stages.certified >= standing.included.watermarks.published.seq
+                && stages.finalized >= standing.finalized.watermarks.published.seq
+        })
+    }
+
     pub(crate) fn check_invariants(&self) {
         if let Some(SettlementProgress { released, finalized, certified, anchored, .. }) = self.progress() {
             assert!(
@@ -162,6 +174,11 @@ impl Observer {
                 // A gateway that has restarted could not tell that it has shown later stages before.
                 io.send_each(topology.of(Role::Gateway).filter(|_| !is_stale), progress.clone());
                 io.send_each(topology.of(Role::Archive), progress);
+            }
+            if let Some(known) = known.filter(|_| is_stale) {
+                // What was vouched for still holds, and a gateway that reads the ledger itself needs it.
+                let known = SettlementProgress { revision: 0, is_partial: true, ..known.clone() };
+                io.send_each(topology.of(Role::Gateway), known);
             }
             // This lets a gateway start, so it comes after the stages.
             if let Some(check) = self.fork_check() {
