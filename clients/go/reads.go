@@ -19,6 +19,7 @@ type Reads interface {
 	// Query covers everybody's acknowledged writes, unless given a MinSeq.
 	Query(context.Context, *pb.QueryRequest, ...grpc.CallOption) (*pb.QueryReply, error)
 	GetRequest(context.Context, *pb.RequestLookup, ...grpc.CallOption) (*pb.RequestEntries, error)
+	FindReference(context.Context, *pb.ReferenceLookup, ...grpc.CallOption) (*pb.ReferenceEntries, error)
 	GetTransaction(context.Context, *pb.TransactionRequest, ...grpc.CallOption) (*pb.TransactionReply, error)
 	GetLog(context.Context, *pb.LogRequest, ...grpc.CallOption) (*pb.LogReply, error)
 	GetStatement(context.Context, *pb.StatementRequest, ...grpc.CallOption) (*pb.Statement, error)
@@ -201,5 +202,24 @@ func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from *pb.F
 			return nil
 		}
 		silence.Reset(feedSilence)
+	}
+}
+
+// WithReference gives the entries that have a reference, and on which this broker may see it, however old they are.
+func (c *Client) WithReference(ctx context.Context, reference string) iter.Seq2[*pb.LogEntry, error] {
+	return func(yield func(*pb.LogEntry, error) bool) {
+		for from := proto.Uint64(1); from != nil; {
+			page, err := c.FindReference(ctx, &pb.ReferenceLookup{Reference: reference, From: from})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			from = page.Next
+		}
 	}
 }

@@ -347,7 +347,10 @@ type StatementLine struct {
 	// What the account received. It is negative if the account gave.
 	Amount int64 `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The account on the other side. An issue and a retirement have none.
-	Counterparty  *uint32 `protobuf:"varint,6,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	Counterparty *uint32 `protobuf:"varint,6,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
+	// Those of its transaction, if the caller may see them.
+	Reference     *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
+	Memo          *string `protobuf:"bytes,8,opt,name=memo,proto3,oneof" json:"memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +425,20 @@ func (x *StatementLine) GetCounterparty() uint32 {
 		return *x.Counterparty
 	}
 	return 0
+}
+
+func (x *StatementLine) GetReference() string {
+	if x != nil && x.Reference != nil {
+		return *x.Reference
+	}
+	return ""
+}
+
+func (x *StatementLine) GetMemo() string {
+	if x != nil && x.Memo != nil {
+		return *x.Memo
+	}
+	return ""
 }
 
 type AccountRequest struct {
@@ -1139,15 +1156,20 @@ const file_books_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\x0e\n" +
-	"\f_provisional\"\xb9\x01\n" +
+	"\f_provisional\"\x8c\x02\n" +
 	"\rStatementLine\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x1a\n" +
 	"\x06amount\x18\x05 \x01(\x12B\x020\x01R\x06amount\x12'\n" +
-	"\fcounterparty\x18\x06 \x01(\rH\x00R\fcounterparty\x88\x01\x01B\x0f\n" +
-	"\r_counterparty\"*\n" +
+	"\fcounterparty\x18\x06 \x01(\rH\x00R\fcounterparty\x88\x01\x01\x12!\n" +
+	"\treference\x18\a \x01(\tH\x01R\treference\x88\x01\x01\x12\x17\n" +
+	"\x04memo\x18\b \x01(\tH\x02R\x04memo\x88\x01\x01B\x0f\n" +
+	"\r_counterpartyB\f\n" +
+	"\n" +
+	"_referenceB\a\n" +
+	"\x05_memo\"*\n" +
 	"\x0eAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\"\xc8\x02\n" +
 	"\rAccountRecord\x12\x18\n" +

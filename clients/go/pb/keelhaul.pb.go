@@ -165,7 +165,9 @@ type SubmitRequest struct {
 	Take *uint32 `protobuf:"varint,19,opt,name=take,proto3,oneof" json:"take,omitempty"`
 	// With the venue's key, the broker whose `stream` is meant. The request may then hold only what that broker may
 	// submit, and `by` defaults to it.
-	Owner         *uint32 `protobuf:"varint,20,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	Owner *uint32 `protobuf:"varint,20,opt,name=owner,proto3,oneof" json:"owner,omitempty"`
+	// With `packed`: the references and memos of those transactions, in their canonical encoding.
+	PackedNotes   []byte `protobuf:"bytes,21,opt,name=packed_notes,json=packedNotes,proto3" json:"packed_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *SubmitRequest) GetOwner() uint32 {
 		return *x.Owner
 	}
 	return 0
+}
+
+func (x *SubmitRequest) GetPackedNotes() []byte {
+	if x != nil {
+		return x.PackedNotes
+	}
+	return nil
 }
 
 // The acknowledgement: it is durable, and never changes.
@@ -1550,6 +1559,130 @@ func (x *RequestEntries) GetEntries() []*LogEntry {
 	return nil
 }
 
+type ReferenceLookup struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The first sequence number. 1 unless given.
+	From *uint64 `protobuf:"varint,2,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	// The most entries. 100 unless given, and at most 1,000 are given.
+	Limit *uint64 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReferenceLookup) Reset() {
+	*x = ReferenceLookup{}
+	mi := &file_keelhaul_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReferenceLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReferenceLookup) ProtoMessage() {}
+
+func (x *ReferenceLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReferenceLookup.ProtoReflect.Descriptor instead.
+func (*ReferenceLookup) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ReferenceLookup) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *ReferenceLookup) GetFrom() uint64 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+func (x *ReferenceLookup) GetLimit() uint64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ReferenceLookup) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
+}
+
+type ReferenceEntries struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Only if there are more: the `from` to go on with.
+	Next          *uint64 `protobuf:"varint,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReferenceEntries) Reset() {
+	*x = ReferenceEntries{}
+	mi := &file_keelhaul_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReferenceEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReferenceEntries) ProtoMessage() {}
+
+func (x *ReferenceEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReferenceEntries.ProtoReflect.Descriptor instead.
+func (*ReferenceEntries) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ReferenceEntries) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ReferenceEntries) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
 type LogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -1567,7 +1700,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_keelhaul_proto_msgTypes[22]
+	mi := &file_keelhaul_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1712,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[22]
+	mi := &file_keelhaul_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1725,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{22}
+	return file_keelhaul_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogRequest) GetFrom() uint64 {
@@ -1646,7 +1779,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_keelhaul_proto_msgTypes[23]
+	mi := &file_keelhaul_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1791,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[23]
+	mi := &file_keelhaul_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1804,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{23}
+	return file_keelhaul_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FeedRequest) GetFrom() uint64 {
@@ -1715,7 +1848,7 @@ type LogReply struct {
 
 func (x *LogReply) Reset() {
 	*x = LogReply{}
-	mi := &file_keelhaul_proto_msgTypes[24]
+	mi := &file_keelhaul_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1860,7 @@ func (x *LogReply) String() string {
 func (*LogReply) ProtoMessage() {}
 
 func (x *LogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[24]
+	mi := &file_keelhaul_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1873,7 @@ func (x *LogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReply.ProtoReflect.Descriptor instead.
 func (*LogReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{24}
+	return file_keelhaul_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogReply) GetEntries() []*LogEntry {
@@ -1780,7 +1913,7 @@ type LogEntry struct {
 	Date string `protobuf:"bytes,8,opt,name=date,proto3" json:"date,omitempty"`
 	// What it moved. A broker that did not submit it sees only the legs that touch its own accounts.
 	Legs []*Leg `protobuf:"bytes,9,rep,name=legs,proto3" json:"legs,omitempty"`
-	// With `number`, the submitter's own reference. Only the submitter and the venue see it.
+	// With `number`, its place in a stream. Only the submitter and the venue see it.
 	Stream *string `protobuf:"bytes,10,opt,name=stream,proto3,oneof" json:"stream,omitempty"`
 	Number *uint64 `protobuf:"varint,11,opt,name=number,proto3,oneof" json:"number,omitempty"`
 	// For a group that failed, which of its members did, from 0.
@@ -1788,14 +1921,16 @@ type LogEntry struct {
 	// As in a result.
 	Reason *string `protobuf:"bytes,13,opt,name=reason,proto3,oneof" json:"reason,omitempty"`
 	// The id of the request that brought it. Only the submitter and the venue see it.
-	Id            *string `protobuf:"bytes,16,opt,name=id,proto3,oneof" json:"id,omitempty"`
+	Id *string `protobuf:"bytes,16,opt,name=id,proto3,oneof" json:"id,omitempty"`
+	// With `packed`: its `reference` and `memo` in their canonical encoding, if it has any that the caller may see.
+	PackedNote    []byte `protobuf:"bytes,17,opt,name=packed_note,json=packedNote,proto3" json:"packed_note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_keelhaul_proto_msgTypes[25]
+	mi := &file_keelhaul_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1942,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[25]
+	mi := &file_keelhaul_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1955,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{25}
+	return file_keelhaul_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LogEntry) GetSeq() uint64 {
@@ -1921,6 +2056,13 @@ func (x *LogEntry) GetId() string {
 	return ""
 }
 
+func (x *LogEntry) GetPackedNote() []byte {
+	if x != nil {
+		return x.PackedNote
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1929,7 +2071,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_keelhaul_proto_msgTypes[26]
+	mi := &file_keelhaul_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2083,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[26]
+	mi := &file_keelhaul_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2096,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{26}
+	return file_keelhaul_proto_rawDescGZIP(), []int{28}
 }
 
 type StatusReply struct {
@@ -2012,7 +2154,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_keelhaul_proto_msgTypes[27]
+	mi := &file_keelhaul_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2166,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[27]
+	mi := &file_keelhaul_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2179,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{27}
+	return file_keelhaul_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatusReply) GetNodes() []*NodeStatus {
@@ -2223,7 +2365,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_keelhaul_proto_msgTypes[28]
+	mi := &file_keelhaul_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2377,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[28]
+	mi := &file_keelhaul_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2390,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{28}
+	return file_keelhaul_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -2325,7 +2467,7 @@ type HotAccount struct {
 
 func (x *HotAccount) Reset() {
 	*x = HotAccount{}
-	mi := &file_keelhaul_proto_msgTypes[29]
+	mi := &file_keelhaul_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2337,7 +2479,7 @@ func (x *HotAccount) String() string {
 func (*HotAccount) ProtoMessage() {}
 
 func (x *HotAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[29]
+	mi := &file_keelhaul_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2350,7 +2492,7 @@ func (x *HotAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotAccount.ProtoReflect.Descriptor instead.
 func (*HotAccount) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{29}
+	return file_keelhaul_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HotAccount) GetAccount() uint32 {
@@ -2376,7 +2518,7 @@ type TransactionRequest struct {
 
 func (x *TransactionRequest) Reset() {
 	*x = TransactionRequest{}
-	mi := &file_keelhaul_proto_msgTypes[30]
+	mi := &file_keelhaul_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2530,7 @@ func (x *TransactionRequest) String() string {
 func (*TransactionRequest) ProtoMessage() {}
 
 func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[30]
+	mi := &file_keelhaul_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2543,7 @@ func (x *TransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionRequest.ProtoReflect.Descriptor instead.
 func (*TransactionRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{30}
+	return file_keelhaul_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TransactionRequest) GetSeq() uint64 {
@@ -2424,7 +2566,7 @@ type TransactionReply struct {
 
 func (x *TransactionReply) Reset() {
 	*x = TransactionReply{}
-	mi := &file_keelhaul_proto_msgTypes[31]
+	mi := &file_keelhaul_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2578,7 @@ func (x *TransactionReply) String() string {
 func (*TransactionReply) ProtoMessage() {}
 
 func (x *TransactionReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[31]
+	mi := &file_keelhaul_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2591,7 @@ func (x *TransactionReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionReply.ProtoReflect.Descriptor instead.
 func (*TransactionReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{31}
+	return file_keelhaul_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TransactionReply) GetEntry() *LogEntry {
@@ -2482,7 +2624,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_keelhaul_proto_msgTypes[32]
+	mi := &file_keelhaul_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2636,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[32]
+	mi := &file_keelhaul_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2649,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{32}
+	return file_keelhaul_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BatchRequest) GetNumber() uint64 {
@@ -2537,7 +2679,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_keelhaul_proto_msgTypes[33]
+	mi := &file_keelhaul_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2691,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[33]
+	mi := &file_keelhaul_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2704,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{33}
+	return file_keelhaul_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Batch) GetNumber() uint64 {
@@ -2645,7 +2787,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2799,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[34]
+	mi := &file_keelhaul_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2812,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{34}
+	return file_keelhaul_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProofRequest) GetAccount() uint32 {
@@ -2704,7 +2846,7 @@ type ProofReply struct {
 
 func (x *ProofReply) Reset() {
 	*x = ProofReply{}
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2858,7 @@ func (x *ProofReply) String() string {
 func (*ProofReply) ProtoMessage() {}
 
 func (x *ProofReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[35]
+	mi := &file_keelhaul_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2871,7 @@ func (x *ProofReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofReply.ProtoReflect.Descriptor instead.
 func (*ProofReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{35}
+	return file_keelhaul_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProofReply) GetAccount() uint32 {
@@ -2784,7 +2926,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2938,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[36]
+	mi := &file_keelhaul_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2951,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{36}
+	return file_keelhaul_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StateRequest) GetCursor() []byte {
@@ -2835,7 +2977,7 @@ type StateReply struct {
 
 func (x *StateReply) Reset() {
 	*x = StateReply{}
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2989,7 @@ func (x *StateReply) String() string {
 func (*StateReply) ProtoMessage() {}
 
 func (x *StateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[37]
+	mi := &file_keelhaul_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3002,7 @@ func (x *StateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateReply.ProtoReflect.Descriptor instead.
 func (*StateReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{37}
+	return file_keelhaul_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StateReply) GetRestart() bool {
@@ -2915,7 +3057,7 @@ type AddKeyRequest struct {
 
 func (x *AddKeyRequest) Reset() {
 	*x = AddKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3069,7 @@ func (x *AddKeyRequest) String() string {
 func (*AddKeyRequest) ProtoMessage() {}
 
 func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[38]
+	mi := &file_keelhaul_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3082,7 @@ func (x *AddKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKeyRequest.ProtoReflect.Descriptor instead.
 func (*AddKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{38}
+	return file_keelhaul_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddKeyRequest) GetBroker() uint32 {
@@ -2987,7 +3129,7 @@ type RevokeKeyRequest struct {
 
 func (x *RevokeKeyRequest) Reset() {
 	*x = RevokeKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[39]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2999,7 +3141,7 @@ func (x *RevokeKeyRequest) String() string {
 func (*RevokeKeyRequest) ProtoMessage() {}
 
 func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[39]
+	mi := &file_keelhaul_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3012,7 +3154,7 @@ func (x *RevokeKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKeyRequest.ProtoReflect.Descriptor instead.
 func (*RevokeKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{39}
+	return file_keelhaul_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeKeyRequest) GetId() string {
@@ -3030,7 +3172,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3184,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[40]
+	mi := &file_keelhaul_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3197,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{40}
+	return file_keelhaul_proto_rawDescGZIP(), []int{42}
 }
 
 type ListKeysReply struct {
@@ -3072,7 +3214,7 @@ type ListKeysReply struct {
 
 func (x *ListKeysReply) Reset() {
 	*x = ListKeysReply{}
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3226,7 @@ func (x *ListKeysReply) String() string {
 func (*ListKeysReply) ProtoMessage() {}
 
 func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[41]
+	mi := &file_keelhaul_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3239,7 @@ func (x *ListKeysReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysReply.ProtoReflect.Descriptor instead.
 func (*ListKeysReply) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{41}
+	return file_keelhaul_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListKeysReply) GetKeys() []*Key {
@@ -3131,7 +3273,7 @@ type RenewKeyRequest struct {
 
 func (x *RenewKeyRequest) Reset() {
 	*x = RenewKeyRequest{}
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3285,7 @@ func (x *RenewKeyRequest) String() string {
 func (*RenewKeyRequest) ProtoMessage() {}
 
 func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[42]
+	mi := &file_keelhaul_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3298,7 @@ func (x *RenewKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewKeyRequest.ProtoReflect.Descriptor instead.
 func (*RenewKeyRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{42}
+	return file_keelhaul_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RenewKeyRequest) GetGeneration() string {
@@ -3176,7 +3318,7 @@ type ApproveKeysRequest struct {
 
 func (x *ApproveKeysRequest) Reset() {
 	*x = ApproveKeysRequest{}
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3330,7 @@ func (x *ApproveKeysRequest) String() string {
 func (*ApproveKeysRequest) ProtoMessage() {}
 
 func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[43]
+	mi := &file_keelhaul_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3343,7 @@ func (x *ApproveKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveKeysRequest.ProtoReflect.Descriptor instead.
 func (*ApproveKeysRequest) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{43}
+	return file_keelhaul_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ApproveKeysRequest) GetGeneration() string {
@@ -3229,7 +3371,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3383,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_keelhaul_proto_msgTypes[44]
+	mi := &file_keelhaul_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3396,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_keelhaul_proto_rawDescGZIP(), []int{44}
+	return file_keelhaul_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Key) GetId() string {
@@ -3322,7 +3464,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x0f_retry_after_msB\b\n" +
 	"\x06_finalB\r\n" +
 	"\v_generationB\x0f\n" +
-	"\r_kept_through\"\xfc\x02\n" +
+	"\r_kept_through\"\x9f\x03\n" +
 	"\rSubmitRequest\x12\x1b\n" +
 	"\x06stream\x18\x01 \x01(\tH\x00R\x06stream\x88\x01\x01\x12\x19\n" +
 	"\x05first\x18\x02 \x01(\x04H\x01R\x05first\x88\x01\x01\x12*\n" +
@@ -3333,7 +3475,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\adry_run\x18\x11 \x01(\bH\x04R\x06dryRun\x88\x01\x01\x12\x1e\n" +
 	"\bpiece_of\x18\x12 \x01(\rH\x05R\apieceOf\x88\x01\x01\x12\x17\n" +
 	"\x04take\x18\x13 \x01(\rH\x06R\x04take\x88\x01\x01\x12\x19\n" +
-	"\x05owner\x18\x14 \x01(\rH\aR\x05owner\x88\x01\x01B\t\n" +
+	"\x05owner\x18\x14 \x01(\rH\aR\x05owner\x88\x01\x01\x12!\n" +
+	"\fpacked_notes\x18\x15 \x01(\fR\vpackedNotesB\t\n" +
 	"\a_streamB\b\n" +
 	"\x06_firstB\a\n" +
 	"\x05_legsB\x05\n" +
@@ -3457,7 +3600,21 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\rRequestLookup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"A\n" +
 	"\x0eRequestEntries\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\"\xa7\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\"\xaa\x01\n" +
+	"\x0fReferenceLookup\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x17\n" +
+	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x03 \x01(\x04H\x01R\x05limit\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\tH\x02R\n" +
+	"generation\x88\x01\x01B\a\n" +
+	"\x05_fromB\b\n" +
+	"\x06_limitB\r\n" +
+	"\v_generation\"i\n" +
+	"\x10ReferenceEntries\x12/\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\x12\x1b\n" +
+	"\x04next\x18\x02 \x01(\x04B\x020\x01H\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"\xa7\x01\n" +
 	"\n" +
 	"LogRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x19\n" +
@@ -3482,7 +3639,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04B\x020\x01R\x04next\x12 \n" +
 	"\tcaught_up\x18\x03 \x01(\bH\x00R\bcaughtUp\x88\x01\x01B\f\n" +
 	"\n" +
-	"_caught_up\"\xc2\x03\n" +
+	"_caught_up\"\xe3\x03\n" +
 	"\bLogEntry\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x12\x0e\n" +
 	"\x02tx\x18\x02 \x01(\tR\x02tx\x12\x16\n" +
@@ -3498,7 +3655,9 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06number\x18\v \x01(\x04H\x01R\x06number\x88\x01\x01\x12\x1b\n" +
 	"\x06member\x18\f \x01(\rH\x02R\x06member\x88\x01\x01\x12\x1b\n" +
 	"\x06reason\x18\r \x01(\tH\x03R\x06reason\x88\x01\x01\x12\x13\n" +
-	"\x02id\x18\x10 \x01(\tH\x04R\x02id\x88\x01\x01B\t\n" +
+	"\x02id\x18\x10 \x01(\tH\x04R\x02id\x88\x01\x01\x12\x1f\n" +
+	"\vpacked_note\x18\x11 \x01(\fR\n" +
+	"packedNoteB\t\n" +
 	"\a_streamB\t\n" +
 	"\a_numberB\t\n" +
 	"\a_memberB\t\n" +
@@ -3647,7 +3806,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"\b_expiresB\n" +
 	"\n" +
-	"\b_auditor2\xa9\x10\n" +
+	"\b_auditor2\xf7\x10\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +
@@ -3658,7 +3817,8 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\x06GetLog\x12\x17.keelhaul.v1.LogRequest\x1a\x15.keelhaul.v1.LogReply\x12F\n" +
 	"\x0eGetStreamEntry\x12\x1d.keelhaul.v1.ReferenceRequest\x1a\x15.keelhaul.v1.LogEntry\x12E\n" +
 	"\n" +
-	"GetRequest\x12\x1a.keelhaul.v1.RequestLookup\x1a\x1b.keelhaul.v1.RequestEntries\x129\n" +
+	"GetRequest\x12\x1a.keelhaul.v1.RequestLookup\x1a\x1b.keelhaul.v1.RequestEntries\x12L\n" +
+	"\rFindReference\x12\x1c.keelhaul.v1.ReferenceLookup\x1a\x1d.keelhaul.v1.ReferenceEntries\x129\n" +
 	"\x04Feed\x12\x18.keelhaul.v1.FeedRequest\x1a\x15.keelhaul.v1.LogReply0\x01\x12E\n" +
 	"\fGetStatement\x12\x1d.keelhaul.v1.StatementRequest\x1a\x16.keelhaul.v1.Statement\x12E\n" +
 	"\n" +
@@ -3697,7 +3857,7 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_keelhaul_proto_goTypes = []any{
 	(*Error)(nil),               // 0: keelhaul.v1.Error
 	(*SubmitRequest)(nil),       // 1: keelhaul.v1.SubmitRequest
@@ -3721,64 +3881,66 @@ var file_keelhaul_proto_goTypes = []any{
 	(*ReferenceRequest)(nil),    // 19: keelhaul.v1.ReferenceRequest
 	(*RequestLookup)(nil),       // 20: keelhaul.v1.RequestLookup
 	(*RequestEntries)(nil),      // 21: keelhaul.v1.RequestEntries
-	(*LogRequest)(nil),          // 22: keelhaul.v1.LogRequest
-	(*FeedRequest)(nil),         // 23: keelhaul.v1.FeedRequest
-	(*LogReply)(nil),            // 24: keelhaul.v1.LogReply
-	(*LogEntry)(nil),            // 25: keelhaul.v1.LogEntry
-	(*StatusRequest)(nil),       // 26: keelhaul.v1.StatusRequest
-	(*StatusReply)(nil),         // 27: keelhaul.v1.StatusReply
-	(*NodeStatus)(nil),          // 28: keelhaul.v1.NodeStatus
-	(*HotAccount)(nil),          // 29: keelhaul.v1.HotAccount
-	(*TransactionRequest)(nil),  // 30: keelhaul.v1.TransactionRequest
-	(*TransactionReply)(nil),    // 31: keelhaul.v1.TransactionReply
-	(*BatchRequest)(nil),        // 32: keelhaul.v1.BatchRequest
-	(*Batch)(nil),               // 33: keelhaul.v1.Batch
-	(*ProofRequest)(nil),        // 34: keelhaul.v1.ProofRequest
-	(*ProofReply)(nil),          // 35: keelhaul.v1.ProofReply
-	(*StateRequest)(nil),        // 36: keelhaul.v1.StateRequest
-	(*StateReply)(nil),          // 37: keelhaul.v1.StateReply
-	(*AddKeyRequest)(nil),       // 38: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),    // 39: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),     // 40: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),       // 41: keelhaul.v1.ListKeysReply
-	(*RenewKeyRequest)(nil),     // 42: keelhaul.v1.RenewKeyRequest
-	(*ApproveKeysRequest)(nil),  // 43: keelhaul.v1.ApproveKeysRequest
-	(*Key)(nil),                 // 44: keelhaul.v1.Key
-	nil,                         // 45: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                         // 46: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                         // 47: keelhaul.v1.Amounts.AmountsEntry
-	nil,                         // 48: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),         // 49: keelhaul.v1.Transaction
-	(*Legs)(nil),                // 50: keelhaul.v1.Legs
-	(*Leg)(nil),                 // 51: keelhaul.v1.Leg
-	(*StatementRequest)(nil),    // 52: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),      // 53: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),        // 54: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),       // 55: keelhaul.v1.AssetsRequest
-	(*PositionsRequest)(nil),    // 56: keelhaul.v1.PositionsRequest
-	(*HoldersRequest)(nil),      // 57: keelhaul.v1.HoldersRequest
-	(*AccountsRequest)(nil),     // 58: keelhaul.v1.AccountsRequest
-	(*InstructionsRequest)(nil), // 59: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 60: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 61: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 62: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 63: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 64: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 65: keelhaul.v1.AssetsReply
-	(*PositionsReply)(nil),      // 66: keelhaul.v1.PositionsReply
-	(*AccountsReply)(nil),       // 67: keelhaul.v1.AccountsReply
-	(*InstructionsReply)(nil),   // 68: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 69: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 70: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 71: keelhaul.v1.OrdersReply
+	(*ReferenceLookup)(nil),     // 22: keelhaul.v1.ReferenceLookup
+	(*ReferenceEntries)(nil),    // 23: keelhaul.v1.ReferenceEntries
+	(*LogRequest)(nil),          // 24: keelhaul.v1.LogRequest
+	(*FeedRequest)(nil),         // 25: keelhaul.v1.FeedRequest
+	(*LogReply)(nil),            // 26: keelhaul.v1.LogReply
+	(*LogEntry)(nil),            // 27: keelhaul.v1.LogEntry
+	(*StatusRequest)(nil),       // 28: keelhaul.v1.StatusRequest
+	(*StatusReply)(nil),         // 29: keelhaul.v1.StatusReply
+	(*NodeStatus)(nil),          // 30: keelhaul.v1.NodeStatus
+	(*HotAccount)(nil),          // 31: keelhaul.v1.HotAccount
+	(*TransactionRequest)(nil),  // 32: keelhaul.v1.TransactionRequest
+	(*TransactionReply)(nil),    // 33: keelhaul.v1.TransactionReply
+	(*BatchRequest)(nil),        // 34: keelhaul.v1.BatchRequest
+	(*Batch)(nil),               // 35: keelhaul.v1.Batch
+	(*ProofRequest)(nil),        // 36: keelhaul.v1.ProofRequest
+	(*ProofReply)(nil),          // 37: keelhaul.v1.ProofReply
+	(*StateRequest)(nil),        // 38: keelhaul.v1.StateRequest
+	(*StateReply)(nil),          // 39: keelhaul.v1.StateReply
+	(*AddKeyRequest)(nil),       // 40: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),    // 41: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),     // 42: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),       // 43: keelhaul.v1.ListKeysReply
+	(*RenewKeyRequest)(nil),     // 44: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil),  // 45: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                 // 46: keelhaul.v1.Key
+	nil,                         // 47: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                         // 48: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                         // 49: keelhaul.v1.Amounts.AmountsEntry
+	nil,                         // 50: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),         // 51: keelhaul.v1.Transaction
+	(*Legs)(nil),                // 52: keelhaul.v1.Legs
+	(*Leg)(nil),                 // 53: keelhaul.v1.Leg
+	(*StatementRequest)(nil),    // 54: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),      // 55: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),        // 56: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),       // 57: keelhaul.v1.AssetsRequest
+	(*PositionsRequest)(nil),    // 58: keelhaul.v1.PositionsRequest
+	(*HoldersRequest)(nil),      // 59: keelhaul.v1.HoldersRequest
+	(*AccountsRequest)(nil),     // 60: keelhaul.v1.AccountsRequest
+	(*InstructionsRequest)(nil), // 61: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),  // 62: keelhaul.v1.InstructionRequest
+	(*AccountItemsRequest)(nil), // 63: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),           // 64: keelhaul.v1.Statement
+	(*AccountRecord)(nil),       // 65: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),         // 66: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),         // 67: keelhaul.v1.AssetsReply
+	(*PositionsReply)(nil),      // 68: keelhaul.v1.PositionsReply
+	(*AccountsReply)(nil),       // 69: keelhaul.v1.AccountsReply
+	(*InstructionsReply)(nil),   // 70: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),   // 71: keelhaul.v1.InstructionRecord
+	(*ReservationsReply)(nil),   // 72: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),         // 73: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	49, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	51, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	50, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	45, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	52, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	47, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	1,  // 6: keelhaul.v1.SubmitEachRequest.requests:type_name -> keelhaul.v1.SubmitRequest
 	8,  // 7: keelhaul.v1.SubmitEachReply.answers:type_name -> keelhaul.v1.SubmitOutcome
 	2,  // 8: keelhaul.v1.SubmitOutcome.reply:type_name -> keelhaul.v1.SubmitReply
@@ -3789,86 +3951,89 @@ var file_keelhaul_proto_depIdxs = []int32{
 	2,  // 13: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 14: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	15, // 15: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	46, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	48, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
 	16, // 17: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
-	47, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
-	25, // 19: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
-	25, // 20: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	49, // 21: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	51, // 22: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
-	28, // 23: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
-	33, // 24: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
-	29, // 25: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	48, // 26: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
-	25, // 27: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
-	33, // 28: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
-	44, // 29: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
-	44, // 30: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 31: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 32: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
-	9,  // 33: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	13, // 34: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	17, // 35: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	22, // 36: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	19, // 37: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	20, // 38: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	23, // 39: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	52, // 40: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	53, // 41: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	54, // 42: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	55, // 43: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	56, // 44: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
-	57, // 45: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
-	58, // 46: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
-	59, // 47: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	60, // 48: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	61, // 49: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	61, // 50: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	26, // 51: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	30, // 52: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	32, // 53: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	34, // 54: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	36, // 55: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	38, // 56: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	39, // 57: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	40, // 58: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	42, // 59: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	43, // 60: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 61: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 62: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 63: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 64: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 65: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	24, // 66: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	25, // 67: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 68: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	24, // 69: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	62, // 70: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	63, // 71: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	64, // 72: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	65, // 73: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	66, // 74: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
-	66, // 75: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
-	67, // 76: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
-	68, // 77: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	69, // 78: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	70, // 79: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	71, // 80: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	27, // 81: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	31, // 82: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	33, // 83: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	35, // 84: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	37, // 85: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	44, // 86: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	44, // 87: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	41, // 88: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	44, // 89: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	41, // 90: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	61, // [61:91] is the sub-list for method output_type
-	31, // [31:61] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	49, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
+	27, // 19: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
+	27, // 20: keelhaul.v1.ReferenceEntries.entries:type_name -> keelhaul.v1.LogEntry
+	27, // 21: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
+	51, // 22: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	53, // 23: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	30, // 24: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
+	35, // 25: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
+	31, // 26: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
+	50, // 27: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	27, // 28: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
+	35, // 29: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
+	46, // 30: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
+	46, // 31: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
+	1,  // 32: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 33: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
+	9,  // 34: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	13, // 35: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	17, // 36: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	24, // 37: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	19, // 38: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	20, // 39: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	22, // 40: keelhaul.v1.Keelhaul.FindReference:input_type -> keelhaul.v1.ReferenceLookup
+	25, // 41: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	54, // 42: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	55, // 43: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	56, // 44: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	57, // 45: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	58, // 46: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
+	59, // 47: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
+	60, // 48: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
+	61, // 49: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	62, // 50: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	63, // 51: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	63, // 52: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	28, // 53: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	32, // 54: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	34, // 55: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	36, // 56: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	38, // 57: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	40, // 58: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	41, // 59: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	42, // 60: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	44, // 61: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	45, // 62: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 63: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 64: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 65: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 66: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 67: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	26, // 68: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	27, // 69: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 70: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	23, // 71: keelhaul.v1.Keelhaul.FindReference:output_type -> keelhaul.v1.ReferenceEntries
+	26, // 72: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	64, // 73: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	65, // 74: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	66, // 75: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	67, // 76: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	68, // 77: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
+	68, // 78: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
+	69, // 79: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
+	70, // 80: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	71, // 81: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	72, // 82: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	73, // 83: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	29, // 84: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	33, // 85: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	35, // 86: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	37, // 87: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	39, // 88: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	46, // 89: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	46, // 90: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	43, // 91: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	46, // 92: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	43, // 93: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	63, // [63:94] is the sub-list for method output_type
+	32, // [32:63] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -3898,19 +4063,21 @@ func file_keelhaul_proto_init() {
 	file_keelhaul_proto_msgTypes[23].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[24].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[25].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[26].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[27].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[28].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[31].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[37].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[38].OneofWrappers = []any{}
-	file_keelhaul_proto_msgTypes[44].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[29].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[30].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[33].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[40].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Keelhaul_GetLog_FullMethodName           = "/keelhaul.v1.Keelhaul/GetLog"
 	Keelhaul_GetStreamEntry_FullMethodName   = "/keelhaul.v1.Keelhaul/GetStreamEntry"
 	Keelhaul_GetRequest_FullMethodName       = "/keelhaul.v1.Keelhaul/GetRequest"
+	Keelhaul_FindReference_FullMethodName    = "/keelhaul.v1.Keelhaul/FindReference"
 	Keelhaul_Feed_FullMethodName             = "/keelhaul.v1.Keelhaul/Feed"
 	Keelhaul_GetStatement_FullMethodName     = "/keelhaul.v1.Keelhaul/GetStatement"
 	Keelhaul_GetAccount_FullMethodName       = "/keelhaul.v1.Keelhaul/GetAccount"
@@ -78,6 +79,8 @@ type KeelhaulClient interface {
 	GetStreamEntry(ctx context.Context, in *ReferenceRequest, opts ...grpc.CallOption) (*LogEntry, error)
 	// The entries of the caller's request that had an id, however old it is.
 	GetRequest(ctx context.Context, in *RequestLookup, opts ...grpc.CallOption) (*RequestEntries, error)
+	// The entries that have a `reference`, and on which the caller may see it, however old they are.
+	FindReference(ctx context.Context, in *ReferenceLookup, opts ...grpc.CallOption) (*ReferenceEntries, error)
 	// The caller's entries as they happen. A reply may have none, and comes at least once a second. To resume with
 	// no gap or repeat, ask any gateway from the last reply's `next`.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogReply], error)
@@ -210,6 +213,16 @@ func (c *keelhaulClient) GetRequest(ctx context.Context, in *RequestLookup, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RequestEntries)
 	err := c.cc.Invoke(ctx, Keelhaul_GetRequest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) FindReference(ctx context.Context, in *ReferenceLookup, opts ...grpc.CallOption) (*ReferenceEntries, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReferenceEntries)
+	err := c.cc.Invoke(ctx, Keelhaul_FindReference_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -470,6 +483,8 @@ type KeelhaulServer interface {
 	GetStreamEntry(context.Context, *ReferenceRequest) (*LogEntry, error)
 	// The entries of the caller's request that had an id, however old it is.
 	GetRequest(context.Context, *RequestLookup) (*RequestEntries, error)
+	// The entries that have a `reference`, and on which the caller may see it, however old they are.
+	FindReference(context.Context, *ReferenceLookup) (*ReferenceEntries, error)
 	// The caller's entries as they happen. A reply may have none, and comes at least once a second. To resume with
 	// no gap or repeat, ask any gateway from the last reply's `next`.
 	Feed(*FeedRequest, grpc.ServerStreamingServer[LogReply]) error
@@ -548,6 +563,9 @@ func (UnimplementedKeelhaulServer) GetStreamEntry(context.Context, *ReferenceReq
 }
 func (UnimplementedKeelhaulServer) GetRequest(context.Context, *RequestLookup) (*RequestEntries, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRequest not implemented")
+}
+func (UnimplementedKeelhaulServer) FindReference(context.Context, *ReferenceLookup) (*ReferenceEntries, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindReference not implemented")
 }
 func (UnimplementedKeelhaulServer) Feed(*FeedRequest, grpc.ServerStreamingServer[LogReply]) error {
 	return status.Error(codes.Unimplemented, "method Feed not implemented")
@@ -765,6 +783,24 @@ func _Keelhaul_GetRequest_Handler(srv interface{}, ctx context.Context, dec func
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(KeelhaulServer).GetRequest(ctx, req.(*RequestLookup))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_FindReference_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReferenceLookup)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).FindReference(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_FindReference_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).FindReference(ctx, req.(*ReferenceLookup))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1192,6 +1228,10 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRequest",
 			Handler:    _Keelhaul_GetRequest_Handler,
+		},
+		{
+			MethodName: "FindReference",
+			Handler:    _Keelhaul_FindReference_Handler,
 		},
 		{
 			MethodName: "GetStatement",

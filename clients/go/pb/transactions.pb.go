@@ -27,6 +27,10 @@ type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The submitting broker. It defaults to the key's, and only the venue may name another.
 	By *uint32 `protobuf:"varint,1,opt,name=by,proto3,oneof" json:"by,omitempty"`
+	// The sender's own name for it, of 1 to 35 characters, by which it can be looked up. No result depends on it.
+	Reference *string `protobuf:"bytes,100,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
+	// Any text of 1 to 140 characters. Neither may have a control character.
+	Memo *string `protobuf:"bytes,101,opt,name=memo,proto3,oneof" json:"memo,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Transaction_Transfer
@@ -110,6 +114,20 @@ func (x *Transaction) GetBy() uint32 {
 		return *x.By
 	}
 	return 0
+}
+
+func (x *Transaction) GetReference() string {
+	if x != nil && x.Reference != nil {
+		return *x.Reference
+	}
+	return ""
+}
+
+func (x *Transaction) GetMemo() string {
+	if x != nil && x.Memo != nil {
+		return *x.Memo
+	}
+	return ""
 }
 
 func (x *Transaction) GetOperation() isTransaction_Operation {
@@ -3537,9 +3555,11 @@ var File_transactions_proto protoreflect.FileDescriptor
 
 const file_transactions_proto_rawDesc = "" +
 	"\n" +
-	"\x12transactions.proto\x12\vkeelhaul.v1\"\xe6\x11\n" +
+	"\x12transactions.proto\x12\vkeelhaul.v1\"\xb9\x12\n" +
 	"\vTransaction\x12\x13\n" +
-	"\x02by\x18\x01 \x01(\rH\x01R\x02by\x88\x01\x01\x123\n" +
+	"\x02by\x18\x01 \x01(\rH\x01R\x02by\x88\x01\x01\x12!\n" +
+	"\treference\x18d \x01(\tH\x02R\treference\x88\x01\x01\x12\x17\n" +
+	"\x04memo\x18e \x01(\tH\x03R\x04memo\x88\x01\x01\x123\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.keelhaul.v1.TransferH\x00R\btransfer\x12*\n" +
 	"\x05sweep\x18\x03 \x01(\v2\x12.keelhaul.v1.SweepH\x00R\x05sweep\x12*\n" +
 	"\x05trade\x18\x04 \x01(\v2\x12.keelhaul.v1.TradeH\x00R\x05trade\x126\n" +
@@ -3588,7 +3608,10 @@ const file_transactions_proto_rawDesc = "" +
 	"\fset_decimals\x18) \x01(\v2\x18.keelhaul.v1.SetDecimalsH\x00R\vsetDecimals\x12@\n" +
 	"\rset_tolerance\x18* \x01(\v2\x19.keelhaul.v1.SetToleranceH\x00R\fsetToleranceB\v\n" +
 	"\toperationB\x05\n" +
-	"\x03_by\"\x8b\x02\n" +
+	"\x03_byB\f\n" +
+	"\n" +
+	"_referenceB\a\n" +
+	"\x05_memo\"\x8b\x02\n" +
 	"\bMovement\x123\n" +
 	"\btransfer\x18\x02 \x01(\v2\x15.keelhaul.v1.TransferH\x00R\btransfer\x12*\n" +
 	"\x05sweep\x18\x03 \x01(\v2\x12.keelhaul.v1.SweepH\x00R\x05sweep\x12*\n" +

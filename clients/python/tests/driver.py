@@ -29,6 +29,12 @@ async def crowd(callers: int, each: int, giver: int, taker: int) -> str:
     return f"{paid} {malformed}"
 
 
+def note(reference: str, count: int) -> str:
+    transfer = tx.transfer(7, 8, asset=1, amount=1)
+    client.submit(tx.noted(transfer, reference=reference, memo=str(place)) for place in range(count))
+    return " ".join(entry.tx["memo"] for entry in client.find_reference(reference))
+
+
 def agree(account: int, count: int) -> str:
     txs = [tx.order(account, asset=1, units=7)]
     for ref in range(count):
@@ -76,6 +82,8 @@ def obey(command: str, *words: str) -> Iterator[str]:
             yield " ".join(str(failure).split())
     elif command == "generation":
         yield str(client.generation)
+    elif command == "note":
+        yield note(words[0], int(words[1]))
     elif command == "agree":
         yield agree(*map(int, words))
     elif command == "renew":

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{
-    AccountId, Amount, BrokerId, Movement, Operation, Outcome, Seq, Status, Transaction,
+    AccountId, Amount, BrokerId, Movement, Note, Operation, Outcome, Seq, Status, Transaction,
 };
 use keelhaul_client::{
     Client, Code, Failure, OnRefusal, Options, Part, RequestId, Results, new_id,
@@ -148,6 +148,12 @@ pub struct PaymentArgs {
     /// The request's id, from `keelhaul id` or from an earlier failure. Repeating the command with it pays only once
     #[arg(long = "id", global = true, value_name = "ID")]
     request_id: Option<RequestId>,
+    /// Your own name for the transaction, of up to 35 characters, by which `show reference` finds it
+    #[arg(long = "reference", global = true, value_name = "TEXT")]
+    own_reference: Option<String>,
+    /// A text of up to 140 characters that is kept with the transaction
+    #[arg(long, global = true, value_name = "TEXT")]
+    memo: Option<String>,
     #[deref]
     #[command(flatten)]
     cluster: ClusterArgs,
@@ -170,7 +176,7 @@ impl PaymentArgs {
             was_asked = true;
             let by = BrokerId(status.broker.try_into()?);
             let transaction = Transaction { by, operation };
-            transaction.check()?;
+            transaction.check().and(self.note().check())?;
             let (seq, amount) = sole_result(&self.send(&client, transaction).await?)?;
             say!("Transaction {seq}: ok, {}", describe(amount));
             Ok(())
@@ -183,17 +189,21 @@ impl PaymentArgs {
         })
     }
 
+    fn note(&self) -> Note<&str> {
+        Note::new(self.own_reference.as_deref(), self.memo.as_deref())
+    }
+
     async fn send(&self, client: &Client, transaction: Transaction) -> anyhow::Result<Results> {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         let deadline = Instant::now() + self.timeout();
         loop {
             let (id, sent_at) = (self.request_id.unwrap_or_else(new_id), Instant::now());
-            let request = [&transaction].into_iter().collect();
+            let request = [(transaction.clone(), self.note())].into_iter().collect();
             let sent = async {
                 match self.request_id {
-                    Some(_) => client.resend(id, request).await,
-                    None => client.submit_with_id(id, request).await,
+                    Some(_) => client.resend_noted(id, request).await,
+                    None => client.submit_noted_with_id(id, request).await,
                 }
             };
             let results = tokio::select! {

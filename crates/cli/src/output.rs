@@ -76,14 +76,11 @@ pub fn open_input(path: &Path) -> anyhow::Result<File> {
 
 /// The transactions in a file, with errors that name it.
 pub fn read_transactions(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Transaction>>> {
-    Ok(read_lines(open_input(path)?, path).map(|line| line.map(|(_, transaction)| transaction)))
+    Ok(read_lines(open_input(path)?, path).map(|line| line.map(|line| line.transaction)))
 }
 
-/// The same for a file that is open, with the number of each one's line.
-pub fn read_lines(
-    file: impl io::Read,
-    path: &Path,
-) -> impl Iterator<Item = anyhow::Result<(u64, Transaction)>> {
+/// The same for a file that is open, with each one's note and the number of its line.
+pub fn read_lines(file: impl io::Read, path: &Path) -> impl Iterator<Item = anyhow::Result<files::Line>> {
     let lines =
         files::read_lines(BufReader::with_capacity(BUFFER_BYTES, keelhaul_environment::decoded(file)));
     lines.map(|line| line.with_context(|| path.display().to_string()))

@@ -18,7 +18,7 @@ const EXCEPTIONS: [(&str, &str); 9] = [
     // Only gRPC carries these.
     (
         "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed LogEntry.transaction
-         AddKeyRequest.seed PositionsReply.packed PositionsReply.packed_count",
+         SubmitRequest.packed_notes LogEntry.packed_note AddKeyRequest.seed PositionsReply.packed PositionsReply.packed_count",
         "#[serde(skip)]",
     ),
     // These are null when absent.

@@ -35,6 +35,9 @@ func decode[T any](text []byte) (value T) {
 func Parse(text []byte) Tx {
 	t := Tx{BandBps: basisPoints}
 	for name, value := range decode[map[string]json.RawMessage](text) {
+		if name == "reference" || name == "memo" {
+			continue // No result depends on them.
+		}
 		place, known := fieldPlaces[strings.ReplaceAll(name, "_", "")]
 		if !known {
 			panic("the model does not know the field " + name)

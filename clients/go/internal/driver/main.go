@@ -115,6 +115,8 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 		return readBook(ctx, client, uint64(number(words[0])), words[1], say)
 	case "generation":
 		say(client.Generation())
+	case "note":
+		note(ctx, client, words[0], number(words[1]), say)
 	case "agree":
 		agree(ctx, client, uint32(number(words[0])), number(words[1]), say)
 	case "renew":

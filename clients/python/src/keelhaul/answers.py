@@ -66,6 +66,8 @@ class Line:
     asset: int
     amount: int
     counterparty: int | None
+    reference: str | None = None
+    memo: str | None = None
 
 
 @dataclass(frozen=True)
@@ -229,7 +231,16 @@ def entry(body: dict[str, Any]) -> Entry:
 
 def statement(body: dict[str, Any]) -> Statement:
     lines = [
-        Line(int(it["seq"]), _time(it["time"]), it["kind"], it["asset"], int(it["amount"]), it.get("counterparty"))
+        Line(
+            int(it["seq"]),
+            _time(it["time"]),
+            it["kind"],
+            it["asset"],
+            int(it["amount"]),
+            it.get("counterparty"),
+            it.get("reference"),
+            it.get("memo"),
+        )
         for it in body["lines"]
     ]
     opening, closing = _by_asset(body["opening"]), _by_asset(body["closing"])

@@ -161,6 +161,10 @@ class Client(BaseClient):
         """The entries of this broker's request with an id, however old it is."""
         return _run(self._inner.request(id))
 
+    def find_reference(self, reference: str) -> Iterator[Entry]:
+        """The entries that have a `reference`, and on which this broker may see it, however old they are."""
+        return self._entries(self._inner._reference_pages(reference))
+
     def entry(self, seq: int) -> Entry:
         """The entry with a sequence number."""
         return _run(self._inner.entry(seq))

@@ -115,6 +115,10 @@ class AsyncClient(BaseClient):
         """The entries of this broker's request with an id, however old it is. Of a split one, its first piece's."""
         return list(map(answers.entry, (await self._read(f"/v1/requests/{quote(str(id), safe='')}"))["entries"]))
 
+    def find_reference(self, reference: str) -> AsyncGenerator[Entry, None]:
+        """The entries that have a `reference`, and on which this broker may see it, however old they are."""
+        return _entries(self._reference_pages(reference))
+
     async def entry(self, seq: int) -> Entry:
         """The entry with a sequence number."""
         return answers.entry((await self._read(f"/v1/transactions/{seq:d}"))["entry"])
@@ -264,6 +268,13 @@ class AsyncClient(BaseClient):
                 if int(page["next"]) == first:
                     return
                 first, generation = int(page["next"]), None
+
+    async def _reference_pages(self, reference: str) -> AsyncGenerator[list[Any], None]:
+        first: str | None = "1"
+        while first is not None:
+            page = await self._read(f"/v1/references/{segment(reference)}?from={first}")
+            yield page["entries"]
+            first = page.get("next")
 
     async def _read(
         self, path: str, body: dict[str, Any] | None = None, generation: str | None = None, allow_stale: bool = False

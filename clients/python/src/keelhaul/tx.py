@@ -62,6 +62,11 @@ def _given(**fields: Any) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
+def noted(transaction: Transaction, *, reference: str | None = None, memo: str | None = None) -> Transaction:
+    """Gives any transaction a `reference` of up to 35 characters, or a `memo` of up to 140."""
+    return dict(transaction) | _given(reference=reference, memo=memo)
+
+
 def instruct(
     *,
     seller: int,

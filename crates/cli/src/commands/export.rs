@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use keelhaul_audit::{Audit, Executed};
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Seq, SettledLeg, files};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Note, Seq, SettledLeg, files};
 use keelhaul_client::{Client, Code, Entry};
 use page_size::PageSize;
 use tokio::task::block_in_place;
@@ -127,7 +127,7 @@ impl History<'_, '_> {
         while self.next <= self.last
             && let Some(Executed { seq, transaction, outcome, ends_batch }) = audit.step()?
         {
-            batch.extend((seq >= wanted).then_some(Entry { seq, transaction, outcome }));
+            batch.extend((seq >= wanted).then_some(Entry { seq, transaction, note: Note::Lost, outcome }));
             if ends_batch && seq >= wanted {
                 self.write(std::mem::take(&mut batch), Seq(seq.0 + 1))?;
             }
@@ -140,9 +140,11 @@ impl History<'_, '_> {
         self.next = next;
         self.progress.set_position(next.0 - 1);
         let entries = entries.into_iter().take_while(|entry| entry.seq <= self.last);
-        self.output.write_all(entries, |out, Entry { seq, transaction, outcome }| match self.args.what {
-            What::Log => files::write_transaction(out, &transaction),
-            _ => files::write_result(out, seq, outcome),
+        self.output.write_all(entries, |out, Entry { seq, transaction, note, outcome }| {
+            match self.args.what {
+                What::Log => files::write_noted(out, &transaction, note.borrowed()),
+                _ => files::write_result(out, seq, outcome),
+            }
         })
     }
 }

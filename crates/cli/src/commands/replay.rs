@@ -71,7 +71,7 @@ fn read_from_genesis(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow:
     let file = open_input(path)?;
     let mut level = FeatureLevel::FIRST;
     Ok(read_lines(file, path).map(move |line| {
-        let (line, transaction) = line?;
+        let files::Line { number: line, transaction, .. } = line?;
         let checked = transaction.check_level(level).map_err(|fault| FileError::Line { line, fault });
         checked.with_context(|| path.display().to_string())?;
         level = transaction.level_after(level);

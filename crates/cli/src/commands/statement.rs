@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use keelhaul_clearing::Date;
+use keelhaul_clearing::{Date, Note};
 use keelhaul_client::rpc::{Statement, StatementRequest};
 use keelhaul_protocol::api::{Code, Failure};
 
@@ -121,7 +121,12 @@ fn table(page: &Statement, is_first: bool, symbols: &BTreeMap<u32, String>) -> S
     for line in &page.lines {
         let counterparty = line.counterparty.map_or("-".to_owned(), |account| account.to_string());
         let columns = [&*line.seq.to_string(), &line.time, &line.kind, &counterparty];
-        text += &row(columns, line.asset, symbol(line.asset), line.amount);
+        text += row(columns, line.asset, symbol(line.asset), line.amount).trim_end();
+        // The quotes show where each ends, and escape whatever would turn the rest of the line around.
+        for (name, note) in Note::new(line.reference.as_deref(), line.memo.as_deref()).fields() {
+            text += &format!("  {name} {note:?}");
+        }
+        text.push('\n');
     }
     if page.next.is_none() {
         text += &format!("{}Up to transaction {}.\n", balances("closing", &page.closing), page.to);

@@ -109,7 +109,7 @@ async fn submit_pipe(args: &Args, target: &Target, path: &Path) -> anyhow::Resul
     let pipe = Pipe::open(path, target.stream.clone())?;
     let mut lines = pipe.lines();
     let first = lines.next().transpose()?;
-    ensure_owner_is_stated(target, first.as_ref().map(|(_, first)| first.by))?;
+    ensure_owner_is_stated(target, first.as_ref().map(|first| first.transaction.by))?;
     let lines = first.map(Ok).into_iter().chain(lines);
     sender::apply(target, lines, Some(&pipe), None, args.results.as_deref()).await
 }

@@ -188,7 +188,7 @@ async fn grpc_gives_typed_entries_and_legs_in_a_session(buyer: &Caller) {
     let mut client = KeelhaulClient::connect(buyer.url.clone()).await.unwrap();
     let typed =
         rpc::transaction::Operation::Transfer(rpc::Transfer { from: 12, to: 25, asset: 1, amount: 3 });
-    let typed = rpc::Transaction { by: Some(1), operation: Some(typed) };
+    let typed = rpc::Transaction { by: Some(1), operation: Some(typed), ..Default::default() };
     let request = rpc::SubmitRequest {
         stream: Some("typed".into()),
         first: Some(1),

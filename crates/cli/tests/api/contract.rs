@@ -95,8 +95,9 @@ async fn typed_grpc_means_the_same_as_json(caller: &Caller) {
         let member = rpc::Movement { operation: Some(rpc::movement::Operation::Transfer(transfer)) };
         let operations =
             [Operation::Transfer(transfer), Operation::Atomic(rpc::Atomic { txs: vec![member; 2] })];
-        let txs =
-            operations.map(|operation| rpc::Transaction { by: None, operation: Some(operation) }).into();
+        let txs = operations
+            .map(|operation| rpc::Transaction { by: None, operation: Some(operation), ..Default::default() })
+            .into();
         let message =
             rpc::SubmitRequest { stream: Some("typed".into()), first: Some(1), txs, ..Default::default() };
         client.submit(caller.grpc(message)).await.map(|reply| reply.into_inner().results)

@@ -80,7 +80,8 @@ async fn make_news(venue: &Venue) -> News {
                           "quantity": SECRET_AMOUNT, "settle_date": "2027-02-01"});
     one.submit("desk", 1, json!([instruct])).await.unwrap();
     let id = RequestId::new(Timestamp::now().0, 1).to_string();
-    let body = json!({"id": id, "txs": [transfer(10, ACCOUNT, SECRET_AMOUNT)]});
+    let mut body = json!({"id": id, "txs": [transfer(10, ACCOUNT, SECRET_AMOUNT)]});
+    body["txs"][0]["reference"] = "1".into();
     let answer = one.post("/v1/transactions", body).await.unwrap();
     let seq = answer["results"][0]["seq"].as_str().unwrap().parse().unwrap();
     let batch = until(async || {
@@ -166,6 +167,7 @@ async fn walk(caller: &Caller, news: &News) -> BTreeMap<String, Answer> {
         get_log LogRequest {}
         get_stream_entry ReferenceRequest { stream: "desk".into(), number: 1 }
         get_request RequestLookup { id: news.id.clone() }
+        find_reference ReferenceLookup { reference: "1".into() }
         feed FeedRequest {}
         get_statement StatementRequest { account: ACCOUNT, to: Some(7) }
         get_account AccountRequest { account: ACCOUNT }
@@ -275,7 +277,7 @@ async fn no_read_shows_a_broker_the_business_of_another() {
         answers
     };
     assert_eq!(secrets_shown_to(3).await, BTreeMap::new());
-    let own = ["/v1/log", "/v1/positions", "getaccount", "getrequest"];
+    let own = ["/v1/log", "/v1/positions", "getaccount", "getrequest", "findreference"];
     until(async || {
         Some(secrets_shown_to(1).await).filter(|shown| own.iter().all(|&it| shown.contains_key(it)))
     })
@@ -339,7 +341,7 @@ async fn every_position_from_another_generation_gets_recovered() {
     let News { seq, batch, .. } = make_news(&venue).await;
     let caller = venue.broker(0, 0);
     let paths = format!(
-        "log?from=3 feed?from=3 feed/next?from=3 accounts/10/statement?from=3 accounts/10/statement?to=3 \
+        "references/1?from=3 log?from=3 feed?from=3 feed/next?from=3 accounts/10/statement?from=3 accounts/10/statement?to=3 \
          accounts/10/statement?from=1&to=3 positions?at=3 positions?after=3-0-0-all accounts?at=3 assets/1/holders?at=3 \
          transactions/{seq} batches/{batch} bodies/{batch}"
     );
@@ -367,6 +369,7 @@ async fn every_position_from_another_generation_gets_recovered() {
     over_grpc! {
         query QueryRequest { min_seq: Some(3) }
         get_log LogRequest { from: 3 }
+        find_reference ReferenceLookup { reference: "1".into(), from: Some(3) }
         feed FeedRequest { from: 3 }
         get_statement StatementRequest { account: 10, from: Some(1), to: Some(3) }
         list_positions PositionsRequest { at: Some(3) }

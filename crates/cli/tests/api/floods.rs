@@ -32,7 +32,7 @@ async fn a_brokers_modules_are_never_checked(flooder: &Caller) {
     let operation = Some(Operation::InstallRule(InstallRule { rule: 1, wasm: vec![0; 60_000].into() }));
     let before = flooder.stage("sequenced").await;
     for count in [1, 100] {
-        let txs = vec![Transaction { by: None, operation: operation.clone() }; count];
+        let txs = vec![Transaction { by: None, operation: operation.clone(), ..Default::default() }; count];
         let refusal =
             client.submit(flooder.grpc(SubmitRequest { txs, ..Default::default() })).await.unwrap_err();
         assert_eq!(failure_of(&refusal).unwrap().code, Code::Forbidden);
@@ -83,7 +83,7 @@ async fn a_message_of_more_submissions_than_may_queue_is_sequenced_whole_and_in_
     let broker = venue.broker(1, 0);
     let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 1, amount: 1 }));
     let submission = |id| {
-        let txs = vec![Transaction { by: None, operation: operation.clone() }];
+        let txs = vec![Transaction { by: None, operation: operation.clone(), ..Default::default() }];
         let request =
             SubmitRequest { stream: Some("desk".into()), first: Some(id), txs, ..Default::default() };
         Submission { id, key: String::new(), request: Some(request) }

@@ -92,7 +92,7 @@ async fn the_header_is_as_good_as_the_field_over_http_and_grpc() {
     let request = |amount| {
         let operation =
             rpc::transaction::Operation::Transfer(rpc::Transfer { from: 10, to: 11, asset: 1, amount });
-        let txs = vec![rpc::Transaction { by: None, operation: Some(operation) }];
+        let txs = vec![rpc::Transaction { by: None, operation: Some(operation), ..Default::default() }];
         let mut request = broker.grpc(rpc::SubmitRequest { txs, ..Default::default() });
         request.metadata_mut().insert("idempotency-key", id.parse().unwrap());
         request

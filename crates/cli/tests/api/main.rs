@@ -24,6 +24,7 @@ mod privacy;
 mod programs;
 mod proxies;
 mod queries;
+mod references;
 mod refusals;
 mod rules;
 mod stopping;

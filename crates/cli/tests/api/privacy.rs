@@ -1,7 +1,7 @@
 //! What a broker is shown of an entry that also concerns others, by every call that gives entries.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use keelhaul_clearing::{Transaction, json::write_quoted};
+use keelhaul_clearing::{Notes, Transaction, json::write_quoted};
 use keelhaul_client::rpc::{self, keelhaul_client::KeelhaulClient};
 use serde_json::{Value, json};
 
@@ -27,7 +27,8 @@ fn transaction_of(entry: &rpc::LogEntry) -> Value {
         return text;
     }
     let mut text = Vec::new();
-    write_quoted(&postcard::from_bytes::<Transaction>(&entry.packed).unwrap(), &mut text);
+    let note = Notes::from_bytes(entry.packed_note.clone()).pop_front();
+    write_quoted(&postcard::from_bytes::<Transaction>(&entry.packed).unwrap(), note.borrowed(), &mut text);
     serde_json::from_slice(&text).unwrap()
 }
 

@@ -102,7 +102,7 @@ async fn a_dry_run_gives_what_the_submission_then_does_and_changes_nothing() {
 
     let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 2, amount: 1 }));
     let request = SubmitRequest {
-        txs: vec![Transaction { by: None, operation }],
+        txs: vec![Transaction { by: None, operation, ..Default::default() }],
         dry_run: Some(true),
         ..Default::default()
     };

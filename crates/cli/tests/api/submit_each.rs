@@ -35,7 +35,7 @@ async fn each_request_of_a_call_has_its_own_outcome_over_http_and_grpc() {
         let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 1, amount }));
         SubmitRequest {
             id: Some(id.clone()),
-            txs: vec![Transaction { by: None, operation }],
+            txs: vec![Transaction { by: None, operation, ..Default::default() }],
             ..Default::default()
         }
     };

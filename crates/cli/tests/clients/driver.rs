@@ -15,6 +15,7 @@
 //! | `book SEQ SYMBOL` | as of that transaction: the number of accounts, the sum of all balances, and that of the asset's |
 //! | `feed SEQ [GENERATION]` | each entry's sequence number, without end |
 //! | `generation` | the name of the generation that last answered |
+//! | `note REFERENCE COUNT`: COUNT transfers with that reference, each with its place as its memo | the memos of the entries that then have it |
 //! | `agree ACCOUNT COUNT`: an order of 7 units, and COUNT instructions of 2 and reservations of 3 for account 0 | the sums of what is then instructed, pledged, ordered and reserved, and what the first instruction waits for |
 //! | `renew GENERATION` | the key that replaces the client's |
 //! | `why COMMAND...` | the message of that command's failure |

@@ -46,3 +46,13 @@ async fn no_client_calls_a_balance_zero_that_its_query_left_out() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_client_sends_references_and_memos_and_finds_them_through_several_pages() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    let memos = Vec::from_iter((0..250).map(|place| place.to_string())).join(" ");
+    for &language in languages.iter() {
+        let client = Driver::patient(language, &venue.manifest);
+        assert_eq!(client.ask(format!("note {language:?}/../%41?# 250")).await, memos, "{language:?}");
+    }
+}

@@ -105,6 +105,7 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
             say(format!("{} {all} {held}", pages.iter().map(|page| page.accounts.len()).sum::<usize>()));
         }
         ["generation"] => say(client.generation().unwrap()),
+        ["note", reference, count] => say(note(client, reference, count.parse().unwrap()).await?),
         ["agree", account, count] => {
             say(agree(client, account.parse().unwrap(), count.parse().unwrap()).await?)
         }
@@ -142,6 +143,22 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
 fn transfer(from: &str, to: &str, amount: &str) -> Transaction {
     let fields = json!({"op": "transfer", "by": 1, "from": from, "to": to, "asset": 1, "amount": amount});
     serde_json::from_str::<Draft>(&fields.to_string()).unwrap().unchecked(None).unwrap()
+}
+
+async fn note(client: &Client, reference: &str, count: u64) -> Result<String, Failure> {
+    let transfer = serde_json::json!({"op": "transfer", "by": client.status().await?.broker, "from": 7, "to": 8, "asset": 1, "amount": 1});
+    let transfer = keelhaul_clearing::json::parse(transfer.to_string().as_bytes(), None).unwrap();
+    let noted = |place: u64| {
+        (transfer.clone(), keelhaul_clearing::Note::Both(reference.to_owned(), place.to_string()))
+    };
+    client.submit_noted((0..count).map(noted).collect()).await?;
+    let (mut memos, mut next) = (Vec::new(), Some(1));
+    while let Some(from) = next {
+        let page = client.reference_entries(reference, keelhaul_clearing::Seq(from)).await?;
+        memos.extend(page.entries.into_iter().filter_map(|entry| entry.transaction?.memo));
+        next = page.next;
+    }
+    Ok(memos.join(" "))
 }
 
 async fn agree(client: &Client, account: AccountId, count: u64) -> Result<String, Failure> {

@@ -22,7 +22,9 @@ use crate::{
 
 fn log_of(dir: &TempDir) -> Vec<Transaction> {
     keelhaul(dir, "export log log --cluster cluster.json");
-    files::read_lines(&fs::read(dir.path().join("log")).unwrap()[..]).map(|line| line.unwrap().1).collect()
+    files::read_lines(&fs::read(dir.path().join("log")).unwrap()[..])
+        .map(|line| line.unwrap().transaction)
+        .collect()
 }
 
 /// Runs a command that writes a file, and gives its moment and its rows as they would be in CSV.

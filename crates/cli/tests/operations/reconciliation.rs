@@ -346,7 +346,8 @@ async fn check_its_books(client: &Client, office: &BackOffice, accounts: &[Accou
                 [(from, -amount.cast_signed(), to), (to, amount.cast_signed(), from)]
             {
                 let (seq, time, kind) = (entry.seq, entry.time.clone(), kind.clone());
-                let line = rpc::StatementLine { seq, time, kind, asset, amount, counterparty };
+                let line =
+                    rpc::StatementLine { seq, time, kind, asset, amount, counterparty, ..Default::default() };
                 account.inspect(|&account| lines.entry(account).or_default().push(line));
             }
         }

@@ -4,7 +4,7 @@
 
 use std::io::{self, BufRead, Read, Write};
 
-use crate::{AccountId, Amount, AssetId, Malformed, Outcome, Seq, SettledLeg, Transaction, json};
+use crate::{AccountId, Amount, AssetId, Malformed, Note, Outcome, Seq, SettledLeg, Transaction, json};
 
 /// Far above the longest transaction, a rule of 64 KiB, even if each character of it is escaped.
 const LINE_BYTES_MAX: u64 = 16 << 20;
@@ -27,10 +27,15 @@ pub enum FileError {
 
 /// Writes one line of a transactions file.
 pub fn write_transaction(out: &mut impl Write, transaction: &Transaction) -> io::Result<()> {
+    write_noted(out, transaction, Note::None)
+}
+
+/// The same, with its `reference` and `memo`.
+pub fn write_noted(out: &mut impl Write, transaction: &Transaction, note: Note<&str>) -> io::Result<()> {
     /// Enough for any single movement.
     const USUAL_LINE_BYTES: usize = 192;
     let mut line = Vec::with_capacity(USUAL_LINE_BYTES);
-    json::write(transaction, &mut line);
+    json::write_noted(transaction, note, &mut line);
     line.push(b'\n');
     out.write_all(&line)
 }
@@ -72,11 +77,22 @@ fn write_columns(out: &mut impl Write, first: u64, second: &str, amount: Amount)
 
 /// Reads a transactions file. Blank lines are skipped, but count towards the line numbers.
 pub fn read_transactions(reader: impl BufRead) -> impl Iterator<Item = Result<Transaction, FileError>> {
-    read_lines(reader).map(|line| line.map(|(_, transaction)| transaction))
+    read_lines(reader).map(|line| line.map(|line| line.transaction))
 }
 
-/// The same, with the number of each transaction's line.
-pub fn read_lines(mut reader: impl BufRead) -> impl Iterator<Item = Result<(u64, Transaction), FileError>> {
+/// One line of a transactions file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// Its number, from 1.
+    pub number: u64,
+    /// What it asks for.
+    pub transaction: Transaction,
+    /// Its `reference` and `memo`.
+    pub note: Note,
+}
+
+/// The same, with each transaction's note and the number of its line.
+pub fn read_lines(mut reader: impl BufRead) -> impl Iterator<Item = Result<Line, FileError>> {
     let (mut text, mut line) = (Vec::new(), 0);
     std::iter::from_fn(move || {
         let parsed = loop {
@@ -92,14 +108,18 @@ pub fn read_lines(mut reader: impl BufRead) -> impl Iterator<Item = Result<(u64,
                 Ok(_) => break parse_line(text.trim_ascii_end()),
             }
         };
-        Some(parsed.map(|transaction| (line, transaction)).map_err(|fault| FileError::Line { line, fault }))
+        Some(
+            parsed
+                .map(|(transaction, note)| Line { number: line, transaction, note })
+                .map_err(|fault| FileError::Line { line, fault }),
+        )
     })
 }
 
 /// A line that is no JSON object at all usually shows that the whole file has another form, so its error says more.
-fn parse_line(text: &[u8]) -> Result<Transaction, Malformed> {
+fn parse_line(text: &[u8]) -> Result<(Transaction, Note), Malformed> {
     const SHOWN_CHARS: usize = 24;
-    json::parse(text, None).map_err(|fault| {
+    json::parse_noted(text, None).map_err(|fault| {
         if fault.field.is_some() {
             return fault;
         }

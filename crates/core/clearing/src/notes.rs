@@ -89,6 +89,11 @@ impl<'a> Note<&'a str> {
         if let Self::Memo(memo) | Self::Both(_, memo) = self { Some(memo) } else { None }
     }
 
+    /// Whether it has either.
+    pub fn has_text(self) -> bool {
+        !matches!(self, Self::None | Self::Lost)
+    }
+
     /// Its fields, by name.
     pub fn fields(self) -> impl Iterator<Item = (&'static str, &'a str)> {
         let fields = [("reference", self.reference()), ("memo", self.memo())];
@@ -133,6 +138,11 @@ impl fmt::Debug for Notes {
 impl Notes {
     /// Those of transactions that have none.
     pub const NONE: Self = Self(Bytes::new());
+
+    /// Wraps bytes from anybody. Only those that were [packed](NotesPacker) can be compared.
+    pub fn from_bytes(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
 
     /// The encoding.
     pub fn bytes(&self) -> &Bytes {

@@ -31,9 +31,9 @@ fn group(members: &[&str]) -> String {
 }
 
 fn assert_survives_writing(transaction: &Transaction) {
-    for write in [json::write, json::write_quoted] {
+    for write in [json::write_noted, json::write_quoted] {
         let mut text = Vec::new();
-        write(transaction, &mut text);
+        write(transaction, keelhaul_clearing::Note::None, &mut text);
         assert_eq!(json::parse(&text, None).as_ref(), Ok(transaction));
     }
 }

@@ -15,7 +15,7 @@ use crate::{
     checkpoint::{CheckpointId, Page},
     epochs::Epoch,
     history::{
-        ExecutedBundle, Move, Particulars, Statement, StatementQuery,
+        ExecutedBundle, Move, Particulars, ReferenceQuery, Statement, StatementQuery,
         moment::{MomentQuery, MomentResult},
     },
     log::{Command, LogIndex, Recall, Reference, Request, StreamId},
@@ -131,6 +131,8 @@ pub enum Lookup {
     Transactions { from: Seq, limit: u32 },
     /// Something about the book as of one moment. The `reader` takes turns with other brokers.
     Moment { reader: BrokerId, query: MomentQuery },
+    /// Some transactions that have a `reference`, in order. A few others may be among them.
+    ByReference(ReferenceQuery),
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -153,6 +155,7 @@ pub enum LookupResult {
     /// Consecutive ones, and the number of the first.
     Transactions(Seq, Packed<Transaction>),
     Moment(MomentResult),
+    ByReference(Vec<Seq>),
 }
 
 impl LookupResult {

@@ -104,6 +104,16 @@ impl Entry<'_> {
         }
     }
 
+    /// The accounts, in ranges, whose brokers see its note. Its submitter and the venue always do.
+    pub fn accounts_sharing_note(&self) -> impl Iterator<Item = (AccountId, u32)> {
+        let is_private = matches!(
+            self.transaction.operation,
+            Operation::Atomic(_) | Operation::Settle { .. } | Operation::Instruct { .. }
+        );
+        let is_shared = self.outcome.status == Status::Ok && !is_private;
+        self.transaction.named_accounts().take_while(move |_| is_shared)
+    }
+
     /// Gives `visit` each of its legs. `terms` must know the assets that it moved.
     pub fn for_each_leg(&self, terms: impl Fn(AssetId) -> Option<Terms>, visit: impl FnMut(SettledLeg)) {
         for_each_leg(&self.transaction, self.outcome, self.detail.as_ref(), terms, visit);
@@ -240,6 +250,25 @@ impl ExecutedBundle {
     }
 }
 
+/// The most entries in a page of those that have one `reference`.
+pub const REFERENCE_PAGE_MAX: u32 = 1_000;
+
+/// Asks for the first transactions in a span that have a `reference`, and on which a broker may see it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, derive_more::Debug)]
+pub struct ReferenceQuery {
+    /// The broker.
+    pub reader: BrokerId,
+    /// The text.
+    #[debug(skip)]
+    pub reference: String,
+    /// The first transaction to cover.
+    pub from: Seq,
+    /// The last. It must have been executed.
+    pub to: Seq,
+    /// How many to give at most.
+    pub limit: u32,
+}
+
 /// The most lines in a page of a statement. They fit in one message, and take about 7 MB of JSON.
 pub const STATEMENT_LINES_MAX: u32 = 50_000;
 
@@ -273,6 +302,17 @@ pub struct Line {
     pub counterparty: Option<AccountId>,
 }
 
+/// The note on the lines that one transaction gave an account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LineNote {
+    /// The transaction.
+    pub seq: Seq,
+    /// Its `reference` and `memo`.
+    pub note: Note,
+    /// Its submitter, if no other broker that reads the statement may see it.
+    pub only_for: Option<BrokerId>,
+}
+
 /// A page of an account's statement. `opening` plus `lines` is `closing`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
@@ -284,7 +324,9 @@ pub struct Statement {
     pub opening: Vec<(AssetId, Amount)>,
     /// What changed them.
     pub lines: Vec<Line>,
-    /// The same after `to`.
+    /// For those of their transactions that have one, in order.
+    pub notes: Vec<LineNote>,
+    /// The same as `opening`, after `to`.
     pub closing: Vec<(AssetId, Amount)>,
     /// Whether it stops before the end of what was asked for.
     pub has_more: bool,

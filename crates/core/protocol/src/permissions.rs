@@ -227,6 +227,9 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
             let is_modest = match lookup {
                 Lookup::Reference { reference: Reference::Stream(stream, _), .. }
                 | Lookup::Recall { stream, .. } => stream.name.len() <= STREAM_NAME_BYTES_MAX,
+                Lookup::ByReference(query) => {
+                    keelhaul_clearing::Note::Reference(&*query.reference).check().is_ok()
+                }
                 // A signer's never leaves its node.
                 Lookup::Annexes { .. } => false,
                 _ => true,

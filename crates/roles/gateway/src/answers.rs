@@ -72,6 +72,11 @@ pub(crate) fn fits_lookup(lookup: &Lookup, found: &LookupResult) -> bool {
         }
         LookupResult::Statement(_) => matches!(lookup, Lookup::Statement(_)),
         LookupResult::Reference(_) => matches!(lookup, Lookup::Reference { .. }),
+        LookupResult::ByReference(seqs) => {
+            let are_within = |from, to| seqs.iter().all(|seq| (from..=to).contains(seq));
+            seqs.is_sorted_by(|seq, next| seq < next)
+                && matches!(lookup, Lookup::ByReference(query) if are_within(query.from, query.to))
+        }
         LookupResult::Skip(_) => matches!(lookup, Lookup::Skip { .. }),
         LookupResult::Recall(_) => matches!(lookup, Lookup::Recall { .. }),
         LookupResult::Moves(..) => matches!(lookup, Lookup::Moves { .. }),

@@ -61,6 +61,7 @@ impl Query {
             Self::Lookup(
                 Lookup::Entries { .. }
                 | Lookup::Statement(_)
+                | Lookup::ByReference(_)
                 | Lookup::Skip { .. }
                 | Lookup::Reference { .. }
                 | Lookup::Recall { .. },

@@ -11,7 +11,7 @@
 use std::io;
 
 use bytes::Bytes;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Seq, SettledLeg};
 use keelhaul_protocol::Formats;
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
@@ -26,8 +26,10 @@ use crate::{
         lines::{Lines, UnsortedLines},
         listings::Listings,
         marks::{self, Marks},
+        note_readers::{self, NoteReaders},
+        notes::{self, LineNotes, UnsortedNotes},
         references::{self, References},
-        sorted::encode_table,
+        sorted::{Table, encode_table},
     },
     parquet_file::ParquetFiles,
     settings::Sizes,
@@ -156,13 +158,18 @@ fn encode(
         (transactions::Writer::new(store).with_annexes(annexes(span)), legs::Writer::new());
     let mut brokers = Gatherer::new(&catalog.carriers);
     let (mut marks, mut holdings) = (Vec::new(), UnsortedHoldings::default());
+    let (mut notes, mut readers) = (UnsortedNotes::default(), Vec::new());
     for entry in tail.entries(span) {
         if transactions.push(&entry) {
             references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
         }
         brokers.note_entry(&entry);
         marks.extend(marks::row_of(&entry));
-        let take = |leg| {
+        note_readers::add_rows(&entry, &catalog.carriers, &mut readers);
+        let take = |leg: SettledLeg| {
+            if notes::is_on_lines(&entry) {
+                leg.accounts().for_each(|account| notes.push(&entry, account));
+            }
             legs.push(&entry, &leg);
             brokers.note_leg(&entry, &leg);
             holdings.push(&leg, |asset| catalog.listings.terms(asset).is_some());
@@ -179,12 +186,21 @@ fn encode(
     ];
     if !formats.is_old() {
         marks.sort_unstable();
-        run.optional_parts = [
-            Some(encode_table::<Marks, _>(store, span, marks, &mut others)),
+        run.set_parts(Marks::NUMBER, Some(encode_table::<Marks, _>(store, span, marks, &mut others)));
+        run.set_parts(
+            Holdings::NUMBER,
             Some(encode_table::<Holdings, _>(store, span, holdings.into_sorted(), &mut others)),
-            None,
-        ];
+        );
     }
+    readers.sort_unstable();
+    run.set_parts(
+        LineNotes::NUMBER,
+        Some(encode_table::<LineNotes, _>(store, span, notes.sorted(), &mut others)),
+    );
+    run.set_parts(
+        NoteReaders::NUMBER,
+        Some(encode_table::<NoteReaders, _>(store, span, readers, &mut others)),
+    );
     Draft { run, transactions, others }
 }
 

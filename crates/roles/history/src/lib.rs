@@ -21,6 +21,7 @@
 
 mod annexes;
 mod append;
+mod by_reference;
 mod checker;
 mod index;
 mod merger;

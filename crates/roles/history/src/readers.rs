@@ -19,7 +19,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::is_damage;
 
-use crate::{moment, statement::statement, view::HistoryView};
+use crate::{by_reference, moment, statement::statement, view::HistoryView};
 
 const WORKERS: usize = 3;
 /// An answer from the store stops at this many transactions, whatever was asked for.
@@ -51,6 +51,7 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
     match *lookup {
         Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
+        Lookup::ByReference(ref query) => Some(query.to),
         Lookup::Moment { query, .. } => Some(query.reach()),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
         Lookup::Recall { through, .. } | Lookup::Moves { through, .. } => Some(through),
@@ -65,6 +66,7 @@ fn broker_of(lookup: &Lookup) -> Option<BrokerId> {
         Lookup::Recall { stream, .. } => Some(stream.broker),
         Lookup::Entries { repeater, .. } => *repeater,
         Lookup::Moment { reader, .. } => Some(*reader),
+        Lookup::ByReference(query) => Some(query.reader),
         _ => None,
     }
 }
@@ -117,6 +119,7 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
             LookupResult::Annexes(Vec::from_iter(annex.map(|annex| (from, annex))))
         }
         Lookup::Moment { query, .. } => LookupResult::Moment(moment::answer(view, query)?),
+        Lookup::ByReference(ref query) => LookupResult::ByReference(by_reference::find(view, query)?),
         Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     }])

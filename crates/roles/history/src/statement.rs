@@ -2,17 +2,22 @@
 
 use std::io;
 
-use keelhaul_clearing::{Amount, AssetId, Seq};
-use keelhaul_protocol::history::{Line, STATEMENT_LINES_MAX, Statement, StatementQuery};
+use keelhaul_clearing::{AccountId, Amount, AssetId, Seq};
+use keelhaul_protocol::history::{Line, LineNote, STATEMENT_LINES_MAX, Statement, StatementQuery};
 
 use crate::{
     index::{
+        Span,
         lines::{self, AccountLines, Sums},
         listings::Listings,
+        notes,
     },
     parquet_file::damaged,
     view::HistoryView,
 };
+
+/// A page ends early with the transaction that gives its lines so many bytes of notes.
+const NOTE_BYTES_MAX: usize = 2 << 20;
 
 /// A page that is being filled with lines, which come in order.
 struct Page {
@@ -37,6 +42,62 @@ impl Page {
         }
         self.lines.push(line);
         true
+    }
+
+    fn lines_in(&self, span: Span) -> &[Line] {
+        let later = &self.lines[self.lines.partition_point(|line| line.seq < span.first)..];
+        &later[..later.partition_point(|line| line.seq <= span.last)]
+    }
+
+    /// Finds the notes on its lines, and ends it sooner if those are too large.
+    fn find_notes(&mut self, view: &HistoryView, account: AccountId) -> io::Result<Vec<LineNote>> {
+        let span_of = |lines: &[Line]| Some(Span { first: lines.first()?.seq, last: lines.last()?.seq });
+        let size = |LineNote { seq, note, .. }: &LineNote| {
+            let text_bytes: usize = note.borrowed().fields().map(|(_, text)| text.len()).sum();
+            text_bytes * self.lines_in(Span { first: *seq, last: *seq }).len()
+        };
+        let in_runs = view.files.read_each(&view.catalog.runs, |run| {
+            let (mut found, mut bytes) = (Vec::new(), 0);
+            let Some(span) = span_of(self.lines_in(run.span)) else { return Ok(found) };
+            let take = |note| {
+                bytes += size(&note);
+                found.push(note);
+                bytes < NOTE_BYTES_MAX
+            };
+            notes::read(&view.files, run, (account, span), take).map(|()| found)
+        });
+        let in_tail = view.tail.iter().filter(|it| !it.bundle.notes.is_empty()).map(|unstored| {
+            let (bundle, first) = (&unstored.bundle, Seq(view.catalog.stored().0 + 1));
+            let lines = self.lines_in(Span { first: bundle.first.max(first), last: bundle.last() });
+            let entries = bundle
+                .entries()
+                .take(lines.last().map_or(0, |last| last.seq.0 + 1 - bundle.first.0) as usize);
+            let own = entries.filter(|entry| {
+                notes::is_on_lines(entry) && lines.binary_search_by_key(&entry.seq, |line| line.seq).is_ok()
+            });
+            io::Result::Ok(Vec::from_iter(own.map(|entry| LineNote {
+                seq: entry.seq,
+                note: entry.note.owned(),
+                only_for: notes::only_for(&entry, account),
+            })))
+        });
+        let (mut found, mut bytes, mut end) = (Vec::new(), 0, self.to);
+        'all: for some in in_runs.chain(in_tail) {
+            for note in some? {
+                let seq = note.seq;
+                bytes += size(&note);
+                found.push(note);
+                if bytes >= NOTE_BYTES_MAX {
+                    end = seq;
+                    break 'all;
+                }
+            }
+        }
+        if self.lines.last().is_some_and(|last| last.seq > end) {
+            self.lines.retain(|line| line.seq <= end);
+            (self.to, self.has_more) = (end, true);
+        }
+        Ok(found)
     }
 }
 
@@ -94,10 +155,10 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
         }
     }
 
-    let opening = balances(&sums)?;
+    let (opening, notes) = (balances(&sums)?, page.find_notes(view, query.account)?);
     page.lines.iter().for_each(|line| add(&mut sums, line.asset, line.amount));
     let Page { lines, to, has_more, .. } = page;
-    Ok(Statement { from, to, opening, lines, closing: balances(&sums)?, has_more })
+    Ok(Statement { from, to, opening, lines, notes, closing: balances(&sums)?, has_more })
 }
 
 fn balances(sums: &Sums) -> io::Result<Vec<(AssetId, Amount)>> {

@@ -13,7 +13,14 @@ use keelhaul_protocol::{
 use keelhaul_store::if_intact;
 
 use crate::{
-    index::{Span, brokers, catalog::Catalog, listings::Listings, references, sorted::key_of},
+    index::{
+        Span,
+        brokers::{self, Carriers, Opening},
+        catalog::Catalog,
+        listings::Listings,
+        references,
+        sorted::key_of,
+    },
     parquet_file::{FileReader, ParquetFiles},
     settings::Sizes,
     tables::transactions,
@@ -48,6 +55,12 @@ impl HistoryView {
     /// The bonds and funds that were listed in the tail.
     pub fn unstored_listings(&self) -> Listings {
         self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()).collect()
+    }
+
+    /// Every opening and move that is stored, and those of the tail up to a transaction.
+    pub fn carriers(&self, at: Seq) -> Carriers {
+        let unstored = self.unstored(Unstored::is_administrative).take_while(|entry| entry.seq <= at);
+        self.catalog.carriers.with(Vec::from_iter(unstored.filter_map(|entry| Opening::of(&entry))))
     }
 
     /// The first moves of accounts in a span, in order, and the transaction up to which those are all.

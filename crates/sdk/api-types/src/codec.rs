@@ -64,7 +64,10 @@ mod tests {
 
     fn request(groups: usize, members: usize) -> SubmitRequest {
         let operation = Some(Operation::Atomic(Atomic { txs: vec![Movement::default(); members] }));
-        SubmitRequest { txs: vec![Transaction { by: None, operation }; groups], ..Default::default() }
+        SubmitRequest {
+            txs: vec![Transaction { operation, ..Default::default() }; groups],
+            ..Default::default()
+        }
     }
 
     fn refusal<In: Message + Default + 'static>(message: &In) -> Option<Code> {
@@ -93,7 +96,10 @@ mod tests {
             assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), expected);
         }
         let operation = Some(Operation::Settle(crate::Settle { items: vec![Default::default(); PARTS_MAX] }));
-        let swarm = SubmitRequest { txs: vec![Transaction { by: None, operation }], ..Default::default() };
+        let swarm = SubmitRequest {
+            txs: vec![Transaction { operation, ..Default::default() }],
+            ..Default::default()
+        };
         assert_eq!(refusal(&swarm), Some(Code::TooLarge));
         let submissions = vec![Submission::default(); PARTS_MAX + 1];
         assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), Some(Code::TooLarge));

@@ -4,7 +4,7 @@
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use keelhaul_clearing::{BrokerId, Malformed, json::Draft};
+use keelhaul_clearing::{BrokerId, Malformed, Note, json::Draft};
 use serde::{
     Deserialize, Deserializer,
     de::{
@@ -18,7 +18,17 @@ impl crate::Transaction {
     /// What it means if its `by` is this unless it says otherwise. The caller must see to
     /// [`check`](keelhaul_clearing::Transaction::check).
     pub fn unchecked(&self, default_by: BrokerId) -> Result<keelhaul_clearing::Transaction, Malformed> {
-        Draft::deserialize(Value::Message(self)).expect("a message is an object").unchecked(Some(default_by))
+        self.unchecked_noted(default_by).map(|(transaction, _)| transaction)
+    }
+
+    /// The same, with its note, which is checked.
+    pub fn unchecked_noted(
+        &self,
+        default_by: BrokerId,
+    ) -> Result<(keelhaul_clearing::Transaction, Note), Malformed> {
+        Draft::deserialize(Value::Message(self))
+            .expect("a message is an object")
+            .unchecked_noted(Some(default_by))
     }
 }
 

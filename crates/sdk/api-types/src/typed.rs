@@ -1,15 +1,21 @@
 //! Transactions and assets, as the API's typed messages.
 
-use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, Lifecycle, Transaction, json};
+use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, Lifecycle, Note, Transaction, json};
 
 use crate as rpc;
 
 /// A transaction, with every optional field stated. Its JSON gives the fields by name, so no operation is listed here.
 pub fn transaction(transaction: &Transaction) -> rpc::Transaction {
+    noted_transaction(transaction, Note::None)
+}
+
+/// The same, with its `reference` and `memo`.
+pub fn noted_transaction(transaction: &Transaction, note: Note<&str>) -> rpc::Transaction {
     let mut text = Vec::with_capacity(256);
-    json::write_quoted(transaction, &mut text);
+    json::write_quoted(transaction, Note::None, &mut text);
     let operation = serde_json::from_slice(&text).expect("transactions.proto has every operation");
-    rpc::Transaction { by: Some(transaction.by.0.into()), operation: Some(operation) }
+    let [reference, memo] = [note.reference(), note.memo()].map(|text| text.map(String::from));
+    rpc::Transaction { by: Some(transaction.by.0.into()), reference, memo, operation: Some(operation) }
 }
 
 /// An asset's terms, mark, supply and rule, and what the feature level adds to those, on a business date.

@@ -51,6 +51,21 @@ impl Client {
             .entries)
     }
 
+    /// One page of the entries that have a `reference`, and on which this broker may see it. If it has a `next`, ask
+    /// again with that as `from`.
+    pub async fn reference_entries(
+        &self,
+        reference: &str,
+        from: Seq,
+    ) -> Result<rpc::ReferenceEntries, Failure> {
+        let request = rpc::ReferenceLookup {
+            reference: reference.to_owned(),
+            from: Some(from.0),
+            ..Default::default()
+        };
+        call!(self, SLOW_CALL_HEDGE_DELAY, find_reference, request)
+    }
+
     /// One page of an account's statement. If it has a `next`, ask again with that as `from`.
     pub async fn statement(&self, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
         call!(self, SLOW_CALL_HEDGE_DELAY, get_statement, request)

@@ -13,7 +13,7 @@ use std::{
 };
 
 use keelhaul_api_types::{Submission, SubmitRequest};
-use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_clearing::Noted;
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::mpsc, time::sleep};
@@ -49,7 +49,7 @@ pub struct StreamStart {
 /// What callers tell the driver.
 pub enum Command {
     Open { queue: usize, home: usize, key: Arc<str>, stream: Option<StreamStart> },
-    Submit { queue: usize, id: Option<CallersId>, transactions: Packed<Transaction>, done: Done },
+    Submit { queue: usize, id: Option<CallersId>, transactions: Noted, done: Done },
     Refuse { queue: usize, failure: Failure, done: Done },
     Close { queue: usize },
 }
@@ -289,7 +289,8 @@ impl Driver {
                     stream: routed.stream.clone(),
                     owner: routed.owner,
                     first: label.is_none().then_some(key),
-                    packed: transactions.bytes().clone(),
+                    packed: transactions.transactions.bytes().clone(),
+                    packed_notes: transactions.notes.bytes().clone(),
                     ..Default::default()
                 };
                 self.attempts_made += 1;

@@ -19,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_clearing::Noted;
 
 use crate::{
     Code, Failure, OnRefusal, Results,
@@ -33,7 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 pub const BACKLOG_PAUSE: Duration = Duration::from_millis(500);
 
 struct Request {
-    transactions: Packed<Transaction>,
+    transactions: Noted,
     /// Gone once the caller has been told something.
     done: Option<Done>,
     deadline: Instant,
@@ -211,17 +211,12 @@ impl Pipeline {
         let Numbered { request, first, in_doubt, .. } =
             self.numbered.remove(place).expect("it was just found");
         let mut behind = self.numbered.split_off(place);
-        let transactions: Vec<_> = request.transactions.iter().collect();
-        let pieces = transactions.chunks(size);
+        let mut rest = request.transactions;
+        let pieces = (0..rest.len().div_ceil(size)).map(|_| rest.split_to(size));
         let mut callbacks = request.done.map(|done| split_request::join(pieces.len(), done));
         for (piece, first) in pieces.zip((first..).step_by(size)) {
             let done = callbacks.as_mut().and_then(Iterator::next);
-            let request = Request {
-                transactions: piece.iter().collect(),
-                done,
-                deadline: request.deadline,
-                is_piece: true,
-            };
+            let request = Request { transactions: piece, done, deadline: request.deadline, is_piece: true };
             // A rejected request is simply sent again in its turn, which is what a piece needs. Being out of order would
             // also prove that no earlier sender has used its numbers.
             let code = if self.may_repeat { Code::OutcomeUnknown } else { Code::OutOfOrder };
@@ -234,13 +229,7 @@ impl Pipeline {
 }
 
 impl Queue for Pipeline {
-    fn push(
-        &mut self,
-        _: Option<CallersId>,
-        transactions: Packed<Transaction>,
-        done: Done,
-        deadline: Instant,
-    ) {
+    fn push(&mut self, _: Option<CallersId>, transactions: Noted, done: Done, deadline: Instant) {
         match &self.broken {
             Some(failure) => done(Err(failure.clone())),
             None => {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_clearing::Noted;
 
 use crate::{Failure, RequestId, Results, split_request::Done};
 
@@ -26,18 +26,12 @@ pub struct Label {
 
 /// Sends a request and names the attempt. It takes the key by which the queue knows the request, which on a stream is its
 /// first number.
-pub type Transmit<'a> = &'a mut dyn FnMut(u64, Option<Label>, &Packed<Transaction>) -> u64;
+pub type Transmit<'a> = &'a mut dyn FnMut(u64, Option<Label>, &Noted) -> u64;
 
 /// Requests that wait for their answers.
 pub trait Queue: Send {
     /// Takes a request in, with its caller's own id if it has one.
-    fn push(
-        &mut self,
-        id: Option<CallersId>,
-        transactions: Packed<Transaction>,
-        done: Done,
-        deadline: Instant,
-    );
+    fn push(&mut self, id: Option<CallersId>, transactions: Noted, done: Done, deadline: Instant);
     /// Fails a request without sending it.
     fn refuse(&mut self, failure: Failure, done: Done) {
         done(Err(failure));

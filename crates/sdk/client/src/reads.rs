@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, BrokerId, Outcome, Packed, Reserved, Seq, Status, Table, Transaction, Write,
+    AccountId, Amount, AssetId, BrokerId, Note, Notes, Outcome, Packed, Reserved, Seq, Status, Table,
+    Transaction, Write,
 };
 use keelhaul_public_types::{
     BatchNumber,
@@ -39,6 +40,8 @@ pub struct Entry {
     pub seq: Seq,
     /// What was asked.
     pub transaction: Transaction,
+    /// Its `reference` and `memo`, if the caller may see them.
+    pub note: Note,
     /// What came of it.
     pub outcome: Outcome,
 }
@@ -154,6 +157,7 @@ impl Client {
             Some(Entry {
                 seq: Seq(entry.seq),
                 transaction: postcard::from_bytes(&entry.packed).ok()?,
+                note: Notes::from_bytes(entry.packed_note.clone()).pop_front(),
                 outcome,
             })
         };

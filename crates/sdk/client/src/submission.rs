@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_clearing::{Noted, Packed, Transaction};
 use keelhaul_public_types::api::{Progress, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
 use tokio::sync::{mpsc, oneshot};
 
@@ -45,7 +45,7 @@ impl QueueHandle {
     fn submit(
         &self,
         id: Option<CallersId>,
-        transactions: Packed<Transaction>,
+        transactions: Noted,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
         let (sender, result) = oneshot::channel();
         self.submit_then(id, transactions, move |results| drop(sender.send(results)));
@@ -55,7 +55,7 @@ impl QueueHandle {
     fn submit_then(
         &self,
         id: Option<CallersId>,
-        transactions: Packed<Transaction>,
+        transactions: Noted,
         done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
     ) {
         let (count, queue) = (transactions.len(), self.queue);
@@ -69,7 +69,7 @@ impl QueueHandle {
                 None => Ok(Results::default()),
             });
         }
-        let too_large = count > REQUEST_TRANSACTIONS_MAX || transactions.bytes().len() > REQUEST_BYTES_MAX;
+        let too_large = count > REQUEST_TRANSACTIONS_MAX || transactions.size_bytes() > REQUEST_BYTES_MAX;
         let shared = self.shared.clone();
         let outstanding = shared.outstanding.fetch_add(count, Ordering::Relaxed);
         let done: Done = Box::new(move |results| {
@@ -111,6 +111,14 @@ impl Client {
         &self,
         transactions: Packed<Transaction>,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.submit_noted(transactions.into())
+    }
+
+    /// As [`Self::submit`], for transactions that have a `reference` or a `memo`.
+    pub fn submit_noted(
+        &self,
+        transactions: Noted,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
         self.requests.submit(None, transactions)
     }
 
@@ -118,6 +126,15 @@ impl Client {
     pub fn submit_then(
         &self,
         transactions: Packed<Transaction>,
+        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
+    ) {
+        self.submit_noted_then(transactions.into(), done);
+    }
+
+    /// As [`Self::submit_then`], with notes.
+    pub fn submit_noted_then(
+        &self,
+        transactions: Noted,
         done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
     ) {
         self.requests.submit_then(None, transactions, done);
@@ -133,6 +150,15 @@ impl Client {
         id: RequestId,
         transactions: Packed<Transaction>,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.submit_noted_with_id(id, transactions.into())
+    }
+
+    /// As [`Self::submit_with_id`], with notes.
+    pub fn submit_noted_with_id(
+        &self,
+        id: RequestId,
+        transactions: Noted,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
         self.requests.submit(Some(CallersId { id, was_sent: false }), transactions)
     }
 
@@ -144,6 +170,15 @@ impl Client {
         &self,
         id: RequestId,
         transactions: Packed<Transaction>,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.resend_noted(id, transactions.into())
+    }
+
+    /// As [`Self::resend`], with the notes that the request had.
+    pub fn resend_noted(
+        &self,
+        id: RequestId,
+        transactions: Noted,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
         self.requests.submit(Some(CallersId { id, was_sent: true }), transactions)
     }
@@ -167,6 +202,14 @@ impl Stream {
         &self,
         transactions: Packed<Transaction>,
     ) -> impl Future<Output = Result<Results, Failure>> + use<> {
+        self.submit_noted(transactions.into())
+    }
+
+    /// As [`Self::submit`], for transactions that have a `reference` or a `memo`.
+    pub fn submit_noted(
+        &self,
+        transactions: Noted,
+    ) -> impl Future<Output = Result<Results, Failure>> + use<> {
         self.0.submit(None, transactions)
     }
 
@@ -174,6 +217,15 @@ impl Stream {
     pub fn submit_then(
         &self,
         transactions: Packed<Transaction>,
+        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
+    ) {
+        self.submit_noted_then(transactions.into(), done);
+    }
+
+    /// As [`Self::submit_then`], with notes.
+    pub fn submit_noted_then(
+        &self,
+        transactions: Noted,
         done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
     ) {
         self.0.submit_then(None, transactions, done);

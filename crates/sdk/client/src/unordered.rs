@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{Packed, Transaction};
+use keelhaul_clearing::Noted;
 use sha2::{Digest, Sha256};
 
 use crate::{
@@ -33,8 +33,8 @@ struct Request {
     was_sent: bool,
     /// The results of the pieces so far, the transactions that lack theirs, and the first of those, which are under way.
     results: Results,
-    rest: Packed<Transaction>,
-    piece: Packed<Transaction>,
+    rest: Noted,
+    piece: Noted,
     /// How many copies were sent under the piece's id and not refused.
     copies: u32,
     /// The copy whose answer is awaited.
@@ -50,7 +50,7 @@ impl Request {
 
     /// The first piece keeps the request's id, so that it and a late copy of the whole cannot both be applied. It goes
     /// with all the transactions, so that the venue holds the id to those that come later too.
-    fn message(&self) -> (Label, &Packed<Transaction>) {
+    fn message(&self) -> (Label, &Noted) {
         let (offset, size) = (self.results.len(), self.piece.len());
         if offset == 0 {
             let take = (size < self.rest.len()).then_some(size as u32);
@@ -64,7 +64,7 @@ impl Request {
     }
 
     fn cut(&mut self, size: usize) {
-        self.piece = self.rest.iter().take(size).collect();
+        self.piece = self.rest.clone().split_to(size);
     }
 
     /// Tells the caller of a failure, which must be `OutcomeUnknown` if anything may have been applied.
@@ -136,7 +136,7 @@ impl Unordered {
         if size == request.rest.len() {
             return (request.done)(Ok(request.results));
         }
-        (0..size).for_each(|_| _ = request.rest.pop_front());
+        _ = request.rest.split_to(size);
         request.cut(size);
         let key = self.new_key();
         self.hold(key, Request { copies: 0, deadline: now + self.timeout, ..request });
@@ -157,13 +157,7 @@ impl Unordered {
 }
 
 impl Queue for Unordered {
-    fn push(
-        &mut self,
-        id: Option<CallersId>,
-        transactions: Packed<Transaction>,
-        done: Done,
-        deadline: Instant,
-    ) {
+    fn push(&mut self, id: Option<CallersId>, transactions: Noted, done: Done, deadline: Instant) {
         let request = Request {
             id: id.map_or_else(new_id, |it| it.id),
             made_at: id.is_none().then(|| deadline - self.timeout),

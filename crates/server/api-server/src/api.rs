@@ -65,10 +65,11 @@ pub struct Api {
 
 fn traffic_of(path: &str) -> Traffic {
     let is_history = match path.strip_prefix(grpc::PREFIX) {
-        Some(method) => matches!(method, "Feed" | "GetLog" | "GetStatement"),
+        Some(method) => matches!(method, "Feed" | "GetLog" | "GetStatement" | "FindReference"),
         None => {
             matches!(path, "/v1/feed" | "/v1/feed/next" | "/v1/log")
                 || path.starts_with("/v1/bodies/")
+                || path.starts_with("/v1/references/")
                 || path.starts_with("/v1/accounts/") && path.ends_with("/statement")
         }
     };

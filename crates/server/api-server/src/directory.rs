@@ -199,6 +199,8 @@ async fn in_steps<Item, Guard>(
 /// Gives `visit` the accounts whose brokers see an entry as parties to it, perhaps more than once.
 pub fn for_each_range(entry: &Entry, known: &Known, mut visit: impl FnMut(Accounts)) {
     if entry.audience() != Audience::Parties {
+        // Every broker may see an entry, and yet only some its note.
+        entry.accounts_sharing_note().filter(|_| entry.note.has_text()).for_each(visit);
         return;
     }
     // A trade's legs name each of its accounts again.

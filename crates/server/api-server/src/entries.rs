@@ -8,7 +8,7 @@ mod lazy;
 pub mod soundness;
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{BrokerId, Detail, Note, Operation, Seq, SettledLeg, Status, json};
+use keelhaul_clearing::{BrokerId, Detail, Note, Notes, Operation, Seq, SettledLeg, Status, json};
 use keelhaul_protocol::{
     history::{Audience, Entry, ExecutedBundle},
     log::Reference,
@@ -32,8 +32,8 @@ pub const QUICK_PARTIES_MAX: usize = 20_000;
 #[derive(Default)]
 pub struct Stretch {
     first: Seq,
-    /// Each without its reference, which is beside it.
-    entries: Vec<(Entry<'static>, Option<Reference>)>,
+    /// Each without its reference and its note, which are beside it.
+    entries: Vec<(Entry<'static>, Option<Reference>, Note)>,
     /// For each broker but the venue, the places of the entries that it sees.
     visible: FxHashMap<BrokerId, Vec<u32>>,
     /// The places of those that every broker sees.
@@ -88,10 +88,10 @@ impl Stretch {
         self.public.extend((entry.audience() == Audience::Everyone).then_some(place));
         let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
         self.marks.extend((is_mark && entry.outcome.status == Status::Ok).then_some(place));
-        let Entry { seq, time, date, transaction, outcome, detail, reference, .. } = entry;
+        let Entry { seq, time, date, transaction, outcome, detail, reference, note } = entry;
         let entry =
             Entry { seq, time, date, transaction, outcome, detail, reference: None, note: Note::None };
-        self.entries.push((entry, reference.as_ref().map(Reference::owned)));
+        self.entries.push((entry, reference.as_ref().map(Reference::owned), note.owned()));
     }
 
     /// Whether all of it can be shown on a thread that serves everybody.
@@ -106,12 +106,14 @@ impl Stretch {
     /// How many plain entries take as much memory. A payment to a range of holders may keep thousands of legs,
     /// and an `issue` the brokers of a thousand accounts.
     pub fn weight(&self) -> u64 {
-        let legs = self.entries.iter().map(|(entry, _)| match &entry.detail {
+        let legs = self.entries.iter().map(|(entry, ..)| match &entry.detail {
             Some(Detail::Recorded(recorded)) => recorded.legs.len() + entry.transaction.items().len(),
             _ => entry.transaction.items().len(),
         });
         let places = self.visible.values().map(Vec::capacity).sum::<usize>();
-        let bytes = legs.sum::<usize>() * size_of::<SettledLeg>()
+        let texts = self.entries.iter().flat_map(|(.., note)| note.borrowed().fields());
+        let bytes = texts.map(|(_, text)| text.len()).sum::<usize>()
+            + legs.sum::<usize>() * size_of::<SettledLeg>()
             + places * size_of::<u32>()
             + self.carriers.size_bytes();
         self.len() + (bytes / size_of::<Entry>()) as u64
@@ -157,17 +159,18 @@ impl Stretch {
     }
 
     fn reader<'a>(&'a self, seq: Seq, broker: BrokerId, known: &'a Known) -> Reader<'a> {
-        Reader {
-            broker,
-            entry: &self.entries[(seq.0 - self.first.0) as usize].0,
-            carriers: &self.carriers,
-            known,
-        }
+        let (entry, _, note) = &self.entries[(seq.0 - self.first.0) as usize];
+        Reader { broker, entry, note: note.borrowed(), carriers: &self.carriers, known }
+    }
+
+    /// The note of one of its entries, if a broker may see that.
+    pub fn note<'a>(&'a self, seq: Seq, broker: BrokerId, known: &'a Known) -> Note<&'a str> {
+        self.reader(seq, broker, known).visible_note()
     }
 
     /// One of its entries, for a broker that sees it.
     pub fn show(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
-        let (entry, reference) = &self.entries[(seq.0 - self.first.0) as usize];
+        let (entry, reference, _) = &self.entries[(seq.0 - self.first.0) as usize];
         let reference =
             reference.as_ref().filter(|reference| [BrokerId::VENUE, reference.broker()].contains(&broker));
         let stream = reference.and_then(Reference::stream);
@@ -205,7 +208,11 @@ pub fn brief(entry: &Entry, form: Form) -> rpc::LogEntry {
     encode(entry.seq, &Excerpt::whole(entry), form)
 }
 
-fn encode(seq: Seq, Excerpt { transaction, outcome, reason, .. }: &Excerpt, form: Form) -> rpc::LogEntry {
+fn encode(
+    seq: Seq,
+    Excerpt { transaction, note, outcome, reason, .. }: &Excerpt,
+    form: Form,
+) -> rpc::LogEntry {
     let mut shown = rpc::LogEntry {
         seq: seq.0,
         status: outcome.status.name().to_owned(),
@@ -215,12 +222,13 @@ fn encode(seq: Seq, Excerpt { transaction, outcome, reason, .. }: &Excerpt, form
     };
     if form == Form::Packed {
         shown.packed = postcard::to_stdvec(transaction).expect("encoding into memory cannot fail").into();
+        shown.packed_note = Notes::from_iter(note.has_text().then_some(*note)).bytes().clone();
         return shown;
     }
     let mut text = Vec::with_capacity(128);
-    json::write_quoted(transaction, &mut text);
+    json::write_quoted(transaction, *note, &mut text);
     shown.tx = String::from_utf8(text).expect("JSON is text");
-    shown.transaction = (form == Form::Typed).then(|| typed::transaction(transaction));
+    shown.transaction = (form == Form::Typed).then(|| typed::noted_transaction(transaction, *note));
     shown
 }
 
@@ -244,6 +252,7 @@ pub fn size_bytes(entry: &rpc::LogEntry) -> usize {
         + reason_bytes
         + text_bytes
         + entry.packed.len()
+        + entry.packed_note.len()
         + particulars
         + LEG_BYTES * entry.legs.len()
 }

@@ -124,6 +124,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "GetLog" => one!(log::log),
         "GetStreamEntry" => one!(log::by_reference),
         "GetRequest" => return request_entries(caller, bytes).boxed().await,
+        "FindReference" => one!(references::entries),
         "GetTransaction" => one!(log::transaction),
         "GetStatement" => one!(books::statement),
         "GetAccount" => one!(books::account),

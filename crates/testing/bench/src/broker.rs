@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use keelhaul_clearing::{AccountId, Packed, Transaction};
+use keelhaul_clearing::{AccountId, Noted};
 use keelhaul_client::{Client, Failure, Options, Part, Results, Stream};
 use keelhaul_manifest::Manifest;
 use tokio::runtime::Runtime;
@@ -93,14 +93,10 @@ impl Broker {
         }
     }
 
-    pub fn submit(
-        &self,
-        transactions: Packed<Transaction>,
-        done: impl FnOnce(Result<Results, Failure>) + Send + 'static,
-    ) {
+    pub fn submit(&self, transactions: Noted, done: impl FnOnce(Result<Results, Failure>) + Send + 'static) {
         match self {
-            Self::Session(client, None) => client.submit_then(transactions, done),
-            Self::Session(_, Some(stream)) => stream.submit_then(transactions, done),
+            Self::Session(client, None) => client.submit_noted_then(transactions, done),
+            Self::Session(_, Some(stream)) => stream.submit_noted_then(transactions, done),
             Self::Plain(calls) => {
                 let calls = calls.clone();
                 tokio::spawn(async move { done(calls.submit(&transactions).await) });

@@ -104,7 +104,7 @@ impl Replay {
     }
 
     fn execute(&mut self, entries: Vec<Entry>) -> anyhow::Result<()> {
-        for Entry { seq, transaction, outcome } in entries {
+        for Entry { seq, transaction, outcome, .. } in entries {
             self.executed += 1;
             ensure!(seq.0 == self.executed, "the log has {seq} where {} belongs", self.executed);
             transaction.check().with_context(|| format!("transaction {seq} is malformed"))?;
@@ -159,8 +159,12 @@ mod tests {
     /// A right run of 300 transactions, the last 100 in requests of 10, after `tamper` has had its way.
     fn check_after(tamper: impl FnOnce(&mut Run)) -> Result<u64, String> {
         let mut serial = Serial::new();
-        let entry =
-            |(transaction, seq)| Entry { seq: Seq(seq), outcome: serial.execute(&transaction), transaction };
+        let entry = |(transaction, seq)| Entry {
+            seq: Seq(seq),
+            outcome: serial.execute(&transaction),
+            transaction,
+            note: Default::default(),
+        };
         let log: Vec<_> = conflict::random(1, 300).into_iter().zip(1..).map(entry).collect();
         let receipts = log[200..].chunks(10).map(receipt).collect();
         let mut run = Run { log, receipts, root: hex::encode(serial.root()) };

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Packed, Packer, Transaction};
+use keelhaul_clearing::{AccountId, BrokerId, Note, Noted, NotesPacker, Operation, Packer, Transaction};
 use keelhaul_client::Code;
 use keelhaul_workload::Lane;
 
@@ -66,7 +66,7 @@ impl Log {
 struct Request {
     broker: Arc<Broker>,
     log: Arc<Log>,
-    transactions: Packed<Transaction>,
+    transactions: Noted,
     due: Vec<Duration>,
     retries_left: u32,
     keeps_receipt: bool,
@@ -88,7 +88,8 @@ impl Request {
                 return self.attempt();
             }
             let results = answer.as_ref().ok().filter(|_| self.keeps_receipt);
-            let receipts = results.map(|results| Receipt::of_request(&self.transactions, results));
+            let receipts =
+                results.map(|results| Receipt::of_request(&self.transactions.transactions, results));
             let mut record = self.log.record();
             // Each attempt is to be refused promptly, and that is what the time of a refusal says.
             let answered_at = if answer.is_ok() { now } else { self.due[0] + self.slowest_refusal };
@@ -107,6 +108,7 @@ impl Request {
 struct Desk {
     broker: Arc<Broker>,
     transactions: Packer<Transaction>,
+    notes: NotesPacker,
     due: Vec<Duration>,
 }
 
@@ -131,6 +133,7 @@ pub(crate) fn run(trial: &Trial<'_>, lane: Lane, connections: Vec<Connections>, 
     let desk = |connections| Desk {
         broker: Arc::new(Broker::new(connections, trial.protocol)),
         transactions: Packer::default(),
+        notes: NotesPacker::default(),
         due: Vec::new(),
     };
     // The venue is the first of the brokers, and the set-up needed its key.
@@ -236,6 +239,10 @@ impl Sender<'_> {
             self.ready.push(place);
         }
         desk.transactions.push(transaction);
+        if self.trial.sends_references {
+            // No two are alike, and they come in no order, which is the worst for the index.
+            desk.notes.push(Note::Reference(&format!("REF-{:016X}", rand::random::<u64>())));
+        }
         desk.due.push(due);
     }
 
@@ -246,7 +253,7 @@ impl Sender<'_> {
             let request = Request {
                 broker: desk.broker.clone(),
                 log: self.log.clone(),
-                transactions: desk.transactions.take_copy(),
+                transactions: Noted { transactions: desk.transactions.take_copy(), notes: desk.notes.take() },
                 due: desk.due.drain(..).collect(),
                 retries_left: self.trial.retries,
                 keeps_receipt: self.trial.keeps_receipts,

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, Amount, Outcome, Packed, Seq, Status, Transaction, json};
+use keelhaul_clearing::{AccountId, Amount, Noted, Outcome, Seq, Status, json};
 use keelhaul_client::{
     Code, Failure, Options, Results,
     rpc::{self, keelhaul_client::KeelhaulClient},
@@ -86,11 +86,14 @@ impl PlainCalls {
         })
     }
 
-    pub async fn submit(&self, transactions: &Packed<Transaction>) -> Result<Results, Failure> {
+    pub async fn submit(&self, transactions: &Noted) -> Result<Results, Failure> {
         let id = keelhaul_client::new_id().to_string();
         let outcomes: Option<Vec<_>> = match self.next_gateway() {
             Gateway::Grpc(rpc) => {
-                let txs = transactions.iter().map(|each| rpc::typed::transaction(&each)).collect();
+                let txs = transactions
+                    .iter()
+                    .map(|(each, note)| rpc::typed::noted_transaction(&each, note))
+                    .collect();
                 let request =
                     self.with_bearer(rpc::SubmitRequest { id: Some(id), txs, ..Default::default() });
                 let reply =
@@ -99,8 +102,8 @@ impl PlainCalls {
             }
             Gateway::Http { pool, transactions: url, .. } => {
                 let mut body = b"{\"txs\":[".to_vec();
-                for transaction in transactions.iter() {
-                    json::write(&transaction, &mut body);
+                for (transaction, note) in transactions.iter() {
+                    json::write_noted(&transaction, note, &mut body);
                     body.push(b',');
                 }
                 body.splice(body.len() - 1.., *b"]}");

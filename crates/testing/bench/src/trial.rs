@@ -57,6 +57,8 @@ pub struct Trial<'a> {
     pub read_rate: u32,
     /// Whether a read must cover everybody's acknowledged writes, and not just the reader's.
     pub reads_latest: bool,
+    /// Whether each transaction has a `reference` of 20 characters.
+    pub sends_references: bool,
     /// The other reads.
     pub back_office: BackOffice,
     /// Whether to keep what [`check`](crate::check) needs.

@@ -97,6 +97,7 @@ public class Driver {
             case "book" -> say.accept(BookReader.read(client, Long.parseLong(words[2]), words[3]));
             case "generation" -> say.accept(client.generation());
             case "renew" -> say.accept(client.renewKey(words[2]));
+            case "note" -> say.accept(Noting.note(client, words[2], Integer.parseInt(words[3])));
             case "agree" -> say.accept(Agreeing.agree(client, Integer.parseInt(words[2]), Integer.parseInt(words[3])));
             case "feed" -> {
                 try (var feed = client.feed(Long.parseLong(words[2]), words.length > 3 ? words[3] : null)) {

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Outcome, Seq, Transaction};
+use keelhaul_clearing::{Outcome, Seq, files::Line};
 use keelhaul_client::Client;
 
 use super::request_size;
@@ -18,22 +18,23 @@ pub async fn results(
     client: &Client,
     stream: &str,
     number: u64,
-    lines: &[(u64, Transaction)],
+    lines: &[Line],
 ) -> Option<Vec<(Seq, Outcome)>> {
     if lines.len() < request_size::FIRST {
         return None;
     }
     let seq_of = async |place: usize| {
         let repeat = client.serial_stream(stream, number + place as u64);
-        Some(repeat.submit([&lines[place].1].into_iter().collect()).await.ok()?.first()?.0)
+        let Line { transaction, note, .. } = lines[place].clone();
+        Some(repeat.submit_noted([(transaction, note)].into_iter().collect()).await.ok()?.first()?.0)
     };
     let first = seq_of(0).await?;
     let page = tokio::time::timeout(READ_TIMEOUT, client.log(first, lines.len() as u64)).await.ok()?.ok()?;
-    let results = Vec::from_iter(page.entries.iter().zip(lines).zip(first.0..).map_while(
-        |((entry, (_, line)), seq)| {
-            (entry.seq.0 == seq && entry.transaction == *line).then_some((entry.seq, entry.outcome))
-        },
-    ));
+    let results =
+        Vec::from_iter(page.entries.iter().zip(lines).zip(first.0..).map_while(|((entry, line), seq)| {
+            (entry.seq.0 == seq && entry.transaction == line.transaction && entry.note == line.note)
+                .then_some((entry.seq, entry.outcome))
+        }));
     // If both ends are the stream's, there is no room between them for anything else.
     let &(last, _) = results.last().filter(|_| results.len() >= request_size::FIRST)?;
     (seq_of(results.len() - 1).await? == last).then_some(results)

@@ -9,14 +9,13 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use keelhaul_clearing::{BrokerId, Packer, Transaction};
+use keelhaul_clearing::{BrokerId, Packer, files};
 use keelhaul_protocol::log::StreamId;
 
 use super::levels::Levels;
 use crate::output::{open_input, read_lines};
 
-/// A transaction, and the number of its line.
-pub type Line = anyhow::Result<(u64, Transaction)>;
+pub type Line = anyhow::Result<files::Line>;
 
 /// A file as it was when the command began.
 pub struct Snapshot<'a> {
@@ -86,11 +85,11 @@ impl Survey {
         let (mut count, mut first_by, mut levels) = (0, None, Levels::default());
         let (mut packer, mut hasher) = (Packer::default(), blake3::Hasher::new());
         for line in lines {
-            let (number, transaction) = line?;
+            let files::Line { number, transaction, note } = line?;
             count += 1;
             first_by.get_or_insert(transaction.by);
             levels.add(number, &transaction);
-            packer.push(&transaction);
+            packer.push(&(transaction, note));
             hasher.update(packer.take().bytes());
         }
         Ok(Self { count, contents: hasher.finalize(), first_by, levels })
@@ -101,7 +100,8 @@ impl Survey {
 pub fn lines(file: impl Read, path: &Path, stream: &StreamId) -> impl Iterator<Item = Line> {
     let (owner, closing) = (stream.broker, stream.closing());
     read_lines(file, path).map(move |line| {
-        let (number, transaction) = line?;
+        let line = line?;
+        let files::Line { number, transaction, .. } = &line;
         ensure!(
             owner == BrokerId::VENUE || (transaction.by == owner && !transaction.operation.is_venue_only()),
             "{}: line {number}: forbidden: broker {owner}'s file may not hold `{}` by broker {}",
@@ -110,11 +110,11 @@ pub fn lines(file: impl Read, path: &Path, stream: &StreamId) -> impl Iterator<I
             transaction.by
         );
         ensure!(
-            transaction != closing,
+            *transaction != closing,
             "{}: line {number}: this is the transaction that closes a stream of this name: use another name",
             path.display()
         );
-        Ok((number, transaction))
+        Ok(line)
     })
 }
 

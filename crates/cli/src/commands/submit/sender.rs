@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_clearing::{Operation, Outcome, Packed, Packer, Seq, Status, Transaction, files};
+use keelhaul_clearing::{Noted, NotesPacker, Operation, Outcome, Packer, Seq, Status, files};
 use keelhaul_client::{Code, Failure};
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
 
@@ -76,7 +76,7 @@ pub async fn apply(
         );
         sender.open_output()?;
         if is_closed && let Some(next) = lines.next() {
-            bail!("{}. They begin at line {} of this file", closed(applied), next?.0);
+            bail!("{}. They begin at line {} of this file", closed(applied), next?.number);
         }
         sender.send(lines, request_size::next).await
     };
@@ -170,7 +170,7 @@ impl Sender<'_> {
             }
             let Some((numbers, request)) = ready.take().transpose()? else { return Ok(()) };
             let last_number = self.progress.position() + request.len() as u64;
-            let (sent_at, results) = (Instant::now(), stream.submit(request));
+            let (sent_at, results) = (Instant::now(), stream.submit_noted(request));
             // No result waits for a line that has yet to be written, and a bad line stops the run only after these results.
             if !is_dry() {
                 ready = next_request(&mut lines, size, is_dry).transpose();
@@ -232,7 +232,9 @@ impl Sender<'_> {
 fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
     let mut has_warned = false;
     move |line| {
-        if !has_warned && let Some(warning) = line.as_ref().ok().and_then(|(_, it)| it.operation.warning()) {
+        if !has_warned
+            && let Some(warning) = line.as_ref().ok().and_then(|it| it.transaction.operation.warning())
+        {
             remark!("warning: {warning}");
             has_warned = true;
         }
@@ -244,23 +246,30 @@ fn next_request(
     lines: &mut Peekable<impl Iterator<Item = Line>>,
     size: usize,
     is_dry: impl Fn() -> bool,
-) -> anyhow::Result<Option<(RangeInclusive<u64>, Packed<Transaction>)>> {
-    let Some((first, mut transaction)) = lines.next().transpose()? else { return Ok(None) };
-    let (mut packer, mut last) = (Packer::default(), first);
+) -> anyhow::Result<Option<(RangeInclusive<u64>, Noted)>> {
+    let Some(mut line) = lines.next().transpose()? else { return Ok(None) };
+    let (mut packer, mut notes, first) = (Packer::default(), NotesPacker::default(), line.number);
     // At level 4 a `set_date` must be first in its request.
-    let may_follow =
-        |line: &Line| line.as_ref().is_ok_and(|(_, it)| !matches!(it.operation, Operation::SetDate { .. }));
+    let may_follow = |line: &Line| {
+        line.as_ref().is_ok_and(|it| !matches!(it.transaction.operation, Operation::SetDate { .. }))
+    };
     loop {
-        packer.push(&transaction);
+        packer.push(&line.transaction);
+        notes.push(line.note.borrowed());
         // A module takes long to check, and a level is in force only for the requests after its own.
         let is_full = matches!(
-            transaction.operation,
+            line.transaction.operation,
             Operation::InstallRule { .. } | Operation::SetFeatureLevel { .. }
         ) || packer.count() as usize == size
-            || packer.size_bytes() >= REQUEST_BYTES_TARGET
+            || packer.size_bytes() + notes.size_bytes() >= REQUEST_BYTES_TARGET
             || is_dry();
         let next = if is_full { None } else { lines.next_if(may_follow) };
-        let Some(next) = next else { return Ok(Some((first..=last, packer.take()))) };
-        (last, transaction) = next?;
+        let Some(next) = next else {
+            return Ok(Some((
+                first..=line.number,
+                Noted { transactions: packer.take(), notes: notes.take() },
+            )));
+        };
+        line = next?;
     }
 }

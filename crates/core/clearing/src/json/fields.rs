@@ -20,9 +20,9 @@ const NAMES: &str =
     broker allowed first count class symbol kind cash issuer band_bps fee_bps coupon_bps frequency maturity
     date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level
     coupon_hundredths first_coupon suspended forward ref until settle_date partial held items record_date rate
-    per retire_ppm next closed fill_ppm extra outside due decimals";
-/// The most fields that an operation has: those of a bond's `list_asset`.
-const FIELDS_MAX: usize = 18;
+    per retire_ppm next closed fill_ppm extra outside due decimals reference memo";
+/// The most fields that an operation has: those of a bond's `list_asset` with a note.
+const FIELDS_MAX: usize = 20;
 /// An error repeats no more than this of a name that the sender made up.
 const ECHO_CHARACTERS_MAX: usize = 40;
 

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     Accrual, Amount, BrokerId, Coupon, DayCount, Deal, InstructionId, Item, Listing, Malformed, Movement,
-    Operation, Pledge, Security, Symbol, Transaction, WHOLE_BPS,
+    Note, Operation, Pledge, Security, Symbol, Transaction, WHOLE_BPS,
 };
 
 /// Takes one field. What follows `=` is its default.
@@ -48,9 +48,12 @@ flattened! {
     Item: Item { id, quantity };
 }
 
-/// A transaction's operation, and its `by` if that is stated.
-pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerId>), Malformed> {
+/// A transaction's operation, its `by` if that is stated, and its note.
+pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerId>, Note), Malformed> {
     let op = fields.text("op")?;
+    let mut text = |name| fields.has(name).then(|| fields.text(name).map(String::from)).transpose();
+    let note = Note::new(text("reference")?, text("memo")?);
+    note.borrowed().check()?;
     let operation = match Movement::take_fields(&op, fields)? {
         Some(movement) => Operation::Move(movement),
         None => Operation::take_fields(&op, fields)?.ok_or_else(|| {
@@ -58,7 +61,7 @@ pub(super) fn read(fields: &mut Fields<'_>) -> Result<(Operation, Option<BrokerI
             Malformed::new("op", format_args!("is not a known operation: \"{}\"", shown.escape_default()))
         })?,
     };
-    Ok((operation, fields.get("by")?))
+    Ok((operation, fields.get("by")?, note))
 }
 
 pub(super) fn read_member(fields: &mut Fields<'_>) -> Result<Movement, Malformed> {
@@ -70,8 +73,9 @@ pub(super) fn read_item(fields: &mut Fields<'_>) -> Result<Item, Malformed> {
     fields.get("")
 }
 
-pub(super) fn write(Transaction { by, operation }: &Transaction, out: &mut Writer<'_>) {
+pub(super) fn write(Transaction { by, operation }: &Transaction, note: Note<&str>, out: &mut Writer<'_>) {
     operation.put_fields(out.open(operation.name()).put("by", by));
+    note.fields().for_each(|(name, text)| _ = out.text(name, text));
     out.raw("}");
 }
 

@@ -423,7 +423,9 @@ impl Archive {
             Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => {
                 from <= self.storage.floor().seq && !self.historian.lacks(from)
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } => true,
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } | Lookup::ByReference(_) => {
+                true
+            }
             Lookup::Annexes { from, .. } => from <= self.storage.floor().batch,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,

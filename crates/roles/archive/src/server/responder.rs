@@ -195,7 +195,9 @@ impl Responder<'_> {
             Lookup::Moves { after, through } => {
                 self.storage.moves.page(after, through).map(|(moves, end)| LookupResult::Moves(moves, end))
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } => None,
+            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } | Lookup::ByReference(_) => {
+                None
+            }
         })
     }
 

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use keelhaul_clearing::{Date, Seq};
 use keelhaul_store::{Store, VenueStore, if_intact, is_spoilt};
 
-use super::{FOLDER, MANIFESTS, Manifest, Span, brokers::Carriers, layers::Layers, listings::Listings};
+use super::{
+    FOLDER, MANIFESTS, Manifest, Span, UNUSED_TABLE, brokers::Carriers, layers::Layers, listings::Listings,
+};
 use crate::parquet_file::{decode_start, encode};
 
 #[derive(Clone, Debug, Default)]
@@ -29,6 +31,12 @@ impl Catalog {
     /// The last transaction that is stored.
     pub fn stored(&self) -> Seq {
         self.runs.last().map_or(Seq(0), |run| run.span.last)
+    }
+
+    /// The runs that have any transaction of a span.
+    pub fn runs_in(&self, span: Span) -> &[Arc<Manifest>] {
+        let later = &self.runs[self.runs.partition_point(|run| run.span.last < span.first)..];
+        &later[..later.partition_point(|run| run.span.first <= span.last)]
     }
 
     /// The [dates](Manifest::dates) of all its runs.
@@ -129,6 +137,7 @@ fn read_at(store: &VenueStore, key: &str, span: Span) -> io::Result<Manifest> {
             (*parts, rest) = postcard::take_from_bytes(rest).map_err(io::Error::other)?;
         }
     }
+    run.set_parts(UNUSED_TABLE, None);
     store.ensure_kept(key, generation, span.last.0).map(|()| run)
 }
 

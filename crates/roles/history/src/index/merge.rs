@@ -21,6 +21,8 @@ use super::{
     holdings::Holdings,
     lines::Lines,
     marks::Marks,
+    note_readers::NoteReaders,
+    notes::LineNotes,
     references::References,
     sorted::{Scan, SortedWriter, Table, key_of},
     totals::Totals,
@@ -53,20 +55,28 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         merge_table::<References, _>(&files, &runs, Vec::new()).await?,
         merge_table::<Brokers, _>(&files, &runs, Vec::new()).await?,
     ];
-    let mut tables = [None, None, None];
     // If any has marks the formats are switched, and the older ones get theirs now.
     if runs.iter().any(|run| run.has(Marks::NUMBER)) {
         if let Some(unindexed) = if_intact(unindexed_marks(&files, &runs))? {
-            tables[0] = Some(merge_table::<Marks, _>(&files, &runs, unindexed).await?);
+            merged.set_parts(Marks::NUMBER, Some(merge_table::<Marks, _>(&files, &runs, unindexed).await?));
         }
         if runs.iter().all(|run| run.has(Holdings::NUMBER)) {
-            tables[1] = Some(merge_table::<Holdings, _>(&files, &runs, Vec::new()).await?);
+            merged.set_parts(
+                Holdings::NUMBER,
+                Some(merge_table::<Holdings, _>(&files, &runs, Vec::new()).await?),
+            );
         }
         if merged.level >= Sizes::of(&files.store).totals_level {
-            tables[2] = Some(write_totals(&files, &merged).await?);
+            let totals = write_totals(&files, &merged).await?;
+            merged.set_parts(Totals::NUMBER, Some(totals));
         }
     }
-    merged.optional_parts = tables;
+    // A run from before there were notes has neither table, and no row for them.
+    merged.set_parts(LineNotes::NUMBER, Some(merge_table::<LineNotes, _>(&files, &runs, Vec::new()).await?));
+    merged.set_parts(
+        NoteReaders::NUMBER,
+        Some(merge_table::<NoteReaders, _>(&files, &runs, Vec::new()).await?),
+    );
     Ok(merged)
 }
 

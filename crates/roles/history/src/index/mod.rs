@@ -16,6 +16,8 @@ pub(crate) mod lines;
 pub(crate) mod listings;
 pub(crate) mod marks;
 pub(crate) mod merge;
+pub(crate) mod note_readers;
+pub(crate) mod notes;
 pub(crate) mod references;
 pub(crate) mod sorted;
 pub(crate) mod totals;
@@ -29,8 +31,10 @@ use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
-/// Stored manifests may name a seventh, `coupons`, which is not read. So a new table must be the eighth.
-const TABLES: [&str; 6] = ["lines", "references", "brokers", "marks", "holdings", "totals"];
+const TABLES: [&str; 9] =
+    ["lines", "references", "brokers", "marks", "holdings", "totals", "coupons", "notes", "note_readers"];
+/// Stored manifests may name this one, which is neither read nor written.
+const UNUSED_TABLE: usize = 6;
 /// Every run has the first so many.
 const REQUIRED_TABLES: usize = 3;
 
@@ -96,6 +100,11 @@ impl Manifest {
             .get(table)
             .or_else(|| self.optional_parts[table - REQUIRED_TABLES].as_ref())
             .map(Vec::as_slice)
+    }
+
+    /// Records one of the tables that a run need not have.
+    pub fn set_parts(&mut self, table: usize, parts: Option<Vec<Key>>) {
+        self.optional_parts[table - REQUIRED_TABLES] = parts;
     }
 
     pub fn has(&self, table: usize) -> bool {

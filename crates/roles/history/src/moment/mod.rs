@@ -16,29 +16,23 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::Seq;
 use keelhaul_protocol::history::moment::{MomentQuery, MomentResult, NextPage, PositionKey};
 use keelhaul_store::Store;
 
 pub(crate) use self::positions::sums_in;
-use crate::{
-    index::brokers::{Carriers, Opening},
-    parquet_file::ParquetFiles,
-    tail::Unstored,
-    view::HistoryView,
-};
+use crate::{index::brokers::Carriers, parquet_file::ParquetFiles, view::HistoryView};
 
 /// The view must [reach](MomentQuery::reach) far enough.
 pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<MomentResult> {
     Ok(match query {
         MomentQuery::Day { date, through } => MomentResult::Day(day::find(view, date, through)),
         MomentQuery::Accounts(page) => {
-            let carriers = carriers(view, page.at);
+            let carriers = view.carriers(page.at);
             let (accounts, from) = accounts::page(view, &carriers, page)?;
             MomentResult::Accounts(accounts, next_page(&carriers, from))
         }
         MomentQuery::Positions { page, asset, with_marks } => {
-            let carriers = carriers(view, page.at);
+            let carriers = view.carriers(page.at);
             let (positions, from) = positions::page(view, &carriers, page, asset)?;
             let marks =
                 with_marks.then(|| marks::at(view, positions.iter().map(|it| it.1).collect(), page.at));
@@ -49,12 +43,6 @@ pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<Momen
             )
         }
     })
-}
-
-/// Every opening and move that is stored, and those of the tail up to a transaction.
-fn carriers(view: &HistoryView, at: Seq) -> Carriers {
-    let unstored = view.unstored(Unstored::is_administrative).take_while(|entry| entry.seq <= at);
-    view.catalog.carriers.with(Vec::from_iter(unstored.filter_map(|entry| Opening::of(&entry))))
 }
 
 fn next_page(carriers: &Carriers, from: Option<PositionKey>) -> Option<NextPage> {

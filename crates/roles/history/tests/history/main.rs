@@ -4,6 +4,7 @@ mod book;
 mod damage;
 mod merging;
 mod moments;
+mod notes;
 mod rig;
 mod salvage;
 

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use keelhaul_api_types::Submissions;
-use keelhaul_clearing::{AssetId, BrokerId, Operation, Price};
+use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, Price, Transaction};
 
 use super::*;
 use crate::link::Pong;
@@ -61,7 +61,7 @@ impl Scene {
     fn run_a_second(&mut self) -> Tally {
         let (mut tally, answered) = (Tally::default(), Arc::new(Mutex::new(Vec::new())));
         let operation = Operation::SetPrice { asset: AssetId(1), price: Price(1) };
-        let transactions: Packed<_> = [Transaction { by: BrokerId(0), operation }].iter().collect();
+        let transactions = Noted::from(Packed::from_iter([Transaction { by: BrokerId(0), operation }]));
         for _ in 0..1_000 {
             self.now += 1;
             let (sent, now, log) = (self.now, self.start + Duration::from_millis(self.now), answered.clone());

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, Outcome, Price, Seq, Status};
+use keelhaul_clearing::{
+    Amount, AssetId, BrokerId, Operation, Outcome, Packed, Price, Seq, Status, Transaction,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -50,14 +52,19 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration) -> (Vec<Transaction>
         now += Duration::from_millis(5);
         if step % 4 == 0 && step / 4 < REQUESTS {
             let (told, request) = (told.clone(), step / 4);
-            let transactions = (0..rng.random_range(1..4)).map(|_| marked(request)).collect();
+            let transactions =
+                (0..rng.random_range(1..4)).map(|_| marked(request)).collect::<Packed<_>>().into();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
             pipeline.push(None, transactions, done, now + timeout);
         }
         pipeline.expire(now, None);
         pipeline.poll(now, &mut |first, _, transactions| {
             attempts += 1;
-            network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
+            network.push(Attempt {
+                id: attempts,
+                first,
+                transactions: transactions.transactions.iter().collect(),
+            });
             attempts
         });
         if network.is_empty() && told.lock().unwrap().len() as u64 == REQUESTS {
@@ -136,7 +143,12 @@ fn what_an_overloaded_gateway_refuses_is_not_all_sent_again_at_every_retry() {
         let push = |pipeline: &mut Pipeline, request, now| {
             let told = told.clone();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
-            pipeline.push(None, [marked(request)].iter().collect(), done, now + Duration::from_secs(10));
+            pipeline.push(
+                None,
+                [marked(request)].iter().collect::<Packed<_>>().into(),
+                done,
+                now + Duration::from_secs(10),
+            );
         };
         (0..200).for_each(|request| push(&mut pipeline, request, now));
         pipeline.poll(now, &mut |_, _, _| 0);
@@ -151,7 +163,11 @@ fn what_an_overloaded_gateway_refuses_is_not_all_sent_again_at_every_retry() {
             let mut network = Vec::new();
             pipeline.poll(now, &mut |first, _, transactions| {
                 attempts += 1;
-                network.push(Attempt { id: attempts, first, transactions: transactions.iter().collect() });
+                network.push(Attempt {
+                    id: attempts,
+                    first,
+                    transactions: transactions.transactions.iter().collect(),
+                });
                 attempts
             });
             for attempt in network {
@@ -182,7 +198,12 @@ fn what_is_behind_a_reported_overload_is_not_sent_round_and_round() {
         for request in round * 50..(round + 1) * 50 {
             let told = told.clone();
             let done = Box::new(move |result| told.lock().unwrap().push((request, result)));
-            pipeline.push(None, [marked(request)].iter().collect(), done, now + Duration::from_secs(10));
+            pipeline.push(
+                None,
+                [marked(request)].iter().collect::<Packed<_>>().into(),
+                done,
+                now + Duration::from_secs(10),
+            );
         }
         let mut sent = Vec::new();
         pipeline.poll(now, &mut |first, _, _| {
@@ -212,7 +233,7 @@ fn after_a_crash_nothing_is_called_refused() {
             let (done, transactions) = (done.clone(), vec![marked(request)]);
             pipeline.push(
                 None,
-                transactions.iter().collect(),
+                Packed::from_iter(&transactions).into(),
                 Box::new(move |it| done.send(it).unwrap()),
                 now,
             );
@@ -235,7 +256,12 @@ fn after_a_crash_nothing_is_called_refused() {
 fn verdict_after_a_crash(answer: Failure) -> Code {
     let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Retry).repeating(true), Instant::now());
     let (tell, told) = std::sync::mpsc::channel();
-    pipeline.push(None, (0..4).map(marked).collect(), Box::new(move |it| tell.send(it).unwrap()), now);
+    pipeline.push(
+        None,
+        (0..4).map(marked).collect::<Packed<_>>().into(),
+        Box::new(move |it| tell.send(it).unwrap()),
+        now,
+    );
     pipeline.poll(now, &mut |_, _, _| 1);
     pipeline.answer(1, 1, Err(answer), now);
     pipeline.expire(now, None);
@@ -257,13 +283,13 @@ fn a_request_is_already_applied_only_if_all_its_numbers_are_used() {
 fn a_serial_stream_sends_no_request_or_piece_until_the_one_before_has_its_results() {
     let (mut pipeline, now) = (Pipeline::new(1, OnRefusal::Retry).serial(true), Instant::now());
     for count in [4, 1] {
-        pipeline.push(None, (0..count).map(marked).collect(), Box::new(drop), now);
+        pipeline.push(None, (0..count).map(marked).collect::<Packed<_>>().into(), Box::new(drop), now);
     }
     let mut log = Vec::new();
     for (id, due) in (1..).zip([1, 1, 3, 5]) {
         let mut sent = Vec::new();
         pipeline.poll(now, &mut |first, _, transactions| {
-            sent.push(Attempt { id, first, transactions: transactions.iter().collect() });
+            sent.push(Attempt { id, first, transactions: transactions.transactions.iter().collect() });
             id
         });
         assert_eq!(Vec::from_iter(sent.iter().map(|it| it.first)), [due]);

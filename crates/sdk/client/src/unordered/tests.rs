@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use keelhaul_clearing::{Amount, AssetId, BrokerId, Operation, Outcome, Price, Seq, Status};
+use keelhaul_clearing::{
+    Amount, AssetId, BrokerId, Noted, Operation, Outcome, Packed, Price, Seq, Status, Transaction,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
@@ -27,7 +29,7 @@ impl Venue {
     fn serve(
         &mut self,
         label: Label,
-        transactions: &Packed<Transaction>,
+        Noted { transactions, .. }: &Noted,
         is_old: bool,
     ) -> Result<Results, Failure> {
         assert_eq!(label.piece_of.map_or(transactions.len() as u64, u64::from), SIZE);
@@ -63,7 +65,7 @@ fn run(seed: u64, on_refusal: OnRefusal, timeout: Duration, ids_expire: bool) ->
             let done = Box::new(move |result| told.lock().unwrap().push((step, result)));
             requests.push(
                 None,
-                (step * SIZE..).take(SIZE as usize).map(marked).collect(),
+                (step * SIZE..).take(SIZE as usize).map(marked).collect::<Packed<_>>().into(),
                 done,
                 now + timeout,
             );
@@ -154,7 +156,7 @@ fn an_id_that_expires_is_replaced_only_if_it_has_grown_old_by_waiting() {
     let (mut requests, (done, told)) =
         (Unordered::new(OnRefusal::Retry, timeout), std::sync::mpsc::channel());
     let done = Box::new(move |result| done.send(result).unwrap());
-    requests.push(None, [marked(0)].iter().collect(), done, start + timeout);
+    requests.push(None, [marked(0)].iter().collect::<Packed<_>>().into(), done, start + timeout);
     let mut expire = |now| {
         let mut sent = Vec::new();
         requests.poll(now, &mut |key, label, _| {
@@ -177,7 +179,12 @@ fn a_request_waits_as_long_as_it_is_asked_to_and_holds_up_no_other() {
     let mut requests = Unordered::new(OnRefusal::Retry, hour);
     let sent_after = |requests: &mut Unordered, seconds| {
         let (now, mut keys) = (began + Duration::from_secs(seconds), Vec::new());
-        requests.push(None, [marked(1)].into_iter().collect(), Box::new(drop), now + hour);
+        requests.push(
+            None,
+            [marked(1)].into_iter().collect::<Packed<_>>().into(),
+            Box::new(drop),
+            now + hour,
+        );
         requests.expire(now, None);
         requests.poll(now, &mut |key, _, _| {
             keys.push(key);

@@ -17,7 +17,10 @@ use super::{rig::*, *};
 async fn what_a_plain_submission_has_waited_in_its_session_counts_towards_its_deadline() {
     let mut rig = Rig::start(&[("key", BrokerId(1))], async {}.boxed());
     let operation = Some(Operation::Transfer(Transfer { from: 1, to: 2, asset: 1, amount: 1 }));
-    let request = SubmitRequest { txs: vec![Transaction { by: None, operation }], ..Default::default() };
+    let request = SubmitRequest {
+        txs: vec![Transaction { by: None, operation, ..Default::default() }],
+        ..Default::default()
+    };
     let submissions = vec![Submission { request: Some(request), ..Default::default() }; 5_000];
     let session = with_key("key", stream::iter([Submissions { submissions, ..Default::default() }]));
     let _answers = rig.client().await.session(session).await.unwrap();

@@ -45,7 +45,8 @@ impl Kind {
             Self::Transfer => Operation::Transfer(Transfer { from: 1, to: 2, asset: 1, amount: 1 }),
             _ => Operation::SetFrozen(SetFrozen { account: u32::MAX, frozen: true }),
         };
-        let txs = vec![Transaction { by: None, operation: Some(operation) }; self.count()];
+        let txs =
+            vec![Transaction { by: None, operation: Some(operation), ..Default::default() }; self.count()];
         SubmitRequest { txs, ..Default::default() }
     }
 

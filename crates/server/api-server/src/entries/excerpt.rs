@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use keelhaul_clearing::{
-    AccountId, Amount, BrokerId, Detail, Movement, Operation, Outcome, Reason, Scope, SettledLeg,
+    AccountId, Amount, BrokerId, Detail, Movement, Note, Operation, Outcome, Reason, Scope, SettledLeg,
     Transaction, for_each_leg,
 };
 use keelhaul_protocol::history::Entry;
@@ -13,6 +13,7 @@ use crate::directory::{Carriers, Known};
 /// An entry's transaction and result, with all left out that is not the reader's business.
 pub struct Excerpt<'a> {
     pub transaction: Cow<'a, Transaction>,
+    pub note: Note<&'a str>,
     pub outcome: Outcome,
     /// Counted among the members that are shown, and absent if another failed.
     pub failed_member: Option<u8>,
@@ -24,6 +25,8 @@ pub struct Excerpt<'a> {
 pub struct Reader<'a> {
     pub broker: BrokerId,
     pub entry: &'a Entry<'a>,
+    /// The entry's.
+    pub note: Note<&'a str>,
     pub carriers: &'a Carriers,
     pub known: &'a Known,
 }
@@ -33,6 +36,7 @@ impl<'a> Excerpt<'a> {
     pub fn whole(entry: &'a Entry) -> Self {
         Self {
             transaction: Cow::Borrowed(&entry.transaction),
+            note: entry.note,
             outcome: entry.outcome,
             failed_member: entry.failed_member(),
             reason: entry.reason(),
@@ -41,6 +45,7 @@ impl<'a> Excerpt<'a> {
 
     pub fn of(reader: Reader<'a>) -> Self {
         let (mut excerpt, scope) = (Self::whole(reader.entry), reader.entry.transaction.operation.scope());
+        excerpt.note = reader.visible_note();
         if reader.sees_all() || scope == Scope::Whole {
             return excerpt;
         }
@@ -77,7 +82,14 @@ impl<'a> Excerpt<'a> {
     }
 }
 
-impl Reader<'_> {
+impl<'a> Reader<'a> {
+    pub fn visible_note(self) -> Note<&'a str> {
+        let mut sharers = self.entry.accounts_sharing_note().flat_map(|(first, count)| first.range(count));
+        let is_seen =
+            self.note.has_text() && (self.sees_all() || sharers.any(|account| self.carries(account)));
+        if is_seen { self.note } else { Note::None }
+    }
+
     /// Gives `visit` each leg that it sees.
     pub fn for_each_leg(self, mut visit: impl FnMut(SettledLeg)) {
         let take = |leg: SettledLeg| {

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Seq};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Note, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
-    history::{Line, STATEMENT_LINES_MAX, StatementQuery, moment::Day},
+    history::{Line, LineNote, STATEMENT_LINES_MAX, StatementQuery, moment::Day},
     results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
 };
 
@@ -149,10 +149,18 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     }
     let query = within_tenure(service, caller, query, end).await?;
     caller.expect_items(limit as usize)?;
-    let page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
+    let mut page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
     // An archive whose storing lags far behind may cover less than it was asked for.
     let stops_early = page.has_more || page.to < query.to;
-    let line = |line: &Line| rpc::StatementLine {
+    let broker = caller.broker;
+    page.notes
+        .retain(|it| it.only_for.is_none_or(|submitter| [BrokerId::VENUE, submitter].contains(&broker)));
+    let note_of = move |seq, notes: &[LineNote]| {
+        notes.binary_search_by_key(&seq, |it| it.seq).map_or(Note::None, |place| notes[place].note.clone())
+    };
+    let line = |line: &Line, note: Note| rpc::StatementLine {
+        reference: note.borrowed().reference().map(String::from),
+        memo: note.borrowed().memo().map(String::from),
         seq: line.seq.0,
         time: line.time.to_string(),
         kind: line.kind.name().to_owned(),
@@ -166,7 +174,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
             from: page.from.0,
             to: page.to.0,
             opening: by_asset(&page.opening),
-            lines: page.lines.iter().map(line).collect(),
+            lines: page.lines.iter().map(|it| line(it, note_of(it.seq, &page.notes))).collect(),
             closing: by_asset(&page.closing),
             next: stops_early.then_some(page.to.0 + 1),
             provisional,

@@ -10,6 +10,7 @@ pub mod moments;
 pub mod open_items;
 pub mod query;
 pub mod reads;
+pub mod references;
 pub mod status;
 pub mod submit;
 pub mod submit_each;

@@ -10,7 +10,8 @@ use keelhaul_api_types::{
     self as rpc, PackedResults, RequestTiming, SubmitReply, SubmitRequest, TransactionResult,
 };
 use keelhaul_clearing::{
-    BrokerId, Demands, FeatureLevel, Malformed, Notes, Operation, Outcome, Packer, Seq, Transaction,
+    BrokerId, Demands, FeatureLevel, Malformed, Note, Notes, NotesPacker, Operation, Outcome, Packer, Seq,
+    Transaction,
 };
 use keelhaul_gateway::{Call, Provenance, Results, Submission, Timing, is_urgent};
 use keelhaul_protocol::{
@@ -144,7 +145,7 @@ impl CheckedRequest {
     pub fn reserve(&self, memory: &Reservation) -> Result<(), Failure> {
         let result_bytes = if self.packed { 2 * size_of::<(Seq, Outcome)>() } else { ITEM_BYTES };
         let transactions = &self.submission.transactions;
-        memory.add_for(transactions.bytes().len() + transactions.len() * result_bytes, || {
+        memory.add_for(self.submission.size_bytes() + transactions.len() * result_bytes, || {
             is_urgent(&self.submission)
         })
     }
@@ -181,7 +182,7 @@ pub fn ensure_no_idempotency_key(headers: &HeaderMap) -> Result<(), Failure> {
 pub fn pack(
     access: WriteAccess,
     request: SubmitRequest,
-    transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
+    transactions: impl Iterator<Item = Result<(Transaction, Note<impl AsRef<str>>), Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
     check_and_pack(access, request, transactions).map_err(Failure::for_good)
 }
@@ -190,7 +191,7 @@ pub fn pack(
 fn check_and_pack(
     WriteAccess { broker, key }: WriteAccess,
     SubmitRequest { id, take, piece_of, stream, owner, first, legs, dry_run, packed, .. }: SubmitRequest,
-    transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
+    transactions: impl Iterator<Item = Result<(Transaction, Note<impl AsRef<str>>), Malformed>>,
 ) -> Result<CheckedRequest, Failure> {
     let reference = match (id, stream, first) {
         (_, None, _) if owner.is_some() => {
@@ -215,9 +216,9 @@ fn check_and_pack(
         return Err(too_large());
     }
     let (mut packer, mut level, mut warning) = (Packer::default(), FeatureLevel::FIRST, None);
-    let mut demands = Demands::default();
+    let (mut demands, mut notes) = (Demands::default(), NotesPacker::default());
     for (index, transaction) in transactions.enumerate() {
-        let transaction = transaction.map_err(|fault| malformed(index, &fault))?;
+        let (transaction, note) = transaction.map_err(|fault| malformed(index, &fault))?;
         match transaction.operation {
             // Checking a module takes long, and a broker's is refused below.
             Operation::InstallRule { .. } if broker != BrokerId::VENUE => {}
@@ -237,16 +238,18 @@ fn check_and_pack(
         warning = warning.or_else(|| transaction.operation.warning());
         demands.add(&transaction);
         packer.push(&transaction);
+        notes.push(note.borrowed());
     }
-    let mut transactions = packer.take();
-    if transactions.bytes().len() > REQUEST_BYTES_MAX {
+    let (mut transactions, mut notes) = (packer.take(), notes.take());
+    if transactions.bytes().len() + notes.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
     let count = transactions.len();
     let reference = match (reference, take, piece_of) {
         (reference, None, None) => reference,
         (Some(Reference::Id(broker, id)), Some(take), None) if (1..count).contains(&(take as usize)) => {
-            let whole = fingerprint(&transactions, &Notes::NONE);
+            let whole = fingerprint(&transactions, &notes);
+            notes = notes.split_to(take as usize);
             transactions = transactions.iter().take(take as usize).collect();
             Some(Reference::Piece(broker, id, whole))
         }
@@ -268,7 +271,7 @@ fn check_and_pack(
     let (wants_legs, is_dry_run) = (legs == Some(true), dry_run == Some(true));
     let legs = if wants_legs { transactions.iter().map(|it| legs_max(&it.operation)).sum() } else { 0 };
     let (submission, packed) = (
-        Submission { broker, key, reference, transactions, notes: Notes::NONE, wants_legs },
+        Submission { broker, key, reference, transactions, notes, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
     Ok(CheckedRequest { submission, level, level_allowed: None, demands, legs, warning, is_dry_run, packed })
@@ -282,15 +285,32 @@ pub fn default_by(access: WriteAccess, request: &SubmitRequest) -> BrokerId {
 pub fn pack_message(access: WriteAccess, mut request: SubmitRequest) -> Result<CheckedRequest, Failure> {
     let (txs, packed) = (std::mem::take(&mut request.txs), request.packed.clone());
     let by = default_by(access, &request);
+    let notes = Notes::from_bytes(std::mem::take(&mut request.packed_notes));
     match (txs.is_empty(), packed.is_empty()) {
-        (true, _) => pack(access, request, unpack(&packed)),
-        (false, true) => pack(access, request, txs.iter().map(|typed| typed.unchecked(by))),
+        (_, true) if !notes.is_empty() => Err(Code::Malformed.because("field `packed_notes` needs `packed`")),
+        (true, _) => pack(access, request, with_notes(unpack(&packed), &notes)),
+        (false, true) => pack(access, request, txs.iter().map(|typed| typed.unchecked_noted(by))),
         (false, false) => Err(Code::Malformed.because("give `txs` or `packed`, not both")),
     }
 }
 
 fn unreadable(error: impl std::fmt::Display) -> Malformed {
     Malformed { field: None, problem: format!("cannot be decoded: {error}") }
+}
+
+/// Gives each transaction its note. Bytes that are not notes of these transactions are a fault, since to drop them would lose text.
+fn with_notes(
+    transactions: impl Iterator<Item = Result<Transaction, Malformed>>,
+    notes: &Notes,
+) -> impl Iterator<Item = Result<(Transaction, Note<&str>), Malformed>> {
+    let (mut pairs, mut taken) = (transactions.zip(notes.iter()), NotesPacker::default());
+    std::iter::from_fn(move || match pairs.next() {
+        Some((transaction, note)) => {
+            taken.push(note);
+            Some(transaction.and_then(|transaction| note.check().map(|()| (transaction, note))))
+        }
+        None => (taken.take() != *notes).then(|| Err(unreadable("`packed_notes` are not those of `packed`"))),
+    })
 }
 
 fn unpack(mut bytes: &[u8]) -> impl Iterator<Item = Result<Transaction, Malformed>> {
@@ -397,7 +417,8 @@ pub async fn check_message(
 
 pub fn are_quick_to_check(requests: &[SubmitRequest]) -> bool {
     requests.iter().map(typed_parts).sum::<usize>() <= QUICK_TYPED_PARTS_MAX
-        && requests.iter().map(|request| request.packed.len()).sum::<usize>() <= QUICK_PACKED_BYTES_MAX
+        && requests.iter().map(|request| request.packed.len() + request.packed_notes.len()).sum::<usize>()
+            <= QUICK_PACKED_BYTES_MAX
 }
 
 /// How many typed transactions and members of groups a request holds.

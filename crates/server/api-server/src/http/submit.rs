@@ -57,7 +57,7 @@ impl SubmitBody {
             ..Default::default()
         };
         let by = submit::default_by(access, &envelope);
-        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked(Some(by)));
+        let transactions = self.txs.0.into_iter().map(|draft| draft.unchecked_noted(Some(by)));
         submit::pack(access, envelope, transactions)
     }
 }

@@ -81,6 +81,16 @@ table! {
     request_entries: get "/v1/requests/{id}" (#[param(format = "uuid")] id: String) ()
         => log::by_id(RequestLookup { id }) -> RequestEntries;
 
+    /// The entries that have this `reference`, and on which the caller may see it, however old they are.
+    reference_entries: get "/v1/references/{reference}" (reference: String) (
+        /// The first sequence number. 1 unless given.
+        from: Option<u64>,
+        /// The most entries. 100 unless given, and at most 1,000 are given.
+        limit: Option<u64>,
+        /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+        generation: Option<String>
+    ) => references::entries(ReferenceLookup { reference, from, limit, generation }) -> ReferenceEntries;
+
     /// What the caller submitted, and what names or touches its accounts.
     log: get "/v1/log" () (
         /// The first sequence number. 1 unless given.

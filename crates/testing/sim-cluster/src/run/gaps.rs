@@ -5,6 +5,7 @@ mod clocks;
 mod files;
 mod forgotten;
 mod mirrors;
+mod notes;
 mod thief;
 mod twice;
 

@@ -8,8 +8,11 @@ import keelhaul.KeelhaulException.OutcomeUnknown;
 import keelhaul.KeelhaulException.PartlyApplied;
 import keelhaul.KeelhaulException.Refused;
 import keelhaul.v1.KeelhaulGrpc;
+import keelhaul.v1.LogEntry;
 import keelhaul.v1.QueryReply;
 import keelhaul.v1.QueryRequest;
+import keelhaul.v1.ReferenceEntries;
+import keelhaul.v1.ReferenceLookup;
 import keelhaul.v1.RenewKeyRequest;
 import keelhaul.v1.Statement;
 import keelhaul.v1.StatementRequest;
@@ -106,6 +109,17 @@ public final class Client implements AutoCloseable {
         QueryReply reply = read(KeelhaulGrpc.getQueryMethod(), query.build());
         seen.accumulateAndGet(reply.getSeq(), Math::max);
         return reply;
+    }
+
+    /** Gives the entries that have a reference, and on which this broker may see it, however old they are. */
+    public void findReference(String reference, Consumer<LogEntry> entries) throws Refused {
+        var request = ReferenceLookup.newBuilder().setReference(reference);
+        ReferenceEntries page;
+        do {
+            page = read(KeelhaulGrpc.getFindReferenceMethod(), request.build());
+            page.getEntriesList().forEach(entries);
+            request.setFrom(page.getNext());
+        } while (page.hasNext());
     }
 
     /**
