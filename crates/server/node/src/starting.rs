@@ -40,10 +40,9 @@ pub(crate) fn bootstrap_orders(plan: &Plan) -> Result<Orders, Refusal> {
     if plan.generation > 0 {
         return Err(Refusal::Never("this venue has been recovered, so it has begun already".into()));
     }
-    match [Role::Ledger, Role::Sequencer].map(|role| operator::bootstrap(&survey(plan, role))) {
-        [Ok(ledgers), Ok(sequencers)] => Ok([ledgers, sequencers].concat()),
-        [_, Err(refusal @ Refusal::Never(_))] | [Err(refusal), _] | [_, Err(refusal)] => Err(refusal),
-    }
+    // The ledgers' advice is right only if the sequencers have lost nothing, so those must have their say first.
+    let sequencers = operator::bootstrap(&survey(plan, Role::Sequencer))?;
+    Ok([operator::bootstrap(&survey(plan, Role::Ledger))?, sequencers].concat())
 }
 
 /// Says how the logs of the venue in `dir` stand, and if `is_confirmed`, has them go on without the silent replicas,
