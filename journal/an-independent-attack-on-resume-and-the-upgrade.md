@@ -16,7 +16,7 @@ No run lost an acknowledged transaction, forked the sequencers' log or gave a br
 | The ledgers wait for the archives without end | Every recovery would then need `--accept-lost-ledger-entries`, which checks nothing. |
 | The floor also names the last final entry's hash | Not built, for lack of time. It changes the archives' file. |
 
-**That check has a hole, which is [still open](../docs/known-issues.md#recover-on-old-copies-of-the-ledgers-can-take-back-final-entries).** A head shows only a term and an index. Old copies of the same epoch elect a leader of a higher term, and each empty slot adds an entry, so in time they pass. The third option would close it.
+**That check had a hole, which was [closed later](a-floor-with-a-hash.md).** A head shows only a term and an index. Old copies of the same epoch elect a leader of a higher term, and each empty slot adds an entry, so in time they pass. The third option would close it.
 
 **The manual had a dead end.** If one ledger is lost and the others restart, they wait for the archives, which a recovery has stopped. A plain `resume` then fails at the sequencers, and `recover` pointed to `--new-ledger`. The way on was `--accept-lost-ledger-entries`, which only another page named. The manual and the refusal now do.
 
@@ -53,4 +53,4 @@ S3, TLS, a far site, a half-posted batch, a halted venue's upgrade, a forgotten 
 
 56caf7d6 had `recover` refuse ledgers below the store's floor. Two tests of `one_history.rs` and the scenario `all_disks_put_back` then failed, since they put every disk back and expect a plain `recover` to go on.
 The refusal may well be right and those tests wrong, but nobody else had checked a replacement, so the refusal was taken out again. Until it returns, `recovered_on_a_left_out_ledger` fails too.
-It should return with an option in place of moving `epochs/` away, and with a hash in the floor.
+It should return with an option in place of moving `epochs/` away, and with a hash in the floor. [It since has](a-floor-with-a-hash.md).

@@ -109,6 +109,6 @@ With three replicas after an excuse, and with four after a learner was added, it
 
 ## What remains
 
-- A floor is a term and an index. If all ledgers are put back and run on past it before any archive returns, an entry of the same term may be another.
+- A floor is a term and an index. If all ledgers are put back and run on past it before any archive returns, an entry of the same term may be another. So it [now has a hash too](a-floor-with-a-hash.md).
 - The ledgers' cold start now depends on the venue's archives whenever one of them is missing, though they stand in for a public chain. A stolen archive can stop them with a false floor, until `--accept-lost-ledger-entries`, or with a false succession until a recovery.
 - A stolen archive can also name a life that none can outdo, as a stolen replica always could. The next claimant then shuts that replica out.

@@ -5,7 +5,17 @@ import shutil
 import time
 
 from brokers import Brokers
-from operator_steps import begin, contents, flip_a_bit, leader, must_fail, must_take_nothing, recover
+from operator_steps import (
+    ACCEPT_LOSS,
+    begin,
+    contents,
+    flip_a_bit,
+    leader,
+    must_fail,
+    must_refuse_old_ledgers,
+    must_take_nothing,
+    recover,
+)
 from venue import PRUNING, require, wait_for
 from verdict import judge
 
@@ -94,7 +104,8 @@ def all_disks_put_back(venue, brokers, chance):
     venue.store.rename(venue.work / "away")
     nothing_starts_it(venue, brokers, "the disks are old and the store is away")
     (venue.work / "away").rename(venue.store)
-    recover(venue, brokers, brokers.highest())
+    must_refuse_old_ledgers(venue)
+    recover(venue, brokers, brokers.highest(), ACCEPT_LOSS)
     judge(venue, brokers)
 
 

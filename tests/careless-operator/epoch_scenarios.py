@@ -10,8 +10,8 @@ from collections.abc import Callable
 import runbook_scenarios as runbook
 from brokers import Brokers
 from finality import Public
-from operator_steps import known_bug
-from venue import Venue, require, wait_for
+from operator_steps import must_refuse_old_ledgers
+from venue import Venue, call, require, wait_for
 from verdict import judge
 
 
@@ -139,12 +139,10 @@ def recovered_on_a_left_out_ledger(venue: Venue, brokers: Brokers, chance: rando
     shutil.copytree(venue.work / "old" / a, venue.data(a))
     venue.start(a, b, c)
     time.sleep(6)
-    done = venue.operate("recover", "--confirm", "--folders", "current")
-    require("has seen committed" in done.stderr, f"recover took a ledger that lacks final entries: {done}")
+    must_refuse_old_ledgers(venue)
 
 
-@known_bug("was taken back")
-def recovered_on_ledgers_that_outran_the_floor(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
+def outrun_the_floor(venue: Venue, brokers: Brokers) -> tuple[Public, int]:
     """All ledgers are put back, and run alone until their empty slots have made their log as long as the true one."""
     runbook.begin(venue, brokers)
     public, ledgers = Public(venue), venue.named("ledger")
@@ -152,15 +150,60 @@ def recovered_on_ledgers_that_outran_the_floor(venue: Venue, brokers: Brokers, c
     for name in ledgers:
         shutil.copytree(venue.data(name), venue.work / "old" / name)
     venue.start()
+    # What the old disks hold, or have pending, becomes final on them too. Only later trades tell the chains apart.
+    venue.wait_settled()
     brokers.wait_for_more(300)
     brokers.stop()
-    last, true_length = venue.wait_settled(), max(venue.metric(name, "log_last_index") for name in ledgers)
+    last = venue.wait_settled()
+    true_head = wait_for("a head", lambda: head_of(venue))
+    wait_for("the public", lambda: max(public.told)[0] >= int(true_head["finalized"]["height"]))
     venue.stop()
+    for name in ledgers:
+        shutil.copytree(venue.data(name), venue.work / "true" / name)
+    put_back_ledgers(venue, "old")
+    while int(wait_for("a head", lambda: head_of(venue))["term"]) < int(true_head["term"]):
+        venue.kill(*ledgers)
+        venue.start(*ledgers)
+    head = wait_for("empty slots", lambda: (it := head_of(venue)) and it["index"] > true_head["index"] + 10 and it)
+    require(int(head["finalized"]["height"]) < max(public.told)[0], "the old ledgers lack nothing")
+    return public, last
+
+
+def head_of(venue: Venue) -> dict | None:
+    status, body = call(venue.ledgers[0], "/v1/head")
+    return {**body["head"], "index": int(body["head"]["index"])} if status == 200 else None
+
+
+def put_back_ledgers(venue: Venue, label: str) -> None:
+    ledgers = venue.named("ledger")
+    venue.kill(*ledgers)
     venue.empty(*ledgers)
     for name in ledgers:
-        shutil.copytree(venue.work / "old" / name, venue.data(name))
+        shutil.copytree(venue.work / label / name, venue.data(name))
     venue.start(*ledgers)
-    wait_for("empty slots", lambda: venue.metric(ledgers[0], "log_last_index") > true_length + 2)
+
+
+def recovered_on_ledgers_that_outran_the_floor(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
+    """`recover` refuses them. On the true disks it needs no option, and nothing that was final is taken back."""
+    public, last = outrun_the_floor(venue, brokers)
+    must_refuse_old_ledgers(venue)
+    put_back_ledgers(venue, "true")
+    wait_for("a head", lambda: head_of(venue))
+    judge(venue, brokers, runbook.recover(venue, brokers, last))
+    public.check()
+
+
+def started_on_ledgers_that_outran_the_floor(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
+    """The venue posts nothing on them and keeps its floor, so `recover` still refuses them afterwards."""
+    public, last = outrun_the_floor(venue, brokers)
+    venue.start()
+    time.sleep(8)
+    venue.stop()
+    venue.start(*venue.named("ledger"))
+    wait_for("a head", lambda: head_of(venue))
+    must_refuse_old_ledgers(venue)
+    put_back_ledgers(venue, "true")
+    wait_for("a head", lambda: head_of(venue))
     judge(venue, brokers, runbook.recover(venue, brokers, last))
     public.check()
 
@@ -221,6 +264,7 @@ SCENARIOS = [
     recovered_between_resumes,
     recovered_on_a_left_out_ledger,
     recovered_on_ledgers_that_outran_the_floor,
+    started_on_ledgers_that_outran_the_floor,
     resumed_while_resizing,
     five_resume_beside_two_archives,
 ]

@@ -23,6 +23,8 @@ def begin(venue, brokers, settings=(), count=2000):
         wait_for("a snapshot", lambda: len(venue.objects("snapshots")) > 1, 120)
     brokers.stop()
 
+ACCEPT_LOSS = "--accept-lost-ledger-entries"
+
 
 def known_bug(words):
     """Marks a scenario that is expected to fail, with these words."""
@@ -103,6 +105,15 @@ def rehearse(venue, folder=None, flags=()):
 def word_on_folders(plan):
     """The flag that a rehearsal asks for, if the venue died with requests on their way into its log."""
     return ("--folders", "current") if plan["may_keep_overruled"] else ()
+
+
+def must_refuse_old_ledgers(venue):
+    """`recover` must change nothing on ledgers that lack final entries, and name the option that gives those up."""
+    before = contents(venue.store)
+    done = venue.operate("recover", "--confirm", "--folders", "current")
+    is_refused = done.returncode != 0 and "has seen final" in done.stderr and ACCEPT_LOSS in done.stderr
+    require(is_refused, f"recover took a ledger that lacks final entries: {done}")
+    require(contents(venue.store) == before, "recover refused, and yet changed the store")
 
 
 def recover(venue, brokers, at_least, *flags):

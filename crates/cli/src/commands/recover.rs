@@ -49,6 +49,9 @@ pub struct Args {
     /// Do not make again a lost file of transactions/ that is older than the backup. Its transactions stay unreadable
     #[arg(long)]
     accept_lost_tables: bool,
+    /// Go on from ledgers whose disks are old, and give up the final entries and notes that they lack. The batches are posted again
+    #[arg(long, conflicts_with = "new_ledger")]
+    accept_lost_ledger_entries: bool,
     /// Believe what the store's replaced keys prove, as in a copy from before a `rotate`. Their thief could have forged that
     #[arg(long)]
     accept_replaced_key: bool,
@@ -94,6 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         unsigned_through: args.accept_unsigned_through.unwrap_or(0),
         accepts_lost_tables: args.accept_lost_tables,
         accepts_replaced_key: args.accept_replaced_key,
+        accepts_lost_ledger_entries: args.accept_lost_ledger_entries,
         has_lost_ledger: args.new_ledger,
         corrects: args.correct,
         disowned: args.disown.map(BatchNumber),

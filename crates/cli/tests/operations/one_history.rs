@@ -27,6 +27,7 @@ use crate::{
 
 const SEQUENCERS: [&str; 3] = ["sequencer-0", "sequencer-1", "sequencer-2"];
 const RECOVER: &str = "run `keelhaul recover`";
+pub const ACCEPT_LOSS: &str = " --accept-lost-ledger-entries";
 
 fn fails(dir: &TempDir, arguments: &str) -> String {
     failure(Command::new(PROGRAM).args(arguments.split(' ')).current_dir(dir))
@@ -102,6 +103,21 @@ fn recover_and_trade(dir: &TempDir, mut broker: Broker, flags: &str) {
     broker.trade_during(|_| {});
 }
 
+/// The same for ledgers that have lost final entries, which takes the operator's word.
+fn recover_on_old_ledgers_and_trade(dir: &TempDir, broker: Broker) {
+    let refusal = fails(dir, "recover --dir . --confirm --take-over");
+    assert!(refusal.contains("nothing was changed") && refusal.contains(ACCEPT_LOSS), "{refusal}");
+    recover_and_trade(dir, broker, ACCEPT_LOSS);
+}
+
+/// Lets all become final, so that an earlier disk of a ledger surely lacks final entries, and then trades on.
+fn settle_and_trade(manifest: &Manifest, broker: &mut Broker) {
+    let connection = Connection::new(manifest);
+    let executed = connection.status().executed;
+    until("all is final", || connection.status().r#final() >= executed);
+    broker.trade_during(|_| {});
+}
+
 #[test]
 fn two_empty_machines_and_one_that_lagged_do_not_go_on() {
     let dir = TempDir::new().unwrap();
@@ -112,6 +128,7 @@ fn two_empty_machines_and_one_that_lagged_do_not_go_on() {
     broker.trade_during(|_| {});
     machine(2).into_iter().for_each(|id| cluster.kill(id).unwrap());
     broker.trade_during(|_| {});
+    settle_and_trade(&manifest, &mut broker);
 
     [0, 1].into_iter().flat_map(machine).for_each(|id| cluster.wipe(id).unwrap());
     [0, 1, 2].into_iter().flat_map(machine).for_each(|id| cluster.restart(id).unwrap());
@@ -122,7 +139,7 @@ fn two_empty_machines_and_one_that_lagged_do_not_go_on() {
     assert!(fails(&dir, "resume --dir . --confirm").contains("1 of 3 run on a whole disk"));
     assert_serves_nothing(&manifest);
     drop(cluster);
-    recover_and_trade(&dir, broker, "");
+    recover_on_old_ledgers_and_trade(&dir, broker);
 }
 
 #[test]
@@ -134,8 +151,7 @@ fn a_venue_whose_folders_are_all_missing_does_not_begin_again() {
     broker.trade_during(|_| {});
     cluster.stop_for(|_, dir| Ok(fs::remove_dir_all(dir.join("data"))?)).unwrap();
     await_reason(&manifest, "sequencer-0", RECOVER);
-    // Every try must fail, but the ledgers may object before the sequencers have heard of the store.
-    until("it names the store", || fails(&dir, "bootstrap --dir .").contains("but the store holds entry"));
+    assert!(fails(&dir, "bootstrap --dir .").contains("but the store holds entry"));
     assert_serves_nothing(&manifest);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
@@ -144,8 +160,9 @@ fn a_venue_whose_folders_are_all_missing_does_not_begin_again() {
 
 #[test]
 fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothing() {
-    let (dir, mut cluster, broker) = venue_with_a_copy();
+    let (dir, mut cluster, mut broker) = venue_with_a_copy();
     let (manifest, nodes) = (cluster.manifest(), cluster.nodes());
+    settle_and_trade(&manifest, &mut broker);
     put_back(&dir, &mut cluster, &nodes);
     SEQUENCERS.iter().for_each(|name| await_reason(&manifest, name, "but the store holds entry"));
     await_reason(&manifest, "gateway-0", RECOVER);
@@ -158,7 +175,7 @@ fn a_venue_whose_disks_are_older_than_its_store_serves_nothing_and_appends_nothi
     assert_eq!(log_end(), before);
     drop(cluster);
     assert!(fails(&dir, "up --dir .").contains(RECOVER));
-    recover_and_trade(&dir, broker, "");
+    recover_on_old_ledgers_and_trade(&dir, broker);
 }
 
 #[test]

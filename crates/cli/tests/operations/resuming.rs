@@ -7,7 +7,13 @@ use keelhaul_node::{Cut, Faults, LocalCluster, Options};
 use keelhaul_protocol::{NodeId, Role, ledger::Request};
 use tempfile::TempDir;
 
-use crate::{PROGRAM, broker::Broker, one_history::copy, process::keelhaul, start, until};
+use crate::{
+    PROGRAM,
+    broker::Broker,
+    one_history::{ACCEPT_LOSS, copy},
+    process::{failure, keelhaul},
+    start, until,
+};
 
 const A: NodeId = ledger(0);
 const B: NodeId = ledger(1);
@@ -252,4 +258,25 @@ fn ledgers_that_lack_the_last_succession_stop_only_settlement() {
             cluster.restart(id).unwrap();
         }
     });
+}
+
+#[test]
+fn recover_refuses_ledgers_below_the_floor_until_the_loss_is_accepted() {
+    let mut venue = Venue::start();
+    venue.excuse_c();
+    venue.save_folder(C);
+    venue.settle_more(A);
+    venue.cluster.nodes().into_iter().for_each(|id| venue.cluster.kill(id).unwrap());
+    [A, B].into_iter().for_each(|id| venue.restore_folder(id));
+    let Venue { cluster, dir, .. } = venue;
+    drop(cluster);
+
+    let recover = "recover --dir . --confirm --take-over --folders current";
+    let refusal = failure(Command::new(PROGRAM).args(recover.split(' ')).current_dir(&dir));
+    assert!(refusal.contains(ACCEPT_LOSS), "{refusal}");
+    // The archives' own disks show it too.
+    fs::remove_dir_all(dir.path().join("store/backup/0/epochs")).unwrap();
+    assert!(keelhaul(&dir, "recover --dir .").contains(ACCEPT_LOSS.trim()));
+    keelhaul(&dir, &format!("{recover}{ACCEPT_LOSS}"));
+    assert!(!keelhaul(&dir, "recover --dir .").contains(ACCEPT_LOSS.trim()));
 }

@@ -19,6 +19,8 @@ pub struct Assurances {
     pub accepts_lost_tables: bool,
     /// Whether the store is to be opened with every key that it has had, though a thief may have used one.
     pub accepts_replaced_key: bool,
+    /// Whether the base ledger may lack entries or notes that the archives knew to be final.
+    pub accepts_lost_ledger_entries: bool,
     /// Whether the base ledger is lost, so that the one among the sources is to take its place.
     pub has_lost_ledger: bool,
     /// Whether what is wrong on the base ledger is to be corrected, and a halt lifted.

@@ -6,11 +6,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_archive::Batch;
+use keelhaul_archive::{Batch, Finality};
 use keelhaul_audit::LedgerSource;
 use keelhaul_ledger_format::{BatchEnd, NewLedger, Notice, SigningKey, Succession};
 use keelhaul_protocol::{
-    Time,
+    Role, Time,
     ledger::{Append, Height, Rejection, Reply, Request},
     settlement::GenerationName,
     timing::{LEASE_RENEWAL_PERIOD, LEASE_SLOTS, LEASE_TERM_MIN, REQUEST_DEADLINE, lease_term},
@@ -36,6 +36,9 @@ const NOT_LOST: &str = "the base ledger holds entries, so it is not lost: recove
                         disks survive to resume it, stop those ledgers and move their folders away";
 const BLANK: &str = "the base ledger is empty, though the venue has a history: bring back the ledgers' disks, or if they \
                      are lost, give --new-ledger";
+const BELOW_FLOOR: &str = "the base ledger lacks entries or notes that an archive has seen final, so a recovery would take \
+                           them back: start the ledgers on their true disks, or if those are lost, give \
+                           --accept-lost-ledger-entries";
 
 /// The base ledger, asked as its operator, and the clock by which a recovery waits for it.
 pub trait BaseLedger: LedgerSource {
@@ -75,6 +78,8 @@ impl Predecessor {
         let store = sources.store.for_reading(0);
         let leases = Leases::read(&store).context("cannot read the store")?;
         let read_at = sources.ledger.pause(Duration::ZERO);
+        let generation = Lineage::read(sources)?.generation;
+        let is_below_floor = is_below_floor(sources, generation)?;
         let key = sources.ledger.published_key()?;
         let is_retired = key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
         let correction_count = key.as_ref().map_or(0, |key| key.corrections.len());
@@ -86,13 +91,13 @@ impl Predecessor {
         ensure!(!is_new || is_empty || has_no_batch && sources.ledger.new_ledger()?.is_some(), NOT_LOST);
         let newest = standing.tip.generation;
         let mut known = store.names().context("cannot read the store")?;
-        let generation = Lineage::read(sources)?.generation;
         known.extend([(sources.store.generation(), sources.store.name()), (generation, Default::default())]);
 
         // No entry has the height 0, so this only shows whether the ledger knows the operator.
         let probe = Append { height: Height(0), parent: Default::default(), payload: Default::default() };
         let may_append =
             sources.ledger.ask(Request::Append(probe))?.reply == Reply::Rejected(Rejection::Stale);
+        let obstacles = [(is_retired, RETIRED), (!may_append, FORBIDDEN), (is_below_floor, BELOW_FLOOR)];
         let halted_at =
             Halts::read(sources)?.upheld.filter(|_| !sources.assurances.corrects).map(|batch| batch.0);
         Ok(Self {
@@ -101,7 +106,7 @@ impl Predecessor {
             names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
             rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
             is_newest: known.contains(&(generation, newest.0)) && !is_new,
-            obstacle: is_retired.then_some(RETIRED).or((!may_append).then_some(FORBIDDEN)),
+            obstacle: obstacles.into_iter().find_map(|(holds, obstacle)| holds.then_some(obstacle)),
             halted_at,
             correction_count,
             is_blank: is_empty && key.is_none(),
@@ -259,6 +264,23 @@ impl Predecessor {
         }
         bail!("the base ledger has not made the succession final in time")
     }
+}
+
+/// Whether the base ledger has lost what was final, and the operator has not accepted that. No archive runs during a recovery
+/// that could hold the ledgers to their floor.
+fn is_below_floor(sources: &mut Sources, generation: u32) -> anyhow::Result<bool> {
+    if sources.assurances.has_lost_ledger || sources.assurances.accepts_lost_ledger_entries {
+        return Ok(false);
+    }
+    let archives = sources.folders.iter().filter(|folder| folder.node.role == Role::Archive);
+    let store = sources.store.for_reading(generation).skipping();
+    // Beside a live venue the floor rises, so it is read before the ledger.
+    let floor @ Finality { height, hash, .. } =
+        keelhaul_archive::known_finality(&store, archives.map(|folder| &*folder.disk))
+            .context("cannot read the store")?;
+    let (head, entries) = sources.ledger.entries(height.max(Height(1)), 1)?;
+    let is_replaced = height > Height(0) && entries.first().is_none_or(|entry| entry.hash() != hash);
+    Ok(is_replaced || floor.is_undone_by(&head))
 }
 
 /// The generation that a recovery makes.

@@ -14,6 +14,8 @@ use keelhaul_protocol::{
 use keelhaul_store::{VenueStore, if_intact};
 use serde::{Deserialize, Serialize};
 
+use super::Finality;
+
 /// The name of the file, and of the folder in the backup.
 const NAME: &str = "epochs";
 const POLL_PERIOD: Duration = Duration::from_millis(5);
@@ -21,6 +23,7 @@ const RETRY_PERIOD: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Kept {
+    pub finality: Finality,
     pub sequencers: Floors,
     pub ledgers: Floors,
     pub claimants: Claimants,
@@ -34,12 +37,19 @@ struct File {
 }
 
 impl Kept {
+    /// What the base ledger must hold, which is nothing if an operator has since accepted its loss.
+    pub fn binding_finality(&self) -> Finality {
+        let is_void = Epoch::of(self.finality.seen_at.term) < self.ledgers.void_below;
+        if is_void { Finality::default() } else { self.finality }
+    }
+
     pub fn of(&mut self, role: Role) -> &mut Floors {
         if role == Role::Ledger { &mut self.ledgers } else { &mut self.sequencers }
     }
 
     pub fn merge(&mut self, other: &Self) {
         self.sequencers.merge(other.sequencers);
+        self.finality = self.finality.max(other.finality);
         self.ledgers.merge(other.ledgers);
         self.claimants.merge(&other.claimants);
     }
@@ -91,8 +101,7 @@ pub struct Copies {
 
 impl Copies {
     pub fn open(id: NodeId, disk: Box<dyn Disk>, store: VenueStore) -> Self {
-        let bytes = record::read(&mut *disk.share(), NAME, 0).ok().and_then(Result::ok);
-        let file = bytes.and_then(|bytes| postcard::from_bytes::<File>(&bytes).ok());
+        let file = read_file(&*disk);
         let kept = file.filter(|file| file.generation == generation(&store)).map(|file| file.kept);
         let place = |holds, is_simulated| Place {
             holds,
@@ -133,7 +142,23 @@ pub fn save_succession(store: &VenueStore, head: &Head) -> io::Result<()> {
     let floor = head.floor();
     let ledgers =
         Floors { epoch: Epoch::of(floor.term), newest: floor, succession: floor, ..Floors::default() };
-    write(store, "recovery", &Kept { ledgers, ..Kept::default() })
+    write(store, "recovery", &Kept { ledgers, finality: Finality::of(head), ..Kept::default() })
+}
+
+/// What the archives of a generation knew to be final on the base ledger, by its store and by any of these disks of theirs.
+pub fn known_finality<'a>(
+    store: &VenueStore,
+    disks: impl Iterator<Item = &'a dyn Disk>,
+) -> io::Result<Finality> {
+    let mut kept = read(store)?;
+    for file in disks.filter_map(read_file).filter(|file| file.generation.0 == store.generation()) {
+        kept.merge(&file.kept);
+    }
+    Ok(kept.binding_finality())
+}
+
+fn read_file(disk: &dyn Disk) -> Option<File> {
+    postcard::from_bytes(&record::read(&mut *disk.share(), NAME, 0).ok()?.ok()?).ok()
 }
 
 fn read(store: &VenueStore) -> io::Result<Kept> {

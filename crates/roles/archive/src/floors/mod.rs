@@ -1,6 +1,7 @@
 //! An archive's side of [epochs and floors](keelhaul_protocol::epochs), for the sequencers' log and the base ledger's.
 
 mod copies;
+mod finality;
 #[cfg(test)]
 mod tests;
 
@@ -12,11 +13,15 @@ use keelhaul_protocol::{
     archive::Position,
     epochs::{Answer, Claim, Claimants, Epoch, Floors, Lead},
     ledger::{EntryRef, Head},
+    timing::log_limited,
 };
 use keelhaul_store::VenueStore;
 
-pub use self::copies::save_succession;
 use self::copies::{Copies, Kept};
+pub use self::{
+    copies::{known_finality, save_succession},
+    finality::Finality,
+};
 
 pub(crate) struct FloorKeeper {
     kept: Kept,
@@ -52,12 +57,22 @@ impl FloorKeeper {
 
     /// Whether a head of the base ledger may be believed. If so, it raises the floor.
     pub fn admits_head(&mut self, head: &Head) -> bool {
+        let finality = self.kept.binding_finality();
         let floors = &mut self.kept.ledgers;
         if head.term != self.believed_term || !floors.epoch.admits(Epoch::of(head.term)) {
             return false;
         }
         if head.term == floors.newest.term && head.index >= floors.newest.index {
+            if finality.is_undone_by(head) {
+                log_limited!(
+                    error,
+                    "the base ledger lacks what was final, so nothing settles: start the ledgers on their true disks, or \
+                     if those are lost, run `keelhaul recover`"
+                );
+                return false;
+            }
             floors.newest.index = head.index;
+            self.kept.finality = Finality::of(head);
             let chain_end = (head.tip(), head.finalized, head.notes);
             if std::mem::replace(&mut self.chain_end, chain_end) != chain_end {
                 self.to_save = self.kept.clone();
