@@ -52,6 +52,15 @@ impl Entry {
     pub fn ceiling(&self, facts: &Facts) -> u64 {
         self.most_funded(if self.pays_its_buyer(facts) { 0 } else { self.price(facts) }, 0, facts)
     }
+
+    /// The balance that must grow first, if its [ceiling](Self::ceiling) is below the least that may settle.
+    pub fn lacking(&self, facts: &Facts) -> Option<Fact> {
+        let asset = self.instruction().deal.asset;
+        if facts.available((self.id.seller, asset)) < self.least().into() {
+            return Some(Fact::Balance(self.id.seller, asset));
+        }
+        Some(Fact::Balance(self.id.buyer, facts.asset(asset)?.listing.security.as_ref()?.cash))
+    }
 }
 
 /// Tries its guesses from the largest down, and raises the first that works by bisection.

@@ -409,6 +409,9 @@ impl Queue {
                 let (parked, entry) = (&self.parked[&age], &self.entries[&age]);
                 if parked.nets.is_empty() || !facts.knows(fact) || entry.ceiling(facts) >= parked.least {
                     self.denied.insert(age, entry, facts);
+                } else if let Some(lacking) = entry.lacking(facts).filter(|it| parked.causes.contains(it)) {
+                    // That may come before its turn does, and it must then have its claim.
+                    self.watchers.insert((lacking, true, age));
                 }
             } else {
                 self.read_again(age);
