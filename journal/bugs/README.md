@@ -194,7 +194,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 - [An agent's own event wiped out a coupon](books-agents-own-event-wipes-out-a-coupon.md)
 - [An operator's answer paid the wrong holders, or covered a coupon that nobody had paid](books-an-answer-pays-the-wrong-holders.md)
-- [An awaited sale takes an older one's room under a cap (open)](books-awaited-sale-takes-an-older-ones-room-under-a-cap.md)
+- [An awaited sale takes an older one's room under a cap](books-awaited-sale-takes-an-older-ones-room-under-a-cap.md)
 - [One buyer's blocked instructions held up everybody's](books-blocked-instructions-starve-the-rest.md)
 - [An instruction never settled if a new rule's charge was what funded it](books-clerk-misses-a-charge-that-funds-the-issuer.md)
 - [Clerks fall behind a venue that answers slowly (open)](books-clerks-fall-behind-a-slow-venue.md)
@@ -219,7 +219,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [From its second run, `open-day` hid which date it had counted a `declare` for](books-open-day-stops-showing-what-it-counted.md)
 - [`open-day` took one coupon's `declare` for another's, and dropped an unpaid coupon](books-open-day-takes-a-declare-for-another-coupon.md)
 - [A redemption that was paid by transfers left the bond with its holders](books-paid-redemption-leaves-the-bond-trading.md)
-- [A paused search for a part loses its room under a cap (open)](books-paused-search-loses-its-room-under-a-cap.md)
+- [A paused search for a part loses its room under a cap](books-paused-search-loses-its-room-under-a-cap.md)
 - [A plain `set_date` hid a bond's first payment from `open-day`](books-plain-set-date-hides-a-first-coupon.md)
 - [The guide's recipe recorded two coupons as paid, and paid nobody](books-recipe-records-an-empty-owed-list-as-paid.md)
 - [A holder whose pledge was released was never redeemed](books-released-holder-is-never-redeemed.md)

@@ -10,7 +10,7 @@ use keelhaul_protocol::clerical::Fact;
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Module, Run, Verdict};
 
-use crate::facts::{Facts, Nets};
+use crate::facts::{Cell, Facts, Nets};
 
 /// What a `settle` would come to, if every fact that it `read` is known.
 pub(crate) struct Trial {
@@ -44,6 +44,12 @@ impl Trial {
             nets.filter(|&(_, net)| net != 0).collect()
         });
         Self { result, read: probe.read.take(), calls: rules.calls, cost: rules.cost }
+    }
+
+    /// The balances that a rule read and that the `settle` changes. After it, that rule may deny what it would have allowed.
+    pub fn changed_for_rules(&self) -> impl Iterator<Item = Cell> {
+        let changed = self.result.iter().filter(|_| !self.calls.is_empty()).flatten().map(|it| it.0);
+        changed.filter(|&(account, asset)| self.read.contains(&Fact::Balance(account, asset)))
     }
 }
 

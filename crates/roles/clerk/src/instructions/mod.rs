@@ -478,12 +478,16 @@ impl Instructions {
                 && (self.would_overtake(seed, cell.0)
                     || self.queue.may_have_funded_rival(cell, seed, FULL_SEARCH, facts, &self.oldest_reading))
         };
-        if self.wanted.len() > before || covered.is_some_and(|nets| nets.iter().any(is_contested)) {
+        let must_wait = |nets: &Vec<_>| {
+            nets.iter().any(is_contested)
+                || trial.changed_for_rules().any(|cell| self.would_overtake(seed, cell.0))
+        };
+        if self.wanted.len() > before || covered.is_some_and(must_wait) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));
             self.wanted.extend(basic.filter(|&fact| !facts.knows(fact)));
             self.await_facts(seed);
             return None;
-        } else if covered.is_some_and(|nets| self.queue.gives_way(seed, nets, facts)) {
+        } else if covered.is_some() && self.queue.gives_way(seed, &trial, facts) {
             self.is_set_aside = true;
             return None;
         }

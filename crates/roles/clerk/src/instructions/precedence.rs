@@ -5,10 +5,13 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use keelhaul_clearing::{Amount, RuleId};
+use keelhaul_clearing::{Amount, AssetId, RuleId};
 
 use super::queue::{Age, Entry, Queue};
-use crate::facts::{Cell, Facts};
+use crate::{
+    facts::{Cell, Facts},
+    probe::Trial,
+};
 
 /// So many older ones are woken at once. A larger crowd of denied ones keeps its turns among the doubtful.
 const WOKEN_MAX: usize = 32;
@@ -18,12 +21,20 @@ const YIELDS_MAX: u8 = 8;
 /// No cash is enough for a sale whose rule has no `charge_max`. So only a few of an account's claim their charges.
 const CHARGES_MAX: i128 = WOKEN_MAX as i128 * Amount::MAX.0 as i128;
 
-/// The most that some instructions may take from each balance.
+/// What two instructions may compete for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Stake {
+    Funds(Cell),
+    /// Whatever an asset's rule allows, such as room under a cap. Only a call tells how much that is, so it is always scarce.
+    Room(AssetId),
+}
+
+/// The most that some instructions may take of each stake.
 #[derive(Default)]
 pub(super) struct Demands {
-    amounts: HashMap<Age, Vec<(Cell, u64)>>,
-    by_balance: BTreeSet<(Cell, Age)>,
-    totals: HashMap<Cell, i128>,
+    amounts: HashMap<Age, Vec<(Stake, u64)>>,
+    by_stake: BTreeSet<(Stake, Age)>,
+    totals: HashMap<Stake, i128>,
     /// They are numbered from 1 as they come.
     numbers: HashMap<Age, u64>,
     count: u64,
@@ -37,20 +48,19 @@ impl Demands {
         let (id, deal) = (entry.id, entry.instruction().deal);
         let Some(record) = facts.asset(deal.asset) else { return };
         let Some(terms) = &record.listing.security else { return };
-        let claims_charge = record.rule != RuleId::NONE
-            && self.totals.get(&(id.seller, terms.cash)).is_none_or(|&total| total < CHARGES_MAX);
+        let (has_rule, sellers_cash) = (record.rule != RuleId::NONE, Stake::Funds((id.seller, terms.cash)));
+        let claims_charge =
+            has_rule && self.totals.get(&sellers_cash).is_none_or(|&total| total < CHARGES_MAX);
         let mut amounts = vec![
-            ((id.seller, deal.asset), deal.quantity.0),
-            ((id.buyer, terms.cash), deal.cash_amount.0),
-            (
-                (id.seller, terms.cash),
-                entry.claim(facts) + if claims_charge { record.charge_max.0 } else { 0 },
-            ),
+            (Stake::Funds((id.seller, deal.asset)), deal.quantity.0),
+            (Stake::Funds((id.buyer, terms.cash)), deal.cash_amount.0),
+            (sellers_cash, entry.claim(facts) + if claims_charge { record.charge_max.0 } else { 0 }),
+            (Stake::Room(deal.asset), has_rule.into()),
         ];
         amounts.retain(|&(_, amount)| amount > 0);
-        for &(cell, amount) in &amounts {
-            self.by_balance.insert((cell, age));
-            *self.totals.entry(cell).or_default() += i128::from(amount);
+        for &(stake, amount) in &amounts {
+            self.by_stake.insert((stake, age));
+            *self.totals.entry(stake).or_default() += i128::from(amount);
         }
         self.amounts.insert(age, amounts);
         self.numbers.insert(age, number);
@@ -58,10 +68,10 @@ impl Demands {
 
     pub fn remove(&mut self, age: Age) {
         self.numbers.remove(&age);
-        for (cell, amount) in self.amounts.remove(&age).unwrap_or_default() {
-            self.by_balance.remove(&(cell, age));
-            let left = self.totals.remove(&cell).expect("it was counted") - i128::from(amount);
-            self.totals.extend((left > 0).then_some((cell, left)));
+        for (stake, amount) in self.amounts.remove(&age).unwrap_or_default() {
+            self.by_stake.remove(&(stake, age));
+            let left = self.totals.remove(&stake).expect("it was counted") - i128::from(amount);
+            self.totals.extend((left > 0).then_some((stake, left)));
         }
     }
 
@@ -73,13 +83,13 @@ impl Demands {
         self.amounts.contains_key(&age)
     }
 
-    fn before(&self, cell: Cell, age: Age) -> impl DoubleEndedIterator<Item = Age> {
-        self.by_balance.range((cell, Age::MIN)..(cell, age)).map(|it| it.1)
+    fn before(&self, stake: Stake, age: Age) -> impl DoubleEndedIterator<Item = Age> {
+        self.by_stake.range((stake, Age::MIN)..(stake, age)).map(|it| it.1)
     }
 
-    fn of_others(&self, cell: Cell, age: Age) -> i128 {
-        let own = self.amounts.get(&age).into_iter().flatten().filter(|it| it.0 == cell);
-        self.totals.get(&cell).unwrap_or(&0) - own.map(|it| i128::from(it.1)).sum::<i128>()
+    fn of_others(&self, stake: Stake, age: Age) -> i128 {
+        let own = self.amounts.get(&age).into_iter().flatten().filter(|it| it.0 == stake);
+        self.totals.get(&stake).unwrap_or(&0) - own.map(|it| i128::from(it.1)).sum::<i128>()
     }
 }
 
@@ -97,22 +107,28 @@ pub(super) struct Yields {
 }
 
 impl Queue {
-    /// Says whether `seed` must let older ones be tried before these nets settle. If so, it becomes ready when they have been.
-    pub fn gives_way(&mut self, seed: Age, nets: &[(Cell, i64)], facts: &Facts) -> bool {
+    /// Says whether `seed` must let older ones be tried before this trial settles. If so, it becomes ready when they have been.
+    pub fn gives_way(&mut self, seed: Age, trial: &Trial, facts: &Facts) -> bool {
+        let Ok(nets) = &trial.result else { return false };
         let debits = || nets.iter().filter(|&&(_, net)| net < 0);
         let funded = debits().flat_map(|&(cell, _)| self.funded_debtors_before(cell, seed, WOKEN_MAX, facts));
         let funded = Vec::from_iter(funded.take(WOKEN_MAX));
         let is_scarce = |&&(cell, net): &&(Cell, i64)| {
-            let demands =
-                [&self.postponed, &self.denied, &self.sent_in_part].map(|it| it.of_others(cell, seed));
+            let demands = [&self.postponed, &self.denied, &self.sent_in_part]
+                .map(|it| it.of_others(Stake::Funds(cell), seed));
             facts.available(cell) + i128::from(net) < demands.iter().sum()
         };
-        let scarce = Vec::from_iter(debits().filter(is_scarce).map(|it| it.0));
+        let mut scarce = Vec::from_iter(debits().filter(is_scarce).map(|it| Stake::Funds(it.0)));
+        if trial.changed_for_rules().next().is_some() {
+            scarce.extend(trial.calls.iter().map(|&asset| Stake::Room(asset)));
+        }
+        scarce.sort_unstable();
+        scarce.dedup();
 
         if !funded.is_empty() {
             self.let_pass(funded, seed);
         } else if let Some(older) =
-            scarce.iter().filter_map(|&cell| self.last_untried(cell, seed, facts)).max()
+            scarce.iter().filter_map(|&stake| self.last_untried(stake, seed, facts)).max()
         {
             self.wait_behind(older, seed);
         } else if !self.yields_to_denied(seed, &scarce) {
@@ -156,19 +172,19 @@ impl Queue {
     }
 
     /// The youngest older one that was postponed, or of which more may settle once its part has.
-    fn last_untried(&self, cell: Cell, seed: Age, facts: &Facts) -> Option<Age> {
+    fn last_untried(&self, stake: Stake, seed: Age, facts: &Facts) -> Option<Age> {
         let may_go_on = |age: &Age| self.entries[age].ceiling(facts) > 0;
         let Yields { horizon, raises, .. } = self.entries[&seed].yields;
         let counts = |age: &Age| raises < YIELDS_MAX || self.postponed.numbers[age] <= horizon;
-        let postponed = self.postponed.before(cell, seed).rfind(counts);
-        postponed.or_else(|| self.sent_in_part.before(cell, seed).rfind(may_go_on))
+        let postponed = self.postponed.before(stake, seed).rfind(counts);
+        postponed.or_else(|| self.sent_in_part.before(stake, seed).rfind(may_go_on))
     }
 
-    fn yields_to_denied(&mut self, seed: Age, scarce: &[Cell]) -> bool {
-        let older = scarce.iter().flat_map(|&cell| self.denied.before(cell, seed));
+    fn yields_to_denied(&mut self, seed: Age, scarce: &[Stake]) -> bool {
+        let older = scarce.iter().flat_map(|&stake| self.denied.before(stake, seed));
         let older = Vec::from_iter(older.take(WOKEN_MAX + 1));
         let last_before =
-            |end| scarce.iter().filter_map(|&cell| self.denied.before(cell, end).next_back()).max();
+            |end| scarce.iter().filter_map(|&stake| self.denied.before(stake, end).next_back()).max();
         let Some(youngest) = last_before(seed) else { return false };
         let (lap, next) = self.turn;
         let last_turn = last_before(next.min(seed)).map_or((lap, youngest), |passed| (lap + 1, passed));

@@ -237,13 +237,18 @@ impl Book {
         let able = Vec::from_iter(older.into_iter().filter_map(|it| Some((it, self.most(it)?))));
         let shown = Vec::from_iter(items.iter().map(|it| (it.id.reference.0, it.quantity.map(|it| it.0))));
         self.story.extend([format!("settle {shown:?}\n")]);
+        let before = self.state.clone();
+        let asset_of = |id| Instruction::read(&before, id).map(|it| it.deal.asset);
+        let assets = Vec::from_iter(items.iter().filter_map(|it| asset_of(it.id)));
         assert_eq!(self.execute(transaction), Status::Ok, "{}", self.story);
         for ((id, _), most) in able {
             let (part, copy) =
                 (settle(vec![Item { id, quantity: Some(Amount(most)) }]), &mut self.state.clone());
             let status = execute(&part, &mut Recording::new(copy, |_| {}), &mut self.runner).status;
             let is_short = matches!(status, Status::InsufficientFunds | Status::ShortOfSecurities);
-            assert!(!is_short, "{most} of {:?} were overtaken:\n{}", id.reference, self.story);
+            let lost_room =
+                status == Status::RuleDenied && asset_of(id).is_some_and(|it| assets.contains(&it));
+            assert!(!is_short && !lost_room, "{most} of {:?} were overtaken:\n{}", id.reference, self.story);
         }
         self.matched.iter_mut().for_each(|(id, has_part)| *has_part |= is_item(*id));
     }
@@ -344,8 +349,13 @@ fn known_issue_a_part_settles_though_rounded_claims_leave_only_one_that_its_rule
 }
 
 #[test]
-#[should_panic(expected = "were overtaken")]
-fn known_issue_a_part_of_a_late_delivery_keeps_the_cash_for_its_claim() {
+fn an_instruction_keeps_its_room_under_a_rule_that_reads_a_third_account() {
+    judge_random_books([786].into_iter(), Book::new, |_, _| {}, |_, _| {});
+    judge_random_books([955].into_iter(), Book::of_bonds, |_, _| {}, move_the_date_or_track);
+}
+
+#[test]
+fn a_part_of_a_late_delivery_keeps_the_cash_for_its_claim() {
     judge_random_books([15_852].into_iter(), Book::of_bonds, |_, _| {}, move_the_date_or_track);
 }
 
@@ -594,6 +604,50 @@ fn known_issue_each_of_many_deferred_sales_keeps_the_cash_for_its_unlimited_char
     book.instruct(1, 4, "asset=2 quantity=100");
     book.instruct(5, 1, "asset=3 quantity=1 cash_amount=100");
     book.rest();
+}
+
+/// Account 4 may hold 100 of asset 2, whose rule is costly. Accounts 1 and 3 have plenty to sell.
+fn book_with_a_cap(step: Duration) -> Book {
+    let mut book = Book::new(step);
+    book.install_costly(RuleId(99), RULES[5]);
+    [1, 3].iter().for_each(|seller| book.send(&format!("issue asset=2 first={seller} amount=99999")));
+    book.send("set_rule asset=2 rule=99 param=100");
+    book
+}
+
+#[test]
+fn a_paused_search_keeps_its_room_under_a_cap() {
+    let mut book = book_with_a_cap(Duration::ZERO);
+    book.instruct_unjudged(1, 4, 8, "asset=2 quantity=12345 partial=true");
+    book.instruct_unjudged(3, 4, 9, "asset=2 quantity=100");
+    book.rest();
+    assert!(book.story.ends_with("Ok\nsettle [(8, Some(100))]\nrest\n"), "{}", book.story);
+}
+
+#[test]
+fn a_sale_that_a_purchase_waits_for_leaves_an_older_one_its_room_under_a_cap() {
+    let mut book = book_with_a_cap(Duration::ZERO);
+    book.send("issue asset=1 first=3 amount=1");
+    book.clerk.shares.charge(&[AssetId(2)], 100 * SLOW, Time::ZERO);
+    (10..30).for_each(|it| book.instruct_unjudged(5, 2, it, "asset=2 quantity=101"));
+    book.instruct_unjudged(1, 4, 7, "asset=2 quantity=100");
+    book.instruct_unjudged(3, 4, 8, "asset=2 quantity=100");
+    book.instruct_unjudged(5, 3, 9, "asset=3 quantity=1 cash_amount=1");
+    book.rest();
+    assert!(book.story.ends_with("Ok\nsettle [(7, None)]\nsettle [(9, None)]\nrest\n"), "{}", book.story);
+}
+
+#[test]
+fn a_denied_purchase_gets_the_room_that_opens_under_a_cap() {
+    let mut book = book_with_a_cap(Duration::ZERO);
+    book.send("issue asset=2 first=4 amount=100");
+    book.instruct_unjudged(1, 4, 8, "asset=2 quantity=100");
+    book.rest();
+    book.clerk.doubt_at = book.clock.now.get() + 10 * SLOW;
+    book.send("transfer from=4 to=2 asset=2 amount=100");
+    book.instruct_unjudged(3, 4, 9, "asset=2 quantity=100");
+    book.rest();
+    assert!(book.story.ends_with("Ok\nsettle [(8, None)]\nrest\n"), "{}", book.story);
 }
 
 fn settles_in_lots_of(lot: u64) -> bool {
