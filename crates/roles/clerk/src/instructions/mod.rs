@@ -480,7 +480,7 @@ impl Instructions {
         };
         let must_wait = |nets: &Vec<_>| {
             nets.iter().any(is_contested)
-                || trial.changed_for_rules().any(|cell| self.would_overtake(seed, cell.0))
+                || (trial.changed_for_rules().next().is_some() && self.reading.iter().any(|&it| it < seed))
         };
         if self.wanted.len() > before || covered.is_some_and(must_wait) {
             let basic = chosen.iter().flat_map(|(age, _)| basic_facts(&self.queue.entries[age], facts));
