@@ -20,6 +20,7 @@ mod price;
 mod queue;
 mod rule_limits;
 mod shares;
+mod shortfall;
 mod turns;
 mod window;
 
@@ -45,6 +46,7 @@ use self::{
     price::{AssetRules, CallTimes, Size},
     queue::{Class, FairQueue},
     shares::Shares,
+    shortfall::Shortfall,
     window::{Sample, Window},
 };
 pub(crate) use self::{broker::Reservation, shares::Backlog};
@@ -93,6 +95,9 @@ pub(crate) struct Admission<Ticket> {
     call_times: CallTimes,
     /// The movements and the calls that were answered in the calm that the window remembers.
     usual: [Meter; 2],
+    shortfall: Shortfall,
+    /// How long the latest commit took.
+    commit_time: Duration,
     is_overload_suspected: bool,
     /// When requests last waited without that.
     bearable_at: Time,
@@ -125,6 +130,8 @@ impl<Ticket> Admission<Ticket> {
             refused: VecDeque::new(),
             call_times: CallTimes::new(topology.of(Role::Executor).count()),
             usual: Default::default(),
+            shortfall: Shortfall::new(topology.of(Role::Gateway).count()),
+            commit_time: Duration::ZERO,
             is_overload_suspected: false,
             bearable_at: Time::ZERO,
             shedding_until: Time::ZERO,
@@ -205,6 +212,11 @@ impl<Ticket> Admission<Ticket> {
         self.next_in_turn(now).or_else(|| self.refused.pop_front().map(Err))
     }
 
+    /// Notes how long the log took to commit a bundle.
+    pub fn on_committed(&mut self, took: Duration) {
+        self.commit_time = took.min(FAILOVER_MAX);
+    }
+
     /// For how long the request that was last answered was in flight.
     pub fn latest_wait(&self) -> Duration {
         self.window.latest_wait
@@ -248,12 +260,17 @@ impl<Ticket> Admission<Ticket> {
         let held_up = usage.unwrap_or_default().rule_time.min(wait);
         let is_queueing =
             self.queue.waiting(Class::Ordinary).len() + self.queue.waiting(Class::Bulk).len() > 0;
-        let sample = Sample { price, work: price::fixed(size) + held_up, answered, wait, is_queueing };
-        if self.window.on_result(sample, now) {
+        let work = price::fixed(size) + held_up;
+        let sample = Sample { price, work, answered, wait, is_queueing };
+        let silence = self.window.silence(now);
+        let is_calm = self.window.on_result(sample, now);
+        self.shortfall.on_result(price, transactions.len(), silence, is_calm);
+        if is_calm {
             self.usual[0].add(id, size.movements.into());
             self.usual[1].add(id, size.calls.into());
         }
         self.window.in_flight[place as usize] -= price;
+        self.shortfall.limit_to(self.window.total() + self.queue.backlog);
         self.brokers[id].sent -= size;
 
         self.has_more_room = true;
@@ -273,6 +290,7 @@ impl<Ticket> Admission<Ticket> {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         self.shares.review(elapsed, backlog);
         self.brake.review(backlog.limits, backlog.executed);
+        self.shortfall.review(elapsed, backlog.executed);
         self.metrics.review(elapsed);
         let kept = self.window.fade_calm();
         self.usual.iter_mut().for_each(|meter| meter.fade(kept));

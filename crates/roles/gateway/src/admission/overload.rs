@@ -2,6 +2,7 @@
 //!
 //! Both leave the cluster far behind. But in overload somebody sends more than it did while the venue was calm, and in a
 //! slow spell nobody does. What is usual is counted in movements and calls, since a slow spell raises the prices too.
+//! Brokers who open or move in a slow spell do send more, so the cluster's `shortfall` is allowed for as well.
 
 use std::time::Duration;
 
@@ -44,6 +45,10 @@ impl<Ticket> Admission<Ticket> {
                             now,
                         );
                     }
+                    Class::Ordinary => {
+                        self.shortfall.forget();
+                        self.throttle(id, now);
+                    }
                     _ => self.throttle(id, now),
                 }
             }
@@ -68,6 +73,7 @@ impl<Ticket> Admission<Ticket> {
             true => (window.done_in(window.span()), window.margin),
             false => (window.capacity_in(window.span() + window.stall(now) + tolerance), QUEUE_DEADLINE),
         };
+        let limit = limit + self.shortfall.after(window.silence(now));
         let backlog = self.queue.backlog;
         self.is_overload_suspected = backlog > limit.max(usual_in_age(self.queue.usual) + spare);
         if !self.is_overload_suspected {

@@ -164,12 +164,13 @@ impl<Ticket> Admission<Ticket> {
             let keeps_turn = has_waited(QUEUE_DEADLINE) && window.is_queued(now);
             return Err(if keeps_turn { Obstacle::FullWindow } else { Obstacle::OwnResult });
         }
-        // The window may be too small for a cluster that has moved away. But a slow rule may be the cause of a stall,
-        // and must not be given more calls, nor must a guess be trusted. And what is still put back for its excess may be a flood.
+        // The window may be too small for a cluster that has moved away, or whose commits are slow: what awaits its commit
+        // is in nobody's way. But a slow rule may be the cause of a stall, and must not be given more calls, nor must a
+        // guess be trusted. And what is still put back for its excess may be a flood.
         if has_waited(QUEUE_DEADLINE)
             && broker.entry.is_some_and(|entry| now >= entry.due)
             && (size.calls == 0 || !(is_guess || window.is_stalled(now)))
-            && outside + price <= window.done_in(window.span())
+            && outside + price <= window.done_in(window.span()) + self.shortfall.proven_in(self.commit_time)
         {
             return Ok((Place::Outside, price));
         }

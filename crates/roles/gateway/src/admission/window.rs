@@ -19,7 +19,7 @@ const TRUST_MIN: f64 = 1.0 / 32.0;
 /// With full trust the window is open to this part of the nominal rate, since what it lets in cannot be taken back.
 const NOMINAL_IN_WINDOW: f64 = 0.25;
 /// Until trust is spent the cluster may yet do this multiple of it, as a cold start or a slow moment says little.
-const NOMINAL_IN_CAPACITY: f64 = 2.0;
+pub(super) const NOMINAL_IN_CAPACITY: f64 = 2.0;
 /// A silence as long as this, while results are awaited, is a stall. No longer wait is taken to be usual.
 pub(super) const STALL_MIN: Duration = Duration::from_millis(100);
 /// Even on quiet machines, one result may take this much longer than the last.
@@ -206,6 +206,11 @@ impl Window {
     /// rate would widen the window.
     pub fn is_stalled(&self, now: Time) -> bool {
         now.saturating_sub(self.progress_at) >= STALL_MIN.max(2 * self.round_trip())
+    }
+
+    /// For how long a result has been awaited since the last one.
+    pub fn silence(&self, now: Time) -> Duration {
+        now.saturating_sub(self.progress_at)
     }
 
     /// For how long the cluster has lately stood still.

@@ -264,6 +264,7 @@ impl<Ticket> Gateway<Ticket> {
                 let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
                 if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
                     self.commits.observe(1, delay);
+                    self.admission.on_committed(delay);
                     self.stages.on_committed(news.through, now);
                 }
                 return;

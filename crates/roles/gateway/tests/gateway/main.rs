@@ -12,6 +12,7 @@ mod model;
 mod moves;
 mod overload;
 mod shares;
+mod slow_spells;
 mod stalls;
 mod streams;
 
