@@ -10,17 +10,11 @@ use smallvec::SmallVec;
 
 use super::{
     forms::{Form, digits},
+    names::all_fields,
     operations::{read_item, read_member},
 };
 use crate::{GROUP_MOVEMENTS_MAX, Item, Malformed, Movement, SETTLE_ITEMS_MAX};
 
-/// Every field that any operation has, by which a misspelt name is told from a misplaced one.
-const NAMES: &str =
-    "op by from to asset amount keep buyer seller quantity price account cash_amount units txs
-    broker allowed first count class symbol kind cash issuer band_bps fee_bps coupon_bps frequency maturity
-    date frozen rule wasm param cost_max charge_max limit days end_of_month dated day_count level
-    coupon_hundredths first_coupon suspended forward ref until settle_date partial held items record_date rate
-    per retire_ppm next closed fill_ppm extra outside due decimals reference memo";
 /// The most fields that an operation has: those of a bond's `list_asset` with a note.
 const FIELDS_MAX: usize = 20;
 /// An error repeats no more than this of a name that the sender made up.
@@ -77,7 +71,7 @@ impl<'de> Fields<'de> {
     /// The first fault, unless a name is unknown. That is the likelier cause of whatever else is wrong.
     #[cold]
     fn explain(&self, fault: Malformed) -> Malformed {
-        let unknown = self.0.iter().find(|(name, _)| NAMES.split_whitespace().all(|known| known != name));
+        let unknown = self.0.iter().find(|(name, _)| all_fields().iter().all(|(known, _)| known != name));
         unknown.map_or(fault, |(name, _)| Malformed::new(&echo(name), "is unknown"))
     }
 }

@@ -5,13 +5,18 @@ use std::{convert::identity, num::NonZeroU64};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use keelhaul_rules::Module;
 
-use super::fields::{Fields, Value};
+use super::{
+    fields::{Fields, Value},
+    names::{FieldKind, Names},
+};
 use crate::{
     AccountId, Amount, AssetId, BrokerId, Date, DayCount, FeatureLevel, Malformed, Price, Ref, RuleId,
 };
 
 /// A type that a field can have.
 pub(crate) trait Form: Sized {
+    /// Adds the fields that it stands for.
+    fn list(name: &'static str, names: &mut Names);
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed>;
     fn put(&self, name: &str, out: &mut Writer<'_>);
 
@@ -28,8 +33,12 @@ pub(crate) fn digits(text: &str) -> Option<u64> {
 }
 
 macro_rules! integers {
-    ($($type:ident $(.$inner:tt)?: $max:expr, $new:expr;)*) => {$(
+    ($($type:ident $(.$inner:tt)?: $kind:ident, $max:expr, $new:expr;)*) => {$(
         impl Form for $type {
+            fn list(name: &'static str, names: &mut Names) {
+                names.push(name, FieldKind::$kind);
+            }
+
             #[inline]
             fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
                 fields.integer(name, $max as u64).map(|value| $new(value as _))
@@ -47,19 +56,23 @@ macro_rules! integers {
 }
 
 integers! {
-    u8: u8::MAX, identity;
-    u16: u16::MAX, identity;
-    u32: u32::MAX, identity;
-    BrokerId.0: u16::MAX, Self;
-    FeatureLevel.0: u16::MAX, Self;
-    AccountId.0: u32::MAX, Self;
-    AssetId.0: u32::MAX, Self;
-    RuleId.0: u32::MAX, Self;
-    Amount.0: i64::MAX, Self;
-    Price.0: i64::MAX, Self;
+    u8: Number, u8::MAX, identity;
+    u16: Number, u16::MAX, identity;
+    u32: Number, u32::MAX, identity;
+    BrokerId.0: Number, u16::MAX, Self;
+    FeatureLevel.0: Number, u16::MAX, Self;
+    AccountId.0: Account, u32::MAX, Self;
+    AssetId.0: Asset, u32::MAX, Self;
+    RuleId.0: Number, u32::MAX, Self;
+    Amount.0: Amount, i64::MAX, Self;
+    Price.0: Price, i64::MAX, Self;
 }
 
 impl<T: Form> Form for Option<T> {
+    fn list(name: &'static str, names: &mut Names) {
+        names.add::<T>(name);
+    }
+
     #[inline]
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         T::is_stated(name, fields).then(|| fields.get(name)).transpose()
@@ -72,6 +85,10 @@ impl<T: Form> Form for Option<T> {
 
 /// An amount above 0.
 impl Form for NonZeroU64 {
+    fn list(name: &'static str, names: &mut Names) {
+        names.push(name, FieldKind::Amount);
+    }
+
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let fault = || Malformed::new(name, format_args!("must be 1 to {}", Amount::MAX));
         Self::new(fields.get::<Amount>(name)?.0).ok_or_else(fault)
@@ -83,6 +100,10 @@ impl Form for NonZeroU64 {
 }
 
 impl Form for bool {
+    fn list(name: &'static str, names: &mut Names) {
+        names.push(name, FieldKind::Flag);
+    }
+
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let Value::Flag(flag) = fields.take(name)? else {
             return Err(Malformed::new(name, "must be true or false"));
@@ -96,6 +117,10 @@ impl Form for bool {
 }
 
 impl Form for Date {
+    fn list(name: &'static str, names: &mut Names) {
+        names.push(name, FieldKind::Date);
+    }
+
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         fields.text(name)?.parse().map_err(|problem| Malformed::new(name, problem))
     }
@@ -106,6 +131,10 @@ impl Form for Date {
 }
 
 impl Form for DayCount {
+    fn list(name: &'static str, names: &mut Names) {
+        names.push(name, FieldKind::Keyword);
+    }
+
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         fields.text(name)?.parse().map_err(|_| Malformed::new(name, "must be act_act or 30_360"))
     }
@@ -117,6 +146,10 @@ impl Form for DayCount {
 
 /// Its field is always `ref`, which Rust keeps for itself.
 impl Form for Ref {
+    fn list(_: &'static str, names: &mut Names) {
+        names.push("ref", FieldKind::Number);
+    }
+
     fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         fields.get("ref").map(|Amount(number)| Self(number))
     }
@@ -128,6 +161,10 @@ impl Form for Ref {
 
 /// A module's field is always `wasm`.
 impl Form for Box<Module> {
+    fn list(_: &'static str, names: &mut Names) {
+        names.push("wasm", FieldKind::Text);
+    }
+
     fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let wasm = BASE64_STANDARD.decode(fields.text("wasm")?.as_bytes());
         Ok(Box::new(Module::new(

@@ -6,10 +6,13 @@
 
 mod fields;
 mod forms;
+mod names;
 mod operations;
 
 pub(crate) use fields::Fields;
 pub(crate) use forms::{Writer, digits};
+pub(crate) use names::Names;
+pub use names::{FieldKind, all_fields};
 pub(crate) use operations::take;
 use serde::{Deserialize, Deserializer};
 

@@ -3,10 +3,11 @@
 use super::{
     fields::{Fields, Value},
     forms::{Form, Writer},
+    names::{FieldKind, Names},
 };
 use crate::{
-    Accrual, Amount, BrokerId, Coupon, DayCount, Deal, InstructionId, Item, Listing, Malformed, Movement,
-    Note, Operation, Pledge, Security, Symbol, Transaction, WHOLE_BPS,
+    AccountId, Accrual, Amount, AssetId, BrokerId, Coupon, Date, DayCount, Deal, InstructionId, Item,
+    Listing, Malformed, Movement, Note, Operation, Pledge, Price, Security, Symbol, Transaction, WHOLE_BPS,
 };
 
 /// Takes one field. What follows `=` is its default.
@@ -25,6 +26,10 @@ pub(crate) use take;
 macro_rules! flattened {
     ($($type:ty: $name:ident { $($field:ident $(= $default:expr)?),* };)*) => {$(
         impl Form for $type {
+            fn list(_: &'static str, names: &mut Names) {
+                names$(.add_field(stringify!($field), |it: &$name| &it.$field))*;
+            }
+
             fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
                 Ok($name { $($field: take!(fields, $field $(= $default)?),)* }.into())
             }
@@ -81,6 +86,10 @@ pub(super) fn write(Transaction { by, operation }: &Transaction, note: Note<&str
 
 /// A group's members.
 impl Form for Vec<Movement> {
+    fn list(name: &'static str, names: &mut Names) {
+        names.push(name, FieldKind::List);
+    }
+
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let Value::Members(members) = fields.take(name)? else {
             return Err(Malformed::new(name, "must be a list"));
@@ -100,6 +109,10 @@ impl Form for Vec<Movement> {
 
 /// The items of a `settle`.
 impl Form for Vec<Item> {
+    fn list(name: &'static str, names: &mut Names) {
+        names.push(name, FieldKind::List);
+    }
+
     fn take(name: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let Value::Items(items) = fields.take(name)? else {
             return Err(Malformed::new(name, "must be a list"));
@@ -124,6 +137,17 @@ fn all_members<T>(list: &str, members: Vec<Result<T, Malformed>>) -> Result<Vec<
 
 /// A listing has no field of its own. Its terms stand among the operation's other fields.
 impl Form for Box<Listing> {
+    fn list(_: &'static str, names: &mut Names) {
+        names.push("symbol", FieldKind::Text).push("kind", FieldKind::Keyword);
+        names.add::<AssetId>("cash").add::<AccountId>("issuer").add::<Price>("price");
+        names.add::<u16>("band_bps").add::<u16>("fee_bps").add::<u16>("coupon_bps").add::<u8>("frequency");
+        names
+            .add::<Date>("maturity")
+            .add::<bool>("end_of_month")
+            .add::<Date>("dated")
+            .add::<DayCount>("day_count");
+    }
+
     fn take(_: &str, fields: &mut Fields<'_>) -> Result<Self, Malformed> {
         let symbol = Symbol(fields.text("symbol")?.into());
         let coupon = match &*fields.text("kind")? {

@@ -27,6 +27,10 @@ macro_rules! movements {
                 }))
             }
 
+            pub(crate) fn list_fields(names: &mut crate::json::Names) {
+                $($(names.add::<$type>(stringify!($field));)*)*
+            }
+
             pub(crate) fn put_fields(&self, out: &mut crate::json::Writer<'_>) {
                 match self {
                     $(Self::$variant { $($field),* } => _ = out$(.put(stringify!($field), $field))*,)*
@@ -89,6 +93,15 @@ macro_rules! operations {
                     },)*
                     _ => return Ok(None),
                 }))
+            }
+
+            pub(crate) fn list_fields(names: &mut crate::json::Names) {
+                Movement::list_fields(names);
+                names.add::<Vec<Movement>>("txs");
+                $(
+                    $(names.add::<$type>(stringify!($field));)*
+                    $($(names.add::<$later_type>(stringify!($later));)*)?
+                )*
             }
 
             pub(crate) fn put_fields(&self, out: &mut crate::json::Writer<'_>) {
