@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{
-    AccountId, Amount, BrokerId, Movement, Note, Operation, Outcome, Seq, Status, Transaction,
+    AccountId, Amount, AssetId, BrokerId, Note, Operation, Outcome, Seq, Status, Transaction,
 };
 use keelhaul_client::{
     Client, Code, Failure, OnRefusal, Options, Part, RequestId, Results, new_id,
@@ -15,6 +15,8 @@ use keelhaul_client::{
 };
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::amounts::{AssetArg, Lookup, Measure};
 
 /// A cluster that does not answer the first call in this time is taken to be down.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -47,6 +49,10 @@ pub struct Freshness {
 }
 
 impl Freshness {
+    pub fn needs_majority(&self) -> bool {
+        self.min_seq.is_none()
+    }
+
     pub async fn query(&self, client: &Client, accounts: &[AccountId]) -> anyhow::Result<QueryReply> {
         Ok(self.query_part(client, accounts, &Part::default()).await?)
     }
@@ -159,26 +165,53 @@ pub struct PaymentArgs {
     cluster: ClusterArgs,
 }
 
-impl PaymentArgs {
-    /// Submits one movement and prints its result.
-    pub fn submit_one(&self, movement: Movement) -> anyhow::Result<()> {
-        self.submit_and_say(Operation::Move(movement), |amount| format!("amount {amount}"))
-    }
+#[derive(derive_more::Display)]
+#[display("{words}")]
+pub struct ResultAmount {
+    pub number: u64,
+    words: String,
+}
 
+impl PaymentArgs {
     /// Submits one operation, and prints what `describe` makes of its result's amount.
     pub fn submit_and_say<T: std::fmt::Display>(
         &self,
         operation: Operation,
-        describe: impl FnOnce(Amount) -> T,
+        describe: impl FnOnce(ResultAmount) -> T,
+    ) -> anyhow::Result<()> {
+        self.submit_named(async |_| Ok(operation), describe)
+    }
+
+    /// The same for an operation that has an asset and no amount.
+    pub fn submit_about<T: std::fmt::Display>(
+        &self,
+        asset: &AssetArg,
+        make: impl FnOnce(AssetId) -> Operation,
+        describe: impl FnOnce(ResultAmount) -> T,
+    ) -> anyhow::Result<()> {
+        self.submit_named(async |lookup| lookup.asset(asset).await.map(make), describe)
+    }
+
+    /// The same for an operation that may name its asset and amounts in words. Its result's amount is then in words too.
+    pub fn submit_named<T: std::fmt::Display>(
+        &self,
+        make: impl AsyncFnOnce(&mut Lookup<'_>) -> anyhow::Result<Operation>,
+        describe: impl FnOnce(ResultAmount) -> T,
     ) -> anyhow::Result<()> {
         let mut was_asked = false;
         let paid = self.cluster.run(async |client, status| {
+            let mut lookup = Lookup::new(&client);
+            let operation = make(&mut lookup).await?;
             was_asked = true;
-            let by = BrokerId(status.broker.try_into()?);
+            let (by, measure) = (BrokerId(status.broker.try_into()?), Measure::of_result(&operation));
             let transaction = Transaction { by, operation };
             transaction.check().and(self.note().check())?;
-            let (seq, amount) = sole_result(&self.send(&client, transaction).await?)?;
-            say!("Transaction {seq}: ok, {}", describe(amount));
+            let (seq, Amount(number)) = sole_result(&self.send(&client, transaction).await?)?;
+            let words = match measure {
+                Some((measure, Some(asset))) => lookup.catalog.words(asset.0, measure, number),
+                _ => number.to_string(),
+            };
+            say!("Transaction {seq}: ok, {}", describe(ResultAmount { number, words }));
             Ok(())
         });
         paid.map_err(|error| match (self.request_id, error.downcast_ref::<Failure>()) {

@@ -1,9 +1,9 @@
 //! Printing every page of a list, as a table or as JSON Lines.
 
-use keelhaul_client::Failure;
+use keelhaul_client::{Client, Failure};
 use serde::Serialize;
 
-use crate::output::print;
+use crate::{amounts::Catalog, output::print};
 
 #[derive(clap::Args)]
 pub struct Listing {
@@ -16,18 +16,21 @@ impl Listing {
     /// `page` gives the items after a position, and the next position unless they are the last.
     pub async fn print<T: Serialize, const COLUMNS: usize>(
         &self,
+        client: &Client,
         headings: [&str; COLUMNS],
         page: impl AsyncFn(Option<String>) -> Result<(Vec<T>, Option<String>), Failure>,
-        row: impl Fn(T) -> [String; COLUMNS],
+        asset_of: impl Fn(&T) -> u32,
+        row: impl Fn(T, &Catalog) -> [String; COLUMNS],
     ) -> anyhow::Result<()> {
-        let line = |cells: [String; COLUMNS]| cells.map(|cell| format!("{cell:>14}")).join(" ");
+        let line = |cells: [String; COLUMNS]| cells.map(|cell| format!("{cell:>20}")).join(" ");
         let mut text = if self.json { String::new() } else { line(headings.map(String::from)) + "\n" };
-        let mut after = None;
+        let (mut after, mut assets) = (None, Catalog::default());
         loop {
             let items;
             (items, after) = page(after).await?;
+            assets.fetch(client, items.iter().filter(|_| !self.json).map(&asset_of)).await?;
             for item in items {
-                text += &if self.json { serde_json::to_string(&item)? } else { line(row(item)) };
+                text += &if self.json { serde_json::to_string(&item)? } else { line(row(item, &assets)) };
                 text.push('\n');
             }
             print(&std::mem::take(&mut text));

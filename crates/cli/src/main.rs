@@ -6,12 +6,14 @@
 #[macro_use]
 mod output;
 
+mod amounts;
 mod cluster;
 mod commands;
 mod corrections;
 mod ledger;
 mod listing;
 mod open_item;
+mod sheet;
 
 use std::process::{ExitCode, Termination};
 

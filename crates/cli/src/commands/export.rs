@@ -8,14 +8,16 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use keelhaul_audit::{Audit, Executed};
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Note, Seq, SettledLeg, files};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Note, Seq, SettledLeg};
 use keelhaul_client::{Client, Code, Entry};
 use page_size::PageSize;
 use tokio::task::block_in_place;
 
 use crate::{
+    amounts::Catalog,
     cluster::{ClusterArgs, Freshness},
     output::{Output, ensure_apart, progress_bar},
+    sheet::{Names, Report, SheetArgs, is_csv},
 };
 
 /// Write the transactions, their results, their legs, the balances or what is reserved, for everything executed so far
@@ -23,8 +25,10 @@ use crate::{
 pub struct Args {
     /// Which file to write
     what: What,
-    /// Where to write it
+    /// Where to write it. If the name ends in .csv it is CSV, with symbols and whole units
     out: PathBuf,
+    #[command(flatten)]
+    sheet: SheetArgs,
     #[command(flatten)]
     freshness: Freshness,
     #[command(flatten)]
@@ -46,19 +50,28 @@ enum What {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    ensure_apart([args.cluster.path()], [&*args.out])?;
+    ensure_apart([args.cluster.path()].into_iter().chain(args.sheet.path()), [&*args.out])?;
     args.cluster.run_patiently(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(args.freshness.query(&client, &[]).await?.seq);
-        let mut output = Output::replace(&args.out)?;
+        let assets = if is_csv(&args.out) { Catalog::of_all(&client).await? } else { Catalog::default() };
+        let names = args.sheet.names(assets)?;
+        let columns = match args.what {
+            What::Log => &Report::log_columns(),
+            What::Results => Report::RESULTS,
+            What::Balances | What::Reserved => Report::BALANCES,
+            What::Legs => Report::LEGS,
+        };
+        let mut output = Report::begin(&args.out, Output::replace, columns)?;
         if matches!(args.what, What::Balances | What::Reserved) {
             last =
-                balances::export(&client, last, args.what == What::Reserved, &args.out, &mut output).await?;
+                balances::export(&client, last, args.what == What::Reserved, &args.out, &names, &mut output)
+                    .await?;
         } else if args.what == What::Legs {
-            export_legs(&client, last, &mut output).await?;
+            export_legs(&client, last, &names, &mut output).await?;
         } else {
             let progress = progress_bar(Some(last.0));
-            History { args: &args, output: &mut output, progress, next: Seq(1), last }
+            History { args: &args, names: &names, output: &mut output, progress, next: Seq(1), last }
                 .export(&client, status.broker)
                 .await?;
         }
@@ -68,7 +81,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
-async fn export_legs(client: &Client, last: Seq, output: &mut Output<'_>) -> anyhow::Result<()> {
+async fn export_legs(
+    client: &Client,
+    last: Seq,
+    names: &Names,
+    output: &mut Report<'_>,
+) -> anyhow::Result<()> {
     let (progress, mut next) = (progress_bar(Some(last.0)), 1);
     let mut size = PageSize::new();
     while next <= last.0 {
@@ -83,7 +101,7 @@ async fn export_legs(client: &Client, last: Seq, output: &mut Output<'_>) -> any
                 legs.push((Seq(entry.seq), leg));
             }
         }
-        output.write_all(legs, |out, (seq, leg)| files::write_leg(out, seq, leg))?;
+        output.legs(names, legs)?;
         next = page.next;
         progress.set_position(next - 1);
     }
@@ -94,7 +112,8 @@ async fn export_legs(client: &Client, last: Seq, output: &mut Output<'_>) -> any
 /// Writes the log or the results: from the cluster, or from the base ledger if its store has lost them.
 struct History<'a, 'b> {
     args: &'a Args,
-    output: &'a mut Output<'b>,
+    names: &'a Names,
+    output: &'a mut Report<'b>,
     progress: ProgressBar,
     next: Seq,
     last: Seq,
@@ -139,12 +158,11 @@ impl History<'_, '_> {
     fn write(&mut self, entries: Vec<Entry>, next: Seq) -> anyhow::Result<()> {
         self.next = next;
         self.progress.set_position(next.0 - 1);
-        let entries = entries.into_iter().take_while(|entry| entry.seq <= self.last);
-        self.output.write_all(entries, |out, Entry { seq, transaction, note, outcome }| {
-            match self.args.what {
-                What::Log => files::write_noted(out, &transaction, note.borrowed()),
-                _ => files::write_result(out, seq, outcome),
-            }
-        })
+        let entries = entries.iter().take_while(|entry| entry.seq <= self.last);
+        let lines = entries.clone().map(|entry| (&entry.transaction, &entry.note));
+        match self.args.what {
+            What::Log => self.output.transactions(self.names, lines),
+            _ => self.output.results(self.names, entries.map(|entry| (entry.seq, entry.outcome)), lines),
+        }
     }
 }

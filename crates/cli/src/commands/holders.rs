@@ -4,12 +4,13 @@ use futures_util::TryStreamExt;
 use keelhaul_client::rpc::HoldersRequest;
 
 use super::positions::{List, position_columns};
+use crate::amounts::{AssetArg, Lookup};
 
 /// Write an asset's holders as of one moment: all of them for the venue and the asset's agent, and otherwise your own
 #[derive(clap::Args)]
 pub struct Args {
-    /// The asset's number
-    asset: u32,
+    /// The asset, by its id or its symbol
+    asset: AssetArg,
     #[command(flatten)]
     list: List,
     /// Add a column with the mark that it had then
@@ -19,8 +20,9 @@ pub struct Args {
 
 pub fn run(Args { asset, list, marks }: Args) -> anyhow::Result<()> {
     let (at, date, generation, limit) = (list.at, list.date(), list.generation.clone(), Some(u64::MAX));
-    let request = HoldersRequest { asset, at, date, generation, marks, packed: true, limit, after: None };
     list.run(async |client| {
+        let asset = Lookup::new(&client).asset(&asset).await?.0;
+        let request = HoldersRequest { asset, at, date, generation, marks, packed: true, limit, after: None };
         let mut all_brokers = true;
         let pages = client.holders(request).inspect_ok(|page| all_brokers = page.all_brokers);
         list.write("holders", position_columns(marks), pages).await?;

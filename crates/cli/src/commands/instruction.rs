@@ -1,10 +1,14 @@
 //! `keelhaul instruction`.
 
 use anyhow::{Context, bail};
-use keelhaul_clearing::{Amount, AssetId, Date, Deal, InstructionId, Item, Operation};
+use keelhaul_clearing::{Date, Deal, InstructionId, Item, Operation};
 use keelhaul_client::rpc::InstructionRecord;
 
-use crate::{cluster::PaymentArgs, listing::Listing};
+use crate::{
+    amounts::{AmountArg, AssetArg, Catalog, Measure},
+    cluster::PaymentArgs,
+    listing::Listing,
+};
 
 /// Agree, hold, cancel, settle or list deliveries between two brokers
 ///
@@ -30,15 +34,15 @@ enum Action {
     Add {
         #[command(flatten)]
         named: Named,
-        /// The bond or fund
+        /// The bond or fund, by its id or its symbol
         #[arg(long)]
-        asset: AssetId,
-        /// How many units
+        asset: AssetArg,
+        /// How many smallest units, or whole ones with the symbol, as in '1000 BUND31'
         #[arg(long)]
-        quantity: Amount,
+        quantity: AmountArg,
         /// What the buyer pays in all, with any accrued interest. 0 makes it free of payment
         #[arg(long, value_name = "AMOUNT")]
-        cash_amount: Amount,
+        cash_amount: AmountArg,
         /// The first business date on which it may settle
         #[arg(long, value_name = "YYYY-MM-DD")]
         settle_date: Date,
@@ -93,10 +97,18 @@ fn parse_item(text: &str) -> anyhow::Result<Item> {
 pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
     match action {
         Action::Add { named: Named { id }, asset, quantity, cash_amount, settle_date, partial, held } => {
-            let deal = Box::new(Deal { asset, quantity, cash_amount, settle_date, partial });
-            cluster.submit_and_say(Operation::Instruct { id, deal, held }, |amount| {
-                if amount.0 == 1 { "matched" } else { "waiting for the other side" }
-            })
+            cluster.submit_named(
+                async |lookup| {
+                    let asset = lookup.asset(&asset).await?;
+                    let quantity = lookup.number(&quantity, asset, Measure::Quantity).await?;
+                    let cash_amount = lookup.number(&cash_amount, asset, Measure::Cash).await?;
+                    let deal = Box::new(Deal { asset, quantity, cash_amount, settle_date, partial });
+                    Ok(Operation::Instruct { id, deal, held })
+                },
+                |amount| {
+                    if amount.number == 1 { "matched" } else { "waiting for the other side" }
+                },
+            )
         }
         Action::Hold(Named { id }) => {
             cluster.submit_and_say(Operation::SetHold { id, held: true }, |_| "on hold")
@@ -105,7 +117,7 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
             cluster.submit_and_say(Operation::SetHold { id, held: false }, |_| "your hold is lifted")
         }
         Action::Cancel(Named { id }) => cluster.submit_and_say(Operation::Cancel { id }, |amount| {
-            if amount.0 == 1 {
+            if amount.number == 1 {
                 "cancelled"
             } else {
                 "but it can still settle until the other side cancels too"
@@ -121,17 +133,17 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
             let page = async |after| {
                 client.instructions(state.as_deref(), after).await.map(|it| (it.instructions, it.next))
             };
-            listing.print(headings, page, row).await
+            listing.print(&client, headings, page, |it| it.asset, row).await
         }),
     }
 }
 
-fn row(it: InstructionRecord) -> [String; 6] {
+fn row(it: InstructionRecord, assets: &Catalog) -> [String; 6] {
     [
         format!("{}/{}/{}", it.seller, it.buyer, it.r#ref),
         it.asset.to_string(),
-        it.quantity.to_string(),
-        it.cash_amount.to_string(),
+        assets.words(it.asset, Measure::Quantity, it.quantity),
+        assets.words(it.asset, Measure::Cash, it.cash_amount),
         it.settle_date,
         it.waiting_for.unwrap_or("nothing".into()),
     ]

@@ -1,9 +1,13 @@
 //! `keelhaul order`.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Operation, Price, RANGE_ACCOUNTS_MAX, WHOLE_PPM};
+use keelhaul_clearing::{AccountId, Operation, RANGE_ACCOUNTS_MAX, WHOLE_PPM};
 use keelhaul_client::rpc::OrderRecord;
 
-use crate::{cluster::PaymentArgs, listing::Listing};
+use crate::{
+    amounts::{AmountArg, AssetArg, Catalog, Measure},
+    cluster::PaymentArgs,
+    listing::Listing,
+};
 
 /// Deal in a fund or a new bond at a price that is not yet known: order, cut off, strike and fill
 #[derive(clap::Args)]
@@ -22,24 +26,24 @@ enum Action {
         /// The investor
         #[arg(long)]
         account: AccountId,
-        /// The fund or bond
+        /// The fund or bond, by its id or its symbol
         #[arg(long)]
-        asset: AssetId,
+        asset: AssetArg,
         /// The cash to invest
         #[arg(long, group = "size", value_name = "AMOUNT")]
-        cash_amount: Option<Amount>,
+        cash_amount: Option<AmountArg>,
         /// The units to redeem
         #[arg(long, group = "size")]
-        units: Option<Amount>,
+        units: Option<AmountArg>,
     },
     /// Take an account's order back
     Withdraw {
         /// The investor
         #[arg(long)]
         account: AccountId,
-        /// The fund or bond
+        /// The fund or bond, by its id or its symbol
         #[arg(long)]
-        asset: AssetId,
+        asset: AssetArg,
         /// That of the closed cycle, which only the venue may
         #[arg(long)]
         closed: bool,
@@ -54,27 +58,27 @@ enum Action {
     },
     /// For the issuer's agent: close the open cycle
     CutOff {
-        /// The fund or bond
+        /// The fund or bond, by its id or its symbol
         #[arg(long)]
-        asset: AssetId,
+        asset: AssetArg,
     },
     /// For the issuer's agent: price the closed cycle
     Strike {
-        /// The fund or bond
+        /// The fund or bond, by its id or its symbol
         #[arg(long)]
-        asset: AssetId,
-        /// Cash units for 1,000,000 units of the asset
+        asset: AssetArg,
+        /// As in 99.5% for a bond, or '12.50 EUR' for one whole unit of a fund. A bare number is cash units for 1,000,000 units
         #[arg(long)]
-        price: Price,
+        price: AmountArg,
         /// The millionths of each order's cash to invest
         #[arg(long, value_name = "PPM", default_value_t = WHOLE_PPM)]
         fill_ppm: u32,
     },
     /// For the issuer's agent, where no clerk runs: fill the struck orders of a range of accounts
     Fill {
-        /// The fund or bond
+        /// The fund or bond, by its id or its symbol
         #[arg(long)]
-        asset: AssetId,
+        asset: AssetArg,
         /// The first account
         #[arg(long, value_name = "ACCOUNT")]
         first: AccountId,
@@ -87,29 +91,44 @@ enum Action {
 pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
     match action {
         Action::Add { account, asset, cash_amount, units } => {
-            let (cash_amount, units) = (cash_amount.unwrap_or_default(), units.unwrap_or_default());
-            cluster.submit_and_say(Operation::Order { account, asset, cash_amount, units }, |_| "ordered")
+            let [cash_amount, units] = [cash_amount, units].map(|it| it.unwrap_or(AmountArg::Bare(0)));
+            cluster.submit_named(
+                async |lookup| {
+                    let asset = lookup.asset(&asset).await?;
+                    let cash_amount = lookup.number(&cash_amount, asset, Measure::Cash).await?;
+                    let units = lookup.number(&units, asset, Measure::Quantity).await?;
+                    Ok(Operation::Order { account, asset, cash_amount, units })
+                },
+                |_| "ordered",
+            )
         }
-        Action::Withdraw { account, asset, closed } => {
-            cluster.submit_and_say(Operation::WithdrawOrder { account, asset, closed }, |_| "withdrawn")
-        }
+        Action::Withdraw { account, asset, closed } => cluster.submit_about(
+            &asset,
+            |asset| Operation::WithdrawOrder { account, asset, closed },
+            |_| "withdrawn",
+        ),
         Action::List { account, listing } => cluster.run(async |client, _| {
             let page = async |after| client.orders(account, after).await.map(|it| (it.orders, it.next));
-            let row = |it: OrderRecord| {
-                [it.asset.to_string(), it.cycle, it.cash_amount.to_string(), it.units.to_string()]
+            let row = |it: OrderRecord, assets: &Catalog| {
+                let cash = assets.words(it.asset, Measure::Cash, it.cash_amount);
+                [it.asset.to_string(), it.cycle, cash, assets.words(it.asset, Measure::Quantity, it.units)]
             };
-            listing.print(["asset", "cycle", "cash", "units"], page, row).await
+            listing.print(&client, ["asset", "cycle", "cash", "units"], page, |it| it.asset, row).await
         }),
         Action::CutOff { asset } => {
-            cluster.submit_and_say(Operation::CutOff { asset }, |_| "the cycle is closed")
+            cluster.submit_about(&asset, |asset| Operation::CutOff { asset }, |_| "the cycle is closed")
         }
-        Action::Strike { asset, price, fill_ppm } => cluster
-            .submit_and_say(Operation::Strike { asset, price, fill_ppm }, |pot| {
-                format!("struck, with {pot} reserved for redemptions")
-            }),
-        Action::Fill { asset, first, count } => cluster
-            .submit_and_say(Operation::FillOrders { asset, first, count }, |count| {
-                format!("orders dealt with: {count}")
-            }),
+        Action::Strike { asset, price, fill_ppm } => cluster.submit_named(
+            async |lookup| {
+                let asset = lookup.asset(&asset).await?;
+                Ok(Operation::Strike { asset, price: lookup.price(&price, asset).await?, fill_ppm })
+            },
+            |pot| format!("struck, with {pot} reserved for redemptions"),
+        ),
+        Action::Fill { asset, first, count } => cluster.submit_about(
+            &asset,
+            |asset| Operation::FillOrders { asset, first, count },
+            |count| format!("orders dealt with: {count}"),
+        ),
     }
 }

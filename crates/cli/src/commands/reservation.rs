@@ -3,7 +3,11 @@
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Pledge, Ref};
 use keelhaul_client::rpc::ReservationRecord;
 
-use crate::{cluster::PaymentArgs, listing::Listing};
+use crate::{
+    amounts::{AmountArg, AssetArg, Catalog, Lookup, Measure},
+    cluster::PaymentArgs,
+    listing::Listing,
+};
 
 /// Set an amount aside for another account, as a pledge, and later release or capture it
 #[derive(clap::Args)]
@@ -14,7 +18,7 @@ pub struct Args {
     cluster: PaymentArgs,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, Copy, clap::Args)]
 struct Named {
     /// The account that owns the amount
     #[arg(long)]
@@ -33,12 +37,12 @@ enum Action {
         /// The account for which it is set aside
         #[arg(long)]
         to: AccountId,
-        /// What is set aside
+        /// What is set aside, by its id or its symbol [default: the amount's symbol]
         #[arg(long)]
-        asset: AssetId,
-        /// How much, in the asset's smallest unit
+        asset: Option<AssetArg>,
+        /// How much: a number of the asset's smallest unit, or as in '12.50 EUR'
         #[arg(long)]
-        amount: Amount,
+        amount: AmountArg,
         /// The last date on which it can be captured. After that its owner may release it
         #[arg(long, value_name = "YYYY-MM-DD")]
         until: Option<Date>,
@@ -49,7 +53,7 @@ enum Action {
         named: Named,
         /// How much [default: all that is left]
         #[arg(long)]
-        amount: Option<Amount>,
+        amount: Option<AmountArg>,
     },
     /// Move it to the account for which it was set aside
     Capture {
@@ -57,7 +61,7 @@ enum Action {
         named: Named,
         /// How much [default: all that is left]
         #[arg(long)]
-        amount: Option<Amount>,
+        amount: Option<AmountArg>,
     },
     /// List an account's
     List {
@@ -70,35 +74,72 @@ enum Action {
 }
 
 pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
-    let (operation, deed) = match action {
-        Action::Add { named: Named { account, reference }, to, asset, amount, until } => (
-            Operation::Reserve { account, reference, pledge: Box::new(Pledge { to, asset, amount, until }) },
-            "reserved",
+    match action {
+        Action::Add { named: Named { account, reference }, to, asset, amount, until } => cluster
+            .submit_named(
+                async |lookup| {
+                    let (asset, amount) = lookup.holding(asset, &amount).await?;
+                    Ok(Operation::Reserve {
+                        account,
+                        reference,
+                        pledge: Box::new(Pledge { to, asset, amount, until }),
+                    })
+                },
+                |amount| format!("reserved {amount}"),
+            ),
+        Action::Release { named: named @ Named { account, reference }, amount } => cluster.submit_named(
+            async |lookup| {
+                Ok(Operation::Release { account, reference, amount: named.part(lookup, amount).await? })
+            },
+            |amount| format!("released {amount}"),
         ),
-        Action::Release { named: Named { account, reference }, amount } => {
-            (Operation::Release { account, reference, amount }, "released")
-        }
-        Action::Capture { named: Named { account, reference }, amount } => {
-            (Operation::Capture { account, reference, amount }, "captured")
-        }
-        Action::List { account, listing } => {
-            return cluster.run(async |client, _| {
-                let page = async |after| {
-                    client.reservations(account, after).await.map(|it| (it.reservations, it.next))
-                };
-                listing.print(["ref", "for account", "asset", "amount", "until"], page, row).await
-            });
-        }
-    };
-    cluster.submit_and_say(operation, |amount| format!("{deed} {amount}"))
+        Action::Capture { named: named @ Named { account, reference }, amount } => cluster.submit_named(
+            async |lookup| {
+                Ok(Operation::Capture { account, reference, amount: named.part(lookup, amount).await? })
+            },
+            |amount| format!("captured {amount}"),
+        ),
+        Action::List { account, listing } => cluster.run(async |client, _| {
+            let page =
+                async |after| client.reservations(account, after).await.map(|it| (it.reservations, it.next));
+            listing
+                .print(&client, ["ref", "for account", "asset", "amount", "until"], page, |it| it.asset, row)
+                .await
+        }),
+    }
 }
 
-fn row(it: ReservationRecord) -> [String; 5] {
+impl Named {
+    /// An amount of it. A symbol must be that of its asset, unless it is gone, as it may be when a command is repeated.
+    async fn part(
+        self,
+        lookup: &mut Lookup<'_>,
+        amount: Option<AmountArg>,
+    ) -> anyhow::Result<Option<Amount>> {
+        let amount = match amount {
+            None => return Ok(None),
+            Some(AmountArg::Bare(number)) => return Ok(Some(Amount(number))),
+            Some(amount) => amount,
+        };
+        let mut after = None;
+        let asset = loop {
+            let page = lookup.client.reservations(self.account, after).await?;
+            let found = page.reservations.iter().find(|it| it.r#ref == self.reference.0);
+            after = page.next;
+            if found.is_some() || after.is_none() {
+                break found.map(|it| AssetArg::Id(AssetId(it.asset)));
+            }
+        };
+        Ok(Some(lookup.holding(asset, &amount).await?.1))
+    }
+}
+
+fn row(it: ReservationRecord, assets: &Catalog) -> [String; 5] {
     [
         it.r#ref.to_string(),
         it.to.to_string(),
         it.asset.to_string(),
-        it.amount.to_string(),
+        assets.words(it.asset, Measure::Quantity, it.amount),
         it.until.unwrap_or("-".into()),
     ]
 }

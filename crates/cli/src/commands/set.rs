@@ -1,8 +1,11 @@
 //! `keelhaul set`.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation};
+use keelhaul_clearing::{AccountId, Amount, BrokerId, Operation};
 
-use crate::cluster::PaymentArgs;
+use crate::{
+    amounts::{AmountArg, AssetArg, Lookup},
+    cluster::PaymentArgs,
+};
 
 /// For the venue: move an account to another broker, suspend an asset, give it decimals or a tolerance, or limit a broker's open items
 #[derive(clap::Args)]
@@ -29,7 +32,7 @@ enum What {
     /// Suspend a bond or a fund, or have it take orders
     #[command(group(clap::ArgGroup::new("change").required(true).multiple(true)))]
     Asset {
-        asset: AssetId,
+        asset: AssetArg,
         /// Whether it may not move
         #[arg(long, group = "change")]
         suspended: Option<bool>,
@@ -39,15 +42,15 @@ enum What {
     },
     /// Say how many of the smallest units of cash or a fund make a whole one. It can be said only once
     Decimals {
-        asset: AssetId,
+        asset: AssetArg,
         /// As a power of ten: 2 for euros in cents
         decimals: u8,
     },
     /// Let two sides of an instruction match though their amounts of this cash differ. The seller's is then paid
     Tolerance {
-        asset: AssetId,
-        /// By how much at most, in its smallest units
-        amount: Amount,
+        asset: AssetArg,
+        /// By how much at most: a number of its smallest unit, or as in '0.02 EUR'
+        amount: AmountArg,
     },
     /// Limit how many reservations, instructions and orders a broker may have open
     OpenLimit {
@@ -59,12 +62,21 @@ enum What {
 }
 
 pub fn run(Args { what, cluster }: Args) -> anyhow::Result<()> {
-    let operation = match what {
-        What::Account { account, broker, class } => Operation::SetAccount { account, broker, class },
-        What::Asset { asset, suspended, forward } => Operation::SetAsset { asset, suspended, forward },
-        What::Decimals { asset, decimals } => Operation::SetDecimals { asset, decimals },
-        What::Tolerance { asset, amount } => Operation::SetTolerance { asset, amount },
-        What::OpenLimit { broker, limit } => Operation::SetOpenLimit { broker, limit },
+    let make = async |lookup: &mut Lookup<'_>| {
+        Ok(match what {
+            What::Account { account, broker, class } => Operation::SetAccount { account, broker, class },
+            What::Asset { asset, suspended, forward } => {
+                Operation::SetAsset { asset: lookup.asset(&asset).await?, suspended, forward }
+            }
+            What::Decimals { asset, decimals } => {
+                Operation::SetDecimals { asset: lookup.asset(&asset).await?, decimals }
+            }
+            What::Tolerance { asset, amount } => {
+                let (asset, amount) = lookup.holding(Some(asset), &amount).await?;
+                Operation::SetTolerance { asset, amount }
+            }
+            What::OpenLimit { broker, limit } => Operation::SetOpenLimit { broker, limit },
+        })
     };
-    cluster.submit_and_say(operation, |_| "set")
+    cluster.submit_named(make, |_| "set")
 }

@@ -1,10 +1,14 @@
 //! `keelhaul show`.
 
-use keelhaul_clearing::{AccountId, AssetId, Seq};
+use keelhaul_clearing::{AccountId, Seq};
 use keelhaul_client::{Client, RequestId};
 use serde_json::to_string_pretty;
 
-use crate::{cluster::ClusterArgs, output::print};
+use crate::{
+    amounts::{AssetArg, Lookup},
+    cluster::ClusterArgs,
+    output::print,
+};
 
 /// Print a transaction with its legs, or the record of an account or an asset, as JSON
 #[derive(clap::Args)]
@@ -31,7 +35,7 @@ enum What {
     /// An account, with its authorities and its balances
     Account { account: AccountId },
     /// An asset's terms, mark, supply and rule
-    Asset { asset: AssetId },
+    Asset { asset: AssetArg },
     /// Every asset, or those with a symbol
     Assets {
         /// Only those with exactly this symbol
@@ -50,7 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             What::Reference { name, number: None } => return print_with_reference(&client, &name).await,
             What::Request { id } => to_string_pretty(&client.request_entries(id).await?),
             What::Account { account } => to_string_pretty(&client.account(account).await?),
-            What::Asset { asset } => to_string_pretty(&client.asset(asset).await?),
+            What::Asset { asset } => {
+                to_string_pretty(&client.asset(Lookup::new(&client).asset(&asset).await?).await?)
+            }
             What::Assets { symbol: Some(symbol) } => {
                 to_string_pretty(&client.assets_with_symbol(&symbol).await?)
             }

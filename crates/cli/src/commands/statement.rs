@@ -2,11 +2,15 @@
 
 use std::{collections::BTreeMap, fmt::Display};
 
-use keelhaul_clearing::{Date, Note};
+use keelhaul_clearing::{AssetId, Date, Note};
 use keelhaul_client::rpc::{Statement, StatementRequest};
 use keelhaul_protocol::api::{Code, Failure};
 
-use crate::{cluster::ClusterArgs, output::print};
+use crate::{
+    amounts::{Catalog, Measure},
+    cluster::ClusterArgs,
+    output::print,
+};
 
 /// Show an account's balances before and after a range of transactions, and every leg in between
 #[derive(clap::Args)]
@@ -45,8 +49,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             limit: None,
             generation: args.generation.clone(),
         };
-        let assets = if args.json { Vec::new() } else { client.assets().await? };
-        let symbols = assets.into_iter().map(|record| (record.asset, record.symbol)).collect();
+        let assets = if args.json { Catalog::default() } else { Catalog::of_all(&client).await? };
         let (mut is_first, mut separator) = (true, "");
         // Where the next statement begins, if the account leaves this broker and comes back.
         let mut returns_at = None;
@@ -66,7 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             print(&if args.json {
                 json(&page, is_first, &mut separator)?
             } else {
-                table(&page, is_first, &symbols)
+                table(&page, is_first, &assets)
             });
             (request.from, is_first) = (page.next, page.next.is_none());
             if is_first {
@@ -105,12 +108,18 @@ fn json(page: &Statement, is_first: bool, separator: &mut &str) -> serde_json::R
 }
 
 /// A page's rows, with the heading if it is the first, and the closing balances if it is the last.
-fn table(page: &Statement, is_first: bool, symbols: &BTreeMap<u32, String>) -> String {
-    let symbol = |asset| symbols.get(&asset).map_or("", String::as_str);
+fn table(page: &Statement, is_first: bool, assets: &Catalog) -> String {
+    let symbol = |asset| assets.terms(AssetId(asset)).map_or("", |terms| &terms.symbol.0);
+    let number = |asset, amount: i128| {
+        let unit = assets.unit(AssetId(asset), Measure::Quantity);
+        unit.map_or_else(|_| amount.to_string(), |unit| unit.number(amount))
+    };
     let balances = |kind, balances: &BTreeMap<u32, u64>| -> String {
         balances
             .iter()
-            .map(|(&asset, amount)| row(["", "", kind, ""], asset, symbol(asset), amount))
+            .map(|(&asset, amount)| {
+                row(["", "", kind, ""], asset, symbol(asset), number(asset, (*amount).into()))
+            })
             .collect()
     };
     let mut text = String::new();
@@ -121,7 +130,8 @@ fn table(page: &Statement, is_first: bool, symbols: &BTreeMap<u32, String>) -> S
     for line in &page.lines {
         let counterparty = line.counterparty.map_or("-".to_owned(), |account| account.to_string());
         let columns = [&*line.seq.to_string(), &line.time, &line.kind, &counterparty];
-        text += row(columns, line.asset, symbol(line.asset), line.amount).trim_end();
+        text +=
+            row(columns, line.asset, symbol(line.asset), number(line.asset, line.amount.into())).trim_end();
         // The quotes show where each ends, and escape whatever would turn the rest of the line around.
         for (name, note) in Note::new(line.reference.as_deref(), line.memo.as_deref()).fields() {
             text += &format!("  {name} {note:?}");

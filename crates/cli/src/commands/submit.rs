@@ -25,7 +25,12 @@ use pipe::Pipe;
 use sender::Tally;
 use target::Target;
 
-use crate::{cluster::ClusterArgs, output::ensure_apart};
+use crate::{
+    amounts::Catalog,
+    cluster::ClusterArgs,
+    output::ensure_apart,
+    sheet::{Names, SheetArgs, is_csv},
+};
 
 /// The exit code with `--strict` if every line is applied, and some failed.
 const NOT_ALL_OK: u8 = 3;
@@ -39,7 +44,7 @@ const NOT_ALL_OK: u8 = 3;
     override_usage = "keelhaul submit <FILE> --stream <NAME> [OPTIONS]\n       keelhaul submit --close <NAME> [OPTIONS]"
 )]
 pub struct Args {
-    /// The transactions, as JSON Lines
+    /// The transactions, as JSON Lines, or as CSV if the name ends in .csv
     #[arg(required_unless_present = "close")]
     file: Option<PathBuf>,
     /// The file's name at the venue, such as payments-2027-01-04. Give every run of this file the same one
@@ -48,7 +53,7 @@ pub struct Args {
     /// With the venue's key: use this broker's stream, or with 0 the venue's. Required if the first line is a broker's
     #[arg(long = "for", value_name = "BROKER")]
     owner: Option<u16>,
-    /// Write each transaction's result here
+    /// Write each transaction's result here, as CSV if the name ends in .csv
     #[arg(long, value_name = "OUT")]
     results: Option<PathBuf>,
     /// Exit with 3 unless every line was ok
@@ -57,6 +62,8 @@ pub struct Args {
     /// End the file of this name for good, and say how many lines were applied. The rest can then get a new name
     #[arg(long, value_name = "NAME", conflicts_with_all = ["file", "stream", "results", "strict"])]
     close: Option<String>,
+    #[command(flatten)]
+    sheet: SheetArgs,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
@@ -69,15 +76,23 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     let (path, name) = args.file.as_deref().zip(args.stream.as_deref()).expect("both are required");
-    ensure_apart([path, args.cluster.path()], args.results.as_deref())?;
+    ensure_apart([path, args.cluster.path()].into_iter().chain(args.sheet.path()), args.results.as_deref())?;
     // A pipe is sent as it comes.
     let snapshot = path.is_file().then(|| Snapshot::take(path)).transpose()?;
+    ensure!(
+        snapshot.is_some() || !is_csv(path) || !path.exists(),
+        "{} is not a file, and CSV is checked whole before any of it is sent",
+        path.display()
+    );
     let mut code = ExitCode::SUCCESS;
     args.cluster.run_patiently(async |client, status| {
         let target = Target::choose(&client, &status, args.owner, name).await?;
+        let has_csv = is_csv(path) || args.results.as_deref().is_some_and(is_csv);
+        let names =
+            args.sheet.names(if has_csv { Catalog::of_all(&client).await? } else { Catalog::default() })?;
         let tally = match &snapshot {
-            Some(snapshot) => submit_file(&args, &target, snapshot, &client, &status).await?,
-            None => submit_pipe(&args, &target, path).await?,
+            Some(snapshot) => submit_file(&args, &target, snapshot, names, &client, &status).await?,
+            None => submit_pipe(&args, &target, path, names).await?,
         };
         if args.strict && !tally.are_all_ok() {
             code = ExitCode::from(NOT_ALL_OK);
@@ -91,27 +106,32 @@ async fn submit_file(
     args: &Args,
     target: &Target,
     snapshot: &Snapshot<'_>,
+    names: Names,
     client: &Client,
     status: &StatusReply,
 ) -> anyhow::Result<Tally> {
     // A line that is malformed or forbidden is best found before anything is sent.
-    let survey = Survey::of(snapshot.lines(&target.stream)?)?;
+    let survey = Survey::of(snapshot.lines(&target.stream, &names)?)?;
     ensure_owner_is_stated(target, survey.first_by)?;
     levels::ensure_usable(client, status, &survey, snapshot.path).await?;
-    snapshot.ensure_current(&survey)?;
-    let lines = snapshot.lines(&target.stream)?;
-    let tally = sender::apply(target, lines, None, Some(survey.count), args.results.as_deref()).await?;
-    snapshot.ensure_current(&survey).context("the lines that were read at first are applied")?;
+    snapshot.ensure_current(&survey, &target.stream, &names)?;
+    let lines = snapshot.lines(&target.stream, &names)?;
+    let tally =
+        sender::apply(target, lines, None, Some(survey.count), args.results.as_deref(), names.clone())
+            .await?;
+    snapshot
+        .ensure_current(&survey, &target.stream, &names)
+        .context("the lines that were read at first are applied")?;
     Ok(tally)
 }
 
-async fn submit_pipe(args: &Args, target: &Target, path: &Path) -> anyhow::Result<Tally> {
+async fn submit_pipe(args: &Args, target: &Target, path: &Path, names: Names) -> anyhow::Result<Tally> {
     let pipe = Pipe::open(path, target.stream.clone())?;
     let mut lines = pipe.lines();
     let first = lines.next().transpose()?;
     ensure_owner_is_stated(target, first.as_ref().map(|first| first.transaction.by))?;
     let lines = first.map(Ok).into_iter().chain(lines);
-    sender::apply(target, lines, Some(&pipe), None, args.results.as_deref()).await
+    sender::apply(target, lines, Some(&pipe), None, args.results.as_deref(), names).await
 }
 
 /// A broker's file that the venue sent on a stream of its own would be applied again if the broker sent it too.

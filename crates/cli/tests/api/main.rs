@@ -27,6 +27,7 @@ mod queries;
 mod references;
 mod refusals;
 mod rules;
+mod sheets;
 mod stopping;
 mod strikes;
 mod submit;

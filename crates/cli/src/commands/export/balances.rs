@@ -4,11 +4,11 @@ use std::path::Path;
 
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
-use keelhaul_clearing::{Packed, Reserved, Seq, Table, Write, files};
+use keelhaul_clearing::{Packed, Reserved, Seq, Table, Write};
 use keelhaul_client::Client;
 use keelhaul_image::Spool;
 
-use crate::output::Output;
+use crate::sheet::{Names, Report};
 
 /// Merging takes about three times as much again.
 const MEMORY_BYTES: usize = 192 << 20;
@@ -21,7 +21,8 @@ pub async fn export(
     min_seq: Seq,
     are_reserved: bool,
     path: &Path,
-    output: &mut Output<'_>,
+    names: &Names,
+    output: &mut Report<'_>,
 ) -> anyhow::Result<Seq> {
     // The output's disk must have far more room than this needs, and the usual place may be in memory.
     let new_spool = || {
@@ -46,12 +47,13 @@ pub async fn export(
     progress.set_style(style("{wide_bar} {human_pos}/{human_len} balances, {eta} left"));
     progress.set_length(count);
     progress.reset();
-    output.write_all((0..).zip(balances), |out, (line, balance)| {
+    let counted = (0..).zip(balances).map(|(line, balance)| {
         if line % PROGRESS_LINES == 0 {
             progress.set_position(line);
         }
-        balance.and_then(|(account, asset, amount)| files::write_balance(out, account, asset, amount))
-    })?;
+        balance
+    });
+    output.balances(names, counted)?;
     progress.finish_and_clear();
     Ok(last)
 }

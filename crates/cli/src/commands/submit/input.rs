@@ -13,7 +13,7 @@ use keelhaul_clearing::{BrokerId, Packer, files};
 use keelhaul_protocol::log::StreamId;
 
 use super::levels::Levels;
-use crate::output::{open_input, read_lines};
+use crate::{output::open_input, sheet::Names};
 
 pub type Line = anyhow::Result<files::Line>;
 
@@ -59,18 +59,25 @@ impl<'a> Snapshot<'a> {
     }
 
     /// Reads it from the start.
-    pub fn lines(&self, stream: &StreamId) -> anyhow::Result<impl Iterator<Item = Line>> {
-        Ok(lines(Reading { file: self.copy.try_clone()?, offset: 0 }, self.path, stream))
+    pub fn lines(
+        &self,
+        stream: &StreamId,
+        names: &Names,
+    ) -> anyhow::Result<impl Iterator<Item = Line> + use<'a>> {
+        let file = Reading { file: self.copy.try_clone()?, offset: 0 };
+        Ok(permitted(names.read_lines(file, self.path, stream.broker)?, self.path, stream))
     }
 
     /// Fails if the file now begins with other transactions, so that what is applied is not what it says.
-    pub fn ensure_current(&self, survey: &Survey) -> anyhow::Result<()> {
+    pub fn ensure_current(&self, survey: &Survey, stream: &StreamId, names: &Names) -> anyhow::Result<()> {
         if stamp(self.path).is_none_or(|now| Some(now) == self.stamp) {
             return Ok(());
         }
         let mut file = open_input(self.path)?;
         file.seek(SeekFrom::Start(self.start))?;
-        let now = Survey::of(read_lines(file, self.path).take(survey.count as usize));
+        let now = names
+            .read_lines(file, self.path, stream.broker)
+            .and_then(|lines| Survey::of(lines.take(survey.count as usize)));
         ensure!(
             now.is_ok_and(|now| now.contents == survey.contents),
             "{} has changed since this command read it: is it still being written?",
@@ -96,10 +103,14 @@ impl Survey {
     }
 }
 
-/// The lines of a file. One that its stream would not take is an error.
-pub fn lines(file: impl Read, path: &Path, stream: &StreamId) -> impl Iterator<Item = Line> {
+/// Makes an error of each line that its stream would not take.
+pub fn permitted<'a, Lines: Iterator<Item = Line>>(
+    lines: Lines,
+    path: &'a Path,
+    stream: &StreamId,
+) -> impl Iterator<Item = Line> + use<'a, Lines> {
     let (owner, closing) = (stream.broker, stream.closing());
-    read_lines(file, path).map(move |line| {
+    lines.map(move |line| {
         let line = line?;
         let files::Line { number, transaction, .. } = &line;
         ensure!(

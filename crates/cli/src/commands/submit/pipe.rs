@@ -25,7 +25,8 @@ impl Pipe {
             (mpsc::sync_channel(REQUEST_TRANSACTIONS_MAX), Arc::<AtomicUsize>::default());
         let counted = waiting.clone();
         std::thread::spawn(move || {
-            let mut lines = input::lines(file, &path, &stream).inspect(|_| _ = counted.fetch_add(1, Relaxed));
+            let mut lines = input::permitted(crate::output::read_lines(file, &path), &path, &stream)
+                .inspect(|_| _ = counted.fetch_add(1, Relaxed));
             lines.all(|line| sender.send(line).is_ok())
         });
         Ok(Self { lines, waiting })

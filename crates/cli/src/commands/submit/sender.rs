@@ -1,8 +1,9 @@
 //! Comparing a file with the lines that its stream has applied, and sending the rest.
 
 use std::{
+    cell::RefCell,
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fmt,
     iter::Peekable,
     ops::RangeInclusive,
@@ -22,7 +23,10 @@ use super::{
     request_size,
     target::{Reach, Target},
 };
-use crate::output::{Output, progress_bar};
+use crate::{
+    output::{Output, progress_bar},
+    sheet::{Names, Report, is_csv},
+};
 
 /// A request ends with the line that takes it past this.
 const REQUEST_BYTES_TARGET: usize = 256 << 10;
@@ -54,9 +58,16 @@ pub async fn apply(
     pipe: Option<&Pipe>,
     total: Option<u64>,
     results: Option<&Path>,
+    names: Names,
 ) -> anyhow::Result<Tally> {
     let (began, Reach { applied, is_closed }) = (Instant::now(), target.reach().await?);
-    let mut lines = lines.inspect(warn_of_uncapped_rule()).fuse().peekable();
+    let (unreported, has_csv_results) = (RefCell::default(), results.is_some_and(is_csv));
+    let keep = |line: &Line| {
+        if has_csv_results && let Ok(line) = line {
+            VecDeque::push_back(&mut unreported.borrow_mut(), line.clone());
+        }
+    };
+    let mut lines = lines.inspect(warn_of_uncapped_rule()).inspect(keep).fuse().peekable();
     let mut sender = Sender {
         target,
         pipe,
@@ -64,6 +75,8 @@ pub async fn apply(
         output: None,
         path: results,
         unwritten: Vec::new(),
+        unreported: &unreported,
+        names,
         tally: Tally::default(),
         has_surely_added: false,
     };
@@ -114,9 +127,12 @@ struct Sender<'a> {
     pipe: Option<&'a Pipe>,
     progress: indicatif::ProgressBar,
     /// It is opened only once the applied lines have proved to be this file's, so that a refusal keeps their results.
-    output: Option<Output<'a>>,
+    output: Option<Report<'a>>,
     path: Option<&'a Path>,
     unwritten: Vec<(Seq, Outcome)>,
+    /// For results as CSV: the lines that have been read, from that of the first unwritten result on.
+    unreported: &'a RefCell<VecDeque<files::Line>>,
+    names: Names,
     tally: Tally,
     /// Whether the venue took any request for new. One whose answer was lost may have been another run's.
     has_surely_added: bool,
@@ -216,15 +232,25 @@ impl Sender<'_> {
 
     fn open_output(&mut self) -> anyhow::Result<()> {
         if self.output.is_none() {
-            self.output = self.path.map(Output::create).transpose()?;
+            self.output =
+                self.path.map(|path| Report::begin(path, Output::create, Report::RESULTS)).transpose()?;
         }
         self.write_results()
     }
 
     fn write_results(&mut self) -> anyhow::Result<()> {
         let Some(output) = &mut self.output else { return Ok(()) };
-        output
-            .write_all(self.unwritten.drain(..), |out, (seq, outcome)| files::write_result(out, seq, outcome))
+        let mut unreported = self.unreported.borrow_mut();
+        let count = self.unwritten.len().min(unreported.len());
+        let lines = Vec::from_iter(unreported.drain(..count));
+        self.names
+            .assets
+            .learn_executed(lines.iter().zip(&self.unwritten).map(|(line, it)| (&line.transaction, it.1)));
+        output.results(
+            &self.names,
+            self.unwritten.drain(..),
+            lines.iter().map(|it| (&it.transaction, &it.note)),
+        )
     }
 }
 

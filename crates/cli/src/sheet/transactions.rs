@@ -1,0 +1,169 @@
+//! Reading each row as a transaction.
+
+use std::io::{Read, Write};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use chrono::{Datelike, NaiveDate};
+use keelhaul_clearing::{
+    AssetId, BrokerId, Malformed,
+    files::Line,
+    json::{self, FieldKind},
+};
+use serde_json::{Map, Value};
+use sha2::{Digest, Sha256};
+
+use super::{
+    Names,
+    fields::{Fields, SMALLEST_UNITS, Spelling, kind_of},
+    rows::{Rows, keyword},
+};
+use crate::amounts::{Measure, Notation, parse_number};
+
+/// A column that stands for `ref`.
+const COMMON_REF: &str = "common_ref";
+/// The ways to write a date that have one reading everywhere.
+const DATE_FORMS: [&str; 7] =
+    ["%Y-%m-%d", "%Y/%m/%d", "%d.%m.%Y", "%d-%b-%Y", "%d %B %Y", "%B %d, %Y", "%Y-%m-%d 00:00:00"];
+
+pub fn read<'a>(
+    file: impl Read + 'a,
+    mut names: Names,
+    owner: BrokerId,
+) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + 'a> {
+    let mut rows = Rows::open(file, "op", |name| name == COMMON_REF || kind_of(name).is_some())?;
+    let mut object = Vec::new();
+    let mut next = move || {
+        if !rows.advance()? {
+            return Ok(None);
+        }
+        object.clear();
+        let mut translator = Translator { names: &names, notation: rows.notation, out: &mut object };
+        let translated = translator.object(Fields(&Vec::from_iter(rows.cells())));
+        let parsed = translated.and_then(|()| json::parse_noted(&object, Some(owner)));
+        let (transaction, note) = parsed.map_err(|Malformed { field, problem }| match field {
+            Some(field) => anyhow!("{}: {problem}", rows.describe(&field)),
+            None => anyhow!("line {}: {problem}", rows.line),
+        })?;
+        names.assets.learn(&transaction).with_context(|| rows.describe("asset"))?;
+        Ok(Some(Line { number: rows.line, transaction, note }))
+    };
+    Ok(std::iter::from_fn(move || next().transpose()))
+}
+
+/// The `ref` that two brokers get from the text that both have for a trade.
+fn common_ref(text: &str) -> u64 {
+    let digest = Sha256::digest(text);
+    u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) & (u64::MAX >> 1)
+}
+
+/// Writes cells as JSON.
+struct Translator<'a> {
+    names: &'a Names,
+    notation: Notation,
+    out: &'a mut Vec<u8>,
+}
+
+impl Translator<'_> {
+    fn object(&mut self, fields: Fields<'_>) -> Result<(), Malformed> {
+        self.out.push(b'{');
+        // Assets come first, so that a wrong one is not blamed on its amount.
+        let is_asset = |(name, _): &&(&str, &str)| matches!(*name, "asset" | "cash");
+        let ordered = fields.0.iter().filter(is_asset).chain(fields.0.iter().filter(|it| !is_asset(it)));
+        for (place, &(name, cell)) in ordered.enumerate() {
+            self.out.extend((place > 0).then_some(b','));
+            self.field(fields, name, cell)
+                .map_err(|error| Malformed { field: Some(name.to_owned()), problem: format!("{error:#}") })?;
+        }
+        self.out.push(b'}');
+        Ok(())
+    }
+
+    fn field(&mut self, fields: Fields<'_>, name: &str, cell: &str) -> anyhow::Result<()> {
+        if name == COMMON_REF {
+            ensure!(fields.get("ref").is_none(), "stands for `ref`, which the row has too");
+            return Ok(write!(self.out, "\"ref\":{}", common_ref(cell))?);
+        }
+        let spelling = fields.spelling(name).context("is unknown")?;
+        self.out.extend([b"\"", name.as_bytes(), b"\":"].into_iter().flatten());
+        let number = match spelling {
+            Spelling::Measured(measure) => self.measured(fields, cell, measure)?,
+            Spelling::Plain(FieldKind::Account) => self.names.accounts.find(cell)?.0.into(),
+            Spelling::Plain(FieldKind::Asset) => match self.names.assets.find(cell) {
+                Err(_)
+                    if cell
+                        .trim_start_matches('#')
+                        .parse::<u32>()
+                        .is_ok_and(|it| self.is_only_an_id(cell, it)) =>
+                {
+                    bail!("is an asset's id, but CSV names assets by symbol, and has amounts in whole units")
+                }
+                asset => asset?.0.into(),
+            },
+            Spelling::Plain(FieldKind::Number | FieldKind::Amount | FieldKind::Price) => {
+                parse_number(cell, 0, Notation::Unknown)?
+            }
+            Spelling::Plain(FieldKind::Flag) => return self.put(&flag(cell)?),
+            Spelling::Plain(FieldKind::Date) => return self.put(&date(cell)?.to_string()),
+            Spelling::Plain(FieldKind::Keyword) => return self.put(&keyword(cell)),
+            Spelling::Plain(FieldKind::Text) => return self.put(&cell),
+            Spelling::Plain(FieldKind::List) => return self.list(cell),
+        };
+        self.put(&number)
+    }
+
+    fn is_only_an_id(&self, cell: &str, id: u32) -> bool {
+        self.names.assets.terms(AssetId(id)).is_some_and(|terms| *terms.symbol.0 != *cell)
+    }
+
+    fn put(&mut self, value: &impl serde::Serialize) -> anyhow::Result<()> {
+        Ok(serde_json::to_writer(&mut *self.out, value)?)
+    }
+
+    fn measured(&self, fields: Fields<'_>, cell: &str, measure: Measure) -> anyhow::Result<u64> {
+        let assets = &self.names.assets;
+        if let Some(number) = cell.strip_suffix(SMALLEST_UNITS) {
+            return parse_number(number, 0, Notation::Unknown);
+        }
+        if fields.get("asset").is_none() && !fields.is_listing() {
+            let (number, symbol) = cell
+                .split_once(' ')
+                .context("needs a symbol, as in 12.50 EUR, since the row has no `asset`")?;
+            return assets.unit(assets.find(symbol)?, measure)?.parse(number, self.notation);
+        }
+        fields.in_unit(assets, measure, |symbol| assets.find(symbol), |unit| unit.parse(cell, self.notation))
+    }
+
+    /// A list is JSON within its cell, and each member's values are strings that are spelled as cells are.
+    fn list(&mut self, cell: &str) -> anyhow::Result<()> {
+        let members: Vec<Map<String, Value>> =
+            serde_json::from_str(cell).context("must be a JSON list of objects")?;
+        self.out.push(b'[');
+        for (place, member) in members.iter().enumerate() {
+            let cells = member.iter().map(|(name, value)| {
+                let cell = value.as_str().filter(|_| kind_of(name) != Some(FieldKind::List));
+                Ok((
+                    &**name,
+                    cell.with_context(|| format!("member {place}: {name:?} must be a string, and no list"))?,
+                ))
+            });
+            self.out.extend((place > 0).then_some(b','));
+            self.object(Fields(&cells.collect::<anyhow::Result<Vec<_>>>()?))
+                .with_context(|| format!("member {place}"))?;
+        }
+        self.out.push(b']');
+        Ok(())
+    }
+}
+
+fn flag(cell: &str) -> anyhow::Result<bool> {
+    match &*cell.to_ascii_lowercase() {
+        "true" | "yes" | "y" | "1" => Ok(true),
+        "false" | "no" | "n" | "0" => Ok(false),
+        _ => bail!("must be true or false"),
+    }
+}
+
+fn date(cell: &str) -> anyhow::Result<NaiveDate> {
+    let mut readings = DATE_FORMS.iter().filter_map(|form| NaiveDate::parse_from_str(cell, form).ok());
+    readings.find(|date| date.year() >= 1000).context("is ambiguous, or no date: write it as YYYY-MM-DD")
+}
