@@ -1,7 +1,7 @@
 // Lists that come in pages: the key's accounts, an account's balances, and an asset's holders.
 
 import { call, page } from "./api.js";
-import { assetLink, learnSymbols } from "./assets.js";
+import { assetLink, figure, learnSymbols } from "./assets.js";
 import { accountLink, grid, note, pager, whole } from "./page.js";
 
 const PAGE_ROWS = 20;
@@ -28,7 +28,7 @@ export async function accountsGrid(numbers) {
   const row = ([account, balances, next]) => {
     const [asset, amount] = balances[0] ?? [undefined, 0];
     const count = whole(balances.length) + (next === undefined ? "" : "+");
-    return [accountLink(account), count, asset === undefined ? "" : assetLink(asset), whole(amount)];
+    return [accountLink(account), count, asset === undefined ? "" : assetLink(asset), figure(asset, amount)];
   };
   return grid(["account", "holdings", "asset", "balance"], held.map(row));
 }
@@ -47,8 +47,8 @@ export async function balances(account, after, limit = PAGE_ROWS) {
   if (!after && Object.keys(balances).length === 0) await call(`v1/accounts/${account}`);
   await learnSymbols(Object.keys(balances));
   const hasReserved = Object.keys(reserved).length > 0;
-  const split = (amount, part = 0) => (hasReserved ? [part ? whole(part) : "", whole(BigInt(amount) - BigInt(part))] : []);
-  const rows = Object.entries(balances).map(([asset, amount]) => [assetLink(asset), ...split(amount, reserved[asset]), whole(amount)]);
+  const split = (asset, amount, part = 0) => (hasReserved ? [part ? figure(asset, part) : "", figure(asset, BigInt(amount) - BigInt(part))] : []);
+  const rows = Object.entries(balances).map(([asset, amount]) => [assetLink(asset), ...split(asset, amount, reserved[asset]), figure(asset, amount)]);
   const headings = ["asset", ...(hasReserved ? ["reserved", "available"] : []), "balance"];
   return [
     rows.length ? grid(headings, rows, headings.length - 1) : note("No balances."),
@@ -59,7 +59,8 @@ export async function balances(account, after, limit = PAGE_ROWS) {
 
 export async function holders(asset, after) {
   const { at, positions, next } = await page(`v1/assets/${asset}/holders`, { after, limit: PAGE_ROWS });
-  const rows = positions.map(({ account, amount }) => [accountLink(account), whole(amount)]);
+  await learnSymbols([asset]);
+  const rows = positions.map(({ account, amount }) => [accountLink(account), figure(asset, amount)]);
   return [
     rows.length ? grid(["account", "balance"], rows) : note("None that you may see on this page."),
     ...pager(`holders ${asset}`, after, next),

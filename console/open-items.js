@@ -1,8 +1,8 @@
 // What is agreed and not yet settled: instructions, reservations and orders.
 
 import { call, page, session } from "./api.js";
-import { assetLink, learnSymbols } from "./assets.js";
-import { accountLink, byId, grid, html, link, note, paced, pager, table, update, whole } from "./page.js";
+import { assetLink, cashOf, figure, inWords, learnSymbols } from "./assets.js";
+import { accountLink, byId, grid, html, link, note, paced, pager, table, update } from "./page.js";
 import { hasClerk } from "./panels.js";
 
 const PAGE_ROWS = 20;
@@ -32,7 +32,7 @@ export async function instructions(state, after, limit = PAGE_ROWS) {
     throw error.code === "malformed" && !after ? { message: advice } : error;
   });
   await learnSymbols(instructions.map(({ asset }) => asset));
-  const row = (it) => [instructionLink(it), assetLink(it.asset), it.settle_date, wait(it), whole(it.quantity), whole(it.cash_amount)];
+  const row = (it) => [instructionLink(it), assetLink(it.asset), it.settle_date, wait(it), figure(it.asset, it.quantity), inWords(cashOf(it.asset), it.cash_amount)];
   const headings = ["seller/buyer/ref", "asset", "settles on", "waiting for", "quantity", "cash"];
   const filters = Object.keys(WAITS).flatMap((cause) => [" · ", link(`instructions ${cause}`, cause)]);
   return [
@@ -65,8 +65,8 @@ export async function instruction(name) {
     ["seller", side(it.seller, it.seller_side)],
     ["buyer", side(it.buyer, it.buyer_side)],
     ["asset", assetLink(it.asset)],
-    ["left to deliver", whole(it.quantity)],
-    ["left to pay", whole(it.cash_amount)],
+    ["left to deliver", figure(it.asset, it.quantity)],
+    ["left to pay", inWords(cashOf(it.asset), it.cash_amount)],
     ["settles on", it.settle_date],
     ["in parts", it.partial ? "allowed" : "not allowed"],
   ];
@@ -77,7 +77,7 @@ export async function instruction(name) {
 export async function reservations(account, after, limit = PAGE_ROWS) {
   const { reservations, next } = await page(`v1/accounts/${account}/reservations`, { after, limit });
   await learnSymbols(reservations.map(({ asset }) => asset));
-  const rows = reservations.map((it) => [it.ref, accountLink(it.to), it.until ?? "no end date", assetLink(it.asset), whole(it.amount)]);
+  const rows = reservations.map((it) => [it.ref, accountLink(it.to), it.until ?? "no end date", assetLink(it.asset), figure(it.asset, it.amount)]);
   const headings = ["ref", "for account", "until", "asset", "amount"];
   return [...(rows.length ? [grid(headings, rows)] : []), ...pager(`reservations ${account}`, after, next)];
 }
@@ -85,7 +85,7 @@ export async function reservations(account, after, limit = PAGE_ROWS) {
 export async function orders(account, after, limit = PAGE_ROWS) {
   const { orders, next } = await page(`v1/accounts/${account}/orders`, { after, limit });
   await learnSymbols(orders.map(({ asset }) => asset));
-  const rows = orders.map((it) => [assetLink(it.asset), it.cycle, whole(it.cash_amount), whole(it.units)]);
+  const rows = orders.map((it) => [assetLink(it.asset), it.cycle, inWords(cashOf(it.asset), it.cash_amount), figure(it.asset, it.units)]);
   const headings = ["asset", "cycle", "cash to invest", "units to redeem"];
   return [...(rows.length ? [grid(headings, rows, 2)] : []), ...pager(`orders ${account}`, after, next)];
 }

@@ -84,6 +84,15 @@ export const clock = (time) => time.slice(11, -1);
 export const whole = (number) =>
   BigInt(typeof number === "number" ? Math.round(number) : number).toLocaleString("en-US");
 
+// A number of hundredths has scale 2. Zeros at its end are dropped, down to `shown` decimals.
+export function decimal(number, scale, shown = scale) {
+  const places = Math.max(scale, shown, 0);
+  const [value, power] = [BigInt(number) * 10n ** BigInt(places - scale), 10n ** BigInt(places)];
+  const size = value < 0n ? -value : value;
+  const fraction = String(size % power).padStart(places, "0").replace(/0+$/, "").padEnd(shown, "0");
+  return `${value < 0n ? "-" : ""}${whole(size / power)}${fraction && "."}${fraction}`;
+}
+
 export const brief = (number) =>
   number.toLocaleString("en-US", { notation: "compact", maximumFractionDigits: 2 });
 

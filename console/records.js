@@ -1,32 +1,37 @@
 // A transaction, an asset and a batch, each as the parts of a card.
 
 import { call, session } from "./api.js";
-import { assetLink, learnSymbols } from "./assets.js";
+import { assetLink, cashOf, figure, inWords, learnSymbols, priceInWords } from "./assets.js";
 import { instructionLink } from "./open-items.js";
-import { accountLink, grid, html, link, moment, table, whole } from "./page.js";
+import { accountLink, decimal, grid, html, link, moment, table, whole } from "./page.js";
 import { stagesOf } from "./panels.js";
 
 const LEGS_SHOWN_MAX = 16;
 const ACCOUNT_FIELDS = ["from", "to", "buyer", "seller", "account", "issuer"];
-const AMOUNT_FIELDS = ["amount", "quantity", "price", "keep", "cash_amount", "units", "supply", "charge_max", "limit", "tolerance"];
+const QUANTITY_FIELDS = ["amount", "quantity", "keep", "units", "supply"];
+const CASH_FIELDS = ["cash_amount", "charge_max", "limit", "tolerance"];
+// Their result's amount is of the asset's cash.
+const PAID_IN_CASH = ["trade", "redeem", "declare", "coupon", "strike", "pay_holders"];
 
 // What a result's amount means, where it is not what was moved.
 const MEANINGS = {
   instruct: () => "matched",
   cancel: () => "cancelled",
-  declare: (amount) => `${whole(amount)} reserved`,
-  coupon: (amount) => `${whole(amount)} reserved`,
-  strike: (amount) => `${whole(amount)} reserved`,
-  fill_orders: (amount) => `${whole(amount)} ${amount === "1" ? "order" : "orders"}`,
+  declare: (words) => `${words} reserved`,
+  coupon: (words) => `${words} reserved`,
+  strike: (words) => `${words} reserved`,
+  fill_orders: (count) => `${count} ${count === "1" ? "order" : "orders"}`,
 };
 
 // Of another's payout, a broker gets its own legs, and 0 in place of the range and the total.
 const isExcerpt = ({ op, count }) => ["pay_holders", "fill_orders"].includes(op) && Number(count) === 0;
 
 export function amountOf({ tx, amount = "0", legs }) {
-  if (!isExcerpt(tx)) return amount === "0" ? "" : (MEANINGS[tx.op] ?? whole)(amount);
+  const asset = PAID_IN_CASH.includes(tx.op) ? cashOf(tx.asset) : (tx.asset ?? legs[0]?.asset);
+  const words = tx.op === "fill_orders" ? whole(amount) : inWords(asset, amount);
+  if (!isExcerpt(tx)) return amount === "0" ? "" : (MEANINGS[tx.op]?.(words) ?? words);
   const paid = legs.filter((leg) => leg.kind === "payout").reduce((sum, leg) => sum + BigInt(leg.amount), 0n);
-  return tx.op === "pay_holders" && paid > 0n ? `${whole(paid)} in your legs` : "";
+  return tx.op === "pay_holders" && paid > 0n ? `${inWords(asset, paid)} in your legs` : "";
 }
 
 const hash = (text) => html("span", { class: "hash" }, text);
@@ -40,13 +45,21 @@ function steps(reached, seq) {
   return html("ol", { class: "steps" }, ...names.map(step));
 }
 
-function field([name, value], _, fields) {
+// The rows of a transaction's or an asset's fields. The two fields of a coupon's rate make one.
+function fieldRows({ coupon_hundredths = 0, ...record }, asset = record.asset) {
+  const coupon = (bps) => ["coupon", `${decimal(100 * bps + Number(coupon_hundredths), 4, 0)}%`];
+  return Object.entries(record).map(([name, value]) => (name === "coupon_bps" ? coupon(value) : field(name, value, asset, record)));
+}
+
+function field(name, value, asset, record) {
   if (name === "by") return [name, Number(value) === 0 ? "the venue" : `broker ${value}`];
   if (ACCOUNT_FIELDS.includes(name)) return [name, link(`account ${value}`)];
   if (name === "asset" || name === "cash") return [name, assetLink(value)];
-  if (AMOUNT_FIELDS.includes(name)) return [name, whole(value)];
+  if (QUANTITY_FIELDS.includes(name)) return [name, inWords(asset, value)];
+  if (CASH_FIELDS.includes(name)) return [name, inWords(cashOf(asset), value)];
+  if (name === "price") return [name, priceInWords(asset, value)];
   if (name === "rate") {
-    const share = Number(value) / Number(new Map(fields).get("per") ?? 1e12);
+    const share = Number(value) / Number(record.per ?? 1e12);
     return [name, `${whole(value)}, or ${Number((100 * share).toPrecision(12))} for each 100 units`];
   }
   if (name === "items") {
@@ -54,19 +67,19 @@ function field([name, value], _, fields) {
     return [name, html("div", {}, ...value.map(item))];
   }
   if (name === "txs")
-    return [name, html("div", {}, ...value.map((inner) => table(Object.entries(inner).map(field))))];
+    return [name, html("div", {}, ...value.map((inner) => table(fieldRows(inner))))];
   return [name, name === "wasm" ? `a module of ${whole(atob(value).length)} bytes` : String(value)];
 }
 
 export async function transaction(seq, from = 1) {
   const { entry, stage, batch } = await call(`v1/transactions/${seq}`);
-  const amount = amountOf(entry) && `, ${entry.tx.op in MEANINGS ? "" : "for "}${amountOf(entry)}`;
-  const result = html("b", { class: entry.status === "ok" ? "teal" : "red" }, entry.status + amount);
   const place = batch === null ? "not sealed yet" : link(`batch ${batch}`);
   const skipped = Math.max(from - 1, 0);
   const legs = entry.legs.slice(skipped, skipped + LEGS_SHOWN_MAX);
   const isWithheld = ([name]) => isExcerpt(entry.tx) && ["first", "count"].includes(name);
   await learnSymbols([entry.tx, ...(entry.tx.txs ?? []), ...legs].map(({ asset }) => asset));
+  const amount = amountOf(entry) && `, ${entry.tx.op in MEANINGS ? "" : "for "}${amountOf(entry)}`;
+  const result = html("b", { class: entry.status === "ok" ? "teal" : "red" }, entry.status + amount);
   // The venue is shown brokers' references too, but a search with its key finds only its own.
   const reference = (query, text = query) => (session.broker > 0 || Number(entry.tx.by) === 0 ? link(query, text) : text);
   const rows = [
@@ -77,11 +90,11 @@ export async function transaction(seq, from = 1) {
     ["business day", entry.date],
     ...(entry.id === undefined ? [] : [["id", reference(entry.id, hash(entry.id))]]),
     ...(entry.stream === undefined ? [] : [["reference", reference(`${entry.stream}/${entry.number}`)]]),
-    ...Object.entries(entry.tx).filter((it) => !isWithheld(it)).map(field),
+    ...fieldRows(entry.tx).filter((it) => !isWithheld(it)),
     ...("seller" in entry.tx && "ref" in entry.tx ? [["instruction", instructionLink(entry.tx)]] : []),
     ["in", place],
   ];
-  const legRow = (leg) => [leg.kind, accountLink(leg.from), accountLink(leg.to), assetLink(leg.asset), whole(leg.amount)];
+  const legRow = (leg) => [leg.kind, accountLink(leg.from), accountLink(leg.to), assetLink(leg.asset), figure(leg.asset, leg.amount)];
   const more = entry.legs.length - skipped - legs.length;
   const ways = [
     ...(skipped ? [link(`transaction ${seq}`, "← first legs")] : []),
@@ -114,7 +127,7 @@ export async function asset(number) {
     [cycle === "struck", "teal", "A cycle of orders has its price, and is being filled."],
   ];
   return [
-    table(Object.entries(record).map(field)),
+    table(fieldRows(record, asset)),
     ...states.filter(([holds]) => holds).map(([, tone, text]) => html("p", { class: `key ${tone}` }, text)),
     html("p", { class: "quiet" }, link(`holders ${asset}`, "its holders")),
   ];

@@ -2,7 +2,7 @@
 
 import { balances } from "./accounts.js";
 import { call, session } from "./api.js";
-import { assetLink, learnSymbols } from "./assets.js";
+import { assetLink, figure, learnSymbols } from "./assets.js";
 import { orders, reservations } from "./open-items.js";
 import { accountLink, grid, html, link, moment, note, whole } from "./page.js";
 
@@ -44,7 +44,7 @@ async function latestPage(account, end) {
 }
 
 function lineRow({ seq, time, kind, asset, amount, counterparty }) {
-  const signed = html("span", { class: amount < 0 ? "" : "good" }, (amount < 0 ? "" : "+") + whole(amount));
+  const signed = html("span", { class: amount < 0 ? "" : "good" }, (amount < 0 ? "" : "+") + figure(asset, amount));
   return [link(`transaction ${seq}`, whole(seq)), moment(time), kind, accountLink(counterparty), assetLink(asset), signed];
 }
 

@@ -143,3 +143,29 @@ fn paging_keeps_the_place_and_the_last_result_takes_no_click_while_the_next_load
     desk.browser.see_text("#found", "from transaction 1");
     assert_eq!(desk.browser.evaluate("[wasInert, scrollY > 0]"), json!([true, true]));
 }
+
+#[test]
+fn amounts_have_decimals_and_symbols_and_a_bonds_terms_are_in_per_cent() {
+    let Some(mut desk) = Desk::open() else { return };
+    desk.submit(json!([{"op": "set_feature_level", "level": 4}]));
+    let traded = desk.submit(json!([
+        {"op": "set_date", "date": "2027-01-04"},
+        {"op": "open_accounts", "first": 100, "count": 2, "broker": 2},
+        {"op": "list_asset", "asset": 2_001, "symbol": "CHF", "kind": "cash", "decimals": 2},
+        {"op": "list_asset", "asset": 2_002, "symbol": "B31", "kind": "bond", "cash": 2_001, "issuer": 10, "price": 995_000,
+            "coupon_bps": 412, "coupon_hundredths": 50, "frequency": 1, "maturity": "2031-01-15"},
+        {"op": "list_asset", "asset": 2_003, "symbol": "F", "kind": "fund", "cash": 2_001, "issuer": 10, "price": 1_250_000,
+            "decimals": 3},
+        {"op": "issue", "asset": 2_001, "first": 100, "amount": 10_575_242},
+        {"op": "issue", "asset": 2_003, "first": 101, "amount": 2_000},
+        {"op": "trade", "buyer": 100, "seller": 101, "asset": 2_003, "quantity": 2_000, "price": 1_250_000},
+    ]));
+    for (query, due) in [
+        ("asset B31", &["4.125%", "99.5%"][..]),
+        ("account 100", &["CHF\t105,727.42", "+105,752.42", "-25.00"]),
+        (&format!("tx {traded}"), &["ok, for 25.00 CHF", "2.000 F", "12.50 CHF"]),
+    ] {
+        desk.find(query);
+        due.iter().for_each(|due| _ = desk.browser.see_text("#found", due));
+    }
+}
