@@ -19,3 +19,14 @@ What an earlier release has cut stays cut. A request without an id is still two 
 
 A later look, by reasoning, found no small fix. One request can make more batches than an entry holds, so no way of anchoring keeps it whole. Refusing it as `too_large` only has the clients split it, and many small requests between two seals cut one as well.
 What would serve new chains is a mark in the annex that a batch ends within a request, by which `recover` could at least say so. The other cases lack the data.
+
+## A bound on the dates between two seals
+
+That look missed that the two ways to pass 1,024 headers can each be bounded. A gateway puts at most 400 `set_date`s in a bundle, and answers a larger request with `too_large` and `fits`. A request that a client splits is several requests, so that is no cut.
+The leader seals at once after 200. A run is then under 600 headers, or 1,000 if the leader is lost between a full bundle and its seal and the next begins with another.
+
+**Not chosen.** To refuse a late `set_date` at every level, as level 4 does, would delete more. But it breaks programs that send a day's file as one request, and the specification allows those below level 4.
+
+**Test.** `more_dates_than_fit_in_an_entry_are_settled_and_no_entry_ends_within_a_request` sends six full requests at once. It replaces the test that expected the cut, and the one that had a request of 1,100 settled, as such a request is now refused.
+
+**What stays.** Entries that an earlier release posted or sequenced lack the data, and [the page on upgrading](../../docs/operators/upgrading.md#what-stays-of-its-history) says so. A request without an id has no answer that could be wrong: `kept_through` and its stream's number are exact.

@@ -8,7 +8,7 @@
 use serde::{Deserialize, Serialize};
 use strum::{EnumString, IntoStaticStr, VariantArray};
 
-use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Movement, Operation, Ref, RuleId};
+use crate::{AccountId, Amount, AssetId, BrokerId, Date, Listing, Movement, Operation, Packed, Ref, RuleId};
 
 /// An operation and the broker that submitted it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +128,20 @@ impl Operation {
                  empty the account that pays. Set it again with a charge_max, as any other like it."
             )
         })
+    }
+}
+
+impl Packed<Transaction> {
+    /// How many of them [begin a batch](Transaction::begins_batch).
+    pub fn batch_beginnings(&self) -> usize {
+        /// How the venue's `set_date` begins when it is encoded: the broker, and then the operation's tag.
+        const SET_DATE_PREFIX: [u8; 2] = [0, 8];
+        // To decode every request would be slow, and a search for two bytes rules out nearly all.
+        if self.contains_pair(SET_DATE_PREFIX) {
+            self.iter().filter(Transaction::begins_batch).count()
+        } else {
+            0
+        }
     }
 }
 

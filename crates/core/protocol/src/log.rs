@@ -25,6 +25,10 @@ mod stored;
 use receipts::{Attestation, Testimony};
 use rulings::{Objection, Ruling};
 
+/// The most `set_date`s in one bundle. Each ends a batch, but an entry of the base ledger should end only at a seal, as a
+/// recovery from it would otherwise keep half of a request. So the batches between two seals must fit in one such entry.
+pub const BUNDLE_DATES_MAX: usize = 400;
+
 /// An entry's place in the log, from 1. As a position, the state after that many entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogIndex(pub u64);
@@ -277,6 +281,11 @@ impl Request {
     pub fn submission(&self) -> Option<(Option<&Reference>, &Packed<Transaction>)> {
         let Self::Submit { reference, transactions, .. } = self else { return None };
         Some((reference.as_ref(), transactions))
+    }
+
+    /// How many of its transactions begin a batch.
+    pub fn batch_beginnings(&self) -> usize {
+        self.submission().map_or(0, |(_, transactions)| transactions.batch_beginnings())
     }
 
     /// The size of its transactions, with their notes.

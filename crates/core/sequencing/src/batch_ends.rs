@@ -25,7 +25,7 @@ impl Registry {
         transactions: &Packed<Transaction>,
         ended: &mut Vec<Sealed>,
     ) {
-        if self.formats.is_old() || !may_set_date(transactions) {
+        if self.formats.is_old() || transactions.batch_beginnings() == 0 {
             self.sequence_in_batch(reference, key, transactions);
             return self.switch_on_activation(reference, transactions);
         }
@@ -59,12 +59,4 @@ impl Registry {
         }
         self.position.seq.0 += transactions.len() as u64;
     }
-}
-
-/// How the venue's `set_date` begins when it is encoded: the broker, and then the operation's tag.
-const SET_DATE_PREFIX: [u8; 2] = [0, 8];
-
-/// To decode every request again would be slow, and a search for two bytes rules out nearly all.
-fn may_set_date(transactions: &Packed<Transaction>) -> bool {
-    transactions.contains_pair(SET_DATE_PREFIX)
 }

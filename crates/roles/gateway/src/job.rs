@@ -111,6 +111,16 @@ impl Task {
         }
     }
 
+    /// How many of its transactions begin a batch.
+    pub fn batch_beginnings(&self) -> usize {
+        match self {
+            Self::Submit { submission, .. } if submission.broker == BrokerId::VENUE => {
+                submission.transactions.batch_beginnings()
+            }
+            _ => 0,
+        }
+    }
+
     /// What it adds to a bundle.
     pub fn request(&self) -> Option<(Request, KeyProof)> {
         match self {

@@ -17,7 +17,7 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Report, Role, Time,
-    log::{Bundle, Channel, Committed, LogIndex, LogMessage, Proposal},
+    log::{BUNDLE_DATES_MAX, Bundle, Channel, Committed, LogIndex, LogMessage, Proposal},
     results::ResultMessage,
     timing::{Backoff, LOG_HEDGE_DELAY, MovingAverage, SEQUENCER_PING_TIMEOUT},
 };
@@ -201,17 +201,21 @@ impl<Ticket> Proposer<Ticket> {
         let (mut jobs, mut price, mut calls, mut bytes) =
             (Vec::with_capacity(self.unsent.len().min(1_024)), Duration::ZERO, 0, 0);
         let (mut moves, moves_of) = (0, |job: &Job<Ticket>| job.reservation.map_or(0, |it| it.moves()));
+        let mut dates = 0;
         while price < BUNDLE_PRICE
             && calls < BUNDLE_CALLS
             && bytes < BUNDLE_BYTES
-            && let Some(job) = self
-                .unsent
-                .pop_front_if(|job| job.arrived_at <= horizon && moves + moves_of(job) <= BUNDLE_MOVES_MAX)
+            && let Some(job) = self.unsent.pop_front_if(|job| {
+                job.arrived_at <= horizon
+                    && moves + moves_of(job) <= BUNDLE_MOVES_MAX
+                    && dates + job.task.batch_beginnings() <= BUNDLE_DATES_MAX
+            })
         {
             price += job.reservation.map_or(Duration::ZERO, |reservation| reservation.price);
             calls += job.reservation.map_or(0, |reservation| reservation.calls());
             bytes += job.task.bytes();
             moves += moves_of(&job);
+            dates += job.task.batch_beginnings();
             jobs.push(job);
         }
         jobs

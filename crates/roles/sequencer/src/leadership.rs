@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     Io, NodeId, Time, Timestamp, Topology,
     chain::{ChainHash, ChainKey, Stretch},
     clocks::Skew,
-    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal, rulings::Ruling},
+    log::{Bundle, Channel, Command, Committed, LogIndex, LogMessage, Proposal, Request, rulings::Ruling},
 };
 use keelhaul_replicated_log::Replica;
 
@@ -20,6 +20,10 @@ use crate::{
     inbox::{Inbox, Waiting},
     payload,
 };
+
+/// After so many `set_date`s a seal comes at once. With two more bundles, as a new leader may add, that makes fewer batches
+/// than an entry of the base ledger holds.
+const UNSEALED_DATES_MAX: usize = 200;
 
 /// What the leader knows of one gateway's current channel.
 struct OpenChannel {
@@ -108,6 +112,8 @@ pub struct Leadership {
     unruled_from: LogIndex,
     /// The ends of batches, and those of ranges.
     cuts: [Cut; 2],
+    /// The `set_date`s that this term has appended since its last seal.
+    unsealed_dates: usize,
     channels: BTreeMap<NodeId, OpenChannel>,
     /// Subscribers that have an entry which this log had not reached: that entry, and the one appended on hearing so.
     ahead: BTreeMap<NodeId, (LogIndex, LogIndex)>,
@@ -124,6 +130,7 @@ impl Leadership {
             annex_key: 0,
             unruled_from: next_index,
             cuts,
+            unsealed_dates: 0,
             channels: BTreeMap::new(),
             ahead: BTreeMap::new(),
         }
@@ -176,9 +183,11 @@ impl Leadership {
     ) -> u64 {
         let mut count = 0;
         while replica.has_room()
+            && self.unsealed_dates < UNSEALED_DATES_MAX
             && let Some(Waiting { bundle, was_relayed, .. }) =
                 inbox.take_next(until, |channel| self.appended(channel))
         {
+            self.unsealed_dates += bundle.requests.iter().map(Request::batch_beginnings).sum::<usize>();
             let news = Committed { channel: bundle.channel, through: bundle.number, was_relayed };
             let index = self.chain.append(&Command::Bundle(Bundle { time, skew, ..bundle }), replica);
             let open = self.open(news.channel);
@@ -225,7 +234,10 @@ impl Leadership {
     /// Ends the batch and the range, each if its period is over. A cut that finds the queue full is tried in the next turn.
     pub fn cut(&mut self, replica: &mut Replica, now: Time) {
         for cut in &mut self.cuts {
-            if now >= cut.due && (!cut.is_owed || self.chain.append(&cut.command, replica).is_some()) {
+            let is_seal = matches!(cut.command, Command::Seal);
+            let is_due = now >= cut.due || is_seal && self.unsealed_dates >= UNSEALED_DATES_MAX;
+            if is_due && (!cut.is_owed || self.chain.append(&cut.command, replica).is_some()) {
+                self.unsealed_dates = if is_seal { 0 } else { self.unsealed_dates };
                 (cut.is_owed, cut.due) = (false, now + cut.period);
             }
         }

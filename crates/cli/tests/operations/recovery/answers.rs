@@ -316,14 +316,6 @@ fn the_base_ledger_never_ends_within_a_request_that_sets_the_date() {
     assert!(ends.iter().all(|end| end % 3 == 0), "{ends:?}");
 }
 
-#[test]
-fn a_request_with_more_batches_than_fit_in_an_entry_is_still_settled() {
-    let venue = Venue::new();
-    let (desk, txs) = (Desk::open(&venue), vec![json!({"op": "set_date", "date": "2027-01-05"}); 1_100]);
-    let answer = desk.insist(0, "transactions", Some(json!({"id": new_id(), "txs": txs})));
-    assert_eq!(desk.settle(&answer), 1_104);
-}
-
 /// A venue that publishes nothing, recovered without its mirrors and an old file, and its last transaction.
 fn with_a_file_given_up() -> (Venue, u64) {
     let venue = Venue::new();
@@ -381,18 +373,28 @@ fn an_old_file_of_the_tables_that_no_mirror_can_replace_may_be_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "an entry ends within the request")]
-fn known_issue_below_level_4_a_request_with_more_batches_than_fit_in_an_entry_is_anchored_whole() {
+fn more_dates_than_fit_in_an_entry_are_settled_and_no_entry_ends_within_a_request() {
     use keelhaul_audit::LedgerSource;
     let venue = Venue::new();
-    let (desk, txs) = (Desk::open(&venue), vec![json!({"op": "set_date", "date": "2027-01-05"}); 1_100]);
-    let last = desk.settle(&desk.insist(0, "transactions", Some(json!({"id": new_id(), "txs": txs}))));
+    let desk = Desk::open(&venue);
+    let dates = |count| {
+        Some(json!({"id": new_id(), "txs": vec![json!({"op": "set_date", "date": "2027-01-05"}); count]}))
+    };
+    let refusal = desk.ask(0, "transactions", dates(1_100))["error"].take();
+    assert_eq!((&refusal["code"], &refusal["fits"]), (&json!("too_large"), &json!(400)));
+
+    let answers = thread::scope(|scope| {
+        let senders = [(); 6].map(|()| scope.spawn(|| desk.insist(0, "transactions", dates(400))));
+        senders.map(|sender| sender.join().unwrap())
+    });
+    assert!(answers.iter().all(|answer| answer["results"].as_array().unwrap().len() == 400));
+    await_settlement(&desk.connection, 2_404);
     let manifest = desk.cluster.manifest();
     let mut ledger =
         keelhaul_base_ledger::http::Client::new(&manifest.ledgers, manifest.ledger_authority()).unwrap();
     for height in 1..=ledger.head().unwrap().finalized.height.0 {
         let anchored = ledger.watermarks_at(keelhaul_protocol::ledger::Height(height)).unwrap().anchored.seq;
-        assert!(!(5..last).contains(&anchored.0), "an entry ends within the request");
+        assert_eq!(anchored.0.saturating_sub(4) % 400, 0, "an entry ends within a request");
     }
 }
 

@@ -10,6 +10,7 @@ use keelhaul_clearing::{BrokerId, Demands};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure, REQUEST_LEGS_MAX, Share, legs_max},
+    log::BUNDLE_DATES_MAX,
     results::Holdup,
     timing::{HOLDUP_MIN, PENALTY_FACTOR},
 };
@@ -85,6 +86,7 @@ impl<Ticket> Admission<Ticket> {
             .record
             .calls_max_after_strike(now)
             .filter(|_| !submission.transactions.iter().any(|it| it.operation.is_venue_only()));
+        let mut dates = 0;
         for (fits, transaction) in (0..).zip(submission.transactions.iter()) {
             demands.add(&transaction);
             if !demands.fit() {
@@ -112,7 +114,8 @@ impl<Ticket> Admission<Ticket> {
                 size.movements +=
                     movements_for_notes(submission, fits + 1) - movements_for_notes(submission, fits);
             }
-            if size.moves > BUNDLE_MOVES_MAX {
+            dates += usize::from(transaction.begins_batch());
+            if size.moves > BUNDLE_MOVES_MAX || dates > BUNDLE_DATES_MAX {
                 return Err(too_large(fits));
             }
             if is_venues {
