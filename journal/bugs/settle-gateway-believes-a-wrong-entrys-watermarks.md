@@ -41,7 +41,13 @@ These were weighed and not built.
 
 ## Left
 
-Archives of which none has a record begin at the last final entry. That is so after an upgrade and after `recover`, which decodes the whole ledger only with `--correct`. It could always do so and write the record, at the price of that time in every recovery.
+Archives of which none has a record begin at the last final entry. So the height that is vouched for also goes to the store, with the ledgers' floor, and `recover` decodes what follows it. That takes about one segment, and nothing if the archives had seen the last entry.
+It refuses a false entry, and names `--correct` (`a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran`).
+
+**Not chosen.** To decode the whole chain in every recovery and upgrade would take a ninth of the time that a full ledger has run, as the codec does 31,000 transactions a second and the ledger takes 3,400.
+To let the new archives compare from the recorded height would close the seconds between the check and the succession. But after a gap they may be unable to make the same bytes, and nothing would ever become final again.
+
+So a limit stays: no earlier release kept a record, a recovery may have lost it, and a thief may post while `recover` runs.
 
 With mirrors, a certificate is believed as before, and with it the bodies that were not yet compared: the ledger cannot show whose the mirrors' keys are.
 

@@ -86,6 +86,48 @@ fn a_signed_false_body_is_corrected() {
 }
 
 #[test]
+fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.submit(workload.setup());
+    venue.wait_until_final();
+    let watchers =
+        [Role::Poster, Role::Referee].map(|role| Vec::from_iter(venue.cluster.topology().of(role)));
+    watchers.concat().into_iter().for_each(|id| venue.cluster.kill(id).unwrap());
+    let transaction = workload.traffic().next().unwrap();
+    let (truth, mut forgery) = (
+        venue.next_batch(transaction.clone(), None),
+        venue.next_batch(workload.setup().next().unwrap(), None),
+    );
+    let wrong = truth.headers[0].number;
+    (forgery.headers, forgery.watermarks.header_hash) = (truth.headers, truth.watermarks.header_hash);
+    venue.submit([transaction].into_iter());
+    until("it is sealed", || venue.runtime.block_on(venue.client.batch(wrong)).is_ok());
+    let others = venue.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger);
+    Vec::from_iter(others).into_iter().for_each(|id| venue.cluster.kill(id).unwrap());
+    venue.sign_and_append(forgery);
+
+    let recover = |program: &Path, dir: &Path| {
+        let run = |flags: &str| {
+            let line = format!("recover --confirm --take-over --folders current {flags}");
+            let mut command = Command::new(program);
+            command.args(line.split_whitespace()).arg("--dir").arg(dir);
+            command.env("KEELHAUL_TEST_VENUE_IS_DEAD", "1").output().unwrap()
+        };
+        let refused = run("");
+        assert!(
+            String::from_utf8_lossy(&refused.stderr).contains("lacks the bodies that it claims"),
+            "{refused:?}"
+        );
+        let corrected = run("--correct");
+        assert!(corrected.status.success(), "{corrected:?}");
+        Ok(())
+    };
+    venue.cluster.stop_for(recover).unwrap();
+    venue.submit(workload.traffic().skip(1).take(10));
+    venue.assert_audit_holds();
+}
+
+#[test]
 fn a_venue_whose_plan_was_stolen_replaces_its_signing_key_and_disowns_the_thiefs_batch() {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
     let mut traffic = workload.traffic();

@@ -41,7 +41,7 @@ pub use error::{Defect, Error, InvalidBatch};
 pub use http_source::HttpSource;
 pub use keelhaul_engine::Speculator;
 pub use outline::{Anchored, Outline};
-pub use publication::{Published, confirm_published};
+pub use publication::{Published, confirm_published, confirm_published_between};
 pub use ranges::audit_ranges;
 pub use reader::DecodedFrame;
 pub use referee::Referee;

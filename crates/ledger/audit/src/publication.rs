@@ -19,6 +19,18 @@ pub fn confirm_published(source: &mut dyn LedgerSource, batch: BatchNumber) -> R
     Outline::of_final(source, Some(batch))?.confirm_published(source, batch)
 }
 
+/// Checks that the included entries hold the transactions of every batch after one, up to `last`.
+pub fn confirm_published_between(
+    source: &mut dyn LedgerSource,
+    after: BatchNumber,
+    last: BatchNumber,
+) -> Result<(), Error> {
+    let (mut outline, top) = (Outline::default(), source.head()?.included().height);
+    outline.read(source, top, |outline| outline.has_published(last))?;
+    let mut reader = reader_before(source, &outline, after, Some(last))?;
+    read_through(source, &mut reader, last).map(drop)
+}
+
 impl Outline {
     /// The same as [`confirm_published`], for a batch that this outline has found to be final.
     pub fn confirm_published(&self, source: &mut dyn LedgerSource, batch: BatchNumber) -> Result<(), Error> {

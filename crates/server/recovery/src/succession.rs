@@ -39,6 +39,8 @@ const BLANK: &str = "the base ledger is empty, though the venue has a history: b
 const BELOW_FLOOR: &str = "the base ledger lacks entries or notes that an archive has seen final, so a recovery would take \
                            them back: start the ledgers on their true disks, or if those are lost, give \
                            --accept-lost-ledger-entries";
+const OVERSTATED: &str = "an entry on the base ledger lacks the bodies that it claims, so the signing key may be stolen: \
+                          give --correct";
 
 /// The base ledger, asked as its operator, and the clock by which a recovery waits for it.
 pub trait BaseLedger: LedgerSource {
@@ -79,7 +81,8 @@ impl Predecessor {
         let leases = Leases::read(&store).context("cannot read the store")?;
         let read_at = sources.ledger.pause(Duration::ZERO);
         let generation = Lineage::read(sources)?.generation;
-        let is_below_floor = is_below_floor(sources, generation)?;
+        let finality = known_finality(sources, generation)?;
+        let is_below_floor = is_below_floor(sources, finality)?;
         let key = sources.ledger.published_key()?;
         let is_retired = key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
         let correction_count = key.as_ref().map_or(0, |key| key.corrections.len());
@@ -97,9 +100,16 @@ impl Predecessor {
         let probe = Append { height: Height(0), parent: Default::default(), payload: Default::default() };
         let may_append =
             sources.ledger.ask(Request::Append(probe))?.reply == Reply::Rejected(Rejection::Stale);
-        let obstacles = [(is_retired, RETIRED), (!may_append, FORBIDDEN), (is_below_floor, BELOW_FLOOR)];
         let halted_at =
             Halts::read(sources)?.upheld.filter(|_| !sources.assurances.corrects).map(|batch| batch.0);
+        let is_judged = halted_at.is_some() || sources.assurances.corrects;
+        let is_false = !is_judged && !is_below_floor && overstates(sources.ledger, finality)?;
+        let obstacles = [
+            (is_retired, RETIRED),
+            (!may_append, FORBIDDEN),
+            (is_below_floor, BELOW_FLOOR),
+            (is_false, OVERSTATED),
+        ];
         Ok(Self {
             leases,
             read_at,
@@ -266,21 +276,43 @@ impl Predecessor {
     }
 }
 
-/// Whether the base ledger has lost what was final, and the operator has not accepted that. No archive runs during a recovery
-/// that could hold the ledgers to their floor.
-fn is_below_floor(sources: &mut Sources, generation: u32) -> anyhow::Result<bool> {
+/// What the archives knew to be final, which is nothing if the operator has accepted its loss. Beside a live venue it rises,
+/// so it must be read before the ledger.
+fn known_finality(sources: &Sources, generation: u32) -> anyhow::Result<Finality> {
     if sources.assurances.has_lost_ledger || sources.assurances.accepts_lost_ledger_entries {
-        return Ok(false);
+        return Ok(Finality::default());
     }
     let archives = sources.folders.iter().filter(|folder| folder.node.role == Role::Archive);
     let store = sources.store.for_reading(generation).skipping();
-    // Beside a live venue the floor rises, so it is read before the ledger.
-    let floor @ Finality { height, hash, .. } =
-        keelhaul_archive::known_finality(&store, archives.map(|folder| &*folder.disk))
-            .context("cannot read the store")?;
+    keelhaul_archive::known_finality(&store, archives.map(|folder| &*folder.disk))
+        .context("cannot read the store")
+}
+
+/// Whether the base ledger has lost what was final. No archive runs during a recovery that could hold the ledgers to their floor.
+fn is_below_floor(
+    sources: &mut Sources,
+    floor @ Finality { height, hash, .. }: Finality,
+) -> anyhow::Result<bool> {
     let (head, entries) = sources.ledger.entries(height.max(Height(1)), 1)?;
     let is_replaced = height > Height(0) && entries.first().is_none_or(|entry| entry.hash() != hash);
     Ok(is_replaced || floor.is_undone_by(&head))
+}
+
+/// Whether an entry that no archive has vouched for claims bodies that it lacks. The next archives would believe it.
+fn overstates(ledger: &mut dyn BaseLedger, finality: Finality) -> anyhow::Result<bool> {
+    let claimed = ledger.standing()?.included.watermarks;
+    // Without a record it would take the whole chain, and the ledger cannot show whether a certificate is true.
+    if finality.height == Height(0) || claimed.certified.is_some() {
+        return Ok(false);
+    }
+    let vouched = ledger.watermarks_at(finality.vouched.min(finality.height))?.published.batch;
+    if claimed.published.batch <= vouched {
+        return Ok(false);
+    }
+    match keelhaul_audit::confirm_published_between(ledger, vouched, claimed.published.batch) {
+        Err(keelhaul_audit::Error::Wrong(_)) => Ok(true),
+        checked => Ok(checked.map(|()| false)?),
+    }
 }
 
 /// The generation that a recovery makes.

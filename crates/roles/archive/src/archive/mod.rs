@@ -274,6 +274,7 @@ impl Archive {
         let settlement = settlement.merge(self.settlement().as_ref());
         let saved =
             SettlementProgress { revision: 0, drain_bytes_per_second: 0, is_partial: false, ..settlement };
+        self.floors.note_vouched(settlement.vouched);
         let published = self.settlement.insert(settlement).certified;
         let noted = self.storage.batches.publish(&mut self.files, published);
         if self.tolerate(noted)?.is_some() && !self.disk_watch.is_exhausted() {

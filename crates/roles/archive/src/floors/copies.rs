@@ -142,7 +142,11 @@ pub fn save_succession(store: &VenueStore, head: &Head) -> io::Result<()> {
     let floor = head.floor();
     let ledgers =
         Floors { epoch: Epoch::of(floor.term), newest: floor, succession: floor, ..Floors::default() };
-    write(store, "recovery", &Kept { ledgers, finality: Finality::of(head), ..Kept::default() })
+    write(
+        store,
+        "recovery",
+        &Kept { ledgers, finality: Finality::of(head, head.finalized.height), ..Kept::default() },
+    )
 }
 
 /// What the archives of a generation knew to be final on the base ledger, by its store and by any of these disks of theirs.

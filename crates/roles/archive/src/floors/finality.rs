@@ -19,12 +19,14 @@ pub struct Finality {
     pub hash: Hash,
     /// How many notes there were.
     pub notes: u64,
+    /// The last final entry whose bodies an archive had compared with its own.
+    pub vouched: Height,
 }
 
 impl Finality {
-    pub(super) fn of(head: &Head) -> Self {
+    pub(super) fn of(head: &Head, vouched: Height) -> Self {
         let last = head.finalized;
-        Self { seen_at: head.floor(), height: last.height, hash: last.hash, notes: head.notes }
+        Self { seen_at: head.floor(), height: last.height, hash: last.hash, notes: head.notes, vouched }
     }
 
     /// Whether a later head shows that its ledger lacks some of this. If it is higher, only its entries can show that.

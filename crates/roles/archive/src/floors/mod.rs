@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     NodeId, Role, Time,
     archive::Position,
     epochs::{Answer, Claim, Claimants, Epoch, Floors, Lead},
-    ledger::{EntryRef, Head},
+    ledger::{EntryRef, Head, Height},
     timing::log_limited,
 };
 use keelhaul_store::VenueStore;
@@ -72,13 +72,21 @@ impl FloorKeeper {
                 return false;
             }
             floors.newest.index = head.index;
-            self.kept.finality = Finality::of(head);
+            self.kept.finality = Finality::of(head, finality.vouched);
             let chain_end = (head.tip(), head.finalized, head.notes);
             if std::mem::replace(&mut self.chain_end, chain_end) != chain_end {
                 self.to_save = self.kept.clone();
             }
         }
         true
+    }
+
+    /// Notes how far the base ledger is vouched for, so that a recovery need decode only what follows.
+    pub fn note_vouched(&mut self, height: Height) {
+        if height > self.kept.finality.vouched {
+            self.kept.finality.vouched = height;
+            self.to_save = self.kept.clone();
+        }
     }
 
     /// Learns of claims that other archives have promised.
