@@ -16,7 +16,7 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, GenerationName, Header},
 };
 
-use crate::{ChangedResult, Corrected, Sources, Wrong, lineage::Lineage};
+use crate::{ChangedResult, Corrected, Sources, Wrong, lineage::Lineage, succession};
 
 /// What the notice board says of halts.
 #[derive(Clone, Copy, Default)]
@@ -69,8 +69,13 @@ pub(crate) struct Doubt {
 impl Doubt {
     pub fn new(sources: &mut Sources, halts: Halts) -> anyhow::Result<Self> {
         let disowned = sources.assurances.disowned;
-        let (from, top) =
-            (earliest([halts.upheld, halts.unfinished, disowned]), sources.ledger.head()?.included());
+        let mut from = earliest([halts.upheld, halts.unfinished, disowned]);
+        if from.is_none() {
+            let generation = Lineage::read(sources)?.generation;
+            let finality = succession::known_finality(sources, generation)?;
+            from = succession::overstated(sources.ledger, finality)?;
+        }
+        let top = sources.ledger.head()?.included();
         let chain = Inspection::of(sources.ledger, top.height, from)?;
         let from = earliest([from, chain.fault.map(|(_, invalid)| invalid.batch)]);
         Ok(Self { from, is_halted: halts.upheld.is_some(), disowned, chain })

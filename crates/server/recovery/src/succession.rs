@@ -12,7 +12,7 @@ use keelhaul_ledger_format::{BatchEnd, NewLedger, Notice, SigningKey, Succession
 use keelhaul_protocol::{
     Role, Time,
     ledger::{Append, Height, Rejection, Reply, Request},
-    settlement::GenerationName,
+    settlement::{BatchNumber, GenerationName},
     timing::{LEASE_RENEWAL_PERIOD, LEASE_SLOTS, LEASE_TERM_MIN, REQUEST_DEADLINE, lease_term},
 };
 
@@ -103,7 +103,7 @@ impl Predecessor {
         let halted_at =
             Halts::read(sources)?.upheld.filter(|_| !sources.assurances.corrects).map(|batch| batch.0);
         let is_judged = halted_at.is_some() || sources.assurances.corrects;
-        let is_false = !is_judged && !is_below_floor && overstates(sources.ledger, finality)?;
+        let is_false = !is_judged && !is_below_floor && overstated(sources.ledger, finality)?.is_some();
         let obstacles = [
             (is_retired, RETIRED),
             (!may_append, FORBIDDEN),
@@ -278,7 +278,7 @@ impl Predecessor {
 
 /// What the archives knew to be final, which is nothing if the operator has accepted its loss. Beside a live venue it rises,
 /// so it must be read before the ledger.
-fn known_finality(sources: &Sources, generation: u32) -> anyhow::Result<Finality> {
+pub(crate) fn known_finality(sources: &Sources, generation: u32) -> anyhow::Result<Finality> {
     if sources.assurances.has_lost_ledger || sources.assurances.accepts_lost_ledger_entries {
         return Ok(Finality::default());
     }
@@ -298,20 +298,23 @@ fn is_below_floor(
     Ok(is_replaced || floor.is_undone_by(&head))
 }
 
-/// Whether an entry that no archive has vouched for claims bodies that it lacks. The next archives would believe it.
-fn overstates(ledger: &mut dyn BaseLedger, finality: Finality) -> anyhow::Result<bool> {
+/// A batch whose body is falsely claimed by an entry that no archive has vouched for. The next archives would believe it.
+pub(crate) fn overstated(
+    ledger: &mut dyn BaseLedger,
+    finality: Finality,
+) -> anyhow::Result<Option<BatchNumber>> {
     let claimed = ledger.standing()?.included.watermarks;
     // Without a record it would take the whole chain, and the ledger cannot show whether a certificate is true.
     if finality.height == Height(0) || claimed.certified.is_some() {
-        return Ok(false);
+        return Ok(None);
     }
     let vouched = ledger.watermarks_at(finality.vouched.min(finality.height))?.published.batch;
     if claimed.published.batch <= vouched {
-        return Ok(false);
+        return Ok(None);
     }
     match keelhaul_audit::confirm_published_between(ledger, vouched, claimed.published.batch) {
-        Err(keelhaul_audit::Error::Wrong(_)) => Ok(true),
-        checked => Ok(checked.map(|()| false)?),
+        Err(keelhaul_audit::Error::Wrong(wrong)) => Ok(Some(wrong.batch)),
+        checked => Ok(checked.map(|()| None)?),
     }
 }
 
