@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use keelhaul_clearing::{Packed, Seq, Transaction, Write};
 use keelhaul_protocol::speculation::{Key, Trace};
-use keelhaul_state::State;
+use keelhaul_state::{Catalog, State};
 
 use crate::{
     forecast::FORECAST_COST,
@@ -248,8 +248,8 @@ impl Engine {
     }
 
     /// Has newly installed rules compiled before they are called. It should be called several times a second.
-    pub fn prepare_rules(&mut self, state: &State) {
-        let new = state.catalog().rules_from(self.prepared_rules);
+    pub fn prepare_rules(&mut self, catalog: &Catalog) {
+        let new = catalog.rules_from(self.prepared_rules);
         keelhaul_rule_engine::prepare(new.map(|(_, module)| module).inspect(|_| self.prepared_rules += 1));
     }
 

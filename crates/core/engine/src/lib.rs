@@ -12,6 +12,7 @@
 //! instead, on a `forecast` of the balances. That only makes more traces, so
 //! [`execute`](keelhaul_clearing::execute) alone says what a transaction does.
 
+mod book;
 mod conflict;
 mod engine;
 mod forecast;
@@ -25,6 +26,7 @@ mod undo;
 mod verdicts;
 mod workers;
 
+pub use book::Book;
 pub use conflict::{Conflict, find_conflict};
 pub use engine::{Engine, STEP_MAX, Step, Totals};
 pub use forecast::{Expected, FORECAST_COST, Forecast, Moment};

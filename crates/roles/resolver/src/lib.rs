@@ -284,7 +284,7 @@ impl Resolver {
             }
             SpeculationMessage::Fetch { id, keys, .. } => {
                 let keys: Vec<_> = keys.iter().collect();
-                let cells = read_cells(&self.pipeline.state, &keys).map(|(_, cell)| cell).collect();
+                let cells = read_cells(self.pipeline.book.whole(), &keys).map(|(_, cell)| cell).collect();
                 io.send(from, SpeculationMessage::Fetched { id, cells }.into());
             }
             _ => {}

@@ -13,7 +13,7 @@ mod tests;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Transaction, View};
-use keelhaul_engine::{Engine, Executed, Job};
+use keelhaul_engine::{Book, Engine, Executed, Job};
 use keelhaul_protocol::{
     Io,
     archive::Block,
@@ -37,7 +37,7 @@ use crate::{
 };
 
 pub(crate) struct Pipeline {
-    pub state: State,
+    pub book: Book,
     /// Unlike the state, it is as of the last entry in the queue.
     pub registry: Registry,
     /// So is this feature level.
@@ -74,7 +74,7 @@ impl Pipeline {
             rulings: Vec::new(),
             hidden: 0,
             requests_unauthorized: 0,
-            state,
+            book: Book::new(state),
             registry,
             entries: VecDeque::new(),
             finished: position.index,
@@ -194,7 +194,7 @@ impl Pipeline {
         };
         let earlier = self.transactions.iter().take((seq.0 - self.executed.0 - 1) as usize);
         installs(self.transaction(seq)).is_some_and(|rule| {
-            self.state.rule(rule).is_none() && earlier.filter_map(installs).all(|other| other != rule)
+            self.book.rule(rule).is_none() && earlier.filter_map(installs).all(|other| other != rule)
         })
     }
 
@@ -224,7 +224,7 @@ impl Pipeline {
         jobs.push(Job::new(0, || drop(discarded)));
         let first = Seq(self.executed.0 + 1);
         let (count, packed, elapsed) =
-            validator.execute(&mut self.state, first, transactions, &run_lengths, jobs, io);
+            validator.execute(self.book.whole_mut(), first, transactions, &run_lengths, jobs, io);
         count_calls(self, &validator.engine, elapsed);
         self.packed.extend(packed);
         self.pass(count);
@@ -232,15 +232,16 @@ impl Pipeline {
         // Results that would not keep the workers busy need not wait for the next step.
         let run_lengths = self.complete_lengths();
         if !validator.engine.workers.pay_for(run_lengths.iter().sum()) {
-            self.packed
-                .extend(validator.engine.step(&mut self.state, first, &[], &run_lengths, Vec::new()).packed);
+            self.packed.extend(
+                validator.engine.step(self.book.whole_mut(), first, &[], &run_lengths, Vec::new()).packed,
+            );
         }
         true
     }
 
     /// Moves on past the next transactions, whose effects the state now has.
     fn pass(&mut self, count: usize) {
-        self.rule_list.note(self.executed, self.transactions.iter().take(count), &self.state);
+        self.rule_list.note(self.executed, self.transactions.iter().take(count), self.book.catalog());
         self.transactions.drop_first(count);
         self.executed.0 += count as u64;
     }
@@ -276,10 +277,10 @@ impl Pipeline {
             } else {
                 let fetched = front.fetched.take()?;
                 assert_eq!(fetched.outcomes.len(), front.length, "a block fits its entry");
-                validator.engine.apply(&mut self.state, &fetched.writes);
+                validator.engine.apply(self.book.whole_mut(), &fetched.writes);
                 let count = (front.last.0 - self.executed.0) as usize;
                 self.pass(count);
-                Executed { new_date: Some(self.state.date()), ..fetched }
+                Executed { new_date: Some(self.book.date()), ..fetched }
             };
         let particulars = Particulars { date: self.date, details };
         self.date = new_date.unwrap_or(self.date);

@@ -340,13 +340,14 @@ impl BrokerReads {
             LongRead::DryRun(run) => {
                 let began = slice.io.now();
                 let Means { runner, sideline, .. } = slice.means;
-                let found = run.pass(&slice.pipeline.state, runner, sideline.as_ref(), slice.io);
+                let found = run.pass(slice.pipeline.book.whole(), runner, sideline.as_ref(), slice.io);
                 (found.map(ReadResult::DryRun), slice.io.now() - began, false)
             }
             LongRead::Listing(listing) => {
                 let began = slice.io.now();
                 let Means { runner, listings_sideline: sideline, .. } = slice.means;
-                let found = listing.pass(broker, &slice.pipeline.state, runner, sideline.as_ref(), slice.io);
+                let found =
+                    listing.pass(broker, slice.pipeline.book.whole(), runner, sideline.as_ref(), slice.io);
                 (found.map(ReadResult::OpenItems), READ_TIME + (slice.io.now() - began), false)
             }
         };

@@ -5,9 +5,9 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use keelhaul_clearing::{AssetId, BrokerId, Operation, RuleId, Seq, Transaction, View};
+use keelhaul_clearing::{AssetId, BrokerId, Operation, RuleId, Seq, Transaction};
 use keelhaul_protocol::results::rule_list::{RuleCursor, RulePage};
-use keelhaul_state::State;
+use keelhaul_state::{Catalog, State};
 
 /// Trees, unlike hash tables, never stop the thread to grow.
 pub(crate) struct RuleList {
@@ -26,17 +26,17 @@ impl RuleList {
         Self { loaded, by_change, changed_at: BTreeMap::new() }
     }
 
-    /// Notes the transactions that follow `before`, which have just brought about `state`.
+    /// Notes the transactions that follow `before`, which have just brought about `catalog`.
     pub fn note<'a>(
         &mut self,
         before: Seq,
         transactions: impl Iterator<Item = &'a Transaction>,
-        state: &State,
+        catalog: &Catalog,
     ) {
         for (seq, transaction) in (before.0 + 1..).map(Seq).zip(transactions) {
             if let Operation::SetRule { asset, .. } = transaction.operation
                 && transaction.by == BrokerId::VENUE
-                && let Some(record) = state.asset(asset)
+                && let Some(record) = catalog.asset(asset)
             {
                 let earlier = self.changed_at.insert(asset, seq).unwrap_or(self.loaded);
                 self.by_change.remove(&(earlier, asset));
@@ -70,7 +70,7 @@ impl RuleList {
 
 #[test]
 fn pages_from_either_resolver_add_up_to_the_rules_in_force_while_those_change() {
-    use keelhaul_clearing::{Write, execute};
+    use keelhaul_clearing::{View, Write, execute};
     use rand::{Rng, SeedableRng};
 
     use crate::read_service::tests::parse;
@@ -88,7 +88,7 @@ fn pages_from_either_resolver_add_up_to_the_rules_in_force_while_those_change() 
         let record = Box::new(keelhaul_clearing::Asset { rule, ..state.asset(asset).unwrap().clone() });
         state.apply(&Write::Asset { asset, record });
         let change = parse(&format!(r#"{{"op":"set_rule","asset":{},"rule":{}}}"#, asset.0, rule.0));
-        lists.iter_mut().for_each(|list| list.note(Seq(seq.0 - 1), [&change].into_iter(), &state));
+        lists.iter_mut().for_each(|list| list.note(Seq(seq.0 - 1), [&change].into_iter(), state.catalog()));
         if random.random_ratio(1, 50) {
             lists[random.random_range(0..2)] = RuleList::new(&state, seq);
         }

@@ -52,7 +52,7 @@ pub(crate) struct Timers {
 
 impl Resolver {
     pub(crate) fn turn(&mut self, io: &mut dyn Io) -> Result<Time, TooOld> {
-        self.pipeline.state.feature_level().ensure_supported()?;
+        self.pipeline.book.feature_level().ensure_supported()?;
         let now = io.now();
         if self.timers.last_turn.replace(now).is_some_and(|last| now > last + PAUSE_MIN) {
             self.timers.listening_until = now + LISTEN_TIME;
@@ -174,7 +174,7 @@ impl Resolver {
                 self.obey_rulings(io);
             }
             // A step may have executed past a raise of the feature level, but none of its results has left this node yet.
-            self.pipeline.state.feature_level().ensure_supported()?;
+            self.pipeline.book.feature_level().ensure_supported()?;
             worked = true;
         }
         Ok(worked)
@@ -230,7 +230,7 @@ impl Resolver {
         );
         self.pipeline.discarded.extend(trimmed);
         self.pipeline.recent_requests.trim();
-        self.validator.engine.prepare_rules(&self.pipeline.state);
+        self.validator.engine.prepare_rules(self.pipeline.book.catalog());
         self.review_readiness(now);
         let (finished, executed) = (self.pipeline.finished(), self.pipeline.shown());
         self.send_heartbeat(Heartbeat { finished, executed, buffered_after: self.block_buffer.after() }, io);
@@ -273,9 +273,9 @@ impl Resolver {
             keys_version: self.pipeline.registry.keys_version(),
             revocation_count: self.pipeline.registry.revocation_count(),
             closures: Vec::new(),
-            rules_digest: self.pipeline.state.catalog().rules_digest(),
+            rules_digest: self.pipeline.book.catalog().rules_digest(),
             halted: self.pipeline.registry.halted(),
-            feature_level: self.pipeline.state.feature_level(),
+            feature_level: self.pipeline.book.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
         let is_raised = progress.feature_level > FeatureLevel::FIRST;

@@ -116,7 +116,7 @@ impl Dispatcher {
             let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
             if budget.is_multiple_of(PREFETCH_BATCH) {
                 let next = (seq.0..=end.0).take(PREFETCH_BATCH).map(|it| upcoming.get(Seq(it)));
-                validator.cost_estimator.prefetch(next, &pipeline.state);
+                validator.cost_estimator.prefetch(next, pipeline.book.whole());
             }
             let transaction = upcoming.get(seq);
             // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
@@ -130,7 +130,7 @@ impl Dispatcher {
             }
             *budget -= 1;
             self.cursor = seq;
-            self.sender.rows.expect(seq, transaction, &pipeline.state);
+            self.sender.rows.expect(seq, transaction, pipeline.book.whole());
             if changes_catalog(transaction) {
                 if let Operation::SetRule { asset, rule, .. } = transaction.operation {
                     validator.cost_estimator.expect_rule(seq, asset, rule);
@@ -138,7 +138,7 @@ impl Dispatcher {
                 self.sender.catalog_changes.push(seq, transaction);
             } else if !is_covered
                 && let Some(cost) =
-                    self.worth_sending(seq, transaction, &pipeline.state, &validator.cost_estimator)
+                    self.worth_sending(seq, transaction, pipeline.book.whole(), &validator.cost_estimator)
             {
                 self.open.push(seq, cost);
             }

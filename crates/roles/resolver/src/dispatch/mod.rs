@@ -238,8 +238,13 @@ impl Dispatcher {
                         .map(Seq)
                         .filter(|&seq| seq > pipeline.executed());
                     let is_sent = |&seq: &Seq| {
-                        self.worth_sending(seq, upcoming.get(seq), &pipeline.state, &validator.cost_estimator)
-                            .is_some()
+                        self.worth_sending(
+                            seq,
+                            upcoming.get(seq),
+                            pipeline.book.whole(),
+                            &validator.cost_estimator,
+                        )
+                        .is_some()
                     };
                     flight.seqs = range.filter(is_sent).collect();
                 }

@@ -127,7 +127,7 @@ impl Sender {
             let assets = (!validator.asks_other_prices).then(|| keys.iter().map(|&(_, asset)| asset));
             chunk.transactions = self.catalog_changes.interleave(seqs, *seen, assets, upcoming);
             if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
-                let cells = read_cells(&pipeline.state, &keys);
+                let cells = read_cells(pipeline.book.whole(), &keys);
                 chunk.predictions = cells.map(|(key, cell)| (pipeline.executed(), key, cell)).collect();
                 doubted.extend(keys.iter().filter(|&&key| validator.doubts.contains(key)));
             }

@@ -62,7 +62,7 @@ impl Uncommitted {
         pipeline: &Pipeline,
         now: Time,
     ) {
-        if now < self.paused_until || pipeline.state.catalog().rules_digest() == 0 {
+        if now < self.paused_until || pipeline.book.catalog().rules_digest() == 0 {
             return;
         }
         for (index, command) in entries {

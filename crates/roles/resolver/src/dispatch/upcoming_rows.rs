@@ -44,7 +44,7 @@ impl UpcomingRows {
         keys.sort_unstable();
         keys.dedup();
         keys.into_iter()
-            .filter_map(|key| Some(Row { key, value: self.get(key, &upcoming.pipeline.state)?.into() }))
+            .filter_map(|key| Some(Row { key, value: self.get(key, upcoming.pipeline.book.whole())?.into() }))
             .collect()
     }
 }

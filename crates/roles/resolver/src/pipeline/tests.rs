@@ -180,7 +180,7 @@ fn what_is_admitted_depends_on_the_log_alone() {
             assert!(blocks.iter().map(|it| &it.command).eq(&commands), "seed {seed}, rounds of {round_max}");
             assert!(resolver.pipeline.registry == registry, "seed {seed}, rounds of {round_max}");
             assert_eq!(
-                [resolver.pipeline.level, resolver.pipeline.state.feature_level()],
+                [resolver.pipeline.level, resolver.pipeline.book.feature_level()],
                 [level; 2],
                 "seed {seed}"
             );

@@ -43,7 +43,8 @@ pub(super) fn find(
     Means { runner, initial_keys, .. }: &mut Means,
     io: &dyn Io,
 ) -> (ReadResult, Duration) {
-    let Pipeline { state, registry, rule_list, .. } = pipeline;
+    let Pipeline { book, registry, rule_list, .. } = pipeline;
+    let state = book.whole();
     let costing = |records: usize, balances: usize, found| {
         (found, RECORD_TIME * records as u32 + BALANCE_TIME * balances as u32)
     };

@@ -53,7 +53,7 @@ impl Copying {
     pub fn advance(&mut self, budget: Duration, pipeline: &Pipeline) -> (Option<ReadResult>, Duration) {
         let found = match self.copy(budget, pipeline) {
             Ok(is_complete) => is_complete.then(|| {
-                let has_reservations = pipeline.state.feature_level() > FeatureLevel::FIRST;
+                let has_reservations = pipeline.book.feature_level() > FeatureLevel::FIRST;
                 ReadResult::Balances(std::mem::take(&mut self.pages), has_reservations)
             }),
             Err(refusal) => Some(refusal),
@@ -66,11 +66,12 @@ impl Copying {
             let place = self.pages.len();
             if place.is_multiple_of(PREFETCH_BATCH) {
                 pipeline
-                    .state
+                    .book
+                    .whole()
                     .prefetch_accounts(self.query.accounts[place..].iter().copied().take(PREFETCH_BATCH));
             }
             self.pages.push(AccountPage::default());
-            self.copy_page(place, &pipeline.state)?;
+            self.copy_page(place, pipeline.book.whole())?;
         }
         let knows_all_changes = pipeline.executed() == self.began_after || pipeline.is_between_entries();
         if !(self.is_copied() && knows_all_changes) {
@@ -78,7 +79,7 @@ impl Copying {
         }
         for place in 0..self.pages.len() {
             if self.is_stale[place] {
-                self.copy_page(place, &pipeline.state)?;
+                self.copy_page(place, pipeline.book.whole())?;
             }
         }
         Ok(true)

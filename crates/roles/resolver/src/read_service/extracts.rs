@@ -18,15 +18,19 @@ pub(super) fn extract(inquiry: &Inquiry, pipeline: &Pipeline) -> Extract {
     let (mut writes, mut resume) = (Packer::default(), None);
     match *inquiry {
         Inquiry::Facts(ref facts) => {
-            facts.chunks(PREFETCH_BATCH).for_each(|batch| copy_facts(batch, &pipeline.state, &mut writes));
+            facts
+                .chunks(PREFETCH_BATCH)
+                .for_each(|batch| copy_facts(batch, pipeline.book.whole(), &mut writes));
         }
-        Inquiry::Rows(partition, from) => resume = copy_rows(partition, from, &pipeline.state, &mut writes),
+        Inquiry::Rows(partition, from) => {
+            resume = copy_rows(partition, from, pipeline.book.whole(), &mut writes)
+        }
     }
     let next_number = match pipeline.registry.stream(&clerical::stream(), None) {
         Standing::Known { next, .. } => next.number(),
         Standing::Forgotten { .. } => 1,
     };
-    let before_level_2 = (pipeline.state.feature_level() == FeatureLevel::FIRST).then(|| pipeline.finished());
+    let before_level_2 = (pipeline.book.feature_level() == FeatureLevel::FIRST).then(|| pipeline.finished());
     Extract { writes: writes.take(), resume, next_number, sequenced: pipeline.sequenced(), before_level_2 }
 }
 

@@ -299,7 +299,7 @@ fn with_dear_rule(lines: &[&str]) -> Pipeline {
 fn a_dry_run_that_waits_for_the_sideline_takes_nobodys_time_for_reads() {
     let (pipeline, mut io) = (with_dear_rule(&[]), Ticking::default());
     let mut service = ReadService::default().with_sideline(true);
-    let obstacle = dry_runs::obstruct(service.means.sideline.as_ref().unwrap(), &pipeline.state);
+    let obstacle = dry_runs::obstruct(service.means.sideline.as_ref().unwrap(), pipeline.book.whole());
     push(&mut service, 1, 0, dry_run(1, dry_runs::READS), io.now());
     while io.now() < Duration::from_secs(2) {
         service.serve(&pipeline, &mut io);
@@ -350,7 +350,8 @@ fn a_listing_waits_for_a_dear_call_between_turns_and_ends_though_what_that_reads
     for change in [0, 1] {
         let (mut pipeline, mut io) = (with_dear_instruction(), Recorder::default());
         let mut service = ReadService::default().with_sideline(true);
-        let obstacle = dry_runs::obstruct(service.means.listings_sideline.as_ref().unwrap(), &pipeline.state);
+        let obstacle =
+            dry_runs::obstruct(service.means.listings_sideline.as_ref().unwrap(), pipeline.book.whole());
         let all = ItemScan { table: Table::Instruction, from: 0, through: u128::MAX, limit: 10 };
         push(&mut service, 1, 0, Read::OpenItems(all), io.now);
         ask(&mut service, 1, 1, 1..2);
@@ -361,7 +362,7 @@ fn a_listing_waits_for_a_dear_call_between_turns_and_ends_though_what_that_reads
         while io.answers.is_empty() {
             let credit =
                 Write::Credit { first: AccountId(2), count: 1, asset: AssetId(2), amount: Amount(1) };
-            (0..change).for_each(|_| pipeline.state.apply(&credit));
+            (0..change).for_each(|_| pipeline.book.whole_mut().apply(&credit));
             service.serve(&pipeline, &mut io);
         }
         let page = io.answers.remove(0).1.unwrap_open_items();

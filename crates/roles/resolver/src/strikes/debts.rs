@@ -267,7 +267,7 @@ impl Debts {
 
     /// Judges a broker as if its calls to the same rule that wait after the `last` one were made already.
     fn foresee(&mut self, id: BrokerId, surprise: f32, last: &RuleCall, pipeline: &Pipeline) {
-        let (state, mut waiting) = (&pipeline.state, 0_u32);
+        let (state, mut waiting) = (&pipeline.book, 0_u32);
         let requests =
             pipeline.numbered_from(last.seq).filter(|(_, request, ..)| request.sender() == Some(id));
         for seq in requests.flat_map(|(.., first, end)| first.0.max(last.seq.0 + 1)..=end.0) {

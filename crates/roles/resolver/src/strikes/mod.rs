@@ -265,7 +265,7 @@ impl Resolver {
 
     /// The suspects' requests that could be struck, from a place on.
     fn offending_from(&self, from: Place) -> impl Iterator<Item = Place> {
-        let (state, suspects) = (&self.pipeline.state, &self.strikes.debts.suspects);
+        let (state, suspects) = (&self.pipeline.book, &self.strikes.debts.suspects);
         let has_rules = suspects.iter().any(|suspect| matches!(suspect, Suspect::Rule(_)));
         let calls_suspect = move |request: &Request| {
             let mut is_found = false;

@@ -164,7 +164,7 @@ impl Venue {
     }
 
     fn cash(&self) -> u64 {
-        self.resolver.pipeline.state.balance(AccountId(1), AssetId(1)).0
+        self.resolver.pipeline.book.balance(AccountId(1), AssetId(1)).0
     }
 
     fn proposed_strike(&self) -> Option<(LogIndex, Vec<Place>)> {
