@@ -86,23 +86,24 @@ fn shows_a_live_venue(browser: &mut Browser) {
 
 fn finds_a_transaction_its_batch_and_its_account(browser: &mut Browser, seq: u64) {
     browser.enter("#query", &seq.to_string());
-    browser.see_text("#found .transaction", "ok, for 500");
+    browser.see_text("#found .transaction", "ok, for 5.00 ");
     browser.see_text("#found .batch", &format!("batch {seq} has no header yet"));
     browser.see_text("#found .transaction .reached:last-child", "final");
     browser.enter("#query", &format!("tx {seq}"));
-    browser.see_text("#found .transaction:only-child", "ok, for 500");
+    browser.see_text("#found .transaction:only-child", "ok, for 5.00 ");
     browser.click("#found a[href*=batch]");
     browser.see_text("#found .batch", "root after");
     browser.enter("#query", "account 7");
     browser.see("#found .account", |text| text.contains("Carried by broker 1") && text.contains("Statement"));
     browser.enter("#query", &format!("account 7 from {seq}"));
-    browser
-        .see("#found .statement tr:nth-child(2)", |text| text.contains("delivery") && text.ends_with("+500"));
+    browser.see("#found .statement tr:nth-child(2)", |text| {
+        text.contains("delivery") && text.ends_with("+5.00")
+    });
     browser.click("#found .statement tr:nth-child(2) a[href*=asset]");
     browser.see_text("#found .asset", "supply");
     let symbol = browser.see_text("#found .asset dd", "");
     browser.enter("#query", &format!("tx {seq}"));
-    browser.see_text("#found .transaction table", &format!("delivery\t1\t7\t{symbol}\t500"));
+    browser.see_text("#found .transaction table", &format!("delivery\t1\t7\t{symbol}\t5.00"));
     browser.enter("#query", &symbol.to_lowercase());
     browser.see_text("#found .asset", "cash");
 }
