@@ -31,6 +31,7 @@ pub use conflict::{Conflict, find_conflict};
 pub use engine::{Engine, STEP_MAX, Step, Totals};
 pub use forecast::{Expected, FORECAST_COST, Forecast, Moment};
 pub use journal::Executed;
+pub use keelhaul_scheduler::{Guard, Lane, Promise, Scheduler, Ticket};
 pub use speculator::{Speculator, WINDOW};
 pub use timed_runner::{RuleRun, simulate_slow_calls};
 pub use traces::Traces;

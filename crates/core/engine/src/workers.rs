@@ -1,6 +1,6 @@
 //! The cores that the engine may use.
 //!
-//! All parallel work is fork-join: a list of tasks that share nothing mutable is handed out, and the caller goes on
+//! Work that owns its data goes to the [`Scheduler`]. Work that borrows it is fork-join, on threads of its own: a list of tasks that share nothing mutable is handed out, and the caller goes on
 //! when all are done. No result depends on which worker takes which task, or in what order. So a simulation needs
 //! no threads to stand in for them: it runs the tasks one after another, in an order drawn from its seed.
 
@@ -13,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use keelhaul_scheduler::{Pool, Scheduler};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 
@@ -44,14 +45,15 @@ impl<'a> Job<'a> {
 /// A fixed number of workers, of which the calling thread is one.
 pub struct Workers {
     count: NonZero<usize>,
-    scheduler: Scheduler,
+    fork_join: ForkJoin,
+    pool: Pool,
     /// Work on fewer transactions than this is done sooner on one thread than the others can be woken.
     pub size_min: usize,
     /// The transactions that wait for the calling thread. They count too, as whatever else it does delays them.
     pub backlog: usize,
 }
 
-enum Scheduler {
+enum ForkJoin {
     Threads(ThreadPool),
     Simulated(SmallRng),
 }
@@ -62,7 +64,11 @@ impl Workers {
     pub fn threads(count: NonZero<usize>) -> std::io::Result<Self> {
         let builder = ThreadPoolBuilder::new().num_threads(count.get()).use_current_thread();
         let pool = builder.thread_name(|index| format!("engine-{index}")).build();
-        Ok(Self::new(count, Scheduler::Threads(pool.map_err(std::io::Error::other)?)))
+        Ok(Self::new(
+            count,
+            ForkJoin::Threads(pool.map_err(std::io::Error::other)?),
+            Pool::threads(count.get() - 1, || ())?,
+        ))
     }
 
     /// As [`Self::threads`], but any thread may use them, and each of the others first calls `prepare`.
@@ -70,29 +76,42 @@ impl Workers {
         let builder =
             ThreadPoolBuilder::new().num_threads((count.get() - 1).max(1)).start_handler(move |_| prepare());
         let pool = builder.thread_name(|index| format!("engine-{index}")).build();
-        Ok(Self::new(count, Scheduler::Threads(pool.map_err(std::io::Error::other)?)))
+        Ok(Self::new(
+            count,
+            ForkJoin::Threads(pool.map_err(std::io::Error::other)?),
+            Pool::threads(count.get() - 1, prepare)?,
+        ))
     }
 
     /// Has one of those others do some work, and waits for it. Any thread that it starts has their priority.
     pub fn in_background<R: Send>(&self, work: impl FnOnce() -> R + Send) -> R {
-        match &self.scheduler {
-            Scheduler::Threads(pool) => pool.install(work),
-            Scheduler::Simulated(_) => work(),
+        match &self.fork_join {
+            ForkJoin::Threads(pool) => pool.install(work),
+            ForkJoin::Simulated(_) => work(),
         }
     }
 
     /// Workers that take turns on the calling thread, in an order that `seed` decides.
     pub fn simulated(count: NonZero<usize>, seed: u64) -> Self {
-        Self::new(count, Scheduler::Simulated(SmallRng::seed_from_u64(seed)))
+        Self::new(
+            count,
+            ForkJoin::Simulated(SmallRng::seed_from_u64(seed)),
+            Pool::simulated(count.get() - 1, seed),
+        )
     }
 
-    fn new(count: NonZero<usize>, scheduler: Scheduler) -> Self {
-        Self { count, scheduler, size_min: 1, backlog: 0 }
+    fn new(count: NonZero<usize>, fork_join: ForkJoin, pool: Pool) -> Self {
+        Self { count, fork_join, pool, size_min: 1, backlog: 0 }
+    }
+
+    /// For lanes, and other jobs that own their data.
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.pool
     }
 
     /// Whether they belong to a simulation, in which no thread may be started.
     pub fn are_simulated(&self) -> bool {
-        matches!(self.scheduler, Scheduler::Simulated(_))
+        matches!(self.fork_join, ForkJoin::Simulated(_))
     }
 
     /// How many there are.
@@ -131,9 +150,9 @@ impl Workers {
             tasks.for_each(|task| work(&mut locals[0], task));
             return own(&mut locals[0]);
         }
-        match &mut self.scheduler {
-            Scheduler::Threads(pool) => fork_join(pool, locals, tasks, work, own),
-            Scheduler::Simulated(random) => {
+        match &mut self.fork_join {
+            ForkJoin::Threads(pool) => fork_join(pool, locals, tasks, work, own),
+            ForkJoin::Simulated(random) => {
                 let mut tasks = Vec::from_iter(tasks);
                 tasks.shuffle(random);
                 let later = tasks.split_off(random.random_range(0..=tasks.len()));

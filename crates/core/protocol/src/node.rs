@@ -1,5 +1,7 @@
 //! The boundary between a role's logic and the world.
 
+use std::task::Waker;
+
 use crate::{Message, NodeId, Report, Time, Timestamp, Topology};
 
 /// A failure that a node cannot work around, such as a failed fsync. The process stops.
@@ -28,6 +30,10 @@ pub trait Io {
     /// Whether a node's machine refused the latest connection, which suggests that its process has ended.
     fn has_stopped(&self, _node: NodeId) -> bool {
         false
+    }
+    /// Any thread may call this to have the node advance again. Where there are no threads, it does nothing.
+    fn waker(&self) -> Waker {
+        Waker::noop().clone()
     }
     /// A number that an earlier life of this node did not draw.
     fn random(&mut self) -> u64;

@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    task::Wake,
     time::Duration,
 };
 
@@ -29,6 +30,33 @@ impl Waker {
         if self.is_asleep.swap(false, Ordering::AcqRel) {
             self.inner.wake().expect("a waker that is still open can be woken");
         }
+    }
+}
+
+/// The wish of one of a node's own workers that the node advance.
+pub struct Nudge {
+    is_pending: AtomicBool,
+    waker: Arc<Waker>,
+}
+
+impl Nudge {
+    pub fn new(waker: Arc<Waker>) -> Self {
+        Self { is_pending: AtomicBool::new(false), waker }
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.is_pending.load(Ordering::Acquire)
+    }
+
+    pub fn take(&self) -> bool {
+        self.is_pending.swap(false, Ordering::AcqRel)
+    }
+}
+
+impl Wake for Nudge {
+    fn wake(self: Arc<Self>) {
+        self.is_pending.store(true, Ordering::Release);
+        self.waker.wake();
     }
 }
 

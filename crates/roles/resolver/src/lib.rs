@@ -366,7 +366,7 @@ impl Node for Resolver {
             return Err(fork.met_in("the sequencers' log"));
         }
         self.clock.ask(self.topology.of(Role::Sequencer), io);
-        Ok(match &mut self.readiness {
+        let wake = match &mut self.readiness {
             Readiness::Loading(loader)
                 if io.now() > loader.progressed_at + STALL_TIMEOUT
                     && self.pipeline.finished() > LogIndex(0) =>
@@ -376,7 +376,8 @@ impl Node for Resolver {
             }
             Readiness::Loading(loader) => loader.poll(io).min(self.announce_loading(io)),
             _ => self.turn(io)?,
-        })
+        };
+        Ok(wake.min(self.validator.engine.workers.scheduler().rest(io.now(), io.waker())))
     }
 
     fn reconfigure(&mut self, topology: &Topology) {
