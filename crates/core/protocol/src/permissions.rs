@@ -150,7 +150,9 @@ fn is_modest(bundle: &Bundle) -> bool {
 
 fn permits_results(message: &ResultMessage, link: Link) -> bool {
     match message {
-        ResultMessage::Results(_) | ResultMessage::SuspendedRules(_) => link.is(&[Resolver], &[Gateway]),
+        ResultMessage::Results(_) | ResultMessage::SuspendedRules(_) | ResultMessage::QueuedReads(_) => {
+            link.is(&[Resolver], &[Gateway])
+        }
         ResultMessage::ReadResult { .. } => link.is(&[Resolver], &[Gateway, Clerk]),
         ResultMessage::Resend { channel, .. } => {
             link.is(&[Gateway], &[Resolver]) && channel.gateway == link.from

@@ -1,6 +1,6 @@
 //! Between resolvers and gateways: results and reads.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Lifecycle, Outcome,
@@ -359,6 +359,17 @@ pub struct Holdup {
     pub ago: Duration,
 }
 
+/// The reads of one gateway that a resolver has yet to answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct QueuedReads {
+    /// The last transaction that its answers can show. A read of a later state may be served sooner elsewhere.
+    pub seq: Seq,
+    /// Likewise, the last entry of the log.
+    pub index: LogIndex,
+    /// The lowest and the highest id of each reader's.
+    pub ids: BTreeMap<BrokerId, (u64, u64)>,
+}
+
 /// Between a resolver and a gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]
@@ -378,4 +389,6 @@ pub enum ResultMessage {
     /// To every gateway with the progress, while there are any: the rules whose calls were too slow, and for how much longer
     /// each is suspended.
     SuspendedRules(Vec<(RuleId, Duration)>),
+    /// To a gateway, every 8 ms while any of its reads wait for their turn. It need not send those again.
+    QueuedReads(QueuedReads),
 }

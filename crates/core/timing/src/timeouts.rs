@@ -69,6 +69,11 @@ pub const LOG_HEDGE_DELAY: Duration = millis(20);
 pub const RESOLVER_PROGRESS_PERIOD: Duration = millis(25);
 /// A gateway stops counting on a resolver after three missed reports of progress.
 pub const RESOLVER_TIMEOUT: Duration = missed(3, RESOLVER_PROGRESS_PERIOD);
+/// How often a resolver tells a gateway which of its reads are queued, while any are.
+pub const QUEUED_READS_PERIOD: Duration = millis(8);
+/// A gateway asks the next node once one has said nothing of a small query for this long.
+pub const QUERY_SILENCE_MAX: Duration = millis(20);
+assert_ascending!(QUEUED_READS_PERIOD.saturating_mul(2), QUERY_SILENCE_MAX);
 
 /// A resolver tells the other this often how far it has come.
 pub const RESOLVER_HEARTBEAT_PERIOD: Duration = millis(15);

@@ -1,7 +1,8 @@
 //! Queries to resolvers, archives and executors, hedged.
 //!
 //! A query goes to the node of its role that answered last, and soon after to the next, without waiting
-//! to learn whether the first is dead. The first answer counts.
+//! to learn whether the first is dead. The first answer counts. A resolver that is only busy says which reads it has
+//! queued, and those are not sent again while it keeps saying so: copies would add to the load that delays them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,20 +14,21 @@ use keelhaul_protocol::{
     Io, Message, NodeId, Role, Time, Topology,
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
-    results::{Read, ResultMessage},
+    results::{QueuedReads, Read, ResultMessage},
+    timing::QUERY_SILENCE_MAX,
 };
 
 use crate::state_export::{StateCursor, state_request};
 
-/// Several times what a small answer takes.
-const HEDGE: Duration = Duration::from_millis(20);
+/// A read is sent again after this long even if it is said to be queued. Its id may only lie between two that are.
+const HEDGE_QUEUED: Duration = Duration::from_millis(500);
 /// A page comes from a disk, and is expensive to send twice.
 const HEDGE_PAGE: Duration = Duration::from_millis(150);
 /// The timers are looked through no more often than this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
 const PENDING_MAX: usize = 65_536;
-/// A resolver makes a broker's reads wait for its share of the time, and meanwhile they are sent again and again. So a
-/// broker may have open only an eighth of all queries, or two of the largest dry runs.
+/// A resolver makes a broker's reads wait for its share of the time. So a broker may have open only an eighth of all
+/// queries, or two of the largest dry runs.
 const READ_SIZE: usize = 256;
 const READER_SIZE_MAX: usize = READ_SIZE * PENDING_MAX / 8;
 
@@ -71,8 +73,16 @@ impl Query {
             Self::State(_) => 4 * HEDGE_PAGE,
             // An archive works on such a page for up to 300 ms.
             Self::Lookup(Lookup::Moment { .. }) => 4 * HEDGE_PAGE,
-            Self::Read { .. } | Self::Lookup(_) => HEDGE,
+            Self::Read { .. } | Self::Lookup(_) => QUERY_SILENCE_MAX,
         }
+    }
+
+    /// Whether a resolver that says this has the query, and lacks only the time for it.
+    fn is_among(&self, id: u64, queued: &QueuedReads) -> bool {
+        let Self::Read { reader, min_seq, min_index, .. } = self else { return false };
+        *min_seq <= queued.seq
+            && *min_index <= queued.index
+            && queued.ids.get(reader).is_some_and(|&(first, last)| (first..=last).contains(&id))
     }
 
     fn message(&self, id: u64) -> Message {
@@ -97,6 +107,7 @@ struct Pending<Continuation> {
     query: Query,
     continuation: Continuation,
     deadline: Time,
+    sent_at: Time,
     again_at: Time,
     /// The index of the node that was asked first.
     start: u16,
@@ -113,6 +124,8 @@ pub(crate) struct HedgedRequests<Continuation> {
     /// Random at first, so that an answer to an earlier life of this gateway matches nothing.
     last_id: Option<u64>,
     answered_last: BTreeMap<Role, u16>,
+    /// What each resolver last said of its queue, and when.
+    queued: BTreeMap<NodeId, (QueuedReads, Time)>,
     #[default(Time::MAX)]
     due: Time,
 }
@@ -127,7 +140,8 @@ impl<Continuation> Pending<Continuation> {
             io.send(node, self.query.message(id));
         }
         self.tries += at_once;
-        self.again_at = io.now() + self.query.hedge() * (1 << (self.tries / count).min(4));
+        self.sent_at = io.now();
+        self.again_at = self.sent_at + self.query.hedge() * (1 << (self.tries / count).min(4));
     }
 }
 
@@ -168,9 +182,9 @@ impl<Continuation> HedgedRequests<Continuation> {
         if let Some((reader, size)) = query.charge() {
             *self.charges.entry(reader).or_default() += size;
         }
-        let lacking = BTreeSet::new();
+        let (lacking, sent_at, again_at) = Default::default();
         let mut pending =
-            Pending { query, continuation, deadline, again_at: Time::ZERO, start, tries: 0, lacking };
+            Pending { query, continuation, deadline, sent_at, again_at, start, tries: 0, lacking };
         pending.send(id, topology, io);
         self.due = self.due.min(pending.again_at).min(deadline);
         self.open.insert(id, pending);
@@ -184,6 +198,10 @@ impl<Continuation> HedgedRequests<Continuation> {
             keelhaul_protocol::timing::log_limited!(warn, %from, "dropped an answer that does not fit its query");
         }
         fits
+    }
+
+    pub fn on_queued(&mut self, resolver: NodeId, queued: QueuedReads, now: Time) {
+        self.queued.insert(resolver, (queued, now));
     }
 
     /// Closes a query that `from` has answered.
@@ -226,6 +244,11 @@ impl<Continuation> HedgedRequests<Continuation> {
         let expired = expired.into_iter().map(|(_, pending)| self.end(pending)).collect();
         self.due = Time::MAX;
         for (&id, pending) in &mut self.open {
+            if pending.again_at <= now {
+                let holders = self.queued.values().filter(|(queued, _)| pending.query.is_among(id, queued));
+                let silent_at = holders.map(|&(_, heard_at)| heard_at + QUERY_SILENCE_MAX).max();
+                pending.again_at = silent_at.unwrap_or(now).min(pending.sent_at + HEDGE_QUEUED);
+            }
             if pending.again_at <= now {
                 pending.send(id, topology, io);
             }

@@ -25,8 +25,8 @@ use keelhaul_protocol::{
     archive::Block,
     keys::Keyring,
     log::LogIndex,
-    results::{Read, ReadResult, ResultMessage, Standing},
-    timing,
+    results::{QueuedReads, Read, ReadResult, ResultMessage, Standing},
+    timing::{self, QUEUED_READS_PERIOD},
 };
 use keelhaul_rule_engine::Runner;
 
@@ -163,6 +163,8 @@ pub(crate) struct ReadService {
     served_last: BrokerId,
     gateways: BTreeMap<NodeId, GatewayLoad>,
     means: Means,
+    /// When gateways are next told which reads are queued. There is no such time while none is.
+    announce_at: Option<Time>,
 }
 
 /// The time of one turn that the venue gets, or all brokers together.
@@ -186,6 +188,7 @@ impl ReadService {
             served_last: BrokerId::VENUE,
             gateways: BTreeMap::new(),
             means,
+            announce_at: None,
         }
     }
 
@@ -208,10 +211,37 @@ impl ReadService {
 
     /// Serves a slice of what is ready and paid for, and says when more may be.
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
+        self.serve_slice(pipeline, io).min(self.announce_queued(pipeline, io))
+    }
+
+    /// Tells the gateways which reads wait here, if that is due, and says when it next will be.
+    fn announce_queued(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
+        // Behind a request that is not whole, reads wait for its rules, which the other resolver may be through with.
+        if pipeline.hidden > 0 {
+            return Time::MAX;
+        }
+        let waiting = self.gateways.iter().filter(|(_, load)| load.pending_size > 0);
+        if waiting.clone().next().is_none() {
+            self.announce_at = None;
+            return Time::MAX;
+        }
+        let now = io.now();
+        if self.announce_at.take_if(|due| *due <= now).is_some() {
+            for (&gateway, load) in waiting {
+                let ids_of = |reader: &BrokerId| Some((*reader, self.readers.get(reader)?.ids(gateway)?));
+                let ids = load.parts.keys().filter_map(ids_of).collect();
+                let queued = QueuedReads { seq: pipeline.shown(), index: pipeline.finished(), ids };
+                io.send(gateway, ResultMessage::QueuedReads(queued).into());
+            }
+        }
+        *self.announce_at.get_or_insert(now + QUEUED_READS_PERIOD)
+    }
+
+    fn serve_slice(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         if self.readers.is_empty() {
             return Time::MAX;
         }
-        let Self { held, readers, served_last, gateways, means } = self;
+        let Self { held, readers, served_last, gateways, means, .. } = self;
         let (now, mut wake) = (io.now(), Time::MAX);
         let mut slice = Slice { pipeline, gateways, means, held, io, now, time_left: SLICE_TIME };
         let mut visit = |readers: &mut BTreeMap<_, BrokerReads>, broker, slice: &mut Slice| {
@@ -296,6 +326,15 @@ impl ReadService {
 impl BrokerReads {
     fn has(&self, asker: (NodeId, u64)) -> bool {
         self.pending.contains_key(&asker) || self.under_way.iter().flatten().any(|it| it.asker == asker)
+    }
+
+    /// The lowest and the highest id of a gateway's reads.
+    fn ids(&self, gateway: NodeId) -> Option<(u64, u64)> {
+        let mut waiting = self.pending.range((gateway, 0)..=(gateway, u64::MAX)).map(|(&asker, _)| asker);
+        let ends = [waiting.next(), waiting.next_back()].into_iter().flatten();
+        let askers = ends.chain(self.under_way.iter().flatten().map(|it| it.asker));
+        let ids = askers.filter(|asker| asker.0 == gateway).map(|asker| asker.1);
+        ids.clone().min().zip(ids.max())
     }
 
     /// Drops a read of this gateway's that waits, or else the one under way, and gives its size.

@@ -308,6 +308,9 @@ impl<Ticket> Node for Gateway<Ticket> {
                 progress.holdups.iter().for_each(|&holdup| self.admission.on_holdup(holdup, now));
                 self.cluster.on_progress(progress, now);
             }
+            Message::Results(ResultMessage::QueuedReads(queued)) => {
+                self.requests.on_queued(from, queued, now)
+            }
             Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
                 self.on_read_result(from, id, seq, found, io)
             }

@@ -11,6 +11,7 @@ mod log_end;
 mod model;
 mod moves;
 mod overload;
+mod queued_reads;
 mod shares;
 mod slow_spells;
 mod stalls;

@@ -22,6 +22,7 @@ pub(crate) fn parse(line: &str) -> keelhaul_clearing::Transaction {
 struct Recorder {
     now: Time,
     answers: Vec<(u64, ReadResult)>,
+    queued: Vec<QueuedReads>,
 }
 
 impl Io for Recorder {
@@ -34,8 +35,11 @@ impl Io for Recorder {
     }
 
     fn send(&mut self, _: NodeId, message: Message) {
-        let Message::Results(ResultMessage::ReadResult { id, found, .. }) = message else { panic!() };
-        self.answers.push((id, found));
+        match message {
+            Message::Results(ResultMessage::ReadResult { id, found, .. }) => self.answers.push((id, found)),
+            Message::Results(ResultMessage::QueuedReads(queued)) => self.queued.push(queued),
+            _ => panic!(),
+        }
     }
 
     fn random(&mut self) -> u64 {
@@ -368,4 +372,24 @@ fn a_listing_waits_for_a_dear_call_between_turns_and_ends_though_what_that_reads
         let page = io.answers.remove(0).1.unwrap_open_items();
         assert!(matches!(page.items[..], [(_, OpenItem::Instruction(.., Status::RuleDenied))]), "{page:?}");
     }
+}
+
+#[test]
+fn a_gateway_is_told_which_reads_are_queued_until_the_last_is_answered() {
+    let (mut service, mut io, pipeline) = (ReadService::default(), Recorder::default(), many_balances());
+    (0..20).for_each(|id| ask(&mut service, 1, id, 1..201));
+    ask(&mut service, 2, 20, 2_000..2_001);
+    let mut told_at = Time::ZERO;
+    while io.answers.len() < 21 {
+        let wake = service.serve_due(&pipeline, &mut io);
+        assert!(io.now <= told_at + QUEUED_READS_PERIOD);
+        for queued in io.queued.drain(..) {
+            assert_eq!(queued.ids, [(BrokerId(1), (io.answers.len() as u64 - 1, 19))].into());
+            told_at = io.now;
+        }
+        io.now = wake;
+    }
+    assert!(told_at > 10 * QUEUED_READS_PERIOD);
+    assert_eq!(service.serve_due(&pipeline, &mut io), Time::MAX);
+    assert!(io.queued.is_empty());
 }
