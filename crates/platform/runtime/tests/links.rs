@@ -13,6 +13,7 @@ use keelhaul_clearing::{AccountId, BrokerId, Packed, Seq};
 use keelhaul_protocol::{
     Fatal, Io, MESSAGE_BYTES_MAX, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Block},
+    clerical::Extract,
     log::{Command, LogIndex, LogMessage},
     results::{self, ResultMessage, VENUE_QUERY_ACCOUNTS_MAX},
 };
@@ -21,6 +22,8 @@ use keelhaul_runtime::{ClusterView, Cut, Faults, Handle, Identity, Listing, Node
 const ANN: NodeId = NodeId { role: Role::Sequencer, index: 0 };
 const BEN: NodeId = NodeId { role: Role::Sequencer, index: 1 };
 const CAT: NodeId = NodeId { role: Role::Sequencer, index: 2 };
+const GUS: NodeId = NodeId { role: Role::Gateway, index: 0 };
+const RAY: NodeId = NodeId { role: Role::Resolver, index: 0 };
 const TIMEOUT: Duration = Duration::from_secs(60);
 const RESEND_PERIOD: Duration = Duration::from_millis(20);
 
@@ -32,7 +35,9 @@ impl Node for Listener {
         match message {
             Message::Consensus(bytes) if bytes == "fail" => return Err(Fatal::other("told to fail")),
             Message::Consensus(bytes) => _ = self.0.send((from, bytes.into())),
-            Message::Report(_) => {}
+            Message::Results(ResultMessage::Results(_)) => _ = self.0.send((from, "results".into())),
+            Message::Results(ResultMessage::ReadResult { .. }) => _ = self.0.send((from, "answer".into())),
+            Message::Results(ResultMessage::Read { .. }) | Message::Report(_) => {}
             _ => return Err(Fatal::other("a message that is not permitted got through")),
         }
         Ok(())
@@ -422,7 +427,6 @@ fn a_fatal_error_ends_the_run_and_later_calls_are_refused() {
 
 #[test]
 fn a_gateways_message_of_millions_of_items_is_not_decoded() {
-    const GUS: NodeId = NodeId { role: Role::Gateway, index: 0 };
     for mut network in Network::both() {
         network.buy_machine(GUS);
         let (gus, ben) = (network.start(GUS), network.start(BEN));
@@ -461,5 +465,44 @@ fn a_block_that_is_larger_than_any_page_travels_from_a_resolver_and_from_an_arch
         let fate = || (ben.metric("messages_denied_total"), sender.metric("messages_dropped_total"));
         until(|| fate() != (0, 0));
         assert_eq!(fate(), if role == Role::Mirror { (0, 1) } else { (1, 0) }, "from {id}");
+    }
+}
+
+fn answer(bytes: usize) -> Message {
+    let writes = Packed::from_parts(0, vec![0; bytes].into());
+    let extract = Extract { writes, resume: None, next_number: 1, sequenced: Seq(0), before_level_2: None };
+    ResultMessage::ReadResult { id: 0, seq: Seq(0), found: results::ReadResult::Extract(extract.into()) }
+        .into()
+}
+
+#[test]
+fn results_overtake_a_large_answer_and_are_not_dropped_for_it() {
+    for mut network in Network::both() {
+        [GUS, RAY].into_iter().for_each(|id| network.buy_machine(id));
+        let (gus, ray) = (network.start(GUS), network.start(RAY));
+        let arrivals = |bytes| {
+            let messages = [answer(bytes), ResultMessage::Results(Vec::new()).into()];
+            ray.handle.cast(|_, io| messages.into_iter().for_each(|it| io.send(GUS, it))).unwrap();
+            [(); 2].map(|()| String::from_utf8(gus.heard.recv_timeout(TIMEOUT).unwrap().1).unwrap())
+        };
+        arrivals(0);
+        // The second is more than a link may have queued.
+        for bytes in [12 << 20, 20 << 20] {
+            assert_eq!(arrivals(bytes), ["results", "answer"]);
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_only_reads_opens_the_link_for_results_too() {
+    for mut network in Network::both() {
+        [GUS, RAY].into_iter().for_each(|id| network.buy_machine(id));
+        let (gus, ray) = (network.start(GUS), network.start(RAY));
+        until(|| {
+            let (reader, read) = (BrokerId::VENUE, results::Read::Keys);
+            let read = ResultMessage::Read { id: 0, reader, min_seq: Seq(0), min_index: LogIndex(0), read };
+            gus.handle.cast(|_, io| io.send(RAY, read.into())).unwrap();
+            ray.metric("connections_opened_total") >= 2
+        });
     }
 }

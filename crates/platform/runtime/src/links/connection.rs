@@ -10,7 +10,10 @@ use keelhaul_protocol::{Hash, Message, NodeId, Time};
 use mio::{event::Event, net::TcpStream};
 use socket2::{SockRef, TcpKeepalive};
 
-use super::handshake::{HELLO_BYTES_MAX, Hello, Membership};
+use super::{
+    handshake::{HELLO_BYTES_MAX, Hello, Membership},
+    link::Link,
+};
 use crate::{
     frame::{Frames, invalid, payload_bytes_max},
     node_key::key_shown_in,
@@ -32,13 +35,13 @@ pub type Inbox = VecDeque<(NodeId, Message)>;
 pub enum Stage {
     Connecting,
     Handshake,
-    Open(NodeId),
+    Open(Link),
 }
 
 pub struct Connection {
     pub socket: TcpStream,
-    /// The peer that this node dialed, or `None` if the peer dialed.
-    pub dialed: Option<NodeId>,
+    /// The link that this node dialed, or `None` if the peer dialed.
+    pub dialed: Option<Link>,
     pub started: Time,
     pub stage: Stage,
     pub outbox: Frames,
@@ -55,7 +58,7 @@ pub struct Connection {
 impl Connection {
     pub fn new(
         socket: TcpStream,
-        dialed: Option<NodeId>,
+        dialed: Option<Link>,
         membership: &Membership,
         now: Time,
     ) -> io::Result<Self> {
@@ -69,8 +72,8 @@ impl Connection {
         #[cfg(target_os = "linux")]
         shorten_retransmission_timeout(&socket);
         let mut outbox = Frames::default();
-        if dialed.is_some() {
-            outbox.push(&membership.hello, HELLO_BYTES_MAX);
+        if let Some(link) = dialed {
+            outbox.push(&membership.hello.with(link.traffic), HELLO_BYTES_MAX);
         }
         Ok(Self {
             socket,
@@ -87,8 +90,8 @@ impl Connection {
     }
 
     /// Who is at the other end, as far as we know.
-    pub fn peer(&self) -> Option<NodeId> {
-        if let Stage::Open(peer) = self.stage { Some(peer) } else { self.dialed }
+    pub fn link(&self) -> Option<Link> {
+        if let Stage::Open(link) = self.stage { Some(link) } else { self.dialed }
     }
 
     /// Which process is, once it is open.
@@ -134,22 +137,22 @@ impl Connection {
         Ok((count, count == scratch.len() || self.closing))
     }
 
-    /// Takes in the peer's hello, if that has come. Returns the peer once it has proved who it is.
-    pub fn greet(&mut self, membership: &Membership) -> io::Result<Option<NodeId>> {
+    /// Takes in the peer's hello, if that has come. Returns the link once the peer has proved who it is.
+    pub fn greet(&mut self, membership: &Membership) -> io::Result<Option<Link>> {
         let Some(hello) = self.inbox.pop::<Hello>(HELLO_BYTES_MAX)? else { return Ok(None) };
         let key = key_shown_in(&self.tls).ok_or_else(|| invalid("it showed no key"))?;
         if self.dialed.is_none() {
             self.outbox.push(&membership.hello, HELLO_BYTES_MAX);
         }
-        membership.check(&hello, &key, self.dialed)?;
-        self.stage = Stage::Open(hello.from);
+        membership.check(&hello, &key, self.dialed.map(|link| link.peer))?;
+        self.stage = Stage::Open(self.dialed.unwrap_or(Link { peer: hello.from, traffic: hello.traffic }));
         self.introduction = Some((hello, key));
-        Ok(self.peer())
+        Ok(self.link())
     }
 
     /// Makes messages of what was read, once it is open.
     pub fn decode(&mut self, arrivals: &mut Inbox) -> io::Result<()> {
-        while let Stage::Open(peer) = self.stage
+        while let Stage::Open(Link { peer, .. }) = self.stage
             && let Some(message) =
                 self.inbox.pop_metered(payload_bytes_max(peer.role), Message::item_bytes_max(peer.role))?
         {

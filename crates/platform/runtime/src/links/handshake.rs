@@ -6,8 +6,9 @@
 use std::{collections::BTreeMap, io};
 
 use keelhaul_protocol::{Hash, NodeId, Role};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use super::link::Traffic;
 use crate::{
     config::{Identity, Listing},
     frame::invalid,
@@ -23,13 +24,27 @@ const LEDGER_TERMS: [&str; 4] = ["venue", "slot_ms", "nodes", "ledger_name"];
 /// Room for a dozen terms.
 pub const HELLO_BYTES_MAX: usize = 512;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
     version: u32,
     pub from: NodeId,
     /// Drawn at the start. It tells apart two processes that run from copies of one file.
     pub process: u64,
     terms: BTreeMap<String, Hash>,
+    /// What the caller has dialed for.
+    #[serde(deserialize_with = "unless_absent")]
+    pub traffic: Traffic,
+}
+
+/// Another release's hello may end sooner, and must still be read, so that its refusal can name the cause.
+fn unless_absent<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Traffic, D::Error> {
+    Ok(Traffic::deserialize(deserializer).unwrap_or_default())
+}
+
+impl Hello {
+    pub fn with(&self, traffic: Traffic) -> Self {
+        Self { traffic, ..self.clone() }
+    }
 }
 
 /// All that a handshake needs: who this node is, and who the others are.
@@ -46,7 +61,8 @@ impl Membership {
         let hashed =
             |(name, value): (&&str, &String)| ((*name).into(), blake3::hash(value.as_bytes()).into());
         let terms = identity.terms.iter().map(hashed).collect();
-        let hello = Hello { version: WIRE_VERSION, from: identity.id, process, terms };
+        let hello =
+            Hello { version: WIRE_VERSION, from: identity.id, process, terms, traffic: Traffic::Main };
         Self { sessions: Sessions::new(&identity.key, keys), identity, listings, hello }
     }
 
@@ -95,7 +111,9 @@ fn a_node_of_another_release_is_refused_and_told_apart() {
     let membership =
         Membership::new(Identity { id: own, key: key(0), terms: BTreeMap::new(), tls: None }, listings, 0);
     let check = |version| {
-        let hello = Hello { version, from: peer, process: 1, terms: BTreeMap::new() };
+        // It has only what every release's begins with.
+        let start = postcard::to_allocvec(&(version, peer, 1u64, BTreeMap::<String, Hash>::new())).unwrap();
+        let hello: Hello = postcard::from_bytes(&start).unwrap();
         membership.check(&hello, &key(1).fingerprint(), None).map_err(|error| error.to_string())
     };
     assert_eq!(check(WIRE_VERSION), Ok(()));

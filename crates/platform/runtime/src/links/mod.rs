@@ -4,12 +4,13 @@
 //! acknowledgements ride along with replies. Nothing here waits: what cannot be queued is dropped.
 //!
 //! Each `peer` is reached over a `connection`, under mutual TLS. That opens with a `handshake`, and then carries
-//! one frame for each message.
+//! one frame for each message. Reads and their answers take a second `link`.
 //!
 //! A node is linked to one process of each name. If two claim a name, the one that answers at its address is believed.
 
 pub mod connection;
 pub mod handshake;
+mod link;
 mod peer;
 mod renewal;
 
@@ -31,6 +32,7 @@ use rustc_hash::FxHashMap;
 use self::{
     connection::{Connection, Inbox, Stage},
     handshake::Membership,
+    link::Link,
     peer::Peer,
     renewal::Renewal,
 };
@@ -71,7 +73,7 @@ pub struct Links {
     membership: Membership,
     registry: Registry,
     listener: TcpListener,
-    peers: FxHashMap<NodeId, Peer>,
+    peers: FxHashMap<Link, Peer>,
     connections: FxHashMap<Token, Connection>,
     /// Tokens are never used again, so a lower one is an older connection.
     last_token: Token,
@@ -95,7 +97,12 @@ impl Links {
         Ok(Self {
             traffic: TrafficCounters::default(),
             stopped: Vec::new(),
-            peers: membership.listings.keys().map(|&id| (id, Peer::default())).collect(),
+            peers: membership
+                .listings
+                .keys()
+                .flat_map(|&id| Link::both(id))
+                .map(|link| (link, Peer::default()))
+                .collect(),
             membership,
             registry,
             listener,
@@ -121,12 +128,14 @@ impl Links {
 
     /// Learns who everybody is now, and disconnects whoever has moved or left, or showed a key that is no longer listed.
     pub fn set_listings(&mut self, listings: BTreeMap<NodeId, Listing>) {
-        let gone: Vec<_> = self.peers.keys().copied().filter(|&id| !self.stays(id, &listings)).collect();
-        self.connections.retain(|_, connection| connection.peer().is_none_or(|id| !gone.contains(&id)));
-        self.peers.retain(|id, _| !gone.contains(id));
+        let gone: Vec<_> =
+            self.membership.listings.keys().copied().filter(|&id| !self.stays(id, &listings)).collect();
+        self.connections
+            .retain(|_, connection| connection.link().is_none_or(|link| !gone.contains(&link.peer)));
+        self.peers.retain(|link, _| !gone.contains(&link.peer));
         self.stopped.retain(|id| !gone.contains(id));
-        for &id in listings.keys() {
-            self.peers.entry(id).or_default();
+        for link in listings.keys().flat_map(|&id| Link::both(id)) {
+            self.peers.entry(link).or_default();
         }
         self.membership =
             Membership::new(self.membership.identity.clone(), listings, self.membership.hello.process);
@@ -143,17 +152,17 @@ impl Links {
         self.membership =
             Membership::new(identity, self.membership.listings.clone(), self.membership.hello.process);
         let connected = self.peers.iter().filter(|(_, peer)| peer.current.is_some());
-        self.renewal = Some(Renewal::new(self.last_token, connected.map(|(&id, _)| id).collect()));
+        self.renewal = Some(Renewal::new(self.last_token, connected.map(|(&link, _)| link).collect()));
         self.next_timer = Time::ZERO;
     }
 
     fn renew(&mut self, now: Time) {
         let Some(renewal) = self.renewal.as_mut().filter(|renewal| renewal.due <= now) else { return };
         let last_old = renewal.last_old;
-        if let Some(id) = renewal.next_peer(now) {
+        if let Some(link) = renewal.next_link(now) {
             // The peer may have dialed us meanwhile, or left the cluster.
-            if self.peers.get(&id).and_then(|peer| peer.current).is_some_and(|token| token <= last_old) {
-                self.dial(id, now);
+            if self.peers.get(&link).and_then(|peer| peer.current).is_some_and(|token| token <= last_old) {
+                self.dial(link, now);
             }
             return;
         }
@@ -181,7 +190,12 @@ impl Links {
     }
 
     fn enqueue(&mut self, to: NodeId, message: &Message, now: Time) -> Option<usize> {
-        let peer = self.peers.get_mut(&to)?;
+        let link = Link::for_message(to, message);
+        // A gateway that has just started only reads, and must not wait for a resolver's next dial to hear its progress.
+        if link != link.main() && self.peers.get(&link.main())?.may_dial(now) {
+            self.dial(link.main(), now);
+        }
+        let peer = self.peers.get_mut(&link)?;
         let bytes_max = payload_bytes_max(self.membership.identity.id.role);
         if let Some(token) = peer.current {
             let outbox = &mut self.connections.get_mut(&token).expect("a peer's connection exists").outbox;
@@ -250,8 +264,8 @@ impl Links {
         }
         if connection.stage == Stage::Handshake {
             self.unflushed.insert(token);
-            if let Some(peer) = connection.greet(&self.membership)? {
-                self.open(token, peer, now);
+            if let Some(link) = connection.greet(&self.membership)? {
+                self.open(token, link, now);
             }
         }
         self.connections.get_mut(&token).map_or(Ok(()), |connection| connection.decode(arrivals))
@@ -271,7 +285,7 @@ impl Links {
         self.readable.insert(LISTENER);
     }
 
-    fn register(&mut self, socket: TcpStream, dialed: Option<NodeId>, now: Time) -> io::Result<Token> {
+    fn register(&mut self, socket: TcpStream, dialed: Option<Link>, now: Time) -> io::Result<Token> {
         let mut connection = Connection::new(socket, dialed, &self.membership, now)?;
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
@@ -282,15 +296,19 @@ impl Links {
     }
 
     /// Of two connections to one process, the newer wins. When dials cross, both ends choose the one that the lower name dialed.
-    fn open(&mut self, token: Token, id: NodeId, now: Time) {
-        let process = self.connections[&token].process();
+    fn open(&mut self, token: Token, link: Link, now: Time) {
+        let (id, process) = (link.peer, self.connections[&token].process());
         let is_rival = |links: &Self, other| {
             let other = &links.connections[&other];
-            other.stage == Stage::Open(id) && other.process() != process
+            matches!(other.stage, Stage::Open(open) if open.peer == id) && other.process() != process
         };
-        if self.peers[&id].current.is_some_and(|current| is_rival(self, current)) {
+        if Link::both(id)
+            .iter()
+            .filter_map(|it| self.peers[it].current)
+            .any(|current| is_rival(self, current))
+        {
             if self.connections[&token].dialed.is_none() {
-                return self.doubt(token, id, now);
+                return self.doubt(token, link.main(), now);
             }
             self.close_all(is_rival, &io::Error::other("another process answers at its address"));
         }
@@ -298,7 +316,7 @@ impl Links {
         self.traffic.connections_opened += 1;
         self.stopped.retain(|&stopped| stopped != id);
         self.unauthenticated.remove(&token);
-        let peer = self.peers.get_mut(&id).expect("only a member can finish a handshake");
+        let peer = self.peers.get_mut(&link).expect("only a member can finish a handshake");
         let new = &self.connections[&token];
         let preferred = peer.current.map(|old| &self.connections[&old]).is_none_or(|old| {
             let crossed = old.dialed != new.dialed && old.started.abs_diff(new.started) < CROSSED_DIALS;
@@ -313,12 +331,12 @@ impl Links {
 
     /// Turns away a second process of one name, and dials that name's address. The caller may be an old machine that has
     /// come back, or else the true one after a loss of power, of which the old connection has yet to learn.
-    fn doubt(&mut self, token: Token, id: NodeId, now: Time) {
-        self.note_refusal(token, &io::Error::other(format!("another process is connected as {id}")));
+    fn doubt(&mut self, token: Token, link: Link, now: Time) {
+        self.note_refusal(token, &io::Error::other(format!("another process is connected as {}", link.peer)));
         self.unauthenticated.remove(&token);
         self.connections.remove(&token);
-        if self.peers.get_mut(&id).is_some_and(|peer| peer.is_check_due(now)) {
-            self.dial(id, now);
+        if self.peers.get_mut(&link).is_some_and(|peer| peer.is_check_due(now)) {
+            self.dial(link, now);
         }
     }
 
@@ -330,13 +348,13 @@ impl Links {
 
     fn close(&mut self, token: Token, reason: &io::Error) {
         if reason.kind() == ErrorKind::ConnectionRefused {
-            let dialed = self.connections.get(&token).and_then(|connection| connection.dialed);
+            let dialed = self.connections.get(&token).and_then(|connection| Some(connection.dialed?.peer));
             self.stopped.extend(dialed.filter(|id| !self.stopped.contains(id)));
         }
         self.unauthenticated.remove(&token);
-        if let Some(Stage::Open(id)) = self.connections.remove(&token).map(|connection| connection.stage) {
-            tracing::info!(peer = %id, %reason, "link down");
-            self.peers.entry(id).and_modify(|peer| peer.forget(token));
+        if let Some(Stage::Open(link)) = self.connections.remove(&token).map(|connection| connection.stage) {
+            tracing::info!(peer = %link.peer, traffic = ?link.traffic, %reason, "link down");
+            self.peers.entry(link).and_modify(|peer| peer.forget(token));
         }
     }
 
@@ -355,8 +373,8 @@ impl Links {
         self.connections.retain(|_, connection| connection.deadline().is_none_or(|deadline| now < deadline));
         self.unauthenticated.retain(|token| self.connections.contains_key(token));
         let due = self.peers.iter().filter(|(_, peer)| peer.dial_due().is_some_and(|due| due <= now));
-        for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.dial(id, now);
+        for link in due.map(|(&link, _)| link).collect::<Vec<_>>() {
+            self.dial(link, now);
         }
         let deadlines = self.connections.values().filter_map(Connection::deadline);
         let dials = self.peers.values().filter_map(Peer::dial_due);
@@ -367,17 +385,21 @@ impl Links {
             .unwrap_or(Time::MAX);
     }
 
-    fn dial(&mut self, id: NodeId, now: Time) {
-        let peer = self.peers.get_mut(&id).expect("only peers are dialed");
+    fn dial(&mut self, link: Link, now: Time) {
+        let id = link.peer;
+        let peer = self.peers.get_mut(&link).expect("only peers are dialed");
         self.traffic.messages_dropped += peer.waiting.expire(now);
         let Some(address) = peer.attempt(&self.membership.listings[&id].address, now) else { return };
         // A peer that has accepted is only slow to finish the handshake, and a second dial would not help.
-        if self.connections.values().any(|other| other.dialed == Some(id) && other.stage == Stage::Handshake)
+        if self
+            .connections
+            .values()
+            .any(|other| other.dialed == Some(link) && other.stage == Stage::Handshake)
         {
             return;
         }
         if let Err(error) =
-            TcpStream::connect(address).and_then(|socket| self.register(socket, Some(id), now))
+            TcpStream::connect(address).and_then(|socket| self.register(socket, Some(link), now))
         {
             tracing::debug!(peer = %id, %error, "cannot dial");
         }

@@ -1,4 +1,4 @@
-//! What a node keeps about each other node: which connection to use, and when and where to dial.
+//! What a node keeps about each link to another node: which connection to use, and when and where to dial.
 
 use std::{
     net::{SocketAddr, ToSocketAddrs},
@@ -64,6 +64,11 @@ impl Peer {
     /// When to dial next, if there is anything to say.
     pub fn dial_due(&self) -> Option<Time> {
         (self.waiting.count > 0).then_some(self.next_dial)
+    }
+
+    /// Whether it has no connection, and the backoff is over.
+    pub fn may_dial(&self, now: Time) -> bool {
+        self.current.is_none() && now >= self.next_dial
     }
 
     /// Starts an attempt, and returns where to dial if that is known yet.

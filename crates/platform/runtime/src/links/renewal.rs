@@ -5,8 +5,10 @@
 
 use std::time::Duration;
 
-use keelhaul_protocol::{NodeId, Time};
+use keelhaul_protocol::Time;
 use mio::Token;
+
+use super::link::Link;
 
 /// A handshake takes a fraction of a millisecond of the node's thread, and a node may have a hundred peers.
 const DIAL_PERIOD: Duration = Duration::from_millis(10);
@@ -17,19 +19,19 @@ pub struct Renewal {
     /// The last connection that was begun with the old key.
     pub last_old: Token,
     pub due: Time,
-    to_dial: Vec<NodeId>,
+    to_dial: Vec<Link>,
 }
 
 impl Renewal {
-    pub fn new(last_old: Token, peers: Vec<NodeId>) -> Self {
+    pub fn new(last_old: Token, links: Vec<Link>) -> Self {
         // A peer that has only ever called us must be looked up first, so each gets a second turn.
-        Self { last_old, due: Time::ZERO, to_dial: peers.repeat(2) }
+        Self { last_old, due: Time::ZERO, to_dial: links.repeat(2) }
     }
 
-    /// The peer whose turn it is, or `None` when it is time to close the old connections.
-    pub fn next_peer(&mut self, now: Time) -> Option<NodeId> {
-        let peer = self.to_dial.pop()?;
+    /// The link whose turn it is, or `None` when it is time to close the old connections.
+    pub fn next_link(&mut self, now: Time) -> Option<Link> {
+        let link = self.to_dial.pop()?;
         self.due = now + if self.to_dial.is_empty() { GRACE } else { DIAL_PERIOD };
-        Some(peer)
+        Some(link)
     }
 }

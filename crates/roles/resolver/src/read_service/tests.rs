@@ -379,17 +379,16 @@ fn a_gateway_is_told_which_reads_are_queued_until_the_last_is_answered() {
     let (mut service, mut io, pipeline) = (ReadService::default(), Recorder::default(), many_balances());
     (0..20).for_each(|id| ask(&mut service, 1, id, 1..201));
     ask(&mut service, 2, 20, 2_000..2_001);
-    let mut told_at = Time::ZERO;
+    let (mut told_at, mut wake) = (Time::ZERO, Time::ZERO);
     while io.answers.len() < 21 {
-        let wake = service.serve_due(&pipeline, &mut io);
+        io.now = wake;
+        wake = service.serve_due(&pipeline, &mut io);
         assert!(io.now <= told_at + QUEUED_READS_PERIOD);
         for queued in io.queued.drain(..) {
             assert_eq!(queued.ids, [(BrokerId(1), (io.answers.len() as u64 - 1, 19))].into());
             told_at = io.now;
         }
-        io.now = wake;
     }
     assert!(told_at > 10 * QUEUED_READS_PERIOD);
-    assert_eq!(service.serve_due(&pipeline, &mut io), Time::MAX);
-    assert!(io.queued.is_empty());
+    assert_eq!(wake, Time::MAX);
 }
