@@ -46,8 +46,9 @@ fn sendings(min_seq: u64, offset: u64, busy_ms: u64) -> Vec<u64> {
 
 #[test]
 fn a_read_that_stays_queued_is_sent_only_twice_a_second() {
+    // A simulated node's clock runs a little fast or slow.
     let times = sendings(0, 0, u64::MAX);
-    assert!(matches!(times[..], [0, 495..510, 995..1_020]), "{times:?}");
+    assert!(matches!(times[..], [0, 480..520, 960..1_040]), "{times:?}");
 }
 
 #[test]
