@@ -21,7 +21,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 	"google.golang.org/grpc"
-	grpcbackoff "google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -98,6 +97,7 @@ func New(options Options) (*Client, error) {
 		}
 		// A late request should not have to wait for a handshake with the second gateway.
 		conn.Connect()
+		go keepDialing(conn)
 		all.batchers = append(all.batchers, &batcher{gateways: all, gateway: len(all.conns)})
 		all.conns = append(all.conns, conn)
 	}
@@ -123,9 +123,7 @@ func dial(gateway, ca string) (*grpc.ClientConn, error) {
 		}
 		security, usualPort = credentials.NewTLS(config), "443"
 	}
-	// By default, a gateway that has been away for a while would be tried only every two minutes.
-	reconnect := grpc.ConnectParams{Backoff: grpcbackoff.DefaultConfig, MinConnectTimeout: copyTimeout}
-	reconnect.Backoff.BaseDelay, reconnect.Backoff.MaxDelay = pauseMin, pauseMax
+	reconnect := grpc.ConnectParams{Backoff: redialBackoff, MinConnectTimeout: copyTimeout}
 	return grpc.NewClient("dns:///"+net.JoinHostPort(address.Hostname(), cmp.Or(address.Port(), usualPort)),
 		grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 			invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {

@@ -83,6 +83,7 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 	defer cancel()
 	deadline, _ := ctx.Deadline()
 	outcomes, sentAt := make(chan outcome, len(g.conns)), map[int]time.Time{}
+	tried := make([]bool, len(g.conns))
 	place, wait, last := g.first(), backoff{gateways: len(g.conns)}, unknown("no gateway answered in time")
 	payment := asPayment(c, outcomes)
 	if payment != nil {
@@ -105,7 +106,7 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 	for isHopeless := false; limit().Err() == nil; {
 		var due <-chan time.Time
 		if !isHopeless && len(sentAt) < len(g.conns) && wait.until.Before(deadline) && ctx.Err() == nil {
-			alarm.Reset(max(time.Until(wait.until), time.Until(g.lateAt(c, sentAt))))
+			alarm.Reset(max(time.Until(wait.until), time.Until(g.lateAt(c, sentAt, g.choose(place, sentAt, tried)))))
 			due = alarm.C
 		} else if len(sentAt) == 0 {
 			break
@@ -113,12 +114,11 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 		select {
 		case <-limit().Done():
 		case <-due:
-			if ctx.Err() != nil || time.Until(g.lateAt(c, sentAt)) > 0 {
+			chosen := g.choose(place, sentAt, tried)
+			if ctx.Err() != nil || time.Until(g.lateAt(c, sentAt, chosen)) > 0 {
 				continue // Time has ended, or another call has met an overload meanwhile.
 			}
-			for !sentAt[place].IsZero() {
-				place = (place + 1) % len(g.conns)
-			}
+			place, tried[chosen] = chosen, true
 			if payment != nil {
 				g.batchers[place].add(payment)
 			} else {
@@ -184,6 +184,7 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 		}
 		return isProxied, nil
 	case departures.Load() == 0:
+		g.conns[gateway].ResetConnectBackoff()
 		return false, unavailable(cannotConnect + g.options.Gateways[gateway] + ": " + explain(err))
 	default:
 		failure := failureOf(err, trailer)
@@ -235,7 +236,7 @@ func (g *gateways) first() int {
 }
 
 // lateAt says when to send another copy, if those under way stay silent. Each wait is twice the one before.
-func (g *gateways) lateAt(c *call, sentAt map[int]time.Time) time.Time {
+func (g *gateways) lateAt(c *call, sentAt map[int]time.Time, chosen int) time.Time {
 	if len(sentAt) == 0 {
 		return time.Time{}
 	}
@@ -249,6 +250,9 @@ func (g *gateways) lateAt(c *call, sentAt map[int]time.Time) time.Time {
 		if sent.Before(oldest) {
 			oldest = sent
 		}
+	}
+	if g.isLost(chosen) {
+		oldest = oldest.Add(redialLateness)
 	}
 	return oldest.Add(patience * (1<<len(sentAt) - 1))
 }

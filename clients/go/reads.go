@@ -190,6 +190,7 @@ func (g *gateways) listen(ctx context.Context, conn *grpc.ClientConn, from *pb.F
 	defer silence.Stop()
 	feed, err := pb.NewKeelhaulClient(conn).Feed(ctx, from)
 	if err != nil {
+		conn.ResetConnectBackoff()
 		return failureOf(err, metadata.MD{})
 	}
 	for {

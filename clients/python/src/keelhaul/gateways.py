@@ -29,6 +29,9 @@ from .values import encode
 LATE_MIN, LATE_MAX = 0.01, 1.0
 # The pause after a refusal, unless the venue asks for a longer one. It doubles.
 PAUSE_MIN, PAUSE_MAX = 0.02, 0.5
+# Thousands of clients lose a gateway together. So each leaves it alone for a random part of the first time, unless the
+# others fail a request, or make it late by the second.
+REDIAL_SPREAD, REDIAL_LATENESS = 20.0, 0.1
 # A gateway answers within 5 s, and its feed says something every second.
 COPY_SECONDS = 6
 COPY_TIMEOUT = aiohttp.ClientTimeout(total=COPY_SECONDS, connect=5)
@@ -216,6 +219,8 @@ class Gateways:
         self._connections: dict[asyncio.AbstractEventLoop, Connections] = {}
         self._preferred = random.randrange(len(urls))
         self._usual_wait = self._overloaded_until = 0.0
+        # Until when each gateway counts as lost.
+        self._lost_until = dict.fromkeys(self._urls, 0.0)
         self.seen = 0
         self.generation: str | None = None
 
@@ -239,6 +244,7 @@ class Gateways:
         """
         connections, inbox = self._connect(), Inbox()
         sent_at: dict[int, float] = {}
+        tried: set[int] = set()
         place, backoff = self._preferred, Backoff(len(self._urls))
         last: Error | None = None
         unreached: dict[int, str] = {}
@@ -249,14 +255,14 @@ class Gateways:
                 end = deadline + COPY_SECONDS if is_connecting and request.in_doubt else deadline
                 if (now := time.monotonic()) >= end:
                     break
-                send_at = max(backoff.until, self._late_at(request, sent_at, now)) if sent_at else backoff.until
+                chosen = self._choose(place, sent_at, tried, now)
+                send_at = max(backoff.until, self._late_at(request, sent_at, chosen, now)) if sent_at else backoff.until
                 if max(send_at, now) >= deadline:
                     send_at = math.inf
                 if send_at <= now:
-                    while place in sent_at:
-                        place = (place + 1) % len(self._urls)
-                    self._send_copy(connections, place, request, inbox)
-                    sent_at[place], place = now, (place + 1) % len(self._urls)
+                    self._send_copy(connections, chosen, request, inbox)
+                    sent_at[chosen], place = now, (chosen + 1) % len(self._urls)
+                    tried.add(chosen)
                     continue
                 if send_at >= deadline and not sent_at:
                     break
@@ -325,7 +331,17 @@ class Gateways:
             if loop.is_closed() and (ended := self._connections.pop(loop, None)) and ended.process == os.getpid():
                 _open_sessions.discard(ended.session)
 
-    def _late_at(self, request: Request, sent_at: dict[int, float], now: float) -> float:
+    def _is_lost(self, place: int, now: float) -> bool:
+        return now < self._lost_until[self._urls[place]]
+
+    def _choose(self, start: int, sent_at: dict[int, float], tried: set[int], now: float) -> int:
+        """The next gateway in turn, but one that is lost only after all the others have been tried."""
+        if start not in tried and not self._is_lost(start, now):
+            return start
+        free = [place for place in (*range(start, len(self._urls)), *range(start)) if place not in sent_at]
+        return min(free, key=lambda place: place in tried or self._is_lost(place, now), default=start)
+
+    def _late_at(self, request: Request, sent_at: dict[int, float], chosen: int, now: float) -> float:
         """When to send another copy, if those under way stay silent. Each wait is twice the one before."""
         if len(sent_at) == len(self._urls):
             return math.inf
@@ -334,7 +350,8 @@ class Gateways:
             patience = LATE_MAX
         elif patience < LATE_MIN:
             patience = LATE_MIN
-        return min(sent_at.values()) + patience * ((1 << len(sent_at)) - 1)
+        lateness = REDIAL_LATENESS if self._is_lost(chosen, now) else 0
+        return min(sent_at.values()) + patience * ((1 << len(sent_at)) - 1) + lateness
 
     def _connect(self) -> Connections:
         loop = asyncio.get_running_loop()
@@ -401,13 +418,16 @@ class Gateways:
                 proxy=self._proxies[url],
             ) as response:
                 self._note_generation(response)
+                self._lost_until[url] = 0.0
                 is_proxied = self._is_proxied(url, response)
                 answer = await _answer(response, url)
                 request.idle_replays += not is_proxied and response.headers.get(REPLAYED) == "all"
-        except NOT_SENT as cause:
-            answer = Refused("unavailable", f"{CANNOT_CONNECT}{url}: {describe_error(cause)}")
         except BROKEN as cause:
-            answer = errors.unknown(f"{url} did not answer: {describe_error(cause)}")
+            self._lost_until[url] = time.monotonic() + random.uniform(0, REDIAL_SPREAD)
+            if isinstance(cause, NOT_SENT):
+                answer = Refused("unavailable", f"{CANNOT_CONNECT}{url}: {describe_error(cause)}")
+            else:
+                answer = errors.unknown(f"{url} did not answer: {describe_error(cause)}")
         return answer, is_proxied
 
     def _is_proxied(self, url: str, response: aiohttp.ClientResponse) -> bool:

@@ -12,6 +12,7 @@ mod programs;
 mod proxies;
 mod reads;
 mod recovery;
+mod redials;
 mod relay;
 mod rust_driver;
 mod scripted;

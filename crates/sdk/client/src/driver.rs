@@ -16,7 +16,10 @@ use keelhaul_api_types::{Submission, SubmitRequest};
 use keelhaul_clearing::Noted;
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::{mpsc, watch},
+    time::sleep,
+};
 
 use crate::{
     Code, Failure, Options, Results, Shared,
@@ -32,6 +35,8 @@ use crate::{
 const TICK: Duration = Duration::from_millis(10);
 /// A gateway that has made a request late is likely to do it again, so a queue that has moved stays away this long.
 const ABSENCE: Duration = Duration::from_secs(5);
+/// A gateway that lets a request wait this long does not serve the client, whatever it says of itself.
+const UNSERVED_WAIT: Duration = Duration::from_secs(1);
 const QUEUE_EVENTS_MAX: usize = 1024;
 const BURST_MAX: usize = 4096;
 
@@ -98,10 +103,11 @@ struct Driver {
 pub fn spawn(shared: &Arc<Shared>) -> mpsc::UnboundedSender<Command> {
     let (command_sender, commands) = mpsc::unbounded_channel();
     let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
+    let is_served = watch::Sender::new(false);
     for link in 0..shared.gateways.len() {
-        tokio::spawn(link::maintain(link, shared.clone(), event_sender.clone()));
+        tokio::spawn(link::maintain(link, shared.clone(), event_sender.clone(), is_served.subscribe()));
     }
-    tokio::spawn(Driver::new(shared.options.clone(), Instant::now()).run(commands, events));
+    tokio::spawn(Driver::new(shared.options.clone(), Instant::now()).run(commands, events, is_served));
     command_sender
 }
 
@@ -126,6 +132,7 @@ impl Driver {
         mut self,
         mut commands: mpsc::UnboundedReceiver<Command>,
         mut events: mpsc::Receiver<(usize, Event)>,
+        is_served: watch::Sender<bool>,
     ) {
         let (mut new_commands, mut is_held, mut alarm) = (Vec::new(), true, pin!(sleep(Duration::ZERO)));
         while is_held || self.tick_at.is_some() {
@@ -146,7 +153,15 @@ impl Driver {
             }
             new_commands.drain(..).for_each(|command| self.handle_command(command, now));
             self.advance(now);
+            let is_served_now = self.is_served(now);
+            is_served.send_if_modified(|was| std::mem::replace(was, is_served_now) != is_served_now);
         }
+    }
+
+    /// Whether it can do without the gateways that it has lost.
+    fn is_served(&self, now: Instant) -> bool {
+        self.links.iter().flatten().any(|link| !link.has_failed(now))
+            && self.attempts.first_key_value().is_none_or(|(_, oldest)| now < oldest.sent_at + UNSERVED_WAIT)
     }
 
     fn advance(&mut self, now: Instant) {

@@ -11,7 +11,7 @@ use std::{
 
 use keelhaul_api_types::{Answers, Submission, Submissions, answer, keelhaul_client::KeelhaulClient};
 use keelhaul_clearing::{Outcome, Seq};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Request;
 
@@ -29,6 +29,8 @@ const DISTANCES_KEPT: usize = 5;
 /// One that is twice as far as the nearest, and this much more, is not used.
 const DISTANCE_MARGIN: Duration = Duration::from_millis(3);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+/// Thousands of clients lose a gateway together. So one that is served by another waits longer, by a random part of this.
+const REDIAL_SPREAD: Duration = Duration::from_secs(20);
 /// The id of the ping that opens a session. All others have 0.
 const OPENING_PING: u64 = 1;
 const QUEUE_MESSAGES_MAX: usize = 64;
@@ -80,7 +82,12 @@ pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
 /// Keeps a session open to gateway number `link`, until the driver is gone.
 ///
 /// Only a ping goes before the gateway has begun its answer. No proxy can retry a call after that, so each copy is the client's.
-pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(usize, Event)>) {
+pub async fn maintain(
+    link: usize,
+    shared: Arc<Shared>,
+    events: mpsc::Sender<(usize, Event)>,
+    mut is_served: watch::Receiver<bool>,
+) {
     let (mut rpc, url) = (shared.gateways[link].clone(), &shared.options.gateways[link]);
     let tell = async |event| drop(events.send((link, event)).await);
     let sessions = async {
@@ -114,6 +121,8 @@ pub async fn maintain(link: usize, shared: Arc<Shared>, events: mpsc::Sender<(us
                 Err(CallError::Gateway(failure)) => tell(Event::Refused(failure)).await,
             }
             tokio::time::sleep(REDIAL_PAUSE).await;
+            let pause = REDIAL_SPREAD.mul_f64(rand::random());
+            _ = tokio::time::timeout(pause, is_served.wait_for(|is_served| !is_served)).await;
         }
     };
     tokio::select! {
@@ -202,6 +211,12 @@ impl Link {
     /// Whether it has let a ping wait this long.
     pub fn is_silent(&self, timeout: Duration, now: Instant) -> bool {
         self.answer.is_none() && self.pinged_at.is_some_and(|pinged_at| now >= pinged_at + timeout)
+    }
+
+    /// Whether it has been silent, or out of touch with the cluster, for longer than an election takes.
+    pub fn has_failed(&self, now: Instant) -> bool {
+        self.is_silent(PING_TIMEOUT, now)
+            || self.cut_off_since.is_some_and(|since| now >= since + PING_TIMEOUT)
     }
 
     /// Whether it has answered a ping that was sent since this moment.

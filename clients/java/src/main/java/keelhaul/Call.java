@@ -2,6 +2,7 @@ package keelhaul;
 
 import io.grpc.MethodDescriptor;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -29,6 +30,7 @@ final class Call<Q, A> {
     private final boolean isSubmission, isPayment;
     private final BlockingQueue<Event<A>> events = new LinkedBlockingQueue<>();
     private final Map<Integer, Copy> underWay = new HashMap<>();
+    private final BitSet tried = new BitSet();
     /** The gateways to which its last copy could not connect, and why. */
     private final Map<Integer, String> unreached = new HashMap<>();
     /**
@@ -78,15 +80,14 @@ final class Call<Q, A> {
     private A race(long deadline) throws InterruptedException {
         int place = gateways.preferred();
         for (long now; (now = gateways.now()) < end(deadline); ) {
-            long sendAt = Math.max(heldUntil, lateAt());
+            int chosen = choose(place);
+            long sendAt = Math.max(heldUntil, lateAt(chosen));
             sendAt = Math.max(sendAt, now) < deadline ? sendAt : NEVER;
             if (sendAt <= now && events.isEmpty()) {
-                while (underWay.containsKey(place)) {
-                    place = (place + 1) % gateways.count();
-                }
                 unrefused++;
-                underWay.put(place, new Copy(send(place), now));
-                place = (place + 1) % gateways.count();
+                tried.set(chosen);
+                underWay.put(chosen, new Copy(send(chosen), now));
+                place = (chosen + 1) % gateways.count();
                 continue;
             }
             if (sendAt >= deadline && underWay.isEmpty()) {
@@ -101,6 +102,19 @@ final class Call<Q, A> {
             }
         }
         return null;
+    }
+
+    /** The next gateway in turn, but one that is lost only after all the others have been tried. */
+    private int choose(int start) {
+        int chosen = -1;
+        for (int step = 0; step < gateways.count(); step++) {
+            int place = (start + step) % gateways.count();
+            if (!tried.get(place) && !gateways.isLost(place)) {
+                return place;
+            }
+            chosen = chosen < 0 && !underWay.containsKey(place) ? place : chosen;
+        }
+        return chosen;
     }
 
     /** A failure to connect names every gateway that cannot be reached. */
@@ -131,13 +145,14 @@ final class Call<Q, A> {
     }
 
     /** When to send another copy, if those under way stay silent. Each wait is twice the one before. */
-    private long lateAt() {
+    private long lateAt(int chosen) {
         if (underWay.size() == gateways.count()) {
             return NEVER;
         }
         long patience = gateways.patience(isSubmission || method == KeelhaulGrpc.getQueryMethod());
         long oldest = underWay.values().stream().mapToLong(Copy::sentAt).min().orElse(0);
-        return oldest + patience * ((1L << underWay.size()) - 1);
+        long lateness = !underWay.isEmpty() && gateways.isLost(chosen) ? Gateways.REDIAL_LATENESS : 0;
+        return oldest + patience * ((1L << underWay.size()) - 1) + lateness;
     }
 
     private boolean goesOnAfter(Failure next, boolean isProxied) {

@@ -20,7 +20,9 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +37,12 @@ final class Gateways {
     static final long COPY_TIMEOUT_SECONDS = 6;
     /** An attempt to connect is given up this long after the first call that it has failed. */
     private static final long STALL_MAX = Duration.ofSeconds(10).toNanos();
+    /**
+     * Thousands of clients lose a gateway together. So each dials it after a random part of the first time, unless the
+     * others fail a request, or make it late by the second.
+     */
+    static final long REDIAL_SPREAD = Duration.ofSeconds(20).toNanos(), REDIAL_LATENESS = Duration.ofMillis(100).toNanos();
+    private static final long REDIAL_POLL = Duration.ofMillis(500).toNanos();
     static final String CANNOT_CONNECT = "cannot connect to ";
     /** A page of the log or of a statement is larger than gRPC takes by default. */
     private static final int REPLY_BYTES_MAX = 64 << 20;
@@ -64,15 +72,18 @@ final class Gateways {
     Gateways(Options options) {
         this.options = options;
         prefixes = options.gateways().stream().map(url -> URI.create(url).getRawPath().replaceAll("^/|/+$", "")).toList();
-        channels = options.gateways().stream().map(url -> dial(URI.create(url))).toList();
+        channels = new CopyOnWriteArrayList<>(options.gateways().stream().map(this::idleChannel).toList());
         batchers = IntStream.range(0, channels.size()).mapToObj(gateway -> new Batcher(this, gateway)).toList();
         preferred = ThreadLocalRandom.current().nextInt(channels.size());
+        // A late request should not have to wait for a handshake with the second gateway.
+        IntStream.range(0, count()).forEach(gateway -> keepDialing(gateway, 0));
     }
 
-    private ManagedChannel dial(URI url) {
+    private ManagedChannel idleChannel(String gateway) {
+        URI url = URI.create(gateway);
         boolean isPlain = url.getScheme().equals("http");
         String port = url.getAuthority().matches(".*:[0-9]+") ? "" : isPlain ? ":80" : ":443";
-        ManagedChannel channel = Grpc.newChannelBuilder(url.getAuthority() + port, credentials(url))
+        return Grpc.newChannelBuilder(url.getAuthority() + port, credentials(url))
                 .proxyDetector(isPlain ? null : HttpsProxy.detector().orElse(null))
                 .maxInboundMessageSize(REPLY_BYTES_MAX)
                 .keepAliveTime(2 * COPY_TIMEOUT_SECONDS, TimeUnit.SECONDS)
@@ -80,9 +91,26 @@ final class Gateways {
                 .disableRetry()
                 .directExecutor()
                 .build();
-        // A late request should not have to wait for a handshake with the second gateway.
-        channel.getState(true);
-        return channel;
+    }
+
+    /** gRPC itself dials a connection that broke only for the next call. */
+    private synchronized void keepDialing(int gateway, long dialAt) {
+        ManagedChannel channel = channels.get(gateway);
+        if (channel.isShutdown()) {
+            return;
+        }
+        boolean isDue = now() >= dialAt;
+        // One that has failed it dials again after about a second. That cannot be set, nor stopped but by a new channel.
+        if (channel.getState(isDue) == ConnectivityState.TRANSIENT_FAILURE && !IntStream.range(0, count()).allMatch(this::isLost)) {
+            channels.set(gateway, idleChannel(options.gateways().get(gateway))).shutdown();
+            stalledSince.remove(channel);
+        }
+        long next = isDue ? now() + ThreadLocalRandom.current().nextLong(REDIAL_SPREAD) : dialAt;
+        CompletableFuture.delayedExecutor(REDIAL_POLL, TimeUnit.NANOSECONDS).execute(() -> keepDialing(gateway, next));
+    }
+
+    boolean isLost(int gateway) {
+        return channels.get(gateway).getState(false) != ConnectivityState.READY;
     }
 
     private ChannelCredentials credentials(URI url) {
@@ -145,7 +173,7 @@ final class Gateways {
             public void onClose(Status status, Metadata trailers) {
                 Status.Code code = status.getCode();
                 if (!departure.hasLeft && (code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED)) {
-                    // By default, a gateway that has been away for a while would be tried only every two minutes.
+                    // A lost gateway gets a call only if no other serves.
                     channel.resetConnectBackoff();
                     redialIfStalled(channel);
                     String why = CANNOT_CONNECT + options.gateways().get(gateway) + ": " + Failure.describe(status);
@@ -226,7 +254,7 @@ final class Gateways {
         }
     }
 
-    void close() {
+    synchronized void close() {
         channels.forEach(ManagedChannel::shutdownNow);
     }
 }
