@@ -133,19 +133,7 @@ impl BlockFetcher {
             return;
         }
         self.waiting_since.get_or_insert(now);
-        let is_passed_over =
-            |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
-        let is_new = |source| self.request.is_none_or(|request| request.source != source);
-        let archives =
-            self.archives(now).filter(|(_, held)| held.stored.index > after).map(|(archive, _)| archive);
-        let archive = archives
-            .filter(|&archive| !is_passed_over(archive))
-            .min_by_key(|&archive| (Some(archive) != self.pinned_at, is_new(archive)));
-        // The other resolver is ahead of any archive, and serves from memory.
-        let mut peers =
-            self.peers(now).filter(|(_, peer)| peer.buffered_after <= after && after < peer.finished);
-        let peer = peers.find(|&(peer, _)| archive.is_none() || !is_passed_over(peer)).map(|(peer, _)| peer);
-        drop(peers);
+        let [peer, archive] = self.sources(after, now);
         let Some(source) = peer.or(archive) else { return };
         match self.request.filter(|request| (request.source, request.after) == (source, after)) {
             Some(request) if now < request.sent_at + REQUEST_TIMEOUT => {}
@@ -160,6 +148,29 @@ impl BlockFetcher {
                 self.request = Some(Request { source, after, sent_at: now });
             }
         }
+    }
+
+    /// The resolver and the archive from which the blocks after this entry should come, in that order.
+    fn sources(&self, after: LogIndex, now: Time) -> [Option<NodeId>; 2] {
+        let is_passed_over =
+            |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
+        let is_new = |source| self.request.is_none_or(|request| request.source != source);
+        let archives =
+            self.archives(now).filter(|(_, held)| held.stored.index > after).map(|(archive, _)| archive);
+        let archive = archives
+            .filter(|&archive| !is_passed_over(archive))
+            .min_by_key(|&archive| (Some(archive) != self.pinned_at, is_new(archive)));
+        // The other resolver is ahead of any archive, and serves from memory. But it may be the only one at work, so an
+        // archive that is sure to have the blocks goes on sending them until this one is nearly level.
+        let has_many = |(it, held): (_, ArchiveStatus)| {
+            Some(it) == archive && held.stored.index.0 > after.0 + FAR_BEHIND_ENTRIES
+        };
+        if archive == self.pinned_at && self.archives(now).any(has_many) {
+            return [None, archive];
+        }
+        let mut peers =
+            self.peers(now).filter(|(_, peer)| peer.buffered_after <= after && after < peer.finished);
+        [peers.find(|&(peer, _)| archive.is_none() || !is_passed_over(peer)).map(|(peer, _)| peer), archive]
     }
 
     /// Whether this resolver, with the blocks through `made` at hand, should copy more.
@@ -184,4 +195,20 @@ fn heard_lately<T: Copy>(
 ) -> impl Iterator<Item = (NodeId, T)> + '_ {
     let fresh = nodes.iter().filter(move |(_, (_, heard_at))| now < *heard_at + timeout);
     fresh.map(|(&node, &(said, _))| (node, said))
+}
+
+#[test]
+fn a_resolver_that_returns_copies_from_its_archive_until_it_is_nearly_level() {
+    let [archive, peer] = ["archive-0", "resolver-1"].map(|name| name.parse::<NodeId>().unwrap());
+    let (mut fetcher, mut status, now) = (BlockFetcher::default(), ArchiveStatus::default(), Time::ZERO);
+    status.stored.index = LogIndex(5_000);
+    fetcher.on_archive_status(archive, status, now);
+    fetcher.on_heartbeat(peer, Heartbeat { finished: LogIndex(5_010), ..Heartbeat::default() }, now);
+    let first =
+        |fetcher: &BlockFetcher, after| fetcher.sources(LogIndex(after), now).into_iter().flatten().next();
+    assert_eq!(first(&fetcher, 100), Some(peer), "an archive that has pinned nothing may have dropped them");
+    fetcher.on_blocks(archive, now);
+    assert_eq!([100, 4_500].map(|after| first(&fetcher, after)), [Some(archive), Some(peer)]);
+    fetcher.silent = Some((archive, now + REQUEST_TIMEOUT));
+    assert_eq!(first(&fetcher, 100), Some(peer));
 }
