@@ -3,11 +3,30 @@
 use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_engine::Executed;
 use keelhaul_protocol::{
+    archive::Position,
     chain::{Fork, Link},
     log::{Command, LogIndex, Request, rulings::Place},
     results::Disposition,
 };
-use keelhaul_sequencing::{Admission, Admitted, Credentials};
+use keelhaul_sequencing::{Admission, Admitted, Credentials, Registry};
+
+/// What the node's thread needs of the registry in every step. It comes with each entry, as the registry itself runs ahead.
+#[derive(Clone, Copy)]
+pub(crate) struct Milestone {
+    pub position: Position,
+    pub is_before_switch: bool,
+    pub switched_at: Option<Seq>,
+}
+
+impl Milestone {
+    pub fn of(registry: &Registry) -> Self {
+        Self {
+            position: registry.position(),
+            is_before_switch: registry.formats().is_old(),
+            switched_at: registry.switched_at(),
+        }
+    }
+}
 
 pub(crate) struct NumberedEntry {
     pub index: LogIndex,
@@ -17,6 +36,7 @@ pub(crate) struct NumberedEntry {
     pub credentials: Option<Credentials>,
     pub level_before: FeatureLevel,
     pub admitted: Admitted,
+    pub after: Milestone,
     /// The last sequence number given out, this entry's included.
     pub last: Seq,
     /// How many sequence numbers it was given.
@@ -48,6 +68,7 @@ impl NumberedEntry {
             credentials,
             level_before,
             admitted,
+            after: Milestone::of(admission.registry),
             last,
             length: (last.0 - before.0) as usize,
             is_before_switch,

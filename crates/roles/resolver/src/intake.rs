@@ -1,13 +1,13 @@
 //! Committed entries on their way into the pipeline, where they are given their sequence numbers.
 //!
-//! Each is first *examined*, which decodes its requests and needs no state, and then *admitted* in the log's order,
-//! which checks each request against its API key and its stream. Both are handed out as jobs, so that a busy resolver
-//! can have them done beside the serial pass.
+//! They go in batches. Any worker *examines* a batch, which decodes its requests and needs no state. One lane then *admits*
+//! the batches in the log's order, which checks each request against its API key and its stream. Both run ahead of the
+//! node's thread, which only collects what comes out. While little waits, it does both itself, and wakes nobody.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use keelhaul_clearing::{FeatureLevel, Transaction};
-use keelhaul_engine::{Job, STEP_MAX};
+use keelhaul_engine::{Guard, Lane, Scheduler, Ticket, Workers};
 use keelhaul_protocol::{
     api::REQUEST_TRANSACTIONS_MAX,
     chain::{Fork, Link},
@@ -15,70 +15,91 @@ use keelhaul_protocol::{
     log::{Command, LogEntry, LogIndex, Request},
 };
 use keelhaul_sequencing::{Admission, Authorizer, Credentials, Examined, Registry};
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::entry::NumberedEntry;
+use crate::{entry::NumberedEntry, pipeline::Pipeline};
 
-/// How much is examined in one round of jobs. It is more than a step executes, so that execution does not run dry.
-const ROUND_WEIGHT: usize = STEP_MAX * 3 / 2;
-/// About so much is examined by one worker in one go.
-const JOB_WEIGHT: usize = 1024;
+/// A batch ends with the entry that brings it to this weight. It takes several times as long as waking a worker does.
+const BATCH_WEIGHT: usize = 2048;
+/// Enough for the workers while the node's thread is in a long step. A strike waits for all of them.
+const UNDER_WAY_MAX: usize = 32;
+/// The node's thread does so many itself between two steps, which is more than a step executes.
+const OWN_BATCHES_MAX: usize = 8;
 /// Admitting a request takes about as long as the serial pass does over so many transactions.
 const REQUEST_WEIGHT: usize = 8;
 
-#[derive(Default)]
+/// What the entries that are admitted so far have come to.
+pub(crate) struct Numbering {
+    pub registry: Registry,
+    /// The feature level after them, whether or not they are executed.
+    pub level: FeatureLevel,
+}
+
+impl Numbering {
+    pub fn admission<'a>(&'a mut self, keys: &'a Authorizer) -> Admission<'a> {
+        Admission { keys, registry: &mut self.registry, level: &mut self.level }
+    }
+}
+
 pub(crate) struct Intake {
     received: VecDeque<Waiting>,
-    /// Entries that are ready to be admitted. They come before the received ones.
-    examined: Vec<Waiting>,
+    /// The batches that the workers have, each with its weight. They come before the received entries.
+    under_way: VecDeque<(Ticket<Taken>, usize)>,
     /// The total weight of both lists.
     weight: usize,
-    pub authorizer: Authorizer,
+    last: LogIndex,
+    lane: Lane<Authorizer>,
     /// Where the log turned out not to continue this resolver's history. Nothing beyond that is admitted.
     pub fork: Option<Fork>,
 }
 
 struct Waiting {
     index: LogIndex,
-    link: Option<Link>,
-    command: Command,
+    entry: LogEntry,
     /// How much work it is: 1 for each transaction, and [`REQUEST_WEIGHT`] for each request.
     weight: usize,
-    /// Once it is examined, its requests, as each job decoded them.
-    decoded: Vec<Decoded>,
 }
 
-#[derive(Clone, Default)]
+/// A batch that is examined.
 struct Decoded {
+    entries: Vec<Waiting>,
     transactions: Vec<Transaction>,
     /// How many of those each request has, and what it needs.
     requests: Vec<(usize, Examined)>,
 }
 
-/// What a round of jobs admitted.
-#[derive(Default)]
-pub(crate) struct Taken {
-    pub entries: Vec<NumberedEntry>,
-    /// Their transactions that were given sequence numbers, in a few lists.
-    pub transactions: Vec<Vec<Transaction>>,
+/// A batch that is admitted.
+struct Taken {
+    entries: Vec<NumberedEntry>,
+    /// Their transactions that were given sequence numbers.
+    transactions: Vec<Transaction>,
+    fork: Option<Fork>,
 }
 
 impl Intake {
-    pub fn new(initial_keys: Keyring) -> Self {
-        Self { authorizer: Authorizer::new(initial_keys), ..Self::default() }
+    pub fn new(initial_keys: Keyring, scheduler: &Scheduler) -> Self {
+        Self {
+            received: VecDeque::new(),
+            under_way: VecDeque::new(),
+            weight: 0,
+            last: LogIndex(0),
+            lane: scheduler.lane(Authorizer::new(initial_keys)),
+            fork: None,
+        }
     }
 
     /// Takes entries that follow [`Self::last`].
     pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
-        for (index, LogEntry { link, command }) in entries {
-            let weight = weight(&command);
-            self.weight += weight;
-            self.received.push_back(Waiting { index, link, command, weight, decoded: Vec::new() });
+        for (index, entry) in entries {
+            let weight = weight(&entry.command);
+            (self.weight, self.last) = (self.weight + weight, index);
+            self.received.push_back(Waiting { index, entry, weight });
         }
     }
 
-    /// The last entry that it holds.
-    pub fn last(&self) -> Option<LogIndex> {
-        self.received.back().or(self.examined.last()).map(|entry| entry.index)
+    /// The last entry that it was given.
+    pub fn last(&self) -> LogIndex {
+        self.last
     }
 
     /// Roughly how many transactions it holds.
@@ -86,87 +107,112 @@ impl Intake {
         self.weight
     }
 
+    /// Forgets all that it holds, as the pipeline is being replaced. Jobs that are under way change only the old one's registry.
     pub fn clear(&mut self) {
         self.received.clear();
-        self.examined.clear();
-        self.weight = 0;
+        self.under_way.clear();
+        (self.weight, self.last) = (0, LogIndex(0));
     }
 
-    /// One round of jobs, all of which must be done. They admit what the last round examined, and examine some more.
-    pub fn jobs<'a>(
-        &'a mut self,
-        registry: &'a mut Registry,
-        level: &'a mut FeatureLevel,
-        taken: &'a mut Taken,
-    ) -> Vec<Job<'a>> {
-        let mut jobs = Vec::new();
-        let examined = std::mem::take(&mut self.examined);
-        let keys = &mut self.authorizer;
-        let (fork, weight) = (&mut self.fork, examined.iter().map(|entry| entry.weight).sum());
-        self.weight -= weight;
-        let admit = move || {
-            let mut admission = Admission { keys, registry, level };
-            for Waiting { index, link, mut command, decoded, .. } in examined {
-                let position = admission.registry.position();
-                // A block may have brought the entry meanwhile.
-                if index == position.index.next() {
-                    let examined = decoded.iter().flat_map(|part| &part.requests).map(|request| request.1);
-                    let credentials = Credentials::take(&mut command, examined.collect());
-                    let link = link.unwrap_or(Link::unchanged(position.hash));
-                    match NumberedEntry::admit(&mut admission, index, link, command, Some(credentials)) {
-                        Ok(entry) => taken.push(entry, decoded),
-                        Err(found) => *fork = Some(found),
-                    }
-                }
+    /// Gives the pipeline the batches that are admitted, and begins more. True if there were any for the pipeline.
+    pub fn feed(&mut self, pipeline: &mut Pipeline, workers: &Workers) -> bool {
+        let before = self.weight;
+        self.collect(pipeline);
+        if self.under_way.is_empty() && !workers.pay_for(self.weight) {
+            for _ in 0..OWN_BATCHES_MAX {
+                let Some((batch, weight)) = self.next_batch() else { break };
+                let taken = Decoded::of(batch).admit(&self.lane.lock(), &pipeline.numbering);
+                self.hand_on(taken, weight, pipeline);
             }
-        };
-        jobs.extend((weight > 0).then(|| Job::new(weight, admit)));
-        let mut round_weight = 0;
-        while round_weight < ROUND_WEIGHT
-            && let Some(entry) = self.received.pop_front()
+        } else if !self.received.is_empty() {
+            while self.under_way.len() < UNDER_WAY_MAX
+                && let Some((batch, weight)) = self.next_batch()
+            {
+                let numbering = Arc::clone(&pipeline.numbering);
+                let admit = move |keys: &mut Authorizer, decoded: Decoded| decoded.admit(keys, &numbering);
+                self.under_way.push_back((self.lane.ask_after(|| Decoded::of(batch), admit), weight));
+            }
+            workers.scheduler().share();
+        }
+        self.weight < before
+    }
+
+    /// Gives the pipeline all that is under way, so that the registry is as of its last entry. With the keys that this
+    /// returns, the caller may then admit entries itself.
+    pub fn drain(&mut self, pipeline: &mut Pipeline) -> Guard<'_, Authorizer> {
+        while let Some((ticket, weight)) = self.under_way.pop_front() {
+            self.hand_on(ticket.wait(), weight, pipeline);
+        }
+        self.lane.lock()
+    }
+
+    fn collect(&mut self, pipeline: &mut Pipeline) {
+        while let Some((ticket, weight)) = self.under_way.front()
+            && let Some(taken) = ticket.try_take()
         {
-            round_weight += entry.weight;
-            self.examined.push(entry);
+            self.hand_on(taken, *weight, pipeline);
+            self.under_way.pop_front();
         }
-        for Waiting { command, weight, decoded, .. } in &mut self.examined {
-            let (count, weight) = (command.requests().len(), *weight);
-            let length = (count * JOB_WEIGHT / weight).max(1);
-            decoded.resize(count.div_ceil(length), Decoded::default());
-            for (requests, decoded) in command.requests().chunks(length).zip(decoded) {
-                jobs.push(Job::new(weight * requests.len() / count, move || {
-                    decoded.transactions.reserve_exact(requests.iter().map(length_of).sum());
-                    decoded.requests.reserve_exact(requests.len());
-                    for request in requests {
-                        let before = decoded.transactions.len();
-                        let examined = Examined::of(request, |it| decoded.transactions.push(it));
-                        decoded.requests.push((decoded.transactions.len() - before, examined));
-                    }
-                }));
-            }
+    }
+
+    fn hand_on(&mut self, Taken { entries, transactions, fork }: Taken, weight: usize, to: &mut Pipeline) {
+        (self.weight, self.fork) = (self.weight - weight, self.fork.or(fork));
+        to.append(entries, transactions);
+    }
+
+    fn next_batch(&mut self) -> Option<(Vec<Waiting>, usize)> {
+        let (mut batch, mut weight) = (Vec::new(), 0);
+        while let Some(entry) = self.received.pop_front_if(|_| weight < BATCH_WEIGHT) {
+            weight += entry.weight;
+            batch.push(entry);
         }
-        jobs
+        (weight > 0).then_some((batch, weight))
     }
 }
 
-impl Taken {
-    fn push(&mut self, entry: NumberedEntry, decoded: Vec<Decoded>) {
-        let mut are_sequenced = entry.admitted.are_sequenced();
-        for Decoded { mut transactions, requests } in decoded {
-            let (mut read, mut kept) = (0, 0);
-            for ((length, _), is_sequenced) in requests.into_iter().zip(&mut are_sequenced) {
-                if is_sequenced {
+impl Decoded {
+    fn of(entries: Vec<Waiting>) -> Self {
+        let requests = entries.iter().flat_map(|waiting| waiting.entry.command.requests());
+        let mut transactions = Vec::with_capacity(requests.clone().map(length_of).sum());
+        let requests = Vec::from_iter(requests.map(|request| {
+            let before = transactions.len();
+            let examined = Examined::of(request, |it| transactions.push(it));
+            (transactions.len() - before, examined)
+        }));
+        Self { entries, transactions, requests }
+    }
+
+    fn admit(self, keys: &Authorizer, numbering: &Mutex<Numbering>) -> Taken {
+        let mut taken = Taken { entries: Vec::new(), transactions: self.transactions, fork: None };
+        let (mut requests, mut read, mut kept) = (&self.requests[..], 0, 0);
+        for Waiting { index, entry: LogEntry { link, mut command }, .. } in self.entries {
+            let own = requests.split_off(..command.requests().len()).expect("each request is examined");
+            let credentials = Credentials::take(&mut command, own.iter().map(|request| request.1).collect());
+            // The node's thread answers reads of the registry between two entries.
+            let mut numbering = numbering.lock();
+            let position = numbering.registry.position();
+            let link = link.unwrap_or(Link::unchanged(position.hash));
+            // A block may have brought the entry meanwhile.
+            let admitted = (index == position.index.next()).then(|| {
+                NumberedEntry::admit(&mut numbering.admission(keys), index, link, command, Some(credentials))
+            });
+            MutexGuard::unlock_fair(numbering);
+            let entry = admitted.and_then(|it| it.map_err(|fork| taken.fork = Some(fork)).ok());
+            let mut are_sequenced = entry.iter().flat_map(|entry| entry.admitted.are_sequenced());
+            for &(length, _) in own {
+                if are_sequenced.next() == Some(true) {
                     if kept < read {
-                        (0..length).for_each(|place| transactions.swap(kept + place, read + place));
+                        (0..length).for_each(|place| taken.transactions.swap(kept + place, read + place));
                     }
                     kept += length;
                 }
                 read += length;
             }
-            transactions.truncate(kept);
-            self.transactions.push(transactions);
+            drop(are_sequenced);
+            taken.entries.extend(entry);
         }
-        drop(are_sequenced);
-        self.entries.push(entry);
+        taken.transactions.truncate(kept);
+        taken
     }
 }
 

@@ -140,7 +140,7 @@ impl Resolver {
             subscription: Subscription::new(id, topology),
             fence: Fence::default(),
             block_fetcher: BlockFetcher::default(),
-            intake: Intake::new(initial_keys.clone()),
+            intake: Intake::new(initial_keys.clone(), workers.scheduler()),
             pipeline: Pipeline::new(state, Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(
@@ -239,6 +239,7 @@ impl Resolver {
                 }
             }
             ArchiveMessage::Blocks(blocks, epoch) if epoch >= self.fence.epoch() => {
+                drop(self.intake.drain(&mut self.pipeline));
                 let mut linked =
                     blocks.iter().filter(|it| it.link != Link::unchanged(it.link.hash)).map(|it| it.index);
                 self.fence.note(epoch, linked.find(|&index| index > self.pipeline.taken()));
@@ -253,9 +254,10 @@ impl Resolver {
                 if !struck.is_empty() {
                     self.strike(struck);
                 }
+                let keys = self.intake.drain(&mut self.pipeline);
                 for block in blocks {
                     self.pipeline
-                        .push_block(Arc::unwrap_or_clone(block), &self.intake.authorizer)
+                        .push_block(Arc::unwrap_or_clone(block), &keys)
                         .map_err(|fork| fork.met_in(from))?;
                 }
             }
@@ -308,7 +310,7 @@ impl Resolver {
 
     /// The last committed entry that has come.
     fn received(&self) -> LogIndex {
-        self.intake.last().unwrap_or_default().max(self.pipeline.taken())
+        self.intake.last().max(self.pipeline.taken())
     }
 
     fn is_loaded(&self) -> bool {
@@ -334,7 +336,7 @@ impl Node for Resolver {
             Message::Log(LogMessage::AskWitness) => {
                 io.send(
                     from,
-                    LogMessage::Witness { held: self.pipeline.registry.position(), store_end: None }.into(),
+                    LogMessage::Witness { held: self.pipeline.latest.position, store_end: None }.into(),
                 );
             }
             Message::Log(LogMessage::NotInLog { have, last }) if have <= self.received() => {
@@ -397,6 +399,7 @@ impl Node for Resolver {
             Readiness::Loading(loader) => loader.report(Report::healthy()),
             _ => Report::healthy(),
         };
+        let live_ids = self.pipeline.registry().id_count();
         let report = report
             .not_ready_if(!self.is_loaded(), "it is loading the state from an archive")
             .not_ready_if(!self.is_current(), "it is catching up with the log")
@@ -420,11 +423,7 @@ impl Node for Resolver {
                 "Size of the blocks held for the archives.",
                 self.block_buffer.bytes(),
             )
-            .gauge(
-                "live_ids",
-                "Request ids that are young enough to be remembered.",
-                self.pipeline.registry.id_count(),
-            )
+            .gauge("live_ids", "Request ids that are young enough to be remembered.", live_ids)
             .counter("log_hedges_total", "Times that entries were overdue.", self.subscription.hedges)
             .counter("executions_total", "Executions of transactions, repeats included.", executions);
         self.strikes.report(self.dispatcher.report(self.validator.report(report)))

@@ -12,7 +12,7 @@ mod tests;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{BrokerId, Date, FeatureLevel, Operation, Seq, Transaction, View};
+use keelhaul_clearing::{BrokerId, Date, Operation, Seq, Transaction, View};
 use keelhaul_engine::{Book, Engine, Executed, Job};
 use keelhaul_protocol::{
     Io,
@@ -23,13 +23,14 @@ use keelhaul_protocol::{
     results::BundleResult,
     timing::log_limited,
 };
-use keelhaul_sequencing::{Admission, Admitted, Authorizer, Registry};
+use keelhaul_sequencing::{Admitted, Authorizer, Registry};
 use keelhaul_state::State;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use self::renumbering::Past;
 use crate::{
-    entry::NumberedEntry,
-    intake::{Intake, Taken},
+    entry::{Milestone, NumberedEntry},
+    intake::Numbering,
     recent_requests::RecentRequests,
     rule_list::RuleList,
     transaction_queue::TransactionQueue,
@@ -38,10 +39,10 @@ use crate::{
 
 pub(crate) struct Pipeline {
     pub book: Book,
-    /// Unlike the state, it is as of the last entry in the queue.
-    pub registry: Registry,
-    /// So is this feature level.
-    level: FeatureLevel,
+    /// The intake admits entries to it, and so it may be ahead of the last one in the queue.
+    pub numbering: Arc<Mutex<Numbering>>,
+    /// What the registry said after that entry.
+    pub latest: Milestone,
     entries: VecDeque<NumberedEntry>,
     finished: LogIndex,
     executed: Seq,
@@ -57,7 +58,7 @@ pub(crate) struct Pipeline {
     pub rule_list: RuleList,
     past: Past,
     /// The rulings that were taken in and are yet to be obeyed, which must be done before the next step.
-    pub rulings: Vec<(LogIndex, Ruling)>,
+    pub rulings: VecDeque<(LogIndex, Ruling)>,
     /// How many of the executed transactions no read may show, as their request could still be struck.
     pub hidden: u64,
     pub requests_unauthorized: u64,
@@ -69,13 +70,13 @@ impl Pipeline {
         Self {
             date: state.date(),
             rule_list: RuleList::new(&state, position.seq),
-            level: state.feature_level(),
+            latest: Milestone::of(&registry),
             past: Past::new(registry.clone()),
-            rulings: Vec::new(),
+            rulings: VecDeque::new(),
             hidden: 0,
             requests_unauthorized: 0,
+            numbering: Arc::new(Mutex::new(Numbering { registry, level: state.feature_level() })),
             book: Book::new(state),
-            registry,
             entries: VecDeque::new(),
             finished: position.index,
             executed: position.seq,
@@ -86,9 +87,14 @@ impl Pipeline {
         }
     }
 
+    /// The registry between two entries, which may both be later than [`Self::taken`]. The intake waits while this is held.
+    pub fn registry(&self) -> MappedMutexGuard<'_, Registry> {
+        MutexGuard::map(self.numbering.lock(), |numbering| &mut numbering.registry)
+    }
+
     /// The last entry taken in.
     pub fn taken(&self) -> LogIndex {
-        self.registry.position().index
+        self.latest.position.index
     }
 
     pub fn finished(&self) -> LogIndex {
@@ -105,7 +111,7 @@ impl Pipeline {
     }
 
     pub fn sequenced(&self) -> Seq {
-        self.registry.position().seq
+        self.latest.position.seq
     }
 
     /// The last of the entries at the front whose blocks are at hand, and the transaction with which they end.
@@ -136,37 +142,29 @@ impl Pipeline {
         !self.packed.is_empty()
     }
 
-    /// Takes in what the intake holds, unless that is enough for the workers to do beside the next steps.
-    pub fn take_in(&mut self, intake: &mut Intake, engine: &Engine) {
-        // One round examines entries, and the next admits them.
-        for _ in 0..2 {
-            if intake.weight() > 0 && !engine.workers.pay_for(intake.weight()) {
-                let mut taken = Taken::default();
-                intake.jobs(&mut self.registry, &mut self.level, &mut taken).into_iter().for_each(Job::run);
-                self.append(taken);
-            }
-        }
-    }
-
-    fn append(&mut self, taken: Taken) {
-        taken.entries.into_iter().for_each(|entry| self.push_entry(entry));
-        taken.transactions.into_iter().for_each(|request| self.transactions.extend(request));
+    /// Takes in the entries that were admitted next, with their transactions that were given numbers.
+    pub fn append(&mut self, entries: Vec<NumberedEntry>, transactions: Vec<Transaction>) {
+        entries.into_iter().for_each(|entry| self.push_entry(entry));
+        self.transactions.extend(transactions);
     }
 
     fn push_entry(&mut self, entry: NumberedEntry) {
         match &entry.command {
-            Command::Ruling(ruling) => self.rulings.push((entry.index, ruling.clone())),
-            _ if entry.is_before_switch => self.rulings.push((entry.index, Ruling::Stand(entry.index))),
+            Command::Ruling(ruling) => self.rulings.push_back((entry.index, ruling.clone())),
+            _ if entry.is_before_switch => self.rulings.push_back((entry.index, Ruling::Stand(entry.index))),
             _ => {}
         }
+        self.latest = entry.after;
         self.entries.push_back(entry);
     }
 
     /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
+    /// The `keys` are those of the drained intake.
     pub fn push_block(&mut self, block: Block, keys: &Authorizer) -> Result<(), Fork> {
         if block.index == self.taken().next() {
-            let mut admission = Admission { keys, registry: &mut self.registry, level: &mut self.level };
-            let entry = NumberedEntry::admit(&mut admission, block.index, block.link, block.command, None)?;
+            let Block { index, link, command, .. } = block;
+            let entry =
+                NumberedEntry::admit(&mut self.numbering.lock().admission(keys), index, link, command, None)?;
             let sequenced = entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter());
             self.transactions.extend(sequenced);
             self.push_entry(entry);
@@ -199,11 +197,10 @@ impl Pipeline {
     }
 
     /// Executes transactions for a few milliseconds at most, and none after `through`. The workers meanwhile pack
-    /// earlier entries and take in later ones. False if there was nothing to do.
+    /// earlier entries. False if there was nothing to do.
     pub fn step(
         &mut self,
         through: Seq,
-        intake: &mut Intake,
         validator: &mut Validator,
         count_calls: impl FnOnce(&Self, &Engine, Duration),
         io: &dyn Io,
@@ -215,20 +212,18 @@ impl Pipeline {
             if has_block && !run_lengths.is_empty() { 0 } else { through.0.saturating_sub(self.executed.0) };
         let transactions = self.transactions.front();
         let transactions = &transactions[..transactions.len().min(allowed as usize)];
-        if transactions.is_empty() && run_lengths.is_empty() && intake.weight() == 0 {
+        if transactions.is_empty() && run_lengths.is_empty() {
             return false;
         }
-        validator.engine.switched_at = self.registry.switched_at();
-        let (mut taken, discarded) = (Taken::default(), std::mem::take(&mut self.discarded));
-        let mut jobs = intake.jobs(&mut self.registry, &mut self.level, &mut taken);
-        jobs.push(Job::new(0, || drop(discarded)));
+        validator.engine.switched_at = self.latest.switched_at;
+        let discarded = std::mem::take(&mut self.discarded);
+        let jobs = vec![Job::new(0, || drop(discarded))];
         let first = Seq(self.executed.0 + 1);
         let (count, packed, elapsed) =
             validator.execute(self.book.whole_mut(), first, transactions, &run_lengths, jobs, io);
         count_calls(self, &validator.engine, elapsed);
         self.packed.extend(packed);
         self.pass(count);
-        self.append(taken);
         // Results that would not keep the workers busy need not wait for the next step.
         let run_lengths = self.complete_lengths();
         if !validator.engine.workers.pay_for(run_lengths.iter().sum()) {
@@ -288,7 +283,7 @@ impl Pipeline {
             self.entries.pop_front()?;
         self.finished = index;
         let block = Arc::new(Block { index, link, command, outcomes, particulars, writes });
-        self.discarded.extend(self.past.push(&block, &self.registry));
+        self.discarded.extend(self.past.push(&block, || self.numbering.lock().registry.clone()));
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return Some((block, None));
         };

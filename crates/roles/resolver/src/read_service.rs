@@ -493,9 +493,10 @@ impl Slice<'_> {
     ) {
         let load = self.load(gateway);
         load.set_part(broker, load.part(broker) - size);
+        let admitted = || self.pipeline.registry().position().index;
         match found {
-            Some(found) if shows_numbering(&found) && self.pipeline.finished() < self.pipeline.taken() => {
-                let held = Held { through: self.pipeline.taken(), asker: (gateway, id), found };
+            Some(found) if shows_numbering(&found) && self.pipeline.finished() < admitted() => {
+                let held = Held { through: admitted(), asker: (gateway, id), found };
                 self.held.extend((self.held.len() < HELD_MAX).then_some(held));
             }
             Some(found) => self

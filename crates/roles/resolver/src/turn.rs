@@ -61,7 +61,7 @@ impl Resolver {
         let ready =
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
         self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
-        self.pipeline.take_in(&mut self.intake, &self.validator.engine);
+        self.intake.feed(&mut self.pipeline, &self.validator.engine.workers);
         self.obey_rulings(io);
         self.object_if_due(now, io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
@@ -168,7 +168,9 @@ impl Resolver {
                 let count = |pipeline: &_, engine: &_, elapsed| {
                     self.strikes.debts.count(engine, elapsed, executors, pipeline, io)
                 };
-                if !self.pipeline.step(through, &mut self.intake, &mut self.validator, count, io) {
+                let has_stepped = self.pipeline.step(through, &mut self.validator, count, io);
+                let has_taken = self.intake.feed(&mut self.pipeline, &self.validator.engine.workers);
+                if !has_stepped && !has_taken {
                     break;
                 }
                 self.obey_rulings(io);
@@ -264,20 +266,23 @@ impl Resolver {
     pub(crate) fn announce_progress(&mut self, io: &mut dyn Io) {
         let now = io.now();
         self.strikes.announce_suspensions(self.topology.of(Role::Gateway), now, io);
+        let holdups = self.review_holdups(now);
+        let registry = self.pipeline.registry();
         let progress = Progress {
-            holdups: self.review_holdups(now),
+            holdups,
             sequenced: self.pipeline.last_of(self.strikes.roster.stood).max(self.pipeline.shown()),
             executed: self.pipeline.shown(),
             index: self.pipeline.finished(),
-            key_time: self.pipeline.registry.key_time(),
-            keys_version: self.pipeline.registry.keys_version(),
-            revocation_count: self.pipeline.registry.revocation_count(),
+            key_time: registry.key_time(),
+            keys_version: registry.keys_version(),
+            revocation_count: registry.revocation_count(),
             closures: Vec::new(),
             rules_digest: self.pipeline.book.catalog().rules_digest(),
-            halted: self.pipeline.registry.halted(),
+            halted: registry.halted(),
             feature_level: self.pipeline.book.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
         };
+        drop(registry);
         let is_raised = progress.feature_level > FeatureLevel::FIRST;
         io.send_each(self.topology.of(Role::Gateway), ResultMessage::Progress(progress.clone()));
         // The others need to hear of it only if they may have to stop, or clerks to begin.

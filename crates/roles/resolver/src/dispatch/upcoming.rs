@@ -77,7 +77,7 @@ impl Uncommitted {
                 return;
             }
             let mut is_new = |reference: &Reference| {
-                pipeline.registry.precedent(reference).is_none()
+                pipeline.registry().precedent(reference).is_none()
                     && self.references.insert(reference.clone(), index).is_none()
             };
             let mut new = submitted.filter(|(reference, _)| reference.is_none_or(&mut is_new));

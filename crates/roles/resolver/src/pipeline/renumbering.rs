@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     archive::Block,
     log::{LogIndex, Request, rulings::Place},
 };
-use keelhaul_sequencing::{Admission, Admitted, Authorizer, Registry};
+use keelhaul_sequencing::{Admitted, Authorizer, Registry};
 
 use super::Pipeline;
 use crate::{block_buffer::size_of_block, entry::NumberedEntry, transaction_queue::TransactionQueue};
@@ -37,11 +37,15 @@ impl Past {
     }
 
     /// Takes the block that was just finished, and gives a few that it no longer needs.
-    pub fn push(&mut self, block: &Arc<Block>, present: &Registry) -> impl Iterator<Item = Arc<Block>> {
+    pub fn push(
+        &mut self,
+        block: &Arc<Block>,
+        copy_present: impl FnOnce() -> Registry,
+    ) -> impl Iterator<Item = Arc<Block>> {
         self.bytes += size_of_block(block);
         self.blocks.push(block.clone());
         if self.bytes > REPLAY_BYTES_MAX {
-            self.next.get_or_insert_with(|| present.clone());
+            self.next.get_or_insert_with(copy_present);
         }
         if let Some(next) = self.next.take_if(|next| next.position().index == block.index) {
             (self.registry, self.bytes) = (next, 0);
@@ -120,9 +124,11 @@ impl Pipeline {
             self.executed = Seq(begun.first.0 - 1);
         }
 
-        (self.registry, self.transactions) = (self.past.replay(), TransactionQueue::default());
-        self.level = self.entries[0].level_before;
-        let mut admission = Admission { keys, registry: &mut self.registry, level: &mut self.level };
+        let mut numbering = self.numbering.lock();
+        assert_eq!(numbering.registry.position(), self.latest.position, "the intake is drained");
+        (numbering.registry, self.transactions) = (self.past.replay(), TransactionQueue::default());
+        numbering.level = self.entries[0].level_before;
+        let mut admission = numbering.admission(keys);
         for NumberedEntry { index, link, command, credentials, fetched, .. } in
             std::mem::take(&mut self.entries)
         {
@@ -132,6 +138,7 @@ impl Pipeline {
                 let executed = (self.executed.0 + 1).saturating_sub(first.0);
                 self.transactions.extend(transactions.iter().skip(executed as usize));
             }
+            self.latest = entry.after;
             self.entries.push_back(NumberedEntry { fetched, ..entry });
         }
         self.hidden = 0;

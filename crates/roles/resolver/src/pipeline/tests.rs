@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, num::NonZero};
 
-use keelhaul_clearing::Notes;
+use keelhaul_clearing::{FeatureLevel, Notes};
 use keelhaul_protocol::{
     Message, Node, NodeId, Role, Time, Topology,
     archive::ArchiveMessage,
@@ -13,7 +13,7 @@ use keelhaul_protocol::{
         rulings::Place,
     },
 };
-use keelhaul_sequencing::{Credentials, Examined};
+use keelhaul_sequencing::{Admission, Credentials, Examined};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
@@ -139,11 +139,13 @@ fn read(
     log: &[Command],
     blocks: &[Arc<Block>],
     round_max: usize,
+    cores: usize,
     random: &mut StdRng,
 ) -> (Vec<Arc<Block>>, Resolver) {
     let topology = Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER], ..Topology::default() };
-    let workers = Workers::simulated(NonZero::<usize>::MIN, 1);
-    let mut resolver = Resolver::new(RESOLVER, &topology, Settings::default(), keys(), workers);
+    let workers = Workers::simulated(NonZero::new(cores).unwrap(), random.random());
+    let settings = Settings { parallel_transactions_min: 1, ..Settings::default() };
+    let mut resolver = Resolver::new(RESOLVER, &topology, settings, keys(), workers);
     resolver.readiness = Readiness::Current;
     let mut outside = Outside::default();
     let mut tell = |from, message: Message| {
@@ -164,6 +166,8 @@ fn read(
             tell(SEQUENCER, LogMessage::Entries { epoch: Default::default(), first, entries }.into());
         }
     }
+    // Each of these turns lets the workers get on.
+    (1..cores * 8).for_each(|_| tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()).into()));
     tell(PEER, ArchiveMessage::GetBlocks { after: LogIndex(0) }.into());
     (outside.0, resolver)
 }
@@ -175,12 +179,14 @@ fn what_is_admitted_depends_on_the_log_alone() {
         let log = draw_log(random);
         let (commands, registry, level) = with_hindsight(&log);
         let mut made = Vec::new();
-        for (round_max, copies) in [(1, false), (4, false), (1000, false), (1, true), (4, true)] {
-            let (blocks, resolver) = read(&log, if copies { &made } else { &[] }, round_max, random);
+        let readers = [(1, false), (4, false), (1000, false), (1, true), (4, true)];
+        for (cores, (round_max, copies)) in [1, 4].into_iter().flat_map(|cores| readers.map(|it| (cores, it)))
+        {
+            let (blocks, resolver) = read(&log, if copies { &made } else { &[] }, round_max, cores, random);
             assert!(blocks.iter().map(|it| &it.command).eq(&commands), "seed {seed}, rounds of {round_max}");
-            assert!(resolver.pipeline.registry == registry, "seed {seed}, rounds of {round_max}");
+            assert!(*resolver.pipeline.registry() == registry, "seed {seed}, rounds of {round_max}");
             assert_eq!(
-                [resolver.pipeline.level, resolver.pipeline.book.feature_level()],
+                [resolver.pipeline.numbering.lock().level, resolver.pipeline.book.feature_level()],
                 [level; 2],
                 "seed {seed}"
             );

@@ -9,6 +9,7 @@ use keelhaul_protocol::{
     results::{AccountDetails, Holdings, Read, ReadResult},
 };
 use keelhaul_rule_engine::Runner;
+use keelhaul_sequencing::Registry;
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 use super::{balances::Copying, extracts, item_scan};
@@ -43,7 +44,7 @@ pub(super) fn find(
     Means { runner, initial_keys, .. }: &mut Means,
     io: &dyn Io,
 ) -> (ReadResult, Duration) {
-    let Pipeline { book, registry, rule_list, .. } = pipeline;
+    let Pipeline { book, rule_list, .. } = pipeline;
     let state = book.whole();
     let costing = |records: usize, balances: usize, found| {
         (found, RECORD_TIME * records as u32 + BALANCE_TIME * balances as u32)
@@ -54,7 +55,7 @@ pub(super) fn find(
         (find(), io.now() - began)
     };
     // Those that have expired or were revoked are not sent, but they are looked at.
-    let all_keys = || {
+    let all_keys = |registry: &Registry| {
         costing(
             registry.key_count(),
             0,
@@ -120,18 +121,25 @@ pub(super) fn find(
         Read::OpenItems(wanted) => {
             timed(&mut || ReadResult::OpenItems(item_scan::scan_at_once(reader, wanted, state, runner, io)))
         }
-        Read::Stream(stream, recall) => costing(0, 0, ReadResult::Stream(registry.stream(&stream, recall))),
+        Read::Stream(stream, recall) => {
+            costing(0, 0, ReadResult::Stream(pipeline.registry().stream(&stream, recall)))
+        }
         Read::Precedent(reference) => {
-            costing(0, 0, ReadResult::Precedent(registry.precedent(&reference), pipeline.sequenced()))
+            let registry = pipeline.registry();
+            costing(0, 0, ReadResult::Precedent(registry.precedent(&reference), registry.position().seq))
         }
         Read::Extract(inquiry) => {
             let extract = Box::new(extracts::extract(&inquiry, pipeline));
             costing(extract.writes.len(), 0, ReadResult::Extract(extract))
         }
-        Read::Keys => all_keys(),
-        Read::KeyChanges(version) => registry.key_changes_since(version).map_or_else(all_keys, |changes| {
-            costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes))
-        }),
+        Read::Keys => all_keys(&pipeline.registry()),
+        Read::KeyChanges(version) => {
+            let registry = pipeline.registry();
+            registry.key_changes_since(version).map_or_else(
+                || all_keys(&registry),
+                |changes| costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes)),
+            )
+        }
     }
 }
 

@@ -26,12 +26,14 @@ pub(super) fn extract(inquiry: &Inquiry, pipeline: &Pipeline) -> Extract {
             resume = copy_rows(partition, from, pipeline.book.whole(), &mut writes)
         }
     }
-    let next_number = match pipeline.registry.stream(&clerical::stream(), None) {
+    // The stream and the last sequence number must be of one moment.
+    let registry = pipeline.registry();
+    let next_number = match registry.stream(&clerical::stream(), None) {
         Standing::Known { next, .. } => next.number(),
         Standing::Forgotten { .. } => 1,
     };
     let before_level_2 = (pipeline.book.feature_level() == FeatureLevel::FIRST).then(|| pipeline.finished());
-    Extract { writes: writes.take(), resume, next_number, sequenced: pipeline.sequenced(), before_level_2 }
+    Extract { writes: writes.take(), resume, next_number, sequenced: registry.position().seq, before_level_2 }
 }
 
 fn row(key: RowKey, value: &[u8]) -> Write {

@@ -138,11 +138,11 @@ fn adding_a_key_costs_little_however_many_are_in_force() {
         id[..8].copy_from_slice(&number.to_be_bytes());
         (id, Some(KeyGrant::full(BrokerId(1))))
     };
-    let mut pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
+    let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
     let (mut service, mut io) = (ReadService::default(), Recorder::default());
     for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
         let read = Read::KeyChanges(added.start);
-        added.map(key).for_each(|(id, grant)| pipeline.registry.change_key(id, grant));
+        added.map(key).for_each(|(id, grant)| pipeline.registry().change_key(id, grant));
         let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: io.now };
         service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
         service.serve_due(&pipeline, &mut io);

@@ -185,7 +185,8 @@ impl Strikes {
 impl Resolver {
     /// Obeys the rulings that the pipeline has taken in.
     pub(crate) fn obey_rulings(&mut self, io: &mut dyn Io) {
-        for (index, ruling) in std::mem::take(&mut self.pipeline.rulings) {
+        // A strike drains the intake, which may bring more.
+        while let Some((index, ruling)) = self.pipeline.rulings.pop_front() {
             let strikes = &mut self.strikes;
             let now = io.now();
             if let Ruling::Roster(lives) = &ruling {
@@ -225,7 +226,10 @@ impl Resolver {
 
     /// Takes requests out of the pipeline, and forgets all that went by the old numbers.
     pub(crate) fn strike(&mut self, places: impl IntoIterator<Item = Place>) {
-        if self.pipeline.strike(places, &self.intake.authorizer, &mut self.validator.engine) {
+        let keys = self.intake.drain(&mut self.pipeline);
+        let is_renumbered = self.pipeline.strike(places, &keys, &mut self.validator.engine);
+        drop(keys);
+        if is_renumbered {
             self.dispatcher.forget();
             self.validator.forget();
             self.read_service.forget_held();
@@ -315,7 +319,7 @@ impl Resolver {
     /// Makes its promise if it has reason to object, and says whether it has. Any ruling ends a promise, so this must also
     /// come before the next step, which may be a very slow one.
     pub(crate) fn object_if_due(&mut self, now: Time, io: &dyn Io) -> bool {
-        if self.pipeline.registry.formats().is_old() {
+        if self.pipeline.latest.is_before_switch {
             return false;
         }
         if !self.strikes.debts.suspects.is_empty() && self.offending_from(self.first_open()).next().is_none()
@@ -334,7 +338,7 @@ impl Resolver {
     /// Objects, and proposes a ruling, if either is due. Both are repeated until a ruling comes.
     pub(crate) fn seek_ruling(&mut self, now: Time, io: &mut dyn Io) {
         assert!(self.pipeline.rulings.is_empty(), "it has obeyed all that it says it has seen");
-        if self.pipeline.registry.formats().is_old() {
+        if self.pipeline.latest.is_before_switch {
             return;
         }
         if self.strikes.roster.own.nonce == UNNAMED {

@@ -519,7 +519,8 @@ impl Venue {
         let mut venue = Self::new();
         for (turn, &broker) in (0..60).zip(brokers.iter().cycle()) {
             let (seq, by) = (Seq(venue.resolver.pipeline.sequenced().0 + 1), BrokerId(broker));
-            let Standing::Known { next, .. } = venue.resolver.pipeline.registry.stream(&stream(broker), None)
+            let Standing::Known { next, .. } =
+                venue.resolver.pipeline.registry().stream(&stream(broker), None)
             else {
                 panic!("no stream is forgotten")
             };

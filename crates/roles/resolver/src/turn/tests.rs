@@ -101,6 +101,9 @@ fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
             recall: None,
         },
     ));
+    let workers = resolver.validator.engine.workers.scheduler().clone();
+    resolver.turn(&mut gateway).unwrap();
+    workers.run_here();
     resolver.turn(&mut gateway).unwrap();
     assert_eq!(resolver.pipeline.sequenced(), Seq(2000));
 
@@ -109,6 +112,7 @@ fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
     for _ in 0..2 {
         *gateway.now.get_mut() += timing::RESOLVER_PROGRESS_PERIOD;
         resolver.turn(&mut gateway).unwrap();
+        workers.run_here();
     }
     assert_eq!(resolver.pipeline.executed(), executed);
     assert_eq!(gateway.progress.keys_version, 1);
