@@ -119,9 +119,12 @@ impl Catalog {
         self.assets.get(&asset).map(|(terms, _)| terms)
     }
 
-    /// Its symbol, or `#` and its id if no symbol names it alone.
+    /// Its symbol, or `#` and its id if no symbol names it alone. A reader would not see spaces around one.
     pub fn name(&self, asset: AssetId) -> String {
-        let symbol = self.terms(asset).map(|terms| &*terms.symbol.0).filter(|it| self.ids[*it].len() == 1);
+        let symbol = self
+            .terms(asset)
+            .map(|terms| &*terms.symbol.0)
+            .filter(|it| self.ids[*it].len() == 1 && *it == it.trim());
         symbol.map_or_else(|| format!("#{asset}"), String::from)
     }
 

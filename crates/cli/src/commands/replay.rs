@@ -103,7 +103,9 @@ fn read_from_genesis<'a>(
     names: &Names,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + use<'a>> {
     let mut level = FeatureLevel::FIRST;
-    Ok(names.read_lines(open_input(path)?, path, BrokerId::VENUE)?.map(move |line| {
+    let lines = names
+        .read_lines(open_input(path)?, path, BrokerId::VENUE, |claim, assets| claim.check(None, assets))?;
+    Ok(lines.map(move |line| {
         let line = line?;
         let checked =
             line.transaction.check_level(level).map_err(|fault| FileError::Line { line: line.number, fault });

@@ -18,7 +18,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use input::{Snapshot, Survey};
+use input::Snapshot;
 use keelhaul_clearing::BrokerId;
 use keelhaul_client::{Client, rpc::StatusReply};
 use pipe::Pipe;
@@ -29,7 +29,7 @@ use crate::{
     amounts::Catalog,
     cluster::ClusterArgs,
     output::ensure_apart,
-    sheet::{Names, SheetArgs, is_csv},
+    sheet::{Claim, Held, Names, SheetArgs, is_csv},
 };
 
 /// The exit code with `--strict` if every line is applied, and some failed.
@@ -111,9 +111,10 @@ async fn submit_file(
     status: &StatusReply,
 ) -> anyhow::Result<Tally> {
     // A line that is malformed or forbidden is best found before anything is sent.
-    let survey = Survey::of(snapshot.lines(&target.stream, &names)?)?;
+    let (survey, claims) = snapshot.survey(&target.stream, &names)?;
     ensure_owner_is_stated(target, survey.first_by)?;
     levels::ensure_usable(client, status, &survey, snapshot.path).await?;
+    check_claims(target, claims, &names.assets).await.with_context(|| snapshot.path.display().to_string())?;
     snapshot.ensure_current(&survey, &target.stream, &names)?;
     let lines = snapshot.lines(&target.stream, &names)?;
     let tally =
@@ -123,6 +124,21 @@ async fn submit_file(
         .ensure_current(&survey, &target.stream, &names)
         .context("the lines that were read at first are applied")?;
     Ok(tally)
+}
+
+/// A line that has been applied may have used its item up, so it is only compared with what was applied.
+async fn check_claims(target: &Target, claims: Vec<Claim>, assets: &Catalog) -> anyhow::Result<()> {
+    let (mut held, mut applied) = (Held::default(), 0);
+    for claim in claims {
+        if claim.place > applied
+            && let Err(error) = claim.check(held.asset(&target.client, &claim).await?, assets)
+        {
+            // This is asked afterwards, since an earlier run's last request may yet be applied.
+            applied = target.reach().await?.applied;
+            ensure!(claim.place <= applied, error);
+        }
+    }
+    Ok(())
 }
 
 async fn submit_pipe(args: &Args, target: &Target, path: &Path, names: Names) -> anyhow::Result<Tally> {

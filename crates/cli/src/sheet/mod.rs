@@ -5,9 +5,11 @@
 
 mod accounts;
 mod cells;
+mod claims;
 mod fields;
 mod reports;
 mod rows;
+mod spills;
 mod transactions;
 
 use std::{
@@ -18,6 +20,7 @@ use std::{
 use accounts::Accounts;
 use anyhow::Context;
 pub use cells::write_row;
+pub use claims::{Claim, Held};
 use keelhaul_clearing::{BrokerId, files::Line};
 pub use reports::Report;
 
@@ -56,17 +59,19 @@ pub struct Names {
 
 impl Names {
     /// The transactions of a file, as CSV if its name says so, and otherwise as JSON Lines. A row without `by` is `owner`'s.
+    /// What a row claims about an open item goes to `on_claim`, with the assets that are known by then.
     pub fn read_lines<'a>(
         &self,
         file: impl Read + 'a,
         path: &'a Path,
         owner: BrokerId,
+        on_claim: impl FnMut(Claim, &Catalog) -> anyhow::Result<()> + 'a,
     ) -> anyhow::Result<Box<dyn Iterator<Item = anyhow::Result<Line>> + 'a>> {
         if !is_csv(path) {
             return Ok(Box::new(output::read_lines(file, path)));
         }
         let name = || path.display().to_string();
-        let lines = transactions::read(file, self.clone(), owner).with_context(name)?;
+        let lines = transactions::read(file, self.clone(), owner, on_claim).with_context(name)?;
         Ok(Box::new(lines.map(move |line| line.with_context(name))))
     }
 }

@@ -96,9 +96,19 @@ impl<'a> Rows<'a> {
 
     /// The row's cells that are not empty, each after its column's name.
     pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
-        let cells =
-            self.header.iter().zip(&self.record).map(|(name, cell)| (&**name, unguarded(cell.trim())));
+        self.cells_without(usize::MAX)
+    }
+
+    /// The same if the cell at this place were taken out, and the rest moved up.
+    pub fn cells_without(&self, place: usize) -> impl Iterator<Item = (&str, &str)> {
+        let kept = self.record.iter().enumerate().filter(move |it| it.0 != place);
+        let cells = self.header.iter().zip(kept).map(|(name, (_, cell))| (&**name, unguarded(cell.trim())));
         cells.filter(|(_, cell)| !cell.is_empty())
+    }
+
+    /// The header and all the row's cells, if the delimiter is a comma.
+    pub fn split_at_commas(&self) -> Option<(&[String], &StringRecord)> {
+        (self.notation == Notation::DecimalPoint).then_some((&self.header, &self.record))
     }
 
     /// Says where a column's cell is in this row, and what it holds.

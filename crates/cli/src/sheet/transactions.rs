@@ -14,10 +14,12 @@ use sha2::{Digest, Sha256};
 
 use super::{
     Names,
+    claims::{Claim, Openings},
     fields::{Fields, SMALLEST_UNITS, Spelling, kind_of},
     rows::{Rows, keyword},
+    spills,
 };
-use crate::amounts::{Measure, Notation, parse_number};
+use crate::amounts::{Catalog, Measure, Notation, parse_number};
 
 /// A column that stands for `ref`.
 const COMMON_REF: &str = "common_ref";
@@ -29,21 +31,35 @@ pub fn read<'a>(
     file: impl Read + 'a,
     mut names: Names,
     owner: BrokerId,
+    mut on_claim: impl FnMut(Claim, &Catalog) -> anyhow::Result<()> + 'a,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + 'a> {
     let mut rows = Rows::open(file, "op", |name| name == COMMON_REF || kind_of(name).is_some())?;
-    let mut object = Vec::new();
+    let mut openings = Openings::default();
     let mut next = move || {
         if !rows.advance()? {
             return Ok(None);
         }
-        object.clear();
-        let mut translator = Translator { names: &names, notation: rows.notation, out: &mut object };
-        let translated = translator.object(Fields(&Vec::from_iter(rows.cells())));
-        let parsed = translated.and_then(|()| json::parse_noted(&object, Some(owner)));
-        let (transaction, note) = parsed.map_err(|Malformed { field, problem }| match field {
-            Some(field) => anyhow!("{}: {problem}", rows.describe(&field)),
-            None => anyhow!("line {}: {problem}", rows.line),
-        })?;
+        let parse = |fields: Fields<'_>| {
+            let (out, said) = (Vec::with_capacity(256), Vec::new());
+            let mut translator = Translator { names: &names, notation: rows.notation, out, member: 0, said };
+            translator.object(fields)?;
+            Ok((json::parse_noted(&translator.out, Some(owner))?, translator.said))
+        };
+        let cells = Vec::from_iter(rows.cells());
+        let ((transaction, note), said) =
+            parse(Fields(&cells)).map_err(|Malformed { field, problem }| match field {
+                Some(field) => anyhow!("{}: {problem}", rows.describe(&field)),
+                None => anyhow!("line {}: {problem}", rows.line),
+            })?;
+        if let Some(column) = spills::find(&rows, Fields(&cells), |fields| parse(fields).is_ok()) {
+            bail!(
+                "{}: could be one number with the next cell: if so leave the comma out or make it a point, and if not add `.00`",
+                rows.describe(column)
+            );
+        }
+        for claim in openings.add(&transaction.operation, &said, |column| rows.describe(column)) {
+            on_claim(claim, &names.assets)?;
+        }
         names.assets.learn(&transaction).with_context(|| rows.describe("asset"))?;
         Ok(Some(Line { number: rows.line, transaction, note }))
     };
@@ -60,7 +76,11 @@ fn common_ref(text: &str) -> u64 {
 struct Translator<'a> {
     names: &'a Names,
     notation: Notation,
-    out: &'a mut Vec<u8>,
+    out: Vec<u8>,
+    /// The place in its list of the member that is being written.
+    member: usize,
+    /// The members whose amounts were scaled by a symbol of their own, each with that asset.
+    said: Vec<(usize, AssetId)>,
 }
 
 impl Translator<'_> {
@@ -116,19 +136,29 @@ impl Translator<'_> {
     }
 
     fn put(&mut self, value: &impl serde::Serialize) -> anyhow::Result<()> {
-        Ok(serde_json::to_writer(&mut *self.out, value)?)
+        Ok(serde_json::to_writer(&mut self.out, value)?)
     }
 
-    fn measured(&self, fields: Fields<'_>, cell: &str, measure: Measure) -> anyhow::Result<u64> {
+    fn measured(&mut self, fields: Fields<'_>, cell: &str, measure: Measure) -> anyhow::Result<u64> {
         let assets = &self.names.assets;
         if let Some(number) = cell.strip_suffix(SMALLEST_UNITS) {
             return parse_number(number, 0, Notation::Unknown);
         }
         if fields.get("asset").is_none() && !fields.is_listing() {
             let (number, symbol) = cell
-                .split_once(' ')
+                .rsplit_once(' ')
                 .context("needs a symbol, as in 12.50 EUR, since the row has no `asset`")?;
-            return assets.unit(assets.find(symbol)?, measure)?.parse(number, self.notation);
+            // Both a number and a symbol can have spaces in them.
+            let mut splits = cell.match_indices(' ').map(|(place, _)| (&cell[..place], &cell[place + 1..]));
+            let (number, symbol) = splits.find(|it| assets.find(it.1).is_ok()).unwrap_or((number, symbol));
+            let asset = assets.find(symbol)?;
+            let is_cash = assets.terms(asset).is_some_and(|terms| terms.cash.is_none());
+            ensure!(
+                is_cash || fields.get("limit").is_none(),
+                "must be in cash, which is what a limit counts"
+            );
+            self.said.push((self.member, asset));
+            return assets.unit(asset, measure)?.parse(number.trim_end(), self.notation);
         }
         fields.in_unit(assets, measure, |symbol| assets.find(symbol), |unit| unit.parse(cell, self.notation))
     }
@@ -147,6 +177,7 @@ impl Translator<'_> {
                 ))
             });
             self.out.extend((place > 0).then_some(b','));
+            self.member = place;
             self.object(Fields(&cells.collect::<anyhow::Result<Vec<_>>>()?))
                 .with_context(|| format!("member {place}"))?;
         }

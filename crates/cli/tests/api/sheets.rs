@@ -133,6 +133,71 @@ async fn a_wrong_cell_is_named_and_nothing_is_sent() {
     assert_eq!(venue.broker(1, 0).get("/v1/streams/day").await.unwrap()["next"], json!(1));
 }
 
+#[tokio::test]
+async fn a_number_that_spills_into_the_next_column_is_named() {
+    let venue = listed_venue();
+    let sheet = |row| format!("op,from,to,buyer,seller,asset,amount,quantity,price,reference,memo\n{row}");
+    let short = |cells| format!("op,from,to,asset,amount,reference,memo\ntransfer,10,20,EUR,{cells}");
+    let spills = ["1,234", "1,234.50", "1,234,", "1,234,INV-1", "1,234,567", "1,234 EUR", "12,50", "1234,5"];
+    for cells in spills {
+        let error = venue.submit_sheet(&short(cells), "--as|1").unwrap_err();
+        assert!(error.contains("cell E2 (`amount`)") && error.contains("one number"), "{cells}: {error}");
+    }
+    let error = venue.submit_sheet(&sheet("trade,,,11,10,BUND31,,1,100,99.5"), "--as|1").unwrap_err();
+    assert!(error.contains("cell H2 (`quantity`)"), "{error}");
+    assert_eq!(venue.broker(1, 0).get("/v1/streams/day").await.unwrap()["next"], json!(1));
+
+    let clear = short("1.00,234\ntransfer,10,20,EUR,1,17,\ntransfer,10,20,EUR,1,INV-234");
+    venue.submit_sheet(&clear, "--as|1|--strict").unwrap();
+    venue.put("trade.csv", &sheet("trade,,,11,10,BUND31,,100,100"));
+    venue.answer("submit|trade.csv|--stream|trade|--as|1|--strict").unwrap();
+}
+
+#[tokio::test]
+async fn the_symbol_on_an_amount_must_be_that_of_its_reservation_or_instruction() {
+    let venue = listed_venue();
+    let header =
+        "op,account,ref,to,asset,amount,seller,buyer,quantity,settle_date,items,broker,allowed,limit";
+    let opening = "reserve,10,1,11,EUR,2000\ninstruct,,2,,BUND31,,10,11,100,2027-02-01";
+    venue.put("open.csv", &format!("{header}\n{opening}"));
+    venue.answer("submit|open.csv|--stream|open|--as|1|--strict").unwrap();
+    let settle = |quantity| {
+        let item = json!([{"seller": "10", "buyer": "11", "ref": "2", "quantity": quantity}]);
+        format!("settle,,,,,,,,,,\"{}\"", item.to_string().replace('"', "\"\""))
+    };
+    let wrong = [
+        ("capture,10,1,,,1 GROWTH", "cell F2 (`amount`), \"1 GROWTH\": must be in EUR"),
+        ("release,10,1,,,1 GROWTH", "must be in EUR"),
+        ("capture,10,9,,,1 EUR", "cannot be checked"),
+        (
+            "reserve,10,3,11,EUR,50\ncapture,10,3,,,1 GROWTH",
+            "cell F3 (`amount`), \"1 GROWTH\": must be in EUR",
+        ),
+        // That `reserve` would fail, as the number is taken.
+        ("reserve,10,1,11,GROWTH,1\ncapture,10,1,,,1 GROWTH", "cell F3"),
+        (&settle("1 GROWTH"), "must be in BUND31"),
+        ("set_authority,10,,,,,,,,,,2,yes,5 GROWTH", "must be in cash"),
+    ];
+    for (rows, complaint) in wrong {
+        let error = venue.submit_sheet(&format!("{header}\n{rows}"), "--as|1").unwrap_err();
+        assert!(error.contains(complaint), "{rows}: {error}");
+    }
+    assert_eq!(venue.broker(1, 0).get("/v1/streams/day").await.unwrap()["next"], json!(1));
+
+    // The second run finds the reservations gone.
+    let right = format!(
+        "{header}\ncapture,10,1,,,2 000.00 EUR\nreserve,10,3,11,EUR,50\nrelease,10,3,,,50 EUR\n{}",
+        settle("40 BUND31")
+    );
+    assert!(venue.submit_sheet(&right, "--as|1").unwrap().contains("3 were ok, 1 not_due"));
+    assert!(venue.submit_sheet(&right, "--as|1").unwrap().contains("Applied nothing now"));
+
+    let columns = VENUE.replacen("date\n", "date,account,ref,to\n", 1);
+    let rows = "reserve,,,,,EUR,,,,,,,,,,50,,10,1,11\ncapture,,,,,,,,,,,,,,,1 GROWTH,,10,1";
+    venue.put("replayed.csv", &format!("{columns}{rows}"));
+    assert!(venue.answer("replay|replayed.csv").unwrap_err().contains("must be in EUR"));
+}
+
 #[test]
 fn commands_take_symbols_and_whole_units_and_tables_show_them() {
     let venue = listed_venue();
@@ -180,4 +245,16 @@ async fn a_symbol_that_two_older_assets_share_is_refused() {
     venue.broker(0, 0).submit("twin", 1, twin).await.unwrap();
     let error = venue.answer("transfer|--from|10|--to|11|--asset|EUR|--amount|1").unwrap_err();
     assert!(error.contains("assets 1 and 2 both have this symbol"), "{error}");
+}
+
+#[tokio::test]
+async fn an_asset_whose_symbol_ends_in_a_space_is_not_written_as_another() {
+    let venue = listed_venue();
+    let lines = json!([
+        {"op": "list_asset", "asset": 5, "symbol": "EUR ", "kind": "cash", "decimals": 2},
+        {"op": "issue", "asset": 5, "first": 10, "amount": 700},
+    ]);
+    venue.broker(0, 0).submit("spaced", 1, lines).await.unwrap();
+    venue.answer("export|balances|balances.csv").unwrap();
+    assert!(venue.text("balances.csv").contains("\n10,#5,7.00\n"), "{}", venue.text("balances.csv"));
 }

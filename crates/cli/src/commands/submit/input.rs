@@ -13,7 +13,10 @@ use keelhaul_clearing::{BrokerId, Packer, files};
 use keelhaul_protocol::log::StreamId;
 
 use super::levels::Levels;
-use crate::{output::open_input, sheet::Names};
+use crate::{
+    output::open_input,
+    sheet::{Claim, Names},
+};
 
 pub type Line = anyhow::Result<files::Line>;
 
@@ -64,8 +67,23 @@ impl<'a> Snapshot<'a> {
         stream: &StreamId,
         names: &Names,
     ) -> anyhow::Result<impl Iterator<Item = Line> + use<'a>> {
-        let file = Reading { file: self.copy.try_clone()?, offset: 0 };
-        Ok(permitted(names.read_lines(file, self.path, stream.broker)?, self.path, stream))
+        let lines = names.read_lines(self.reading()?, self.path, stream.broker, |_, _| Ok(()))?;
+        Ok(permitted(lines, self.path, stream))
+    }
+
+    /// Reads all of it, and gathers what it claims about open items.
+    pub fn survey(&self, stream: &StreamId, names: &Names) -> anyhow::Result<(Survey, Vec<Claim>)> {
+        let mut claims = Vec::new();
+        let lines = names.read_lines(self.reading()?, self.path, stream.broker, |claim, _| {
+            claims.push(claim);
+            Ok(())
+        })?;
+        let survey = Survey::of(permitted(lines, self.path, stream))?;
+        Ok((survey, claims))
+    }
+
+    fn reading(&self) -> io::Result<Reading> {
+        Ok(Reading { file: self.copy.try_clone()?, offset: 0 })
     }
 
     /// Fails if the file now begins with other transactions, so that what is applied is not what it says.
@@ -76,7 +94,7 @@ impl<'a> Snapshot<'a> {
         let mut file = open_input(self.path)?;
         file.seek(SeekFrom::Start(self.start))?;
         let now = names
-            .read_lines(file, self.path, stream.broker)
+            .read_lines(file, self.path, stream.broker, |_, _| Ok(()))
             .and_then(|lines| Survey::of(lines.take(survey.count as usize)));
         ensure!(
             now.is_ok_and(|now| now.contents == survey.contents),
