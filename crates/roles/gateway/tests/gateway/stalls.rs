@@ -1,7 +1,7 @@
 //! A broker whose calls to a rule stop the venue for far longer than a gateway waits.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Operation, RuleId, Transaction};
-use keelhaul_gateway::{Call, Settings};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Note, Notes, Operation, RuleId, Transaction};
+use keelhaul_gateway::{Call, Settings, Submission};
 use keelhaul_protocol::{
     NodeId, Role,
     api::{Code, Share},
@@ -244,6 +244,25 @@ fn without_a_log_even_an_urgent_request_is_refused() {
         scene.world.run_for(ms(500));
         assert_eq!(scene.ask(0, freeze()).unwrap_err().code, Code::Unavailable);
     }
+}
+
+#[test]
+fn each_256_bytes_of_notes_are_priced_as_one_more_transaction() {
+    let mut scene = trusting_scene(0);
+    scene.model.borrow_mut().holdups =
+        vec![Holdup { broker: BrokerId(1), time: ms(10_000), ago: ms(980_000) }];
+    scene.start_gateway(1);
+    scene.world.run_for(ms(200));
+    let [short, long] = [64, 128].map(|characters| {
+        let Call::Submit(submission) = submit(1, transfers(CASH, 1, 8_000)) else { unreachable!() };
+        let notes = Notes::from_iter([Note::Memo(&*"𝄞".repeat(characters)); 8_000]);
+        scene.ask(1, Call::Submit(Submission { notes, ..submission })).err().and_then(|it| it.fits)
+    });
+    let (short, long) = short.zip(long).unwrap_or_else(|| panic!("{short:?} and {long:?} fit"));
+    assert!(
+        (short * 2).abs_diff(long * 3) < short / 50,
+        "{short} fit with 256 bytes each, and {long} with 512"
+    );
 }
 
 #[test]
