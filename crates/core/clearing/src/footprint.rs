@@ -3,8 +3,8 @@
 //! A wrong or missing guess costs time, and never changes a result.
 
 use crate::{
-    AccountId, AssetId, BrokerId, Entitlement, Instruction, Movement, Operation, Order, Record, Reservation,
-    Reserved, RowKey, Transaction,
+    AccountId, AssetId, BrokerId, Entitlement, Instruction, Movement, OpenItems, Operation, Order, Record,
+    Reservation, Reserved, RowKey, Table, Transaction,
 };
 
 /// Some accounts, and what is wanted of them.
@@ -35,14 +35,24 @@ pub enum Reach {
     Issuer,
 }
 
+/// Which accounts of a range are touched.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ranges {
+    /// Neighbours share cache lines, so some stand for all.
+    Sampled,
+    /// All.
+    Whole,
+}
+
 impl RowKey {
     /// The rows that may go with a balance.
     #[inline]
-    pub fn beside_balance(account: AccountId, asset: AssetId) -> [Self; 3] {
+    pub fn beside_balance(account: AccountId, asset: AssetId) -> [Self; 4] {
         [
             Reserved::key((account, asset)),
             Entitlement::key((account, asset)),
             Order::key((account, asset, false)),
+            Order::key((account, asset, true)),
         ]
     }
 }
@@ -65,14 +75,39 @@ impl Transaction {
         }
     }
 
+    /// Gives `visit` the key of each count of open items that it may change. `row` gives the rows that it names.
+    #[inline]
+    pub fn for_each_count<'a>(
+        &self,
+        row: impl Fn(RowKey) -> Option<&'a [u8]>,
+        mut visit: impl FnMut(RowKey),
+    ) {
+        use Operation as Op;
+        match self.operation {
+            Op::Instruct { .. } | Op::Reserve { .. } | Op::Order { .. } | Op::WithdrawOrder { .. } => {
+                visit(OpenItems::key(self.by));
+            }
+            _ => self.for_each_named_row(|key| match (key.table, row(key)) {
+                (Table::Instruction, Some(row)) => visit(OpenItems::key(Instruction::decode(row).maker)),
+                (_, Some(row)) => visit(OpenItems::key(Reservation::decode(row).maker)),
+                (_, None) => {}
+            }),
+        }
+    }
+
     /// Gives `visit` what else it is likely to touch. That can depend on the rows that it names, which `row` gives.
     #[inline]
-    pub fn for_each_touch<'a>(&self, row: impl Fn(RowKey) -> Option<&'a [u8]>, mut visit: impl FnMut(Touch)) {
+    pub fn for_each_touch<'a>(
+        &self,
+        ranges: Ranges,
+        row: impl Fn(RowKey) -> Option<&'a [u8]>,
+        mut visit: impl FnMut(Touch),
+    ) {
         use Operation as Op;
         let of = |accounts, asset, reach| Touch { accounts, asset, reach, trader: BrokerId::VENUE };
         let records = |accounts| of(accounts, AssetId(0), Reach::Accounts);
-        // Neighbours share cache lines, so some of a range stand for all.
         let sample = |first: AccountId, count: u32, step| {
+            let step = if ranges == Ranges::Sampled { step } else { 1 };
             (0..count + step - 1)
                 .step_by(step as usize)
                 .map(move |nth| [AccountId(first.0.wrapping_add(nth.min(count.saturating_sub(1)))); 2])
@@ -108,9 +143,14 @@ impl Transaction {
             Op::SetAuthority { account, broker, .. } => {
                 visit(Touch { trader: broker, ..records([account; 2]) })
             }
-            Op::SetFrozen { account, .. } | Op::SetAccount { account, .. } | Op::Release { account, .. } => {
-                visit(records([account; 2]))
+            Op::Release { account, reference, .. } => {
+                if let Some(Reservation { pledge, .. }) =
+                    row(Reservation::key((account, reference))).map(Record::decode)
+                {
+                    visit(of([account, pledge.to], pledge.asset, Reach::Balances));
+                }
             }
+            Op::SetFrozen { account, .. } | Op::SetAccount { account, .. } => visit(records([account; 2])),
             ref other => {
                 if let Some(asset) = other.profile().subject {
                     visit(of([AccountId::FEES; 2], asset, Reach::Asset));

@@ -37,7 +37,7 @@ pub use execute::{
     execute_movements, settlement_legs,
 };
 pub use feature_level::{FeatureLevel, TooOld};
-pub use footprint::{Reach, Touch};
+pub use footprint::{Ranges, Reach, Touch};
 pub use form::{GROUP_MOVEMENTS_MAX, Malformed, RANGE_ACCOUNTS_MAX, SETTLE_ITEMS_MAX};
 pub use legs::{Detail, LegKind, Recorded, SettledLeg, Terms, charge_leg, for_each_leg};
 pub use notes::{MEMO_CHARS_MAX, Note, Noted, Notes, NotesPacker, REFERENCE_CHARS_MAX};

@@ -45,6 +45,12 @@ impl Table {
             | Self::Matches => false,
         }
     }
+
+    /// Whether a transaction may ask for the [next](crate::View::next_row) of its rows.
+    #[inline]
+    pub fn is_searched(self) -> bool {
+        matches!(self, Self::PaidRange | Self::Garbage)
+    }
 }
 
 /// Names a row. Keys sort by their fields in order, so an owner's rows of one table are neighbours.

@@ -56,7 +56,7 @@ pub trait View {
     fn authorized(&self, account: AccountId) -> Vec<BrokerId>;
     /// The bytes of a row, if there is one.
     fn row(&self, key: RowKey) -> Option<&[u8]>;
-    /// The first row at or after a key, among those of the same table and owner.
+    /// The first row at or after a key, among those of the same table and owner. The table [is searched](crate::Table::is_searched).
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])>;
     /// An exact read.
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount;
@@ -75,44 +75,44 @@ pub trait View {
     fn write(&mut self, write: Write);
 }
 
-/// Implements the reads of a [`View`] that are not of balances, by passing each on to the view in a field.
+/// Implements the reads of a [`View`] that are not of balances, by passing each on to the view in a field, or that a method gives.
 #[macro_export]
 macro_rules! read_records_from {
-    ($field:ident) => {
+    ($($field:tt)+) => {
         #[inline]
         fn date(&self) -> $crate::Date {
-            self.$field.date()
+            self.$($field)+.date()
         }
 
         #[inline]
         fn is_day_closed(&self) -> bool {
-            self.$field.is_day_closed()
+            self.$($field)+.is_day_closed()
         }
 
         fn has_symbol(&self, symbol: &str) -> bool {
-            self.$field.has_symbol(symbol)
+            self.$($field)+.has_symbol(symbol)
         }
 
         fn date_limit(&self) -> u16 {
-            self.$field.date_limit()
+            self.$($field)+.date_limit()
         }
 
         fn feature_level(&self) -> $crate::FeatureLevel {
-            self.$field.feature_level()
+            self.$($field)+.feature_level()
         }
 
         #[inline]
         fn asset(&self, asset: $crate::AssetId) -> Option<&$crate::Asset> {
-            self.$field.asset(asset)
+            self.$($field)+.asset(asset)
         }
 
         fn rule(&self, rule: $crate::RuleId) -> Option<&keelhaul_rules::Module> {
-            self.$field.rule(rule)
+            self.$($field)+.rule(rule)
         }
 
         #[inline]
         fn account(&self, account: $crate::AccountId) -> Option<$crate::Account> {
-            self.$field.account(account)
+            self.$($field)+.account(account)
         }
 
         fn authority(
@@ -120,20 +120,20 @@ macro_rules! read_records_from {
             account: $crate::AccountId,
             broker: $crate::BrokerId,
         ) -> Option<$crate::Authority> {
-            self.$field.authority(account, broker)
+            self.$($field)+.authority(account, broker)
         }
 
         fn authorized(&self, account: $crate::AccountId) -> Vec<$crate::BrokerId> {
-            self.$field.authorized(account)
+            self.$($field)+.authorized(account)
         }
 
         #[inline]
         fn row(&self, key: $crate::RowKey) -> Option<&[u8]> {
-            self.$field.row(key)
+            self.$($field)+.row(key)
         }
 
         fn next_row(&self, from: $crate::RowKey) -> Option<($crate::RowKey, &[u8])> {
-            self.$field.next_row(from)
+            self.$($field)+.next_row(from)
         }
     };
 }

@@ -1,4 +1,4 @@
-//! What a book costs the engine alone, on one thread: memory, loading, executing, packing, and applying writes.
+//! What a book costs the engine alone: memory, loading, executing, packing, and applying writes.
 //!
 //!     cargo run --release -p keelhaul-engine --example book_costs -- --workload national --accounts 30000000
 //!
@@ -12,7 +12,7 @@ use std::{
 
 use clap::Parser;
 use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Shard, Transaction, View, Write, answer, execute};
-use keelhaul_engine::{Engine, Workers};
+use keelhaul_engine::{Book, Engine, Sharding, Totals, Workers};
 use keelhaul_protocol::speculation::Trace;
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
@@ -36,6 +36,12 @@ struct Flags {
     /// How many of them make a step and a block
     #[arg(long, default_value_t = 256)]
     step: usize,
+    /// With three or more, the traffic is executed on leased values
+    #[arg(long, default_value = "1")]
+    cores: NonZero<usize>,
+    /// How many transactions the shards gather for at once
+    #[arg(long, default_value_t = 512)]
+    batch: usize,
     /// Make the blocks of a venue whose formats are not switched
     #[arg(long)]
     unswitched: bool,
@@ -66,7 +72,7 @@ impl<V: View> Rules<V> for Tracer {
 
 struct Rig {
     engine: Engine,
-    state: State,
+    book: Book,
     executed: u64,
 }
 
@@ -77,24 +83,28 @@ struct Times {
 }
 
 impl Rig {
-    fn run(&mut self, transactions: &[Transaction], times: &mut Times) -> Packed<Write> {
+    /// Makes a block of the first `count` transactions that wait.
+    fn run(&mut self, waiting: &[Transaction], count: usize, times: &mut Times) -> Packed<Write> {
+        let (transactions, first) = (&waiting[..count.min(waiting.len())], self.executed + 1);
         let mut rest = transactions;
         while !rest.is_empty() {
             let began = Instant::now();
+            let seqs = Seq(self.executed + 1)..Seq(first + waiting.len() as u64);
+            self.engine.expect(&mut self.book, seqs, |seq| &waiting[(seq.0 - first) as usize]);
             let done =
-                self.engine.step(&mut self.state, Seq(self.executed + 1), rest, &[], Vec::new()).executed;
+                self.engine.step(&mut self.book, Seq(self.executed + 1), rest, &[], Vec::new()).executed;
             times.steps.push(began.elapsed());
             (rest, self.executed) = (&rest[done..], self.executed + done as u64);
         }
         let began = Instant::now();
         let mut step =
-            self.engine.step(&mut self.state, Seq(self.executed + 1), &[], &[transactions.len()], Vec::new());
+            self.engine.step(&mut self.book, Seq(self.executed + 1), &[], &[transactions.len()], Vec::new());
         times.packing += began.elapsed();
         step.packed.pop().expect("one run was asked for").writes
     }
 
     fn trace(&mut self, transactions: &[Transaction]) {
-        let mut state = self.state.clone();
+        let mut state = self.book.whole().clone();
         let mut tracer = Tracer { seq: Seq(self.executed), traces: Vec::new() };
         for chunk in transactions.chunks(1000) {
             for transaction in chunk {
@@ -129,16 +139,16 @@ fn mebibytes(field: &str) -> u64 {
 }
 
 fn main() {
-    let Flags { workload: name, params, txs, step, unswitched } = Flags::parse();
+    let Flags { workload: name, params, txs, step, cores, batch, unswitched } = Flags::parse();
     let workload = Workload::new(Params { name, ..params });
-    let mut engine = Engine::new(Workers::threads(NonZero::<usize>::MIN).expect("no thread is started"));
+    let mut engine = Engine::new(Workers::threads(cores).expect("threads can be started"));
     engine.switched_at = (!unswitched).then_some(Seq(0));
     let (mut rig, before) =
-        (Rig { engine, state: State::genesis(Shard::WHOLE), executed: 0 }, mebibytes("Rss:"));
+        (Rig { engine, book: Book::new(State::genesis(Shard::WHOLE)), executed: 0 }, mebibytes("Rss:"));
 
     let (mut setup, mut times) = (workload.setup().peekable(), Times::default());
     while setup.peek().is_some() {
-        rig.run(&Vec::from_iter(setup.by_ref().take(SETUP_STEP)), &mut times);
+        rig.run(&Vec::from_iter(setup.by_ref().take(SETUP_STEP)), SETUP_STEP, &mut times);
     }
     times.report("set-up", rig.executed);
     println!(
@@ -148,15 +158,19 @@ fn main() {
     );
 
     let traffic = Vec::from_iter(workload.traffic().take(txs));
-    if rig.state.catalog().rules_digest() != 0 {
+    if rig.book.catalog().rules_digest() != 0 {
         rig.trace(&traffic);
     }
     let mut times = Times::default();
-    let blocks = Vec::from_iter(traffic.chunks(step).map(|transactions| rig.run(transactions, &mut times)));
+    rig.engine.sharding = Sharding::new(batch, 0, 0);
+    let blocks =
+        Vec::from_iter((0..txs).step_by(step).map(|done| rig.run(&traffic[done..], step, &mut times)));
     times.report("traffic", txs as u64);
+    let Totals { leased, far_reads, .. } = rig.engine.totals();
+    println!("leased: {leased} transactions, with {far_reads} far reads");
 
     let began = Instant::now();
-    blocks.iter().for_each(|writes| rig.state.apply_all(writes.iter()));
+    blocks.iter().for_each(|writes| rig.book.whole_mut().apply_all(writes.iter()));
     let (applying, writes) = (began.elapsed(), blocks.iter().map(Packed::len).sum::<usize>());
     // Any two versions that execute rightly print the same checksum.
     let checksum = crc32fast::hash(Packed::concat(blocks.iter()).bytes());

@@ -3,17 +3,18 @@
 //! The caller drives the engine one [step](Engine::step) at a time, and handles its messages in between. It gets
 //! the results in *runs*, whose lengths it chooses: a resolver asks for one run for each entry of the log.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use keelhaul_clearing::{Packed, Seq, Transaction, Write};
 use keelhaul_protocol::speculation::{Key, Trace};
 use keelhaul_state::{Catalog, State};
 
 use crate::{
+    book::{Book, Sharding, Split},
     forecast::FORECAST_COST,
     journal::{Executed, Journal, Packers, Packing},
     lookahead::{self, Call, Walk},
-    serial_pass::serial_pass,
+    serial_pass::{PassResult, Store, prefetch, serial_pass},
     timed_runner::{RuleRun, TimedRunner},
     traces::Traces,
     verdicts::{BUDGET, PAUSE_COST, RuleCall, Source, Verdicts},
@@ -36,6 +37,10 @@ const LOOKAHEAD_CALL_TIME_MAX: Duration = Duration::from_millis(50);
 pub struct Totals {
     /// Transactions that were executed while the workers did other work.
     pub overlapped: u64,
+    /// Transactions that were executed on leased values.
+    pub leased: u64,
+    /// Their reads of what was not leased.
+    pub far_reads: u64,
     /// Rounds of looking ahead.
     pub lookahead_rounds: u64,
     /// Rules that were run to their end while looking ahead.
@@ -75,6 +80,8 @@ pub struct Engine {
     pub switched_at: Option<Seq>,
     /// Whether the next transactions can be struck. If not, even the slowest calls are run side by side.
     pub may_be_struck: bool,
+    /// When it splits the book. By default it never does.
+    pub sharding: Sharding,
     worker_states: Vec<WorkerState>,
     /// The transactions that are executed and not yet packed.
     journal: Journal,
@@ -111,6 +118,7 @@ impl Engine {
             workers,
             switched_at: None,
             may_be_struck: false,
+            sharding: Sharding::default(),
             journal: Journal::default(),
             closed_journal: Journal::default(),
             calls: Vec::new(),
@@ -147,8 +155,8 @@ impl Engine {
     ///
     /// # Panics
     /// Unless they [can be undone](Self::can_undo_from).
-    pub fn undo(&mut self, state: &mut State, count: usize) {
-        self.journal.undo(count, state);
+    pub fn undo(&mut self, book: &mut Book, count: usize) {
+        self.journal.undo(count, book.whole_mut());
     }
 
     /// The verdicts that the last step needed, and the calls that it ran, each in order.
@@ -161,15 +169,37 @@ impl Engine {
         self.totals
     }
 
+    /// Splits the book if that pays, and has the shards gather for the transactions that are `waiting`, from the next one on.
+    /// Otherwise it makes the book whole.
+    pub fn expect<'a>(
+        &mut self,
+        book: &mut Book,
+        waiting: Range<Seq>,
+        transaction: impl Fn(Seq) -> &'a Transaction,
+    ) {
+        let count = (waiting.end.0 - waiting.start.0) as usize;
+        if self.looks_ahead() || !self.sharding.pays(book, self.workers.count(), waiting.start, count) {
+            book.whole_mut();
+            return;
+        }
+        let split = book.split(self.workers.scheduler(), self.sharding.batch_size());
+        split.ahead.ask(&split.leased, &self.traces, waiting, transaction);
+    }
+
+    /// While few rules run here, finding the next ones would take longer than running each in its turn.
+    fn looks_ahead(&self) -> bool {
+        self.excess > BUDGET / 2 && self.workers.count() > 1 && !(self.are_calls_slow && self.may_be_struck)
+    }
+
     /// Executes the first of `transactions`, which is numbered `first`, and as many more as take a few milliseconds.
     /// If that one's calls are very slow, it takes several steps.
-    /// `state` is then exactly what executing them one at a time would have made it.
+    /// `book` is then exactly what executing them one at a time would have made it.
     ///
     /// Meanwhile it has every one of the `jobs` done, and packs the oldest of the transactions that earlier steps
     /// executed, in runs of the given lengths.
     pub fn step(
         &mut self,
-        state: &mut State,
+        book: &mut Book,
         first: Seq,
         transactions: &[Transaction],
         run_lengths: &[usize],
@@ -177,6 +207,10 @@ impl Engine {
     ) -> Step<'_> {
         let transactions = &transactions[..transactions.len().min(STEP_MAX)];
         self.calls.clear();
+        let looks_ahead = self.looks_ahead();
+        let is_leased = book.is_split() && !looks_ahead;
+        let (scheduler, batch_size) = (self.workers.scheduler().clone(), self.sharding.batch_size());
+        let mut far_reads = None;
         let size = jobs.iter().map(|job| job.size).chain(run_lengths.iter().copied()).sum();
         let mut packing = Packing::begin(&mut self.journal, &mut self.closed_journal, run_lengths);
         let undecoded = self.traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64));
@@ -185,10 +219,6 @@ impl Engine {
         let tasks = decoding
             .chain(jobs)
             .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
-        // While few rules run here, finding the next ones would take longer than running each in its turn.
-        let looks_ahead = self.excess > BUDGET / 2
-            && self.workers.count() > 1
-            && !(self.are_calls_slow && self.may_be_struck);
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let pass = |worker: &mut WorkerState| {
             let verdicts = Verdicts::new(
@@ -199,7 +229,27 @@ impl Engine {
                 self.budget,
                 runs_through,
             );
-            serial_pass(state, &mut self.journal, verdicts, first, transactions, self.switched_at)
+            let (journal, switched_at) = (&mut self.journal, self.switched_at);
+            if transactions.is_empty() {
+                return PassResult::default();
+            } else if !is_leased {
+                return serial_pass(
+                    book.whole_mut(),
+                    prefetch,
+                    journal,
+                    verdicts,
+                    first,
+                    transactions,
+                    switched_at,
+                );
+            }
+            let Split { leased, ahead } = book.split(&scheduler, batch_size);
+            let before = leased.far_reads();
+            let admit = |leased: &mut _, next, rest: &_| ahead.admit(leased, &self.traces, next, rest);
+            let passed = serial_pass(leased, admit, journal, verdicts, first, transactions, switched_at);
+            ahead.end_step(leased);
+            far_reads = Some(leased.far_reads() - before);
+            passed
         };
         let passed =
             self.workers.run_alongside(size, &mut self.worker_states, tasks, |it, task| task(it), pass);
@@ -207,7 +257,13 @@ impl Engine {
         self.totals.overlapped += if self.workers.pay_for(size) { executed as u64 } else { 0 };
         self.irreversible = self.irreversible.max(passed.irreversible);
         self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
+        if let Some(far_reads) = far_reads {
+            self.sharding.note(first, executed as u64, far_reads);
+            self.totals.leased += executed as u64;
+            self.totals.far_reads += far_reads;
+        }
         if passed.needs_rule {
+            let state = book.whole_mut();
             let (next, rest) = (Seq(first.0 + executed as u64), &transactions[executed..]);
             let dearest = self.look_ahead(state, next, &rest[..rest.len().min(LOOKAHEAD_MAX)]);
             // The members of a group may depend on each other's charges, so the first may still have rules to run.
@@ -221,7 +277,8 @@ impl Engine {
                 self.budget,
                 runs_through,
             );
-            let passed = serial_pass(state, &mut self.journal, verdicts, next, rest, self.switched_at);
+            let passed =
+                serial_pass(state, prefetch, &mut self.journal, verdicts, next, rest, self.switched_at);
             executed += passed.transactions;
             self.irreversible = self.irreversible.max(passed.irreversible);
             self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
@@ -255,8 +312,8 @@ impl Engine {
 
     /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed
     /// and not packed must be the beginning of that run.
-    pub fn apply(&mut self, state: &mut State, writes: &Packed<Write>) {
-        state.apply_all(writes.iter().skip(self.journal.abandon()));
+    pub fn apply(&mut self, book: &mut Book, writes: &Packed<Write>) {
+        book.whole_mut().apply_all(writes.iter().skip(self.journal.abandon()));
     }
 
     /// Runs the next costly rules side by side, and files their traces for the serial pass to validate. Returns the

@@ -26,7 +26,7 @@ mod undo;
 mod verdicts;
 mod workers;
 
-pub use book::Book;
+pub use book::{Book, Sharding};
 pub use conflict::{Conflict, find_conflict};
 pub use engine::{Engine, STEP_MAX, Step, Totals};
 pub use forecast::{Expected, FORECAST_COST, Forecast, Moment};

@@ -4,7 +4,7 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, Unopened, View, Write, execute_in_detail,
 };
 use keelhaul_protocol::Formats;
-use keelhaul_state::State;
+use keelhaul_state::{Catalog, State};
 
 use crate::{
     journal::Journal,
@@ -15,7 +15,48 @@ use crate::{
 /// What each further member, item or account of a transaction takes, in a rule's instructions.
 const STEP_COST: u64 = 4 * LOOKUP_COST;
 
+/// What a far read takes, in a rule's instructions.
+const FAR_READ_COST: u64 = 40 * LOOKUP_COST;
+
+/// What a pass executes on: the whole state, or what the shards have leased.
+pub(crate) trait Store: View {
+    fn catalog(&self) -> &Catalog;
+    /// As [`State::transfer`].
+    fn transfer(&mut self, leg: Leg) -> Option<[Amount; 2]>;
+    /// As [`State::apply`].
+    fn apply(&mut self, write: &Write);
+    /// How many reads have had to lock a shard.
+    fn far_reads(&self) -> u64;
+}
+
+impl Store for State {
+    #[inline]
+    fn catalog(&self) -> &Catalog {
+        Self::catalog(self)
+    }
+
+    #[inline]
+    fn transfer(&mut self, leg: Leg) -> Option<[Amount; 2]> {
+        Self::transfer(self, leg)
+    }
+
+    fn apply(&mut self, write: &Write) {
+        Self::apply(self, write);
+    }
+
+    #[inline]
+    fn far_reads(&self) -> u64 {
+        0
+    }
+}
+
+/// Gets a whole state ready for the first of some transactions.
+pub(crate) fn prefetch(state: &mut State, _: Seq, transactions: &[Transaction]) -> usize {
+    state.prepare(transactions)
+}
+
 /// How far a pass came.
+#[derive(Default)]
 pub(crate) struct PassResult {
     /// The transactions that now have their outcomes.
     pub transactions: usize,
@@ -26,14 +67,17 @@ pub(crate) struct PassResult {
 }
 
 /// Executes transactions, of which the first is numbered `first`, until it has spent its budget or must defer one.
-pub(crate) fn serial_pass(
-    state: &mut State,
+/// `prepare` gets ready for the first of some transactions, and says for how many it did. With 0 it ends the pass.
+pub(crate) fn serial_pass<S: Store>(
+    state: &mut S,
+    mut prepare: impl FnMut(&mut S, Seq, &[Transaction]) -> usize,
     journal: &mut Journal,
     mut verdicts: Verdicts<'_>,
     first: Seq,
     transactions: &[Transaction],
     switched_at: Option<Seq>,
 ) -> PassResult {
+    let budget = verdicts.budget + FAR_READ_COST * state.far_reads();
     let mut exact = Exact {
         state,
         journal,
@@ -42,14 +86,16 @@ pub(crate) fn serial_pass(
         is_undoable: false,
         is_irreversible: false,
     };
-    let (mut passed, mut prepared) =
-        (PassResult { transactions: 0, needs_rule: false, irreversible: Seq(0) }, 0);
+    let (mut passed, mut prepared) = (PassResult::default(), 0);
     for (place, transaction) in transactions.iter().enumerate() {
-        if verdicts.spent + exact.spent > verdicts.budget {
+        if verdicts.spent + exact.spent + FAR_READ_COST * exact.state.far_reads() > budget {
             break;
         }
         if place == prepared {
-            prepared += exact.state.prepare(&transactions[place..]);
+            prepared += prepare(exact.state, Seq(first.0 + place as u64), &transactions[place..]);
+            if place == prepared {
+                break;
+            }
         }
         exact.is_undoable = exact.state.catalog().rules_digest() != 0;
         let steps = transaction.operation.steps();
@@ -82,8 +128,8 @@ pub(crate) fn serial_pass(
 }
 
 /// The state after every transaction before the present one. It writes each change in the journal.
-struct Exact<'a> {
-    state: &'a mut State,
+struct Exact<'a, S> {
+    state: &'a mut S,
     journal: &'a mut Journal,
     /// The work that long transactions have taken, in a rule's instructions.
     spent: u64,
@@ -94,7 +140,7 @@ struct Exact<'a> {
     is_irreversible: bool,
 }
 
-impl View for Exact<'_> {
+impl<S: Store> View for Exact<'_, S> {
     keelhaul_clearing::read_records_from!(state);
 
     #[inline]

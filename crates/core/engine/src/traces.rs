@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, VecDeque, vec_deque},
-    sync::OnceLock,
+    ops::Range,
+    sync::{Arc, OnceLock},
 };
 
 use keelhaul_clearing::{RuleId, Seq, View};
@@ -41,7 +42,7 @@ impl ChunkTraces {
 #[derive(Default)]
 pub struct Traces {
     /// Whole chunks in sequence order.
-    in_order: VecDeque<ChunkTraces>,
+    in_order: VecDeque<Arc<ChunkTraces>>,
     /// Traces that this node's own workers made, while looking ahead.
     local: BTreeMap<Seq, Vec<Trace>>,
 }
@@ -49,7 +50,7 @@ pub struct Traces {
 impl Traces {
     /// Takes the traces of a chunk that follows all those before.
     pub fn admit(&mut self, traces: &PackedTraces) {
-        self.in_order.push_back(ChunkTraces { packed: traces.clone(), decoded: OnceLock::new() });
+        self.in_order.push_back(Arc::new(ChunkTraces { packed: traces.clone(), decoded: OnceLock::new() }));
     }
 
     pub(crate) fn file_local(&mut self, trace: Trace) {
@@ -67,7 +68,14 @@ impl Traces {
     /// The chunks that end by `through` and are yet to be decoded.
     pub(crate) fn undecoded(&self, through: Seq) -> impl Iterator<Item = &ChunkTraces> {
         let near = self.in_order.iter().take_while(move |chunk| chunk.packed.last() <= through);
-        near.filter(|chunk| chunk.decoded.get().is_none())
+        near.filter(|chunk| chunk.decoded.get().is_none()).map(|chunk| &**chunk)
+    }
+
+    /// The chunks that may have traces of these transactions.
+    pub(crate) fn of(&self, seqs: Range<Seq>) -> Vec<Arc<ChunkTraces>> {
+        let [first, last] = [seqs.start, seqs.end]
+            .map(|seq| self.in_order.partition_point(|chunk| chunk.packed.last() < seq));
+        self.in_order.range(first..self.in_order.len().min(last + 1)).cloned().collect()
     }
 
     pub(crate) fn cursor(&self) -> Cursor<'_> {
@@ -78,7 +86,7 @@ impl Traces {
 /// Finds the traces of one transaction after another.
 pub(crate) struct Cursor<'a> {
     traces: &'a Traces,
-    chunks: vec_deque::Iter<'a, ChunkTraces>,
+    chunks: vec_deque::Iter<'a, Arc<ChunkTraces>>,
     /// What is left of the present chunk.
     rest: &'a [Trace],
     /// The last transaction that had a valid trace, and the place after that one among its traces.
@@ -122,7 +130,7 @@ impl<'a> Cursor<'a> {
         // A transaction is in one chunk only.
         if self.rest.last().is_none_or(|trace| trace.seq < seq) {
             let chunk =
-                self.chunks.find(|chunk| chunk.packed.last() >= seq).map_or(&[][..], ChunkTraces::decoded);
+                self.chunks.find(|chunk| chunk.packed.last() >= seq).map_or(&[][..], |chunk| chunk.decoded());
             self.rest = &chunk[chunk.partition_point(|trace| trace.seq < seq)..];
         }
         self.rest = &self.rest[self.rest.iter().take_while(|trace| trace.seq < seq).count()..];

@@ -1,7 +1,6 @@
 //! What a write replaced, so that a request which is struck halfway can be taken back.
 
 use keelhaul_clearing::{Amount, Asset, Authority, Row, RowValue, View, Write};
-use keelhaul_state::State;
 
 /// What was where a write went. The write itself says where that is.
 pub(crate) enum Replaced {
@@ -13,7 +12,7 @@ pub(crate) enum Replaced {
 
 impl Replaced {
     /// `None` if nothing could take the write back. Only the venue's own operations make such writes.
-    pub fn by(write: &Write, state: &State) -> Option<Self> {
+    pub fn by(write: &Write, state: &impl View) -> Option<Self> {
         Some(match *write {
             Write::Balance { account, asset, .. } => Self::Balance(state.balance(account, asset)),
             Write::Authority { account, broker, .. } => Self::Authority(state.authority(account, broker)),

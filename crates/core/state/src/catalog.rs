@@ -8,7 +8,10 @@ use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
 use keelhaul_rules::Module;
 use rustc_hash::FxBuildHasher;
 
-use crate::memory::Directory;
+use crate::{
+    memory::Directory,
+    terms::{Followers, SharedTerms},
+};
 
 /// The date, the feature level, the assets and the rules. Every shard holds all of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -23,6 +26,7 @@ pub struct Catalog {
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     rules: IndexMap<RuleId, Module, FxBuildHasher>,
     rules_digest: u64,
+    followers: Followers,
 }
 
 impl Catalog {
@@ -118,6 +122,15 @@ impl Catalog {
         self.rules_digest
     }
 
+    pub(crate) fn shared_terms(&mut self) -> SharedTerms {
+        let made = || {
+            let terms = SharedTerms::default();
+            self.assets.iter_from(0).for_each(|(asset, record)| terms.note(AssetId(asset), record));
+            terms
+        };
+        self.followers.0.get_or_insert_with(made).clone()
+    }
+
     /// Makes a change, unless it is one to accounts or rows.
     pub fn apply(&mut self, write: &Write) {
         match write {
@@ -133,6 +146,7 @@ impl Catalog {
                 if before.as_ref().is_none_or(|it| (it.rule, it.cost_max) != (record.rule, record.cost_max)) {
                     self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, &before));
                     self.rules_digest ^= rule_digest(*asset, record);
+                    self.followers.0.iter().for_each(|terms| terms.note(*asset, record));
                 }
             }
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),

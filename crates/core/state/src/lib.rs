@@ -8,6 +8,7 @@
 mod catalog;
 mod coalescer;
 mod commitment;
+mod gather;
 mod holder;
 mod memory;
 mod partition;
@@ -16,15 +17,18 @@ mod recording;
 mod serial;
 mod shortcuts;
 mod state;
+mod terms;
 
 pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
 pub use commitment::{
     BalanceProof, Commitment, Hash, NoRowsProof, PartitionPath, RowProof, genesis_root, state_root,
 };
+pub use gather::{Gathered, Summary, Wanted};
 pub use holder::Holder;
 pub use memory::prefetch;
 pub use prefetch::PREFETCH_BATCH;
 pub use recording::Recording;
 pub use serial::{KnownVerdicts, Serial};
-pub use state::State;
+pub use state::{State, runs};
+pub use terms::{Involved, SharedTerms};

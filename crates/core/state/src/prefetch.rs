@@ -4,8 +4,8 @@
 //! so a whole batch goes down together: first to the rows that it names, then to the assets, the accounts, and what those hold.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Authority, BrokerId, FeatureLevel, Lifecycle, Reach, Record, RowKey, RuleId,
-    Table, Touch, Transaction, View, Write,
+    AccountId, Amount, AssetId, Authority, BrokerId, FeatureLevel, Lifecycle, Ranges, Reach, Record, RowKey,
+    RuleId, Table, Touch, Transaction, View, Write,
 };
 
 use crate::{
@@ -67,6 +67,11 @@ impl State {
         Tree::find_all(self.row_searches(&Vec::from_iter(keys)), |(leaf, ..), _| leaf.prefetch_node());
     }
 
+    /// Starts loading about [`PREFETCH_BATCH`] authorities.
+    pub(crate) fn prefetch_authorities(&self, keys: &[(AccountId, BrokerId)]) {
+        Batch { authorities: keys.to_vec(), ..Batch::new(self, 0) }.load_authorities();
+    }
+
     /// A search for each key whose owner has any row in its table.
     fn row_searches<'k>(&self, keys: &'k [RowKey]) -> Vec<Search<'_, RowName, ShortBytes, &'k RowKey>> {
         let owners = keys.iter().filter_map(|key| {
@@ -87,7 +92,7 @@ impl State {
     }
 
     #[inline]
-    fn slots<Tag: Copy>(
+    pub(crate) fn slots<Tag: Copy>(
         &self,
         accounts: impl Iterator<Item = (AccountId, Tag)>,
     ) -> impl ExactSizeIterator<Item = (&Slot, Tag)> {
@@ -184,7 +189,7 @@ impl<'a> Batch<'a> {
             batch.load_rows();
         }
         transactions.for_each(|transaction| {
-            transaction.for_each_touch(|key| state.row(key), |touch| batch.want(touch))
+            transaction.for_each_touch(Ranges::Sampled, |key| state.row(key), |touch| batch.want(touch))
         });
         if !batch.touches.is_empty() {
             batch.accounts.push(Wanted { account: AccountId::FEES, touch: 0 });

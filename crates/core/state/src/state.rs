@@ -1,6 +1,6 @@
 //! One shard of the state, at one point in the sequence.
 
-use std::{fmt, ops::RangeInclusive};
+use std::{fmt, ops::RangeInclusive, sync::Arc};
 
 use itertools::{Either, Itertools};
 use keelhaul_clearing::{
@@ -16,13 +16,15 @@ use crate::{
     memory::{ShortBytes, Tree},
     partition::{self, Partition, RUN_ACCOUNTS, RowName, place_of},
     shortcuts::Shortcuts,
+    terms::SharedTerms,
 };
 
 /// A shard's accounts and rows, and the catalog. To a transaction, accounts outside the shard do not exist.
 #[derive(Clone)]
 pub struct State {
     shard: Shard,
-    catalog: Catalog,
+    /// Copies share it until one of them changes it.
+    catalog: Arc<Catalog>,
     /// Each is made when it is first written to.
     partitions: Box<[Option<Box<Partition>>; PARTITIONS as usize]>,
     /// A bit for each table that has ever had a row, so that asking a venue that does not use it costs one load.
@@ -40,13 +42,7 @@ impl State {
 
     fn empty(shard: Shard) -> Self {
         let partitions = Box::new([const { None }; _]);
-        Self {
-            shard,
-            catalog: Catalog::default(),
-            partitions,
-            used_tables: 0,
-            shortcuts: Shortcuts::default(),
-        }
+        Self { shard, catalog: Arc::default(), partitions, used_tables: 0, shortcuts: Shortcuts::default() }
     }
 
     /// Which accounts it holds.
@@ -57,6 +53,11 @@ impl State {
     /// The date, the assets and the rules.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    /// The terms of its securities, which its catalog keeps up to date from now on.
+    pub fn shared_terms(&mut self) -> SharedTerms {
+        Arc::make_mut(&mut self.catalog).shared_terms()
     }
 
     /// About how many bytes of memory so many accounts and balances take.
@@ -93,8 +94,8 @@ impl State {
                 self.set_authority(account, broker, record.as_deref().copied());
             }
             Write::Row(ref row) if shard.contains(row.key.home()) => self.set_row(row),
-            // The catalog ignores what is left of the writes to accounts, which are those of other shards.
-            _ => self.catalog.apply(write),
+            Write::Balance { .. } | Write::Authority { .. } | Write::Row(_) => {}
+            _ => Arc::make_mut(&mut self.catalog).apply(write),
         }
     }
 
@@ -125,8 +126,15 @@ impl State {
 
     /// Moves one partition into a state of its own, with an empty catalog, so that another thread can write to it.
     pub fn take_partition(&mut self, partition: u16) -> Self {
-        let mut taken = Self::empty(Shard { index: partition, count: PARTITIONS });
-        taken.partitions[usize::from(partition)] = self.partitions[usize::from(partition)].take();
+        self.take_shard(Shard { index: partition, count: PARTITIONS })
+    }
+
+    /// The same for the partitions of a shard.
+    pub fn take_shard(&mut self, shard: Shard) -> Self {
+        let mut taken = Self::empty(shard);
+        for partition in shard.partitions().map(usize::from) {
+            taken.partitions[partition] = self.partitions[partition].take();
+        }
         (taken.used_tables, self.shortcuts) = (self.used_tables, Shortcuts::default());
         taken
     }
@@ -310,7 +318,7 @@ impl State {
 
     fn set_row(&mut self, row: &Row) {
         if !self.shortcuts.rows.get_mut(row.key).is_some_and(|known| known.overwrite(&row.value)) {
-            self.used_tables |= 1 << row.key.table as u32;
+            self.note_use(row.key.table);
             self.shortcuts.rows.forget(row.key.home());
             self.partition_mut(row.key.home()).set_row(row);
         }
@@ -357,9 +365,16 @@ impl State {
         self.partition_of(account)?.authorities().get(place_of(account))
     }
 
+    /// Whether a table may have rows.
     #[inline]
-    pub(crate) fn uses(&self, table: Table) -> bool {
+    pub fn uses(&self, table: Table) -> bool {
         self.used_tables >> table as u32 & 1 != 0
+    }
+
+    /// Notes that a table has had a row, which may be in partitions that were taken.
+    #[inline]
+    pub fn note_use(&mut self, table: Table) {
+        self.used_tables |= 1 << table as u32;
     }
 
     /// The rows with a key's table and owner.
@@ -384,7 +399,7 @@ impl State {
 }
 
 /// The parts of a range of accounts that are in a shard, each within one partition: its first account, and how many.
-pub(crate) fn runs(shard: Shard, first: AccountId, count: u32) -> impl Iterator<Item = (AccountId, u32)> {
+pub fn runs(shard: Shard, first: AccountId, count: u32) -> impl Iterator<Item = (AccountId, u32)> {
     let (mut next, end) = (u64::from(first.0), (u64::from(first.0) + u64::from(count)).min(1 << u32::BITS));
     let all = std::iter::from_fn(move || {
         let start = next;

@@ -129,23 +129,24 @@ impl Resolver {
         let state = State::genesis(Shard::WHOLE);
         let has_threads = !workers.are_simulated();
         workers.size_min = settings.parallel_transactions_min;
+        let mut engine =
+            Engine::new(workers).with_budget(u64::from(settings.strike_after_us) * SLOWEST_COST_PER_US);
+        engine.sharding = settings.sharding();
         Self {
             id,
             topology: topology.clone(),
             settings,
-            readiness: Readiness::loading(archives, &workers, Time::ZERO),
+            readiness: Readiness::loading(archives, &engine.workers, Time::ZERO),
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::default(),
             subscription: Subscription::new(id, topology),
             fence: Fence::default(),
             block_fetcher: BlockFetcher::default(),
-            intake: Intake::new(initial_keys.clone(), workers.scheduler()),
+            intake: Intake::new(initial_keys.clone(), engine.workers.scheduler()),
             pipeline: Pipeline::new(state, Registry::default()),
             dispatcher: Dispatcher::new(id, topology, settings),
-            validator: Validator::new(
-                Engine::new(workers).with_budget(u64::from(settings.strike_after_us) * SLOWEST_COST_PER_US),
-            ),
+            validator: Validator::new(engine),
             gateway_service: GatewayService::default(),
             read_service: ReadService::new(initial_keys).with_sideline(has_threads),
             entry_timer: EntryTimer::default(),

@@ -210,6 +210,11 @@ impl Pipeline {
         let has_block = self.entries.front().is_some_and(|entry| entry.fetched.is_some());
         let allowed =
             if has_block && !run_lengths.is_empty() { 0 } else { through.0.saturating_sub(self.executed.0) };
+        if !has_block {
+            let (next, queue) = (self.executed.0 + 1, &self.transactions);
+            let waiting = Seq(next)..Seq(self.sequenced().0 + 1);
+            validator.engine.expect(&mut self.book, waiting, |seq| queue.get((seq.0 - next) as usize));
+        }
         let transactions = self.transactions.front();
         let transactions = &transactions[..transactions.len().min(allowed as usize)];
         if transactions.is_empty() && run_lengths.is_empty() {
@@ -220,16 +225,15 @@ impl Pipeline {
         let jobs = vec![Job::new(0, || drop(discarded))];
         let first = Seq(self.executed.0 + 1);
         let (count, packed, elapsed) =
-            validator.execute(self.book.whole_mut(), first, transactions, &run_lengths, jobs, io);
+            validator.execute(&mut self.book, first, transactions, &run_lengths, jobs, io);
         count_calls(self, &validator.engine, elapsed);
         self.packed.extend(packed);
         self.pass(count);
         // Results that would not keep the workers busy need not wait for the next step.
         let run_lengths = self.complete_lengths();
         if !validator.engine.workers.pay_for(run_lengths.iter().sum()) {
-            self.packed.extend(
-                validator.engine.step(self.book.whole_mut(), first, &[], &run_lengths, Vec::new()).packed,
-            );
+            self.packed
+                .extend(validator.engine.step(&mut self.book, first, &[], &run_lengths, Vec::new()).packed);
         }
         true
     }
@@ -272,7 +276,7 @@ impl Pipeline {
             } else {
                 let fetched = front.fetched.take()?;
                 assert_eq!(fetched.outcomes.len(), front.length, "a block fits its entry");
-                validator.engine.apply(self.book.whole_mut(), &fetched.writes);
+                validator.engine.apply(&mut self.book, &fetched.writes);
                 let count = (front.last.0 - self.executed.0) as usize;
                 self.pass(count);
                 Executed { new_date: Some(self.book.date()), ..fetched }

@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, time::Duration};
 
-use keelhaul_engine::Workers;
+use keelhaul_engine::{Sharding, Workers};
 use serde::{Deserialize, Serialize};
 
 /// Where rules run whose reads keep going stale.
@@ -50,6 +50,9 @@ pub struct Settings {
     /// Fewer transactions than this are decoded and packed on one core, as that takes less time than waking the others.
     #[default(4096)]
     pub parallel_transactions_min: usize,
+    /// A smaller state is never split among the cores, as it mostly stays in the cache.
+    #[default(64 << 20)]
+    pub sharded_bytes_min: u64,
     /// Who reads for a chunk.
     #[default(Reads::Inlined)]
     pub reads: Reads,
@@ -69,6 +72,12 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn strike_after(&self) -> Duration {
         Duration::from_micros(self.strike_after_us.into())
+    }
+
+    /// The state is split once half as many transactions wait as are worth decoding in parallel.
+    pub(crate) fn sharding(&self) -> Sharding {
+        let waiting_min = self.parallel_transactions_min / 2;
+        Sharding::new((waiting_min / 4).clamp(8, 512), waiting_min, self.sharded_bytes_min)
     }
 
     /// Threads for a resolver that will run on the calling thread.

@@ -102,6 +102,7 @@ impl Scenario {
                 reads: pick(rng, &[Reads::Inlined, Reads::Inlined, Reads::Fetched]),
                 cross_check: rng.random_ratio(1, 4),
                 parallel_transactions_min: 2,
+                sharded_bytes_min: 0,
                 ..Default::default()
             },
             archive: archive(rng),

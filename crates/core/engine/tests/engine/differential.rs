@@ -1,7 +1,7 @@
 //! The engine on real threads, against one transaction at a time, which is what `keelhaul replay` runs.
 
 use keelhaul_clearing::{Outcome, RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Engine, Executed, Job, Source, Totals, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Job, Sharding, Source, Totals, Workers};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -53,9 +53,13 @@ pub fn traces(log: &[Transaction], missed: f64, seed: u64) -> Vec<Trace> {
     tracer.traces
 }
 
+pub fn genesis() -> Book {
+    Book::new(State::genesis(Shard::WHOLE))
+}
+
 /// Packs runs, and executes nothing.
 pub fn pack(engine: &mut Engine, run_lengths: &[usize]) -> Vec<Executed> {
-    engine.step(&mut State::genesis(Shard::WHOLE), Seq(1), &[], run_lengths, vec![]).packed
+    engine.step(&mut genesis(), Seq(1), &[], run_lengths, vec![]).packed
 }
 
 struct Run {
@@ -68,8 +72,9 @@ struct Run {
 /// Gives an engine the log in pieces of random lengths. It has a thread to itself, which its pool takes over.
 fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run {
     let work = || {
-        let mut state = State::genesis(Shard::WHOLE);
+        let mut book = genesis();
         let mut engine = Engine::new(Workers::threads(threads.try_into().unwrap()).unwrap());
+        engine.sharding = Sharding::new([16, 100][seed as usize % 2], 0, 0);
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
         traces
             .chunk_by(|a, b| a.seq.0 / 50 == b.seq.0 / 50)
@@ -84,7 +89,10 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
             let runs = vec![ENTRY; done / ENTRY - blocks.len()];
             let mut jobs_done = [0; 3];
             let jobs = jobs_done.iter_mut().map(|count| Job::new(1, || *count += 1)).collect();
-            let step = engine.step(&mut state, Seq(done as u64 + 1), &log[done..offered], &runs, jobs);
+            engine.expect(&mut book, Seq(done as u64 + 1)..Seq(log.len() as u64 + 1), |seq| {
+                &log[seq.0 as usize - 1]
+            });
+            let step = engine.step(&mut book, Seq(done as u64 + 1), &log[done..offered], &runs, jobs);
             assert_eq!(jobs_done, [1; 3]);
             sources.extend(step.calls.iter().map(|call| call.source));
             done += step.executed;
@@ -94,7 +102,7 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
             }
         }
         blocks.extend(pack(&mut engine, &[done % ENTRY]));
-        Run { blocks, state, totals: engine.totals(), sources }
+        Run { blocks, state: book.whole().clone(), totals: engine.totals(), sources }
     };
     std::thread::scope(|scope| scope.spawn(work).join().unwrap())
 }
@@ -185,15 +193,15 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
     let log = conflict::random(6, ENTRY);
     let whole = check(&log, &[], 6);
     for done in [0, 1, 300, 511, 512, 513, 1024, ENTRY - 1] {
-        let (mut state, mut executed) = (State::genesis(Shard::WHOLE), 0);
+        let (mut book, mut executed) = (genesis(), 0);
         let mut engine = Engine::new(Workers::simulated(3.try_into().unwrap(), 6));
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
         while executed < done {
             executed +=
-                engine.step(&mut state, Seq(executed as u64 + 1), &log[executed..done], &[], vec![]).executed;
+                engine.step(&mut book, Seq(executed as u64 + 1), &log[executed..done], &[], vec![]).executed;
         }
-        engine.apply(&mut state, &whole.blocks[0].writes);
-        assert!(state.writes().eq(whole.state.writes()), "after {done} transactions");
+        engine.apply(&mut book, &whole.blocks[0].writes);
+        assert!(book.whole().writes().eq(whole.state.writes()), "after {done} transactions");
     }
 }
 

@@ -1,6 +1,7 @@
 //! The engine's tests, in one program so that they are linked once.
 
 mod differential;
+mod disturbances;
 mod forecast;
 mod speculator;
 mod swarm;

@@ -6,7 +6,7 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Movement, Operation, Price, RuleId,
     Security, Seq, Shard, Symbol, Transaction, execute_in_detail,
 };
-use keelhaul_engine::{Engine, Executed, Totals, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Totals, Workers};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{
     Module,
@@ -16,13 +16,16 @@ use keelhaul_state::State;
 use keelhaul_workload::conflict;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::differential::{pack, traces};
+use crate::{
+    differential::{genesis, pack, traces},
+    disturbances::Disturbances,
+};
 
 const TRAFFIC: usize = 4000;
 const FIRST_DAY: u32 = 20_000;
 const LARGEST: u64 = i64::MAX as u64;
 
-fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+pub fn pick<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
     choices[random.random_range(0..choices.len())]
 }
 
@@ -281,10 +284,10 @@ impl Market {
 
 /// The blocks that one worker makes of entries which end at `ends`, and the state, both held to serial execution.
 fn reference(log: &[Transaction], ends: &[usize]) -> (Vec<Executed>, State) {
-    let (mut state, mut done) = (State::genesis(Shard::WHOLE), 0);
+    let (mut book, mut done) = (genesis(), 0);
     let mut engine = Engine::new(Workers::simulated(1.try_into().unwrap(), 0));
     while done < log.len() {
-        done += engine.step(&mut state, Seq(done as u64 + 1), &log[done..], &[], vec![]).executed;
+        done += engine.step(&mut book, Seq(done as u64 + 1), &log[done..], &[], vec![]).executed;
     }
     let blocks = pack(&mut engine, &Vec::from_iter(ends.windows(2).map(|it| it[1] - it[0])));
     let (mut serial, mut runner) = (State::genesis(Shard::WHOLE), Runner::new());
@@ -320,15 +323,19 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
     let ends = Vec::from_iter(std::iter::successors(Some(0), next_end));
     let (blocks, serial) = reference(&log, &ends);
 
-    let cores = random.random_range(2..6).try_into().unwrap();
+    let cores = random.random_range(2..8).try_into().unwrap();
     let mut workers = if seed.is_multiple_of(4) {
         Workers::threads(cores).unwrap()
     } else {
         Workers::simulated(cores, seed)
     };
     workers.size_min = pick(random, &[1, 2, 50]);
-    let (mut engine, mut state) = (Engine::new(workers), State::genesis(Shard::WHOLE));
+    let (mut engine, mut book) = (Engine::new(workers), genesis());
+    let mut disturbances = Disturbances::new(&log, seed, &mut engine);
     let (stale, lost) = (pick(random, &[0.0, 0.002, 0.1]), pick(random, &[0.0, 0.05, 0.05, 1.0]));
+    // Many rules without a valid trace make the book whole.
+    let is_traced_well = seed % 3 == 1;
+    let (stale, lost) = if is_traced_well { (0.002, 0.0) } else { (stale, lost) };
     // The executors miss changes to the records too: these are refused, as they come from a broker.
     let mut seen = log.clone();
     for change in seen.iter_mut().rev().take(TRAFFIC).filter(|it| it.movements().is_empty()) {
@@ -336,7 +343,7 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
             change.by = BrokerId(1);
         }
     }
-    let field = random.random_range(0..6);
+    let field = if is_traced_well { 3 } else { random.random_range(0..6) };
     seen.iter_mut().for_each(|it| falsify(&mut it.operation, field));
     for chunk in traces(&seen, stale, seed).chunk_by(|a, b| a.seq.0 / 37 == b.seq.0 / 37) {
         if !random.random_bool(lost) {
@@ -350,9 +357,12 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
     while packed < blocks.len() {
         let offered = &log[done..log.len().min(done + pick(random, &[5, 60, 600, 6000, 6000]))];
         let runs = if random.random() { complete(done, packed) } else { Vec::new() };
-        let step = engine.step(&mut state, Seq(done as u64 + 1), offered, &runs, vec![]);
-        done += step.executed;
-        let (mut made, is_interrupted) = (step.packed, random.random_bool(interruptions));
+        disturbances.before_step(&mut engine, &mut book, done);
+        let step = engine.step(&mut book, Seq(done as u64 + 1), offered, &runs, vec![]);
+        let (executed, mut made) = (step.executed, step.packed);
+        // Steps on leased values are short, and blocks would otherwise finish nearly all of their entries.
+        let is_interrupted = random.random_bool(interruptions * if book.is_split() { 0.1 } else { 1.0 });
+        done = disturbances.after_step(&mut engine, &mut book, done, done + executed);
         if is_interrupted || done == log.len() {
             made.extend(pack(&mut engine, &complete(done, packed + made.len())));
         }
@@ -361,39 +371,54 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
         // Another node's block finishes the entry, or a checkpoint from its end does.
         if is_interrupted && packed < blocks.len() {
             if random.random_ratio(3, 4) {
-                engine.apply(&mut state, &blocks[packed].writes);
+                engine.apply(&mut book, &blocks[packed].writes);
             } else {
-                state = State::genesis(Shard::WHOLE);
+                book.whole();
+                let mut state = State::genesis(Shard::WHOLE);
                 blocks[..=packed].iter().for_each(|block| state.apply_all(block.writes.iter()));
+                book = Book::new(state);
                 engine.restart();
             }
             packed += 1;
             done = ends[packed];
         }
     }
-    assert!(state.writes().eq(serial.writes()), "the state is not the serial one");
+    assert!(book.whole().writes().eq(serial.writes()), "the state is not the serial one");
+    disturbances.finish();
     engine.totals()
 }
 
-/// Runs so many seeds, unless the environment says how many. Gives the sums of `overlapped` and `lookahead_runs`.
-fn swarm(seeds: u64, log: fn(u64) -> Vec<Transaction>) -> (u64, u64) {
+/// Runs so many seeds, unless the environment says how many, and gives each one's totals.
+fn swarm(seeds: u64, log: fn(u64) -> Vec<Transaction>) -> Vec<Totals> {
     let seeds = std::env::var("SWARM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
-    (0..seeds).fold((0, 0), |(overlapped, ahead), seed| {
+    let totals = Vec::from_iter((0..seeds).map(|seed| {
         // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
         let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-        let totals = thread.spawn(move || run(seed, log(seed))).unwrap().join().unwrap();
-        (overlapped + totals.overlapped, ahead + totals.lookahead_runs)
-    })
+        thread.spawn(move || run(seed, log(seed))).unwrap().join().unwrap()
+    }));
+    let [leased, far] = [sum(&totals, |it| it.leased), sum(&totals, |it| it.far_reads)];
+    assert!(leased > 1000 * seeds && far > 100 * seeds, "a path was hardly taken: {leased} {far}");
+    totals
+}
+
+fn sum(totals: &[Totals], field: fn(&Totals) -> u64) -> u64 {
+    totals.iter().map(field).sum()
 }
 
 #[test]
 fn every_swarm_gives_the_serial_results() {
-    let (overlapped, ahead) = swarm(200, |seed| Market::new(seed).log());
+    let totals = swarm(200, |seed| Market::new(seed).log());
+    let [overlapped, ahead] = [sum(&totals, |it| it.overlapped), sum(&totals, |it| it.lookahead_runs)];
     assert!(overlapped > 1000 && ahead > 100, "a path was hardly taken: {overlapped} {ahead}");
 }
 
 #[test]
+fn every_swarm_of_level_2_gives_the_serial_results() {
+    swarm(40, |seed| conflict::level_2(seed, TRAFFIC + 250));
+}
+
+#[test]
 fn every_swarm_of_level_4_gives_the_serial_results() {
-    let (overlapped, _) = swarm(40, |seed| conflict::level_4(seed, TRAFFIC + 250));
+    let overlapped = sum(&swarm(40, |seed| conflict::level_4(seed, TRAFFIC + 250)), |it| it.overlapped);
     assert!(overlapped > 100, "workers hardly overlapped: {overlapped}");
 }

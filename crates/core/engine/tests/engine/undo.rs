@@ -2,12 +2,12 @@
 
 use std::num::NonZero;
 
-use keelhaul_clearing::{Seq, Shard};
-use keelhaul_engine::{Engine, Workers};
-use keelhaul_state::{Serial, State};
+use keelhaul_clearing::Seq;
+use keelhaul_engine::{Book, Engine, Workers};
+use keelhaul_state::Serial;
 use keelhaul_workload::conflict;
 
-use crate::differential::pack;
+use crate::differential::{genesis, pack};
 
 #[test]
 fn every_run_of_brokers_transactions_can_be_undone_and_then_executed_again() {
@@ -15,25 +15,25 @@ fn every_run_of_brokers_transactions_can_be_undone_and_then_executed_again() {
         [conflict::random, conflict::level_2, conflict::level_4].map(|make| make(seed, 3_000))
     }) {
         let mut engine = Engine::new(Workers::simulated(NonZero::<usize>::MIN, 0));
-        let (mut state, mut outcomes, mut undone) = (State::genesis(Shard::WHOLE), Vec::new(), 0);
+        let (mut book, mut outcomes, mut undone) = (genesis(), Vec::new(), 0);
         for run in log.chunk_by(|one, next| one.operation.is_venue_only() == next.operation.is_venue_only()) {
             let first = outcomes.len() as u64 + 1;
-            let execute = |engine: &mut Engine, state: &mut State| {
+            let execute = |engine: &mut Engine, book: &mut Book| {
                 let mut done = 0;
                 while done < run.len() {
                     done +=
-                        engine.step(state, Seq(first + done as u64), &run[done..], &[], Vec::new()).executed;
+                        engine.step(book, Seq(first + done as u64), &run[done..], &[], Vec::new()).executed;
                 }
             };
-            if !run[0].operation.is_venue_only() && state.catalog().rules_digest() != 0 {
-                let before = Vec::from_iter(state.writes());
-                execute(&mut engine, &mut state);
+            if !run[0].operation.is_venue_only() && book.catalog().rules_digest() != 0 {
+                let before = Vec::from_iter(book.whole().writes());
+                execute(&mut engine, &mut book);
                 assert!(engine.can_undo_from(Seq(first)), "{run:?}");
-                engine.undo(&mut state, run.len());
-                assert!(state.writes().eq(before), "{run:?}");
+                engine.undo(&mut book, run.len());
+                assert!(book.whole().writes().eq(before), "{run:?}");
                 undone += run.len();
             }
-            execute(&mut engine, &mut state);
+            execute(&mut engine, &mut book);
             outcomes.extend(pack(&mut engine, &[run.len()])[0].outcomes.iter());
         }
         assert!(undone > 1_000 && outcomes == Serial::new().execute_all(&log));
@@ -55,10 +55,10 @@ fn what_follows_the_first_set_rule_in_the_same_step_can_be_undone() {
     ];
     let log = log.map(|line| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap());
     let mut engine = Engine::new(Workers::simulated(NonZero::<usize>::MIN, 0));
-    let (mut state, mut serial) = (State::genesis(Shard::WHOLE), Serial::new());
-    assert_eq!(engine.step(&mut state, Seq(1), &log, &[], Vec::new()).executed, log.len());
+    let (mut book, mut serial) = (genesis(), Serial::new());
+    assert_eq!(engine.step(&mut book, Seq(1), &log, &[], Vec::new()).executed, log.len());
     assert!(engine.can_undo_from(Seq(7)));
-    engine.undo(&mut state, 2);
+    engine.undo(&mut book, 2);
     serial.execute_all(&log[..6]);
-    assert!(state.writes().eq(serial.state().writes()));
+    assert!(book.whole().writes().eq(serial.state().writes()));
 }

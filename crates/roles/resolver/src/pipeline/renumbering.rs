@@ -120,7 +120,7 @@ impl Pipeline {
         let Some(first) = places.into_iter().filter(is_news).min() else { return false };
         assert!(done < Some(first), "nothing is struck that this resolver may have shown");
         if let Some(begun) = begun.filter(|begun| begun.place == first) {
-            engine.undo(self.book.whole_mut(), (self.executed.0 + 1 - begun.first.0) as usize);
+            engine.undo(&mut self.book, (self.executed.0 + 1 - begun.first.0) as usize);
             self.executed = Seq(begun.first.0 - 1);
         }
 

@@ -64,7 +64,7 @@ fn resolver() -> Resolver {
     let [venue, broker] = ["venue", "broker"].map(|key| KeyProof::of(key).key_id());
     let keys = [(venue, KeyGrant::full(BrokerId::VENUE)), (broker, KeyGrant::full(BrokerId(1)))].into();
     let topology = Topology { nodes: vec![GATEWAY, RESOLVER], ..Topology::default() };
-    let settings = Settings { parallel_transactions_min: 4, ..Settings::default() };
+    let settings = Settings { parallel_transactions_min: 4, sharded_bytes_min: 0, ..Settings::default() };
     let workers = Workers::simulated(NonZero::new(4).unwrap(), 1);
     let mut resolver = Resolver::new(RESOLVER, &topology, settings, keys, workers);
     resolver.readiness = Readiness::Current;

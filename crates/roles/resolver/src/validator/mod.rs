@@ -10,10 +10,9 @@ mod hot_accounts;
 use std::time::Duration;
 
 use keelhaul_clearing::{Seq, Transaction, View};
-use keelhaul_engine::{Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
+use keelhaul_engine::{Book, Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
 use keelhaul_protocol::{Io, Report};
 use keelhaul_speculation::AccessPatterns;
-use keelhaul_state::State;
 
 pub(crate) use self::cost_estimator::CostEstimator;
 use self::{doubts::Doubts, hot_accounts::HotAccounts};
@@ -87,7 +86,7 @@ impl Validator {
     /// Has the engine take a [step](Engine::step), and returns how many transactions it executed, what it packed, and how long that took.
     pub fn execute(
         &mut self,
-        state: &mut State,
+        book: &mut Book,
         first: Seq,
         transactions: &[Transaction],
         run_lengths: &[usize],
@@ -97,7 +96,7 @@ impl Validator {
         let is_behind = self.engine.workers.backlog >= self.engine.workers.size_min;
         let began = io.now();
         let Step { executed: count, packed, calls } =
-            self.engine.step(state, first, transactions, run_lengths, jobs);
+            self.engine.step(book, first, transactions, run_lengths, jobs);
         let elapsed = io.now() - began;
         self.usage.on_calls(calls, elapsed);
         let sample_period = 1 + calls.len() / ESTIMATOR_SAMPLE;
@@ -122,7 +121,7 @@ impl Validator {
             {
                 self.costs.stale += call.cost;
                 transactions[(call.seq.0 - first.0) as usize].for_each_call(
-                    |row| state.row(row),
+                    |row| book.row(row),
                     |movement| {
                         if movement.asset() == call.asset {
                             self.access_patterns.learn(call.rule, movement, key);
@@ -151,6 +150,8 @@ impl Validator {
                 self.costs.transactions,
             )
             .counter("overlapped_total", "Those executed while other cores worked too.", engine.overlapped)
+            .counter("leased_total", "Those executed on values that shards had leased.", engine.leased)
+            .counter("far_reads_total", "Their reads that had to lock a shard.", engine.far_reads)
             .counter("lookahead_runs_total", "Rule calls that were run side by side.", engine.lookahead_runs)
             .counter(
                 "rule_cost_validated_total",

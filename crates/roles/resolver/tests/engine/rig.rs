@@ -140,6 +140,7 @@ impl Rig {
             chunk_cost_min: 100_000,
             reads: [Reads::Inlined, Reads::Fetched][seed as usize % 2],
             parallel_transactions_min: 4,
+            sharded_bytes_min: 0,
             block_buffer_bytes: 0,
             ..Settings::default()
         };
