@@ -165,7 +165,7 @@ impl Ahead {
                 Arrival::Come(supplies) => supplies,
             };
             leased.home().prefetch_assets(assets.into_iter());
-            gathered.into_iter().for_each(|gathered| leased.admit(gathered));
+            leased.admit(gathered);
             self.admitted_in_step += seqs.end.0 - first.0;
             self.admitted = seqs;
             self.admitted_in_term += 1;

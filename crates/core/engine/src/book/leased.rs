@@ -11,15 +11,15 @@ use std::{
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, Row, RowKey,
-    RowValue, RuleId, Shard, View, Write,
+    RowValue, RuleId, Shard, Table, View, Write,
 };
 use keelhaul_rules::Module;
 use keelhaul_scheduler::Ticket;
-use keelhaul_state::{Catalog, Gathered, State, Summary, runs};
+use keelhaul_state::{Catalog, Gathered, State, Summary, prefetch, runs};
 
 use super::{
     leases::Leases,
-    shards::{ByShard, Shards, shard_of},
+    shards::{ByShard, Changes, Shards, shard_of},
 };
 use crate::serial_pass::Store;
 
@@ -51,6 +51,16 @@ fn word(account: AccountId, asset: AssetId) -> u64 {
     u64::from(account.0) << u32::BITS | u64::from(asset.0)
 }
 
+fn prefetch_lists(Gathered { accounts, balances, authorities, rows }: &Gathered) {
+    fn lines<T>(list: &[T]) {
+        (0..size_of_val(list)).step_by(64).for_each(|byte| prefetch(list.as_ptr().wrapping_byte_add(byte)));
+    }
+    lines(accounts);
+    lines(balances);
+    lines(authorities);
+    lines(rows);
+}
+
 pub(crate) struct Leased {
     /// It has the catalog, and no accounts.
     home: State,
@@ -60,24 +70,29 @@ pub(crate) struct Leased {
     authorities: Leases<(AccountId, BrokerId), Option<Authority>>,
     /// A row that does not exist is empty.
     rows: Leases<RowKey, RowValue>,
-    /// The rows of [searched](keelhaul_clearing::Table::is_searched) tables that exist, and that their shards may lack.
+    /// The authorities that were given lately, and that their shards may lack.
+    new_authorities: BTreeSet<(AccountId, BrokerId)>,
+    /// The rows of [searched](Table::is_searched) tables that exist, and that their shards may lack.
     new_rows: BTreeSet<RowKey>,
     /// The writes that the shards are yet to be given.
-    outbox: ByShard<Vec<Write>>,
+    outbox: ByShard<Changes>,
     /// The writes that they were given in the previous term, and in this one.
     scattered: [Vec<Ticket<()>>; 2],
 }
 
 impl Leased {
     /// The shards must have all of the partitions that `home` had.
-    pub fn new(home: State, shards: Shards) -> Self {
+    pub fn new(home: State, shards: Shards, batch_size: usize) -> Self {
+        // This suits batches of 512. Smaller ones get far less, so that tests evict and spill.
+        let buckets = batch_size * batch_size / 8;
         Self {
             home,
             far: Far { shards, count: AtomicU64::new(0) },
-            accounts: Leases::default(),
-            balances: Leases::default(),
-            authorities: Leases::default(),
-            rows: Leases::default(),
+            accounts: Leases::new(buckets / 2, AccountId(0)),
+            balances: Leases::new(buckets, 0),
+            authorities: Leases::new(buckets / 4, (AccountId(0), BrokerId(0))),
+            rows: Leases::new(buckets / 4, RowKey::first(Table::Reserved, 0)),
+            new_authorities: BTreeSet::new(),
             new_rows: BTreeSet::new(),
             outbox: Default::default(),
             scattered: Default::default(),
@@ -93,8 +108,21 @@ impl Leased {
         &self.far.shards
     }
 
-    /// Takes what a shard gathered after it was given all writes from before the previous term.
-    pub fn admit(&mut self, Gathered { accounts, balances, authorities, rows }: Gathered) {
+    /// Takes what the shards gathered after they were given all writes from before the previous term.
+    pub fn admit(&mut self, gathered: Vec<Gathered>) {
+        // Other cores wrote them, so each shard's are loaded while those of the one before are taken.
+        let mut gathered = gathered.into_iter().peekable();
+        while let Some(next) = gathered.next() {
+            gathered.peek().into_iter().for_each(prefetch_lists);
+            self.admit_one(next);
+        }
+    }
+
+    fn admit_one(&mut self, Gathered { accounts, balances, authorities, rows }: Gathered) {
+        self.accounts.prefetch(accounts.iter().map(|it| it.0));
+        self.balances.prefetch(balances.iter().map(|&((account, asset), _)| word(account, asset)));
+        self.authorities.prefetch(authorities.iter().map(|it| it.0));
+        self.rows.prefetch(rows.iter().map(|it| it.0));
         self.accounts.admit(accounts);
         self.balances
             .admit(balances.into_iter().map(|((account, asset), amount)| (word(account, asset), amount)));
@@ -105,13 +133,12 @@ impl Leased {
     /// Gives the shards every write so far.
     pub fn scatter(&mut self) {
         for (shard, writes) in self.outbox.iter_mut().enumerate().filter(|(_, writes)| !writes.is_empty()) {
-            let writes = std::mem::replace(writes, Vec::with_capacity(writes.len() * 5 / 4));
-            self.scattered[1].push(self.far.shards.scatter(shard, writes));
+            self.scattered[1].push(self.far.shards.scatter(shard, writes.take()));
         }
     }
 
     pub fn has_scattered_all(&self) -> bool {
-        self.outbox.iter().all(Vec::is_empty)
+        self.outbox.iter().all(Changes::is_empty)
     }
 
     /// Ends the leases that were not renewed in this term.
@@ -123,6 +150,7 @@ impl Leased {
         self.balances.begin_term();
         self.authorities.begin_term();
         self.rows.begin_term();
+        self.new_authorities.retain(|&key| self.authorities.leased(key).is_some());
         self.new_rows.retain(|&key| self.rows.leased(key).is_some());
     }
 
@@ -153,13 +181,13 @@ impl Leased {
         let balance = self.balances.get_mut(word(account, asset), || self.far.balance(account, asset));
         let amount = Amount(change(balance.0)?);
         *balance = amount;
-        self.send(account, Write::Balance { account, asset, amount });
+        self.outbox(account).balances.push((account, asset, amount));
         Some(amount)
     }
 
     #[inline]
-    fn send(&mut self, account: AccountId, write: Write) {
-        self.outbox[shard_of(account)].push(write);
+    fn outbox(&mut self, account: AccountId) -> &mut Changes {
+        &mut self.outbox[shard_of(account)]
     }
 
     #[inline]
@@ -207,7 +235,7 @@ impl Store for Leased {
         match *write {
             Write::Balance { account, asset, amount } => {
                 self.balances.set(word(account, asset), amount);
-                self.send(account, write.clone());
+                self.outbox(account).balances.push((account, asset, amount));
             }
             Write::Credit { first, count, asset, amount } => {
                 first.range(count).for_each(|account| _ = self.credit(account, asset, amount));
@@ -215,17 +243,20 @@ impl Store for Leased {
             Write::Accounts { first, count, record } => {
                 first.range(count).for_each(|account| self.summary_mut(account).record = Some(record));
                 for (first, count) in runs(Shard::WHOLE, first, count) {
-                    self.send(first, Write::Accounts { first, count, record });
+                    self.outbox(first).accounts.push((first, count, record));
                 }
             }
             Write::Authority { account, broker, ref record } => {
-                self.summary_mut(account).note_authority();
+                if self.authority(account, broker).is_none() {
+                    self.summary_mut(account).note_authority();
+                    self.new_authorities.insert((account, broker));
+                }
                 self.authorities.set((account, broker), record.as_deref().copied());
-                self.send(account, write.clone());
+                self.outbox(account).authorities.push((account, broker, record.as_deref().copied()));
             }
             Write::Row(ref row) => {
                 self.set_row(row);
-                self.send(row.key.home(), write.clone());
+                self.outbox(row.key.home()).rows.push(Row::clone(row));
             }
             Write::Asset { .. }
             | Write::Rule { .. }
@@ -290,7 +321,11 @@ impl View for Leased {
             return Vec::new();
         }
         let mut brokers = BTreeSet::from_iter(self.far.read(account, |shard| shard.authorized(account)));
-        brokers.extend(self.authorities.keys().filter(|key| key.0 == account).map(|key| key.1));
+        brokers.extend(
+            self.new_authorities
+                .range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)))
+                .map(|key| key.1),
+        );
         brokers.into_iter().filter(|&broker| self.authority(account, broker).is_some()).collect()
     }
 

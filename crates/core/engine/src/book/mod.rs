@@ -106,7 +106,10 @@ impl Book {
                 Some(split) => split.ahead.keep_complete(),
                 None => {
                     let ahead = Ahead::new(scheduler.clone(), home.shared_terms(), batch_size);
-                    self.split = Some(Box::new(Split { leased: Leased::new(home, shards.clone()), ahead }));
+                    self.split = Some(Box::new(Split {
+                        leased: Leased::new(home, shards.clone(), batch_size),
+                        ahead,
+                    }));
                 }
             }
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use keelhaul_clearing::{AccountId, Shard, Write};
+use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Authority, BrokerId, Row, Shard, Write};
 use keelhaul_scheduler::{Lane, Scheduler, Ticket};
 use keelhaul_state::{Gathered, State, Wanted};
 use parking_lot::Mutex;
@@ -20,6 +20,55 @@ pub(crate) fn shard_of(account: AccountId) -> usize {
 
 /// What the shards gathered, or `None` if any had given up its partitions by then.
 pub(crate) type Harvest = Option<Vec<Gathered>>;
+
+/// Writes for one shard, by kind. They have no boxes, since memory that another thread has freed is slow to use again.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub accounts: Vec<(AccountId, u32, Account)>,
+    pub balances: Vec<(AccountId, AssetId, Amount)>,
+    pub authorities: Vec<(AccountId, BrokerId, Option<Authority>)>,
+    pub rows: Vec<Row>,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.accounts.is_empty()
+            && self.balances.is_empty()
+            && self.authorities.is_empty()
+            && self.rows.is_empty()
+    }
+
+    /// Leaves room for as many again.
+    pub fn take(&mut self) -> Self {
+        fn take<T>(list: &mut Vec<T>) -> Vec<T> {
+            std::mem::replace(list, Vec::with_capacity(list.len() * 5 / 4))
+        }
+        let Self { accounts, balances, authorities, rows } = self;
+        Self {
+            accounts: take(accounts),
+            balances: take(balances),
+            authorities: take(authorities),
+            rows: take(rows),
+        }
+    }
+
+    /// The order between kinds matters only in that an account is opened first.
+    fn into_writes(self) -> impl Iterator<Item = Write> {
+        let accounts =
+            self.accounts.into_iter().map(|(first, count, record)| Write::Accounts { first, count, record });
+        let balances = self.balances.into_iter().map(|(account, asset, amount)| Write::Balance {
+            account,
+            asset,
+            amount,
+        });
+        let authorities = self.authorities.into_iter().map(|(account, broker, record)| Write::Authority {
+            account,
+            broker,
+            record: record.map(Box::new),
+        });
+        accounts.chain(balances).chain(authorities).chain(self.rows.into_iter().map(Box::new).map(Write::Row))
+    }
+}
 
 /// A shard does its jobs in the order in which they were given. It is empty while the book is whole.
 #[derive(Clone)]
@@ -43,8 +92,8 @@ impl Shards {
     }
 
     /// Has a shard make some writes.
-    pub fn scatter(&self, shard: usize, writes: Vec<Write>) -> Ticket<()> {
-        self.0[shard].ask(|state| state.as_mut().expect("the book is split").apply_all(writes))
+    pub fn scatter(&self, shard: usize, changes: Changes) -> Ticket<()> {
+        self.0[shard].ask(|state| state.as_mut().expect("the book is split").apply_all(changes.into_writes()))
     }
 
     pub fn visit(&self, job: impl Fn(&State) + Send + Sync + 'static) {
