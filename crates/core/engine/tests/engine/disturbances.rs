@@ -46,7 +46,8 @@ impl<'a> Disturbances<'a> {
     }
 
     /// Says what waits. That may be a lie, as after a strike, so that all which is then touched is a far read.
-    pub fn before_step(&mut self, engine: &mut Engine, book: &mut Book, done: usize) {
+    /// Returns how many transactions the step may be offered: a long one would soon ask for the true ones.
+    pub fn before_step(&mut self, engine: &mut Engine, book: &mut Book, done: usize) -> usize {
         // On most seeds, no number of far reads makes it give up the shards.
         if self.odds[0] == 0.0 || self.comes(0) {
             engine.sharding = self.sharding;
@@ -63,6 +64,7 @@ impl<'a> Disturbances<'a> {
                 }
             });
         }
+        if shift > 0 { 12 } else { usize::MAX }
     }
 
     /// Follows a step that began after `before` transactions and ended after `done`. Returns how many it has left done.

@@ -357,7 +357,7 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
     while packed < blocks.len() {
         let offered = &log[done..log.len().min(done + pick(random, &[5, 60, 600, 6000, 6000]))];
         let runs = if random.random() { complete(done, packed) } else { Vec::new() };
-        disturbances.before_step(&mut engine, &mut book, done);
+        let offered = &offered[..offered.len().min(disturbances.before_step(&mut engine, &mut book, done))];
         let step = engine.step(&mut book, Seq(done as u64 + 1), offered, &runs, vec![]);
         let (executed, mut made) = (step.executed, step.packed);
         // Steps on leased values are short, and blocks would otherwise finish nearly all of their entries.
