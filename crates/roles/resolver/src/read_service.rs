@@ -21,7 +21,7 @@ use std::{
 
 use keelhaul_clearing::{BrokerId, Seq, Table};
 use keelhaul_protocol::{
-    Io, NodeId, Time,
+    Io, NodeId, Role, Time,
     archive::Block,
     keys::Keyring,
     log::LogIndex,
@@ -220,7 +220,9 @@ impl ReadService {
         if pipeline.hidden > 0 {
             return Time::MAX;
         }
-        let waiting = self.gateways.iter().filter(|(_, load)| load.pending_size > 0);
+        // A clerk has one read open at a time, and repeats it seldom.
+        let waiting =
+            self.gateways.iter().filter(|(asker, load)| asker.role == Role::Gateway && load.pending_size > 0);
         if waiting.clone().next().is_none() {
             self.announce_at = None;
             return Time::MAX;
