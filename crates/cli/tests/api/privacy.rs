@@ -164,6 +164,23 @@ async fn a_listing_that_failed_is_seen_by_its_issuers_broker_and_no_other() {
 }
 
 #[tokio::test]
+async fn a_transfer_is_seen_by_the_broker_of_that_moment_when_its_account_moves_within_the_block() {
+    let venue = Venue::funded().await;
+    submit(&venue, 0, json!([{"op": "set_feature_level", "level": 2}])).await;
+    let moved_to = |broker| json!({"op": "set_account", "account": 10, "broker": broker});
+    let txs =
+        json!([transfer(10, 20, 1), moved_to(3), transfer(10, 20, 2), moved_to(4), transfer(10, 20, 3)]);
+    let first = submit(&venue, 0, txs).await - 4;
+    for (broker, places) in [(1, &[0, 1][..]), (2, &[0, 2, 4]), (3, &[1, 2, 3]), (4, &[3, 4])] {
+        shown(&venue, broker, first + places[0]).await;
+        let page = venue.broker(broker, 1).get(&format!("/v1/log?from={first}")).await.unwrap();
+        let seen = page["entries"].as_array().unwrap().iter().map(|entry| entry["seq"].as_str().unwrap());
+        let expected = Vec::from_iter(places.iter().map(|place| (first + place).to_string()));
+        assert_eq!(Vec::from_iter(seen), expected, "broker {broker}");
+    }
+}
+
+#[tokio::test]
 async fn nobody_carries_an_account_before_it_is_opened() {
     let venue = Venue::funded().await;
     let failures = json!([

@@ -126,14 +126,24 @@ impl<T: Serialize> Packer<T> {
 
     /// Appends a whole list without decoding it.
     pub fn append(&mut self, items: &Packed<T>) {
-        self.bytes.extend_from_slice(&items.bytes);
-        self.count += items.count;
+        self.append_encoded(items.count, &items.bytes);
+    }
+
+    /// Appends so many items that are encoded already.
+    pub fn append_encoded(&mut self, count: u32, items: &[u8]) {
+        self.bytes.extend_from_slice(items);
+        self.count += count;
+    }
+
+    /// Appends all that another has, which keeps its buffer.
+    pub fn drain_from(&mut self, other: &mut Self) {
+        self.bytes.append(&mut other.bytes);
+        self.count += std::mem::take(&mut other.count);
     }
 
     /// Appends an item that is encoded already.
     pub fn push_encoded(&mut self, item: &[u8]) {
-        self.bytes.extend_from_slice(item);
-        self.count += 1;
+        self.append_encoded(1, item);
     }
 
     /// How many items were pushed.

@@ -10,6 +10,19 @@ use crate::AccountId;
 /// How many partitions there are, and so the most shards that there can be.
 pub const PARTITIONS: u16 = 256;
 
+/// Partitions fall into so many *groups*, which are the shards of that count. Blocks sort their balances by group.
+pub const GROUPS: u16 = 16;
+
+/// The next bytes of a packed list of writes. A list's runs let a shard take its balances without reading the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants' comments cover the fields")]
+pub enum WriteRun {
+    /// Any writes.
+    Mixed { bytes: u32 },
+    /// So many balances, all of one of the [`GROUPS`].
+    Balances { group: u16, count: u32, bytes: u32 },
+}
+
 impl AccountId {
     /// Its partition. Runs of 16 accounts go to the partitions in turn.
     pub fn partition(self) -> u16 {

@@ -143,6 +143,7 @@ fn main() {
     let workload = Workload::new(Params { name, ..params });
     let mut engine = Engine::new(Workers::threads(cores).expect("threads can be started"));
     engine.switched_at = (!unswitched).then_some(Seq(0));
+    engine.blocks_switched_at = engine.switched_at;
     let (mut rig, before) =
         (Rig { engine, book: Book::new(State::genesis(Shard::WHOLE)), executed: 0 }, mebibytes("Rss:"));
 

@@ -78,6 +78,8 @@ pub struct Engine {
     /// After this transaction, each that [begins a batch](Transaction::begins_batch) writes the date even if it fails. That
     /// shows the archives which of a block's writes are in which batch.
     pub switched_at: Option<Seq>,
+    /// The last transaction whose block neither sorts its balances nor names brokers. A run must end with it.
+    pub blocks_switched_at: Option<Seq>,
     /// Whether the next transactions can be struck. If not, even the slowest calls are run side by side.
     pub may_be_struck: bool,
     /// When it splits the book. By default it never does.
@@ -117,6 +119,7 @@ impl Engine {
             worker_states: (0..workers.count()).map(worker_state).collect(),
             workers,
             switched_at: None,
+            blocks_switched_at: None,
             may_be_struck: false,
             sharding: Sharding::default(),
             journal: Journal::default(),
@@ -220,6 +223,7 @@ impl Engine {
             .chain(jobs)
             .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
+        let switches = [self.switched_at, self.blocks_switched_at];
         let pass = |worker: &mut WorkerState| {
             let verdicts = Verdicts::new(
                 &self.traces,
@@ -229,7 +233,7 @@ impl Engine {
                 self.budget,
                 runs_through,
             );
-            let (journal, switched_at) = (&mut self.journal, self.switched_at);
+            let journal = &mut self.journal;
             if transactions.is_empty() {
                 return PassResult::default();
             } else if !is_leased {
@@ -240,13 +244,13 @@ impl Engine {
                     verdicts,
                     first,
                     transactions,
-                    switched_at,
+                    switches,
                 );
             }
             let Split { leased, ahead } = book.split(&scheduler, batch_size);
             let before = leased.far_reads();
             let admit = |leased: &mut _, next, rest: &_| ahead.admit(leased, &self.traces, next, rest);
-            let passed = serial_pass(leased, admit, journal, verdicts, first, transactions, switched_at);
+            let passed = serial_pass(leased, admit, journal, verdicts, first, transactions, switches);
             ahead.end_step(leased);
             far_reads = Some(leased.far_reads() - before);
             passed
@@ -277,8 +281,7 @@ impl Engine {
                 self.budget,
                 runs_through,
             );
-            let passed =
-                serial_pass(state, prefetch, &mut self.journal, verdicts, next, rest, self.switched_at);
+            let passed = serial_pass(state, prefetch, &mut self.journal, verdicts, next, rest, switches);
             executed += passed.transactions;
             self.irreversible = self.irreversible.max(passed.irreversible);
             self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));

@@ -6,9 +6,9 @@
 use std::ops::Range;
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, View, Write,
+    AccountId, Amount, AssetId, Date, Detail, Leg, Outcome, Packed, Packer, Status, View, Write, WriteRun,
 };
-use keelhaul_protocol::Formats;
+use keelhaul_protocol::{Formats, brokers::Brokers};
 use keelhaul_state::{State, WriteCoalescer};
 
 use crate::undo::Replaced;
@@ -43,11 +43,12 @@ enum RareEffect {
     Detail(Detail),
 }
 
-/// A place in both of a journal's lists of effects.
+/// A place in both of a journal's lists of effects, and in its brokers.
 #[derive(Clone, Copy, Default)]
 struct Mark {
     effects: u32,
     rare: u32,
+    brokers: u32,
 }
 
 /// What a run of transactions came to, as a block carries it.
@@ -61,6 +62,10 @@ pub struct Executed {
     pub new_date: Option<Date>,
     /// Writes that take another copy of the state from before the run to after it.
     pub writes: Packed<Write>,
+    /// Where each group's balances lie in those. Like the next, it is empty before the blocks' switch.
+    pub runs: Packed<WriteRun>,
+    /// One for each transaction.
+    pub brokers: Packed<Brokers>,
     /// How many balances and authorities transactions added, by their places in the run. Blocks leave it out.
     pub new_entries: Vec<(u32, i32)>,
 }
@@ -76,6 +81,8 @@ impl Executed {
             details: Packed::concat(pieces.iter().map(|piece| &piece.details)),
             new_date: pieces.iter().rev().find_map(|piece| piece.new_date),
             writes: Packed::concat(pieces.iter().map(|piece| &piece.writes)),
+            runs: Packed::concat(pieces.iter().map(|piece| &piece.runs)),
+            brokers: Packed::concat(pieces.iter().map(|piece| &piece.brokers)),
             new_entries: pieces.into_iter().flat_map(|piece| piece.new_entries).collect(),
         }
     }
@@ -150,6 +157,8 @@ pub(crate) struct Journal {
     outcomes: Vec<(Outcome, Mark)>,
     effects: Vec<Effect>,
     rare: Vec<RareEffect>,
+    /// The encoded [`Brokers`] of each transaction since the blocks' switch.
+    brokers: Vec<u8>,
 }
 
 impl Journal {
@@ -183,15 +192,35 @@ impl Journal {
             Some(Detail::Charge(charge)) => self.effects.push(Effect::Charge(charge)),
             Some(detail) => self.push_rare(RareEffect::Detail(detail)),
         }
-        let end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
-        self.outcomes.push((outcome, end));
+        self.outcomes.push((outcome, self.mark()));
+    }
+
+    /// Gives the last transaction its brokers. All of a run get theirs, or else none does, and the run is packed as before
+    /// the blocks' switch.
+    #[inline]
+    pub fn name_brokers(&mut self, brokers: &Brokers) {
+        Packer::encode_onto(&mut self.brokers, brokers);
+        self.extend_last();
+    }
+
+    #[inline]
+    fn extend_last(&mut self) {
+        self.outcomes.last_mut().expect("a transaction has ended").1 = self.mark();
+    }
+
+    #[inline]
+    fn mark(&self) -> Mark {
+        Mark {
+            effects: self.effects.len() as u32,
+            rare: self.rare.len() as u32,
+            brokers: self.brokers.len() as u32,
+        }
     }
 
     /// Gives the last transaction, which failed, a write that changes nothing.
     pub fn restate(&mut self, write: Write) {
         self.push_write(write, 0, Formats::V0_5, None);
-        let (_, end) = self.outcomes.last_mut().expect("a transaction has ended");
-        *end = Mark { effects: self.effects.len() as u32, rare: self.rare.len() as u32 };
+        self.extend_last();
     }
 
     /// Forgets the effects of the present transaction, all of which must have been taken back.
@@ -205,6 +234,7 @@ impl Journal {
     pub fn undo(&mut self, count: usize, state: &mut State) {
         self.outcomes.truncate(self.outcomes.len().checked_sub(count).expect("they are not packed yet"));
         let start = self.start_of(self.outcomes.len());
+        self.brokers.truncate(start.brokers as usize);
         for effect in self.effects.drain(start.effects as usize..).rev() {
             match effect {
                 Effect::Leg { from, to, asset, amount, .. } => {
@@ -227,13 +257,21 @@ impl Journal {
 
     /// Packs one piece of a run.
     fn pack(&self, piece: &Piece, packers: &mut Packers) -> Executed {
+        let [start, end] =
+            [piece.transactions.start, piece.transactions.end].map(|it| self.start_of(it).brokers);
+        let brokers = &self.brokers[start as usize..end as usize];
+        packers.writes.is_grouping = !brokers.is_empty();
         let new_date = self.feed(piece, packers);
         let Packers { outcomes, details, writes, new_entries } = packers;
+        let named_count = if brokers.is_empty() { 0 } else { outcomes.count() };
+        let (writes, runs) = writes.take_with_runs();
         Executed {
             outcomes: outcomes.take_copy(),
             details: details.take_copy(),
             new_date,
-            writes: writes.take(),
+            writes,
+            runs,
+            brokers: Packed::from_parts(named_count, brokers.to_vec().into()),
             new_entries: std::mem::take(new_entries),
         }
     }
@@ -259,16 +297,22 @@ impl Journal {
         self.outcomes.clear();
         self.effects.clear();
         self.rare.clear();
+        self.brokers.clear();
     }
 
     /// Replaces what `other` holds with the transactions from place `start` on.
     fn move_tail(&mut self, start: usize, other: &mut Self) {
         let cut = self.start_of(start);
-        let shifted = |end: Mark| Mark { effects: end.effects - cut.effects, rare: end.rare - cut.rare };
+        let shifted = |end: Mark| Mark {
+            effects: end.effects - cut.effects,
+            rare: end.rare - cut.rare,
+            brokers: end.brokers - cut.brokers,
+        };
         other.clear();
         other.outcomes.extend(self.outcomes.drain(start..).map(|(outcome, end)| (outcome, shifted(end))));
         other.effects.extend(self.effects.drain(cut.effects as usize..));
         other.rare.extend(self.rare.drain(cut.rare as usize..));
+        other.brokers.extend(self.brokers.drain(cut.brokers as usize..));
     }
 
     /// Gives a piece to the packers, and returns the last business date that it set.

@@ -3,7 +3,7 @@
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, Unopened, View, Write, execute_in_detail,
 };
-use keelhaul_protocol::Formats;
+use keelhaul_protocol::{Formats, brokers::Brokers};
 use keelhaul_state::{Catalog, State};
 
 use crate::{
@@ -75,7 +75,7 @@ pub(crate) fn serial_pass<S: Store>(
     mut verdicts: Verdicts<'_>,
     first: Seq,
     transactions: &[Transaction],
-    switched_at: Option<Seq>,
+    [switched_at, blocks_switched_at]: [Option<Seq>; 2],
 ) -> PassResult {
     let budget = verdicts.budget + FAR_READ_COST * state.far_reads();
     let mut exact = Exact {
@@ -117,6 +117,9 @@ pub(crate) fn serial_pass<S: Store>(
         if failed_since_switch && transaction.begins_batch() {
             exact.journal.restate(Write::Date(exact.state.date()));
             exact.is_irreversible = true;
+        }
+        if blocks_switched_at.is_some_and(|at| at < verdicts.seq) {
+            exact.journal.name_brokers(&Brokers::of(transaction, outcome.status, &exact));
         }
         exact.spent += STEP_COST * u64::from(steps - 1);
         passed.transactions += 1;

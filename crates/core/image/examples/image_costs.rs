@@ -96,7 +96,8 @@ fn main() -> std::io::Result<()> {
     drop(state);
     let mut layers = Vec::from_iter(names.iter().map(|_| Packer::default()));
     timed("sorting the writes by section", || {
-        for split in blocks.into_iter().map(|writes| Split::new([&writes], PARTITIONS)) {
+        for split in blocks.into_iter().map(|writes| Split::new([(&writes, &Default::default())], PARTITIONS))
+        {
             names.iter().zip(&mut layers).for_each(|(&section, layer)| layer.append(split.of(section)));
         }
     });

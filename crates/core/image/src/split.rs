@@ -1,6 +1,6 @@
 //! Sorting writes by shard, in one pass for all shards. Both the executors' deltas and checkpoints need it.
 
-use keelhaul_clearing::{AccountId, AssetId, Packed, Packer, Shard, Write};
+use keelhaul_clearing::{AccountId, AssetId, GROUPS, Packed, Packer, Shard, Write, WriteRun};
 
 use crate::Section;
 
@@ -19,16 +19,26 @@ pub struct Split {
 }
 
 impl Split {
-    /// Divides the writes of consecutive blocks among `count` shards. Most balances that a later one
-    /// replaces are left out, so a hot account costs one write.
-    pub fn new<'a>(blocks: impl IntoIterator<Item = &'a Packed<Write>>, count: u16) -> Self {
+    /// Divides the writes of consecutive blocks among `count` shards. If each shard is made of whole groups, runs of
+    /// balances are copied unread. Of the other balances, most that a later one replaces are left out.
+    pub fn new<'a>(
+        blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>,
+        count: u16,
+    ) -> Self {
         let mut splitter = Splitter::new(count);
-        for writes in blocks {
-            splitter.balances.reserve(writes.len());
+        for (writes, runs) in blocks {
             let mut rest = &writes.bytes()[..];
-            while !rest.is_empty() {
-                rest = splitter.split_first(rest).expect("a packed list holds whole items");
+            let mut next = |bytes: u32| rest.split_off(..bytes as usize).expect("runs lie within their list");
+            for run in runs.iter().take_while(|_| GROUPS.is_multiple_of(count)) {
+                match run {
+                    WriteRun::Mixed { bytes } => splitter.split_all(next(bytes)),
+                    WriteRun::Balances { group, count: balances, bytes } => {
+                        splitter.flush_balances();
+                        splitter.shards[usize::from(group % count)].append_encoded(balances, next(bytes));
+                    }
+                }
             }
+            splitter.split_all(rest);
         }
         splitter.flush_balances();
         Self {
@@ -64,6 +74,12 @@ impl<'a> Splitter<'a> {
     fn new(count: u16) -> Self {
         let shards = (0..count).map(|_| Packer::default()).collect();
         Self { catalog: Packer::default(), shards, balances: Vec::new(), recent: vec![0; 1 << RECENT_BITS] }
+    }
+
+    fn split_all(&mut self, mut bytes: &'a [u8]) {
+        while !bytes.is_empty() {
+            bytes = self.split_first(bytes).expect("a packed list holds whole items");
+        }
     }
 
     /// Deals the first of some encoded writes, and gives the others.
@@ -110,7 +126,7 @@ impl<'a> Splitter<'a> {
         }
     }
 
-    /// Only a credit must wait for the balances before it. No other write depends on them.
+    /// Only a credit or a run must wait for the balances before it. No other write depends on them.
     fn flush_balances(&mut self) {
         let count = self.shards.len() as u16;
         for (account, _, encoded) in self.balances.drain(..) {
@@ -196,7 +212,7 @@ mod tests {
         let credit =
             |first, count| Write::Credit { first: AccountId(first), count, asset, amount: Amount(9) };
         let writes = [balance(1), balance(2), credit(10, 10), balance(3), balance(4)].iter().collect();
-        let split = Split::new([&writes], 2);
+        let split = Split::new([(&writes, &Packed::default())], 2);
         let shards: Vec<Vec<_>> = split.shards.iter().map(|writes| writes.iter().collect()).collect();
         assert_eq!(shards, [vec![credit(10, 6)], vec![balance(2), credit(16, 4), balance(4)]]);
     }

@@ -44,7 +44,7 @@ impl Spool {
 
     /// Takes the next writes. A balance's account need not have been opened.
     pub fn push(&mut self, writes: &Packed<Write>) -> io::Result<()> {
-        let split = Split::new([writes], PARTITIONS);
+        let split = Split::new([(writes, &Packed::default())], PARTITIONS);
         self.partitions.iter_mut().zip(&split.shards).for_each(|(it, writes)| it.writes.append(writes));
         let size_bytes = |&number: &u16| self.partitions[usize::from(number)].writes.size_bytes();
         if (0..PARTITIONS).map(|number| size_bytes(&number)).sum::<usize>() <= self.memory_bytes {

@@ -53,7 +53,7 @@ fn each_case() -> impl Iterator<Item = Vec<Write>> {
 fn layered(writes: &[Write], merged_rounds: usize) -> Vec<(Section, Vec<Piece>)> {
     let mut sections = Vec::from_iter(Section::of(Shard::WHOLE).map(|section| (section, Vec::new())));
     for (round, writes) in writes.chunks(writes.len().div_ceil(5)).enumerate() {
-        let split = Split::new([&Packed::from_iter(writes)], 256);
+        let split = Split::new([(&Packed::from_iter(writes), &Packed::default())], 256);
         for (section, pieces) in &mut sections {
             pieces.push(Piece::Writes(split.of(*section).clone()));
             if round < merged_rounds {

@@ -6,11 +6,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Transaction, Write};
+use keelhaul_clearing::{
+    AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Transaction, Write, WriteRun,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Hash, Shard,
+    brokers::Brokers,
     chain::{ChainHash, Link},
     checkpoint::{CheckpointId, Page},
     epochs::Epoch,
@@ -37,6 +40,10 @@ pub struct Block {
     pub particulars: Particulars,
     /// What those changed, in all. A balance's values on the way are mostly left out, so apply the list whole.
     pub writes: Packed<Write>,
+    /// Where in that list each group's balances lie. Like the next, it is empty before [`Command::SwitchBlocks`].
+    pub runs: Packed<WriteRun>,
+    /// One for each outcome.
+    pub brokers: Packed<Brokers>,
 }
 
 /// How the venue's `set_feature_level` begins when it is encoded: the broker, and then the operation's tag.

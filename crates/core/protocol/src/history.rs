@@ -8,7 +8,7 @@ use keelhaul_clearing::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{RequestId, Timestamp, log::Reference};
+use crate::{RequestId, Timestamp, brokers::Brokers, log::Reference};
 
 /// What a block must carry, beyond its outcomes, for its entries to be shown without executing them again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct ExecutedBundle {
     pub notes: Notes,
     /// One for each.
     pub outcomes: Packed<Outcome>,
+    /// One for each, or else none: the store's tables do not keep them, nor does a recovery.
+    pub brokers: Packed<Brokers>,
     /// The rest.
     pub particulars: Particulars,
     /// At least so many API keys had been revoked by then.
@@ -182,6 +184,7 @@ impl ExecutedBundle {
             transactions: entries.iter().map(|entry| &entry.transaction).collect(),
             notes: entries.iter().map(|entry| entry.note).collect(),
             outcomes: entries.iter().map(|entry| entry.outcome).collect(),
+            brokers: Packed::default(),
             particulars: Particulars { date: entries[0].date, details: details.take() },
             revocation_count: 0,
         }
@@ -200,6 +203,7 @@ impl ExecutedBundle {
             self.transactions.bytes(),
             self.notes.bytes(),
             self.outcomes.bytes(),
+            self.brokers.bytes(),
             details,
         ];
         size_of::<Self>() + lists.iter().map(|list| list.len()).sum::<usize>()

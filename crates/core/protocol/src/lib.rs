@@ -6,6 +6,7 @@
 
 pub mod archive;
 pub mod body;
+pub mod brokers;
 pub mod chain;
 pub mod checkpoint;
 pub mod clerical;

@@ -63,12 +63,15 @@ pub enum Command {
     EndRange,
     /// A challenge of this batch was upheld: no later transaction is taken.
     Halt(BatchNumber),
-    /// From here on the venue writes the [`Formats`](crate::Formats) of 0.5. Every leader begins its term with it.
+    /// From here on the venue writes the [`Formats`](crate::Formats) of 0.5. Only older logs have it.
     SwitchFormats,
     /// What the resolvers have agreed about earlier entries. There is none before the switch.
     Ruling(Ruling),
     /// From here on, annexes are sealed with this version of the store's key, unless a later one is in force.
     AnnexKey(usize),
+    /// As [`Command::SwitchFormats`], and from here on blocks sort their balances and name brokers. Archives' files must
+    /// have the same bytes whichever release made them, so earlier entries never do. Every leader begins its term with it.
+    SwitchBlocks,
 }
 
 impl Command {

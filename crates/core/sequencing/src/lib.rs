@@ -135,6 +135,8 @@ pub struct Registry {
     #[serde(skip)]
     switched_at: Seq,
     #[serde(skip)]
+    blocks_switched_at: Option<Seq>,
+    #[serde(skip)]
     draft: Draft,
     /// The version of the key that seals annexes.
     #[serde(skip)]
@@ -159,6 +161,10 @@ impl Registry {
             }
             Command::SwitchFormats => {
                 self.switch_formats();
+                Admitted::Nothing
+            }
+            Command::SwitchBlocks => {
+                self.switch_blocks();
                 Admitted::Nothing
             }
             Command::AnnexKey(version) => {

@@ -49,6 +49,7 @@ enum Page {
     Holes(Vec<(BrokerId, Holes)>),
     /// It is left out for the first version.
     AnnexKey(usize),
+    BlocksSwitched(Seq),
 }
 
 impl Registry {
@@ -69,6 +70,7 @@ impl Registry {
         let (are_all_ids_lost, draft) = (self.ids.are_all_lost, Box::new(std::mem::take(&mut self.draft)));
         let switched = self.switched_at().map(|at| Page::Switched { at, are_all_ids_lost, draft });
         let annex_key = (self.annex_key > 0).then_some(Page::AnnexKey(self.annex_key));
+        let blocks_switched = self.blocks_switched_at.map(Page::BlocksSwitched);
         let pages = std::iter::once(Page::Head(Box::new(self)))
             .chain(keys.map(Page::Keys))
             .chain(runs.map(|(broker, runs)| Page::FileRuns(broker, Arc::unwrap_or_clone(runs))))
@@ -81,7 +83,8 @@ impl Registry {
             .chain(changes.map(Page::Changes))
             .chain(recent.map(|(broker, list)| Page::RecentStreams(broker, Arc::unwrap_or_clone(list))))
             .chain(holes.map(Page::Holes))
-            .chain(annex_key);
+            .chain(annex_key)
+            .chain(blocks_switched);
         pages.map(|page| postcard::to_stdvec(&page).expect("encoding into memory cannot fail").into())
     }
 
@@ -96,6 +99,7 @@ impl Registry {
             Page::Changes(changes) => self.draft.annex.changes.extend(changes),
             Page::RecentStreams(broker, list) => _ = self.draft.recent.lists.insert(broker, list.into()),
             Page::AnnexKey(version) => self.annex_key = version,
+            Page::BlocksSwitched(at) => self.blocks_switched_at = Some(at),
             Page::Holes(holes) => self.streams.holes.extend(holes),
             Page::Keys(keys) => keys.into_iter().for_each(|(id, grant)| self.keys.insert(id, grant)),
             Page::FileRuns(broker, mut runs) => {

@@ -55,6 +55,7 @@ impl<'a> Bridge<'a> {
             Command::Bundle(bundle) if sequenced.len() == bundle.requests.len() => bundle,
             Command::Halt(batch) if !has_annex => return self.registry.halt(*batch),
             Command::SwitchFormats => return self.registry.switch_formats(),
+            Command::SwitchBlocks => return self.registry.switch_blocks(),
             Command::AnnexKey(version) => return self.registry.raise_annex_key(*version),
             _ => return,
         };

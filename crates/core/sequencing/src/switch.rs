@@ -25,6 +25,16 @@ impl Registry {
         }
     }
 
+    /// The last transaction before the first [`SwitchBlocks`](keelhaul_protocol::log::Command::SwitchBlocks).
+    pub fn blocks_switched_at(&self) -> Option<Seq> {
+        self.blocks_switched_at
+    }
+
+    pub(crate) fn switch_blocks(&mut self) {
+        self.switch_formats();
+        self.blocks_switched_at.get_or_insert(self.position.seq);
+    }
+
     /// Turns the switch on if these transactions, which were just sequenced, raise the feature level. So no level above
     /// the first is ever in force without it.
     pub(crate) fn switch_on_activation(

@@ -205,3 +205,12 @@ fn only_the_venues_activation_or_a_leaders_word_switches_the_formats() {
     admit(&mut registry, &Command::SwitchFormats);
     assert_eq!(through_a_checkpoint(&registry).formats(), Formats::V0_5);
 }
+
+#[test]
+fn a_checkpoint_keeps_the_switch_of_blocks() {
+    let mut registry = Registry::default();
+    admit(&mut registry, &Command::SwitchFormats);
+    assert_eq!(through_a_checkpoint(&registry).blocks_switched_at(), None);
+    admit(&mut registry, &Command::SwitchBlocks);
+    assert_eq!(through_a_checkpoint(&registry).blocks_switched_at(), Some(Seq(0)));
+}

@@ -450,7 +450,16 @@ fn a_gateways_message_of_millions_of_items_is_not_decoded() {
 fn a_block_that_is_larger_than_any_page_travels_from_a_resolver_and_from_an_archive() {
     let (link, outcomes, particulars) = Default::default();
     let writes = Packed::from_parts(0, vec![0; MESSAGE_BYTES_MAX + 1].into());
-    let block = Block { index: LogIndex(1), link, command: Command::Seal, outcomes, particulars, writes };
+    let block = Block {
+        index: LogIndex(1),
+        link,
+        command: Command::Seal,
+        outcomes,
+        particulars,
+        writes,
+        runs: Default::default(),
+        brokers: Default::default(),
+    };
     for role in [Role::Resolver, Role::Archive, Role::Mirror] {
         let ([mut network, _], id) = (Network::both(), NodeId { role, index: 0 });
         network.buy_machine(id);

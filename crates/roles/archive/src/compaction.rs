@@ -188,7 +188,7 @@ fn write_layer(segment: &Segment, files: &mut Files) -> Result<ChunkFile, ReadEr
     while after < segment.end.position.index {
         let changes = segment.changes_after(files, after)?;
         after = changes.last().expect("the segment's end lies ahead").end.index;
-        let split = Split::new(changes.iter().map(|change| &change.writes), PARTITIONS);
+        let split = Split::new(changes.iter().map(|it| (&it.writes, &it.runs)), PARTITIONS);
         let full_bytes = if after < segment.end.position.index { CHUNK_BYTES } else { 1 };
         for (section, writes) in &mut gathered {
             writes.append(split.of(*section));

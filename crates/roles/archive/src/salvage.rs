@@ -308,8 +308,19 @@ fn decode_entry(segment: LogIndex, value: &[u8]) -> Option<HistoryRecord> {
 /// A recovery's ways to make records. Their places in the log count for nothing, as the new backup gives them others.
 impl HistoryRecord {
     pub(crate) fn of_command(command: Command, time: Timestamp) -> Self {
-        let (end, previous, sequenced, outcomes, particulars, annex) = Default::default();
-        Self { end, previous, time, command, sequenced, outcomes, particulars, revocation_count: 0, annex }
+        let (end, previous, sequenced, outcomes, particulars, annex, brokers) = Default::default();
+        Self {
+            end,
+            previous,
+            time,
+            command,
+            sequenced,
+            outcomes,
+            particulars,
+            revocation_count: 0,
+            annex,
+            brokers,
+        }
     }
 
     fn of_requests(last: Seq, time: Timestamp, requests: Vec<Request>) -> Self {

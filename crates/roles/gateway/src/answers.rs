@@ -88,11 +88,15 @@ pub(crate) fn fits_lookup(lookup: &Lookup, found: &LookupResult) -> bool {
     }
 }
 
-fn is_whole(ExecutedBundle { requests, transactions, outcomes, particulars, .. }: &ExecutedBundle) -> bool {
+fn is_whole(
+    ExecutedBundle { requests, transactions, outcomes, brokers, particulars, .. }: &ExecutedBundle,
+) -> bool {
     transactions.len() == outcomes.len()
         && decodes(requests)
         && decodes(transactions)
         && decodes(outcomes)
+        && [0, outcomes.len()].contains(&brokers.len())
+        && decodes(brokers)
         && decodes(&particulars.details)
 }
 

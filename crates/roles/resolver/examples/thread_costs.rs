@@ -180,7 +180,7 @@ fn main() {
         registry: Vec::new(),
     };
     rig.tell(Role::Archive, ArchiveMessage::Page(Shard::WHOLE, Box::new(empty)));
-    let switch = LogEntry { link: None, command: Command::SwitchFormats };
+    let switch = LogEntry { link: None, command: Command::SwitchBlocks };
     rig.tell(
         Role::Sequencer,
         LogMessage::Entries { epoch: Default::default(), first: LogIndex(1), entries: vec![switch] },

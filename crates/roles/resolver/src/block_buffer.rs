@@ -51,7 +51,7 @@ pub(crate) struct BlockBuffer {
 /// About how much memory a block takes.
 pub(crate) fn size_of_block(block: &Block) -> usize {
     let size = |request: &Request| REQUEST_OVERHEAD_BYTES + request.transaction_bytes();
-    let results = block.outcomes.bytes().len() + block.writes.bytes().len();
+    let results = block.outcomes.bytes().len() + block.writes.bytes().len() + block.brokers.bytes().len();
     BLOCK_OVERHEAD_BYTES + results + block.command.requests().iter().map(size).sum::<usize>()
 }
 
@@ -193,9 +193,18 @@ mod tests {
     }
 
     fn block(index: u64, size_bytes: usize) -> Block {
-        let (link, outcomes, particulars) = Default::default();
+        let (link, outcomes, particulars, runs, brokers) = Default::default();
         let writes = Packed::from_parts(0, vec![0; size_bytes].into());
-        Block { index: LogIndex(index), link, command: Command::Seal, outcomes, particulars, writes }
+        Block {
+            index: LogIndex(index),
+            link,
+            command: Command::Seal,
+            outcomes,
+            particulars,
+            writes,
+            runs,
+            brokers,
+        }
     }
 
     #[test]

@@ -16,6 +16,7 @@ pub(crate) struct Milestone {
     pub position: Position,
     pub is_before_switch: bool,
     pub switched_at: Option<Seq>,
+    pub blocks_switched_at: Option<Seq>,
 }
 
 impl Milestone {
@@ -24,6 +25,7 @@ impl Milestone {
             position: registry.position(),
             is_before_switch: registry.formats().is_old(),
             switched_at: registry.switched_at(),
+            blocks_switched_at: registry.blocks_switched_at(),
         }
     }
 }

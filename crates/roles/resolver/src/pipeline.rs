@@ -172,9 +172,15 @@ impl Pipeline {
         let place = block.index.0.checked_sub(self.finished.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
             entry.link.hash.ensure_same(block.link.hash, block.index)?;
-            let Block { outcomes, particulars, writes, .. } = block;
-            entry.fetched =
-                Some(Executed { outcomes, details: particulars.details, writes, ..Executed::default() });
+            let Block { outcomes, particulars, writes, runs, brokers, .. } = block;
+            entry.fetched = Some(Executed {
+                outcomes,
+                details: particulars.details,
+                writes,
+                runs,
+                brokers,
+                ..Executed::default()
+            });
         }
         Ok(())
     }
@@ -221,6 +227,7 @@ impl Pipeline {
             return false;
         }
         validator.engine.switched_at = self.latest.switched_at;
+        validator.engine.blocks_switched_at = self.latest.blocks_switched_at;
         let discarded = std::mem::take(&mut self.discarded);
         let jobs = vec![Job::new(0, || drop(discarded))];
         let first = Seq(self.executed.0 + 1);
@@ -265,7 +272,7 @@ impl Pipeline {
         executors: usize,
     ) -> Option<(Arc<Block>, Option<BundleResult>)> {
         let front = self.entries.front_mut()?;
-        let Executed { outcomes, details, writes, new_date, new_entries } =
+        let Executed { outcomes, details, writes, runs, brokers, new_date, new_entries } =
             if let Some(executed) = self.packed.pop_front() {
                 executed
             } else if front.length == 0 {
@@ -286,7 +293,7 @@ impl Pipeline {
         let NumberedEntry { index, link, command, credentials, admitted, last, .. } =
             self.entries.pop_front()?;
         self.finished = index;
-        let block = Arc::new(Block { index, link, command, outcomes, particulars, writes });
+        let block = Arc::new(Block { index, link, command, outcomes, particulars, writes, runs, brokers });
         self.discarded.extend(self.past.push(&block, || self.numbering.lock().registry.clone()));
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return Some((block, None));

@@ -166,7 +166,16 @@ mod tests {
         let requests = requests.into_iter().map(|request| (request, KeyProof::of("key")));
         let command = Command::Bundle(Bundle::new(Channel { gateway, nonce: 0, opened: index }, 0, requests));
         let (link, particulars, writes) = Default::default();
-        Arc::new(Block { index, link, command, outcomes: outcomes(marks), particulars, writes })
+        Arc::new(Block {
+            index,
+            link,
+            command,
+            outcomes: outcomes(marks),
+            particulars,
+            writes,
+            runs: Default::default(),
+            brokers: Default::default(),
+        })
     }
 
     #[test]

@@ -104,7 +104,7 @@ struct Cut {
 pub struct Leadership {
     term: u64,
     pub chain: ChainEnd,
-    /// Whether this term has its [`Command::SwitchFormats`].
+    /// Whether this term has its [`Command::SwitchBlocks`].
     has_announced: bool,
     /// The last version that this term has put in a [`Command::AnnexKey`].
     annex_key: usize,
@@ -140,11 +140,11 @@ impl Leadership {
         self.term
     }
 
-    /// Appends [`Command::SwitchFormats`] once, and each new version of the key. While the queue has no room for those, it has
+    /// Appends [`Command::SwitchBlocks`] once, and each new version of the key. While the queue has no room for those, it has
     /// none for a bundle.
     pub fn announce(&mut self, annex_key: usize, replica: &mut Replica) {
         self.has_announced =
-            self.has_announced || self.chain.append(&Command::SwitchFormats, replica).is_some();
+            self.has_announced || self.chain.append(&Command::SwitchBlocks, replica).is_some();
         if annex_key > self.annex_key && self.chain.append(&Command::AnnexKey(annex_key), replica).is_some() {
             self.annex_key = annex_key;
         }

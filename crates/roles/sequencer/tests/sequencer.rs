@@ -183,14 +183,14 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     let times: Vec<_> = entries(heard).into_iter().filter_map(time).collect();
     assert!(0 < times[0] && times[0] < times[1], "the leader stamped {times:?}");
     let expected = [
-        "SwitchFormats",
+        "SwitchBlocks",
         "Seal",
         "EndRange",
         "0",
         "Seal",
         "EndRange",
         "1",
-        "SwitchFormats",
+        "SwitchBlocks",
         "Seal",
         "EndRange",
     ];
@@ -220,7 +220,7 @@ fn the_chain_runs_on_through_pruning_and_a_change_of_leader() {
         let plain = ChainKey::of("venue").link(hash, index, &postcard::to_stdvec(command).unwrap());
         let stretch = Stretch::of(link.hash, index);
         assert_eq!(link, stretch.mark(plain));
-        assert_eq!(stretch.first == index, *command == Command::SwitchFormats);
+        assert_eq!(stretch.first == index, *command == Command::SwitchBlocks);
         assert!(stretch.first == index || stretch == Stretch::of(hash, index));
         hash = link.hash;
     }

@@ -1,8 +1,12 @@
 //! What a gateway must know of the state in order to show an entry: who carries each account, and each asset's terms.
 //!
+//! Blocks have [`Named`] most of those brokers. A resolver is asked for the rest, and for all of old or recovered entries.
+//!
 //! Terms never change, and an account's broker only by one of the [`Moves`]. So whatever a resolver has said stays of
 //! use, once the moves up to that moment are known. There may be too many accounts to keep them all, so their brokers
 //! are only cached here, and each stretch of entries keeps its own [`Carriers`].
+
+mod named;
 
 use std::ops::RangeInclusive;
 
@@ -12,6 +16,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::yield_now;
 
+pub use self::named::Named;
 use crate::{entries::QUICK_PARTIES_MAX, moves::Moves};
 
 /// The cache has 4,194,304 places, in 32 MiB of which a small venue touches little.
@@ -47,10 +52,11 @@ impl Known {
     }
 }
 
-/// The brokers of the accounts of some entries, at whatever moment a resolver was asked for each.
+/// The brokers of the accounts of some entries.
 #[derive(Default)]
 pub struct Carriers {
-    /// Consecutive accounts of one broker. The range of an `issue` is mostly one run.
+    named: Named,
+    /// Consecutive other accounts of one broker, at whatever moment a resolver was asked. The range of an `issue` is mostly one run.
     runs: Vec<(Accounts, BrokerId)>,
 }
 
@@ -67,7 +73,7 @@ impl Carriers {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.runs.capacity() * size_of::<(Accounts, BrokerId)>()
+        self.runs.capacity() * size_of::<(Accounts, BrokerId)>() + self.named.size_bytes()
     }
 
     /// Who carried an account of one of the entries, after that entry.
@@ -75,11 +81,13 @@ impl Carriers {
         if entry.may_precede_opening(account) {
             return None;
         }
-        known.moves.broker(account, entry.seq).or_else(|| {
-            let &((first, count), broker) =
-                self.runs[..self.runs.partition_point(|run| run.0.0 <= account)].last()?;
-            (account.0 - first.0 < count).then_some(broker)
-        })
+        self.named.broker(account, entry.seq).or_else(|| known.moves.broker(account, entry.seq)).or_else(
+            || {
+                let &((first, count), broker) =
+                    self.runs[..self.runs.partition_point(|run| run.0.0 <= account)].last()?;
+                (account.0 - first.0 < count).then_some(broker)
+            },
+        )
     }
 }
 
@@ -111,21 +119,32 @@ impl Directory {
         unknown.into_iter().collect()
     }
 
-    /// What the cache has of these entries' accounts, and the accounts that it lacks, in ranges of up to `range_max`.
-    pub async fn cached_carriers(&self, entries: &[Entry<'_>], range_max: u32) -> (Carriers, Vec<Accounts>) {
+    /// What is `named` or cached of these entries' accounts, and the other accounts, in ranges of up to `range_max`.
+    pub async fn cached_carriers(
+        &self,
+        entries: &[Entry<'_>],
+        named: Named,
+        range_max: u32,
+    ) -> (Carriers, Vec<Accounts>) {
         let mut ranges = Vec::new();
         in_steps(
             entries,
             || self.known(),
             |known, entry| {
-                let before = ranges.len();
-                for_each_range(entry, known, |range| ranges.push(range));
-                ranges.len() - before
+                let mut range_count = 0;
+                for_each_range(entry, known, |(first, count)| {
+                    range_count += 1;
+                    if count != 1 || named.broker(first, entry.seq).is_none() {
+                        ranges.push((first, count));
+                    }
+                });
+                range_count
             },
         )
         .await;
         ranges.sort_unstable_by_key(|&(first, _)| first);
-        let (mut carriers, mut lacking, mut next) = (Carriers::default(), Vec::<Accounts>::new(), 0);
+        let (mut carriers, mut lacking, mut next) =
+            (Carriers { named, runs: Vec::new() }, Vec::<Accounts>::new(), 0);
         in_steps(
             ranges,
             || self.known(),
@@ -248,8 +267,8 @@ async fn the_brokers_of_many_accounts_are_looked_up_and_kept_in_several_steps() 
     use futures_util::FutureExt;
     let (directory, brokers) = (Directory::default(), vec![Some(BrokerId(3)); 100_000]);
     let entries = Vec::from_iter((0..100).map(|place| issue(place * 1_000, 1_000)));
-    assert!(directory.cached_carriers(&entries, 500).now_or_never().is_none());
-    let (mut carriers, lacking) = directory.cached_carriers(&entries, 500).await;
+    assert!(directory.cached_carriers(&entries, Named::default(), 500).now_or_never().is_none());
+    let (mut carriers, lacking) = directory.cached_carriers(&entries, Named::default(), 500).await;
     assert!(directory.complete(&mut Carriers::default(), &lacking, &brokers).now_or_never().is_none());
     directory.complete(&mut carriers, &lacking, &brokers).await;
     assert_eq!(carriers.runs, [((AccountId(0), 100_000), BrokerId(3))]);
@@ -260,7 +279,7 @@ async fn entries_keep_their_brokers_when_other_accounts_take_their_places_in_the
     let rival = (100..).find(|&id| cache_place(AccountId(id)) == cache_place(AccountId(0))).unwrap();
     let directory = Directory::default();
     let learn = async |entries: &[Entry], broker| {
-        let (mut carriers, lacking) = directory.cached_carriers(entries, 4).await;
+        let (mut carriers, lacking) = directory.cached_carriers(entries, Named::default(), 4).await;
         directory.complete(&mut carriers, &lacking, &[Some(BrokerId(broker)); 9]).await;
         (carriers, Vec::from_iter(lacking.iter().map(|&(first, count)| (first.0, count))))
     };

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
 use tokio::task::yield_now;
 
 use crate::{
-    directory::{Accounts, Carriers},
+    directory::{Accounts, Carriers, Named},
     entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from, soundness},
     level,
     service::Service,
@@ -41,13 +41,18 @@ pub async fn stretch(service: &Service, from: Seq, count: u64) -> Result<Stretch
     if entries.is_empty() {
         return Err(soundness::unsound(from));
     }
-    stretch_of(service, entries, from).await
+    stretch_of(service, &bundles, entries, from).await
 }
 
-/// Makes a stretch of entries that are at hand, from `first` on.
-pub async fn stretch_of(service: &Service, entries: Vec<Entry<'_>>, first: Seq) -> Result<Stretch, Failure> {
+/// Makes a stretch of some entries of these bundles, from `first` on.
+pub async fn stretch_of(
+    service: &Service,
+    bundles: &[ExecutedBundle],
+    entries: Vec<Entry<'_>>,
+    first: Seq,
+) -> Result<Stretch, Failure> {
     entries.iter().zip(first.0..).try_for_each(|(entry, due)| soundness::ensure_form(entry, Seq(due)))?;
-    let carriers = fill_directory(service, &entries).await?;
+    let carriers = fill_directory(service, &entries, Named::new(&entries, bundles)).await?;
     let (mut stretch, mut entries) = (Stretch::new(first, entries.len(), carriers), entries.into_iter());
     while stretch.add_some(&mut entries, &service.directory().known()) {
         yield_now().await;
@@ -57,7 +62,7 @@ pub async fn stretch_of(service: &Service, entries: Vec<Entry<'_>>, first: Seq) 
 
 /// Learns the terms of every asset that these entries moved, and the broker of every account that they name or
 /// touch. They must be in order.
-async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carriers, Failure> {
+async fn fill_directory(service: &Service, entries: &[Entry<'_>], named: Named) -> Result<Carriers, Failure> {
     let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(Carriers::default()) };
     let directory = service.directory();
     directory.add_moves(entries[0].seq..=last, entries.iter().filter_map(Entry::moved));
@@ -75,7 +80,7 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>]) -> Result<Carr
         let known = directory.known();
         entries.iter().try_for_each(|entry| soundness::ensure_legs(entry, &known))?;
     }
-    let (mut carriers, lacking) = directory.cached_carriers(entries, READ_ACCOUNTS_MAX as u32).await;
+    let (mut carriers, lacking) = directory.cached_carriers(entries, named, READ_ACCOUNTS_MAX as u32).await;
     directory.complete(&mut carriers, &lacking, &brokers(service, &lacking, last).await?).await;
     Ok(carriers)
 }

@@ -38,7 +38,7 @@ const FETCHED_ENTRIES: u64 = 160_000;
 const NEAR_ENTRIES: u64 = 1_000_000;
 /// Each stretch costs a write to every feed, so they come no more often than this.
 const STRETCH_PERIOD: Duration = Duration::from_millis(4);
-/// A stretch takes several questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
+/// A stretch may take questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
 const BEHIND_ENTRIES: u64 = 1_024;
 const STRETCHES_AT_ONCE: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -117,7 +117,8 @@ async fn sort_out(service: &Service, bundles: Vec<ExecutedBundle>, from: Seq) ->
     {
         overview.outage.map_or(Ok(()), |outage| Err(Code::Unavailable.because(outage)))?;
     }
-    vouch(service, fetch::stretch_of(service, entries_from(&bundles, from).collect(), from).await?).await
+    let entries = entries_from(&bundles, from).collect();
+    vouch(service, fetch::stretch_of(service, &bundles, entries, from).await?).await
 }
 
 /// Passes a stretch on only if this gateway hears of the keys that were revoked before its end.

@@ -283,6 +283,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             particulars,
             revocation_count: self.registry.revocation_count(),
             annex,
+            brokers: Default::default(),
         };
         for mut part in record.clone().split_at_batch_ends() {
             part.execute(&mut self.serial)?;

@@ -105,7 +105,7 @@ impl StandIn for Archive {
                 self.stored.index.0 += blocks.len() as u64;
                 self.ask(io);
                 if !self.followers.is_empty() {
-                    let split = Split::new(blocks.iter().map(|block| &block.writes), self.shards);
+                    let split = Split::new(blocks.iter().map(|it| (&it.writes, &it.runs)), self.shards);
                     self.splits.push_back((self.stored, split));
                 }
             }

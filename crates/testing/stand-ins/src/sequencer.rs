@@ -28,7 +28,7 @@ pub struct Sequencer {
 
 impl Sequencer {
     pub fn new(id: NodeId) -> Self {
-        let entries = [LogEntry { link: None, command: Command::SwitchFormats }].into();
+        let entries = [LogEntry { link: None, command: Command::SwitchBlocks }].into();
         Self {
             id,
             entries,

@@ -76,6 +76,7 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
         let mut engine = Engine::new(Workers::threads(threads.try_into().unwrap()).unwrap());
         engine.sharding = Sharding::new([16, 100][seed as usize % 2], 0, 0);
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
+        engine.blocks_switched_at = Some(Seq((log.len() / 2 / ENTRY * ENTRY) as u64));
         traces
             .chunk_by(|a, b| a.seq.0 / 50 == b.seq.0 / 50)
             .for_each(|it| engine.traces.admit(&it.iter().collect()));
@@ -196,6 +197,7 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
         let (mut book, mut executed) = (genesis(), 0);
         let mut engine = Engine::new(Workers::simulated(3.try_into().unwrap(), 6));
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
+        engine.blocks_switched_at = Some(Seq(0));
         while executed < done {
             executed +=
                 engine.step(&mut book, Seq(executed as u64 + 1), &log[executed..done], &[], vec![]).executed;

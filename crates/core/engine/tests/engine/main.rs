@@ -1,5 +1,6 @@
 //! The engine's tests, in one program so that they are linked once.
 
+mod blocks;
 mod differential;
 mod disturbances;
 mod forecast;

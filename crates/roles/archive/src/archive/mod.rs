@@ -504,9 +504,9 @@ impl Archive {
 }
 
 /// About what a block takes on the disk.
-fn packed_bytes(Block { command, outcomes, writes, .. }: &Block) -> u64 {
+fn packed_bytes(Block { command, outcomes, writes, brokers, .. }: &Block) -> u64 {
     let transactions: usize = command.requests().iter().map(|request| request.transaction_bytes()).sum();
-    (transactions + outcomes.bytes().len() + writes.bytes().len()) as u64
+    (transactions + outcomes.bytes().len() + writes.bytes().len() + brokers.bytes().len()) as u64
 }
 
 impl Node for Archive {

@@ -96,7 +96,8 @@ impl NewBackup {
         self.release()?;
         let mut end = self.tail.segment.end.position;
         end.seq.0 += record.outcomes.len() as u64;
-        self.held = Some(HistoryRecord { end, ..record });
+        // A recovery cuts, joins and corrects records, so their brokers may no longer fit.
+        self.held = Some(HistoryRecord { end, brokers: Default::default(), ..record });
         Ok(())
     }
 
@@ -115,6 +116,7 @@ impl NewBackup {
                 previous: link.previous,
                 sealed: record.end.batch > before.batch,
                 writes: Default::default(),
+                runs: Default::default(),
             },
         );
     }

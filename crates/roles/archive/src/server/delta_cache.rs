@@ -95,7 +95,7 @@ impl DeltaCache {
             SplitRange {
                 previous: changes[0].previous,
                 end,
-                split: Split::new(changes.iter().map(|it| &it.writes), count),
+                split: Split::new(changes.iter().map(|it| (&it.writes, &it.runs)), count),
             }
         };
         Ok([&changes[..]].into_iter().chain(later.chunks(1)).map(range).collect())

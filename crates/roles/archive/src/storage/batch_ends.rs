@@ -155,6 +155,7 @@ impl WritesRecord {
             previous: std::mem::replace(&mut previous, self.end.hash),
             sealed: end < writes.len(),
             writes: Packed::from_iter(&writes[std::mem::replace(&mut start, end)..end]),
+            runs: Packed::default(),
         };
         ends.iter().copied().chain([writes.len()]).zip(before.0 + 1..).map(part).collect()
     }

@@ -352,7 +352,7 @@ impl Storage {
 
     /// Adds a block to the tail, and says whether the segment ends with it.
     fn take(&mut self, block: Block, annex_key: &AnnexKey, now: Time) -> Result<bool, Fork> {
-        let Block { index, link, command, outcomes, particulars, writes } = block;
+        let Block { index, link, command, outcomes, particulars, writes, runs, brokers } = block;
         let before = self.position();
         let admitted = self.registry.admit(index, link, &command)?;
         let end = self.position();
@@ -368,10 +368,13 @@ impl Storage {
             particulars,
             revocation_count: self.registry.revocation_count(),
             annex: HistoryRecord::annex_for(&admitted, annex_key),
+            brokers,
         };
         let sealed = end.batch > before.batch;
-        let (change, bytes_before) =
-            (WritesRecord { end, previous: link.previous, sealed, writes }, self.tail.segment.block_bytes());
+        let (change, bytes_before) = (
+            WritesRecord { end, previous: link.previous, sealed, writes, runs },
+            self.tail.segment.block_bytes(),
+        );
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         let bundle = entry.executed().inspect(|bundle| self.moves.take(bundle));
@@ -456,5 +459,7 @@ pub(crate) fn join(entry: HistoryRecord, change: WritesRecord) -> Option<Block> 
         outcomes: entry.outcomes,
         particulars: entry.particulars,
         writes: change.writes,
+        runs: change.runs,
+        brokers: entry.brokers,
     })
 }

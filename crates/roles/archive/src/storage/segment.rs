@@ -8,16 +8,17 @@
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
-use keelhaul_clearing::{Notes, NotesPacker, Outcome, Packed, Packer, Seq, Transaction, Write};
+use keelhaul_clearing::{Notes, NotesPacker, Outcome, Packed, Packer, Seq, Transaction, Write, WriteRun};
 use keelhaul_protocol::{
     Time, Timestamp,
     archive::{ArchiveFile, Position},
+    brokers::Brokers,
     chain::{ChainHash, Link},
     history::{ExecutedBundle, Particulars},
     log::{Command, LogIndex, Reference, Request, StreamId},
 };
 use keelhaul_sequencing::StreamKey;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     files::Files,
@@ -35,7 +36,7 @@ const _: () = assert!(CHANGES_BYTES > MARK_SPAN_BYTES, "a read from a mark reach
 const BUCKETS: usize = 64;
 
 /// A block without its writes: one record of the history.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct HistoryRecord {
     /// The log's position after it.
     pub end: Position,
@@ -53,14 +54,40 @@ pub struct HistoryRecord {
     pub particulars: Particulars,
     /// How many API keys had been revoked by its end.
     pub revocation_count: u64,
-    /// If it seals a batch that has an annex, that, and if batches end within it, a list of theirs. Without any,
-    /// the record ends before it, as those of 0.4 do.
-    #[serde(skip_serializing_if = "Bytes::is_empty", deserialize_with = "bytes_or_end")]
+    /// If it seals a batch that has an annex, that, and if batches end within it, a list of theirs.
+    #[serde(deserialize_with = "value_or_end")]
     pub annex: Bytes,
+    /// One for each outcome, or else none.
+    #[serde(deserialize_with = "value_or_end")]
+    pub brokers: Packed<Brokers>,
 }
 
-fn bytes_or_end<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
-    Ok(Bytes::deserialize(from).unwrap_or_default())
+/// A record ends before those of its last two fields that are empty, so older ones keep their bytes.
+impl Serialize for HistoryRecord {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self {
+            end,
+            previous,
+            time,
+            command,
+            sequenced,
+            outcomes,
+            particulars,
+            revocation_count,
+            annex,
+            brokers,
+        } = self;
+        let head = (end, previous, time, command, sequenced, outcomes, particulars, revocation_count);
+        match (annex.is_empty(), brokers.is_empty()) {
+            (true, true) => head.serialize(to),
+            (false, true) => (head, annex).serialize(to),
+            (_, false) => (head, annex, brokers).serialize(to),
+        }
+    }
+}
+
+fn value_or_end<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 impl HistoryRecord {
@@ -112,6 +139,7 @@ impl HistoryRecord {
             transactions: transactions.take(),
             notes: notes.take(),
             outcomes: self.outcomes.clone(),
+            brokers: self.brokers.clone(),
             particulars: self.particulars.clone(),
             revocation_count: self.revocation_count,
         })
@@ -128,12 +156,15 @@ pub(crate) struct WritesRecord {
     /// Whether a batch ends with it, or within it.
     pub sealed: bool,
     pub writes: Packed<Write>,
+    /// Without any, the record ends before them.
+    #[serde(skip_serializing_if = "Packed::is_empty", deserialize_with = "value_or_end")]
+    pub runs: Packed<WriteRun>,
 }
 
 impl WritesRecord {
     /// The memory that it takes.
     pub fn size_bytes(&self) -> u64 {
-        (size_of::<Self>() + self.writes.bytes().len()) as u64
+        (size_of::<Self>() + self.writes.bytes().len() + self.runs.bytes().len()) as u64
     }
 }
 
@@ -335,9 +366,30 @@ impl Tail {
 }
 
 #[test]
+fn a_record_keeps_its_annex_and_its_brokers_and_takes_no_room_for_those_that_it_lacks() {
+    let bare = HistoryRecord::of_command(Command::Seal, Timestamp(1));
+    let (annex, brokers) = (Bytes::from_static(b"annex"), Packed::from_iter([Brokers::default()]));
+    let records = [
+        bare.clone(),
+        HistoryRecord { annex: annex.clone(), ..bare.clone() },
+        HistoryRecord { brokers: brokers.clone(), ..bare.clone() },
+        HistoryRecord { annex, brokers, ..bare },
+    ];
+    let sizes = records.map(|record| {
+        let bytes = postcard::to_stdvec(&record).unwrap();
+        let read: HistoryRecord = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!((read.annex, read.brokers), (record.annex, record.brokers));
+        bytes.len()
+    });
+    assert_eq!(sizes.map(|size| size - sizes[0]), [0, 6, 4, 9]);
+}
+
+#[test]
 fn the_format_is_pinned() {
     keelhaul_golden::Schema::default()
         .with::<HistoryRecord>("a record of history")
         .with::<WritesRecord>("a record of writes")
+        .with::<Brokers>("an item of the brokers")
+        .with::<WriteRun>("an item of the runs")
         .assert_pinned("archive-segment");
 }

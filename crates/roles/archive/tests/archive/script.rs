@@ -68,7 +68,7 @@ impl Script {
             let command = match rng.random_range(0..20) {
                 _ if index.0 == length => Command::Seal,
                 _ if index.0 + 1 == length && script.ends_range => Command::EndRange,
-                _ if index.0 == crate::SWITCH_AT => Command::SwitchFormats,
+                _ if index.0 == crate::SWITCH_AT => Command::SwitchBlocks,
                 0 | 1 => Command::Seal,
                 2 => Command::Nothing,
                 // A bundle that its gateway sent twice.
@@ -97,6 +97,7 @@ impl Script {
                 });
             }
             script.positions.push(registry.position());
+            let named_count = if index.0 > crate::SWITCH_AT { outcomes.len() } else { 0 };
             script.blocks.push(Block {
                 index,
                 link,
@@ -104,6 +105,9 @@ impl Script {
                 outcomes,
                 particulars: Default::default(),
                 writes,
+                runs: Default::default(),
+                brokers: std::iter::repeat_n(keelhaul_protocol::brokers::Brokers::default(), named_count)
+                    .collect(),
             });
         }
         script

@@ -178,6 +178,7 @@ impl Model {
                 assert!(repeater.is_some(), "a small repeat must not fetch the whole of a large bundle");
                 let mark = self.marks[from.0 as usize - 1];
                 LookupResult::Entries(vec![ExecutedBundle {
+                    brokers: Default::default(),
                     first: from,
                     time: Default::default(),
                     requests: [(1, self.references[from.0 as usize - 1].clone())].iter().collect(),

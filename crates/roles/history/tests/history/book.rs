@@ -94,6 +94,7 @@ impl Book {
             }
         }
         self.bundles.push(ExecutedBundle {
+            brokers: Default::default(),
             first,
             time,
             requests: requests.take(),

@@ -63,7 +63,7 @@ fn draw_request(random: &mut StdRng) -> (Request, KeyProof) {
 
 fn draw_log(random: &mut StdRng) -> Vec<Command> {
     let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
-    let (mut log, mut open) = (vec![Command::SwitchFormats], Vec::new());
+    let (mut log, mut open) = (vec![Command::SwitchBlocks], Vec::new());
     for number in 0..8 {
         let requests = Vec::from_iter((0..random.random_range(1..=3)).map(|_| draw_request(random)));
         let index = LogIndex(log.len() as u64 + 1);

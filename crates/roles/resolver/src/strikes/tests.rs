@@ -73,7 +73,7 @@ impl Venue {
         resolver.readiness = Readiness::Current;
         let mut venue = Self { resolver, outside: Outside::default(), bundle_count: 0 };
         venue.tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()));
-        venue.commit(Command::SwitchFormats);
+        venue.commit(Command::SwitchBlocks);
         venue.seat_both();
         let dear = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoaARgBAX8DQCAHQQFqIgdB8LLSAEkNAAtCAAs=";
         venue.submit(0, &[

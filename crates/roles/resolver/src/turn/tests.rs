@@ -86,6 +86,8 @@ fn a_key_is_revoked_while_thousands_of_transactions_wait_for_the_archives() {
         outcomes,
         particulars,
         writes,
+        runs: Default::default(),
+        brokers: Default::default(),
     };
     resolver.block_buffer.push(block);
     let executed = resolver.pipeline.executed();

@@ -58,7 +58,16 @@ fn a_block_that_follows_another_history_stops_it() {
     for source in [node(Role::Resolver, 1), node(Role::Archive, 0)] {
         let (mut rig, index) = idle_venue();
         let (outcomes, particulars, writes) = Default::default();
-        let block = Block { index, link: FOREIGN, command: Command::Seal, outcomes, particulars, writes };
+        let block = Block {
+            index,
+            link: FOREIGN,
+            command: Command::Seal,
+            outcomes,
+            particulars,
+            writes,
+            runs: Default::default(),
+            brokers: Default::default(),
+        };
         rig.world.send(
             source,
             RESOLVER,

@@ -80,7 +80,7 @@ async fn any_entry_that_decodes_is_shown_or_refused() {
             reference: None,
             note: Default::default(),
         };
-        let Ok(stretch) = stretch_of(&service, vec![entry], Seq(1)).await else {
+        let Ok(stretch) = stretch_of(&service, &[], vec![entry], Seq(1)).await else {
             refused += 1;
             continue;
         };

@@ -220,7 +220,7 @@ pub async fn by_id(caller: &Caller, request: rpc::RequestLookup) -> Result<LazyE
         if own.is_empty() && found.is_empty() {
             return Err(lost());
         }
-        let stretch = fetch::stretch_of(service, own, from).await?;
+        let stretch = fetch::stretch_of(service, &bundles, own, from).await?;
         from = stretch.end();
         found.push(stretch, &caller.memory)?;
         if bundles.last().is_none_or(|bundle| from <= bundle.last()) {

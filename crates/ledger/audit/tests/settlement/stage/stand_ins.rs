@@ -63,6 +63,7 @@ impl StandIn {
                 let (transactions, outcome) =
                     (page.take(), Outcome { status: Status::Ok, amount: Default::default() });
                 let bundle = ExecutedBundle {
+                    brokers: Default::default(),
                     first: from,
                     notes: Notes::NONE,
                     outcomes: std::iter::repeat_n(outcome, transactions.len()).collect(),
