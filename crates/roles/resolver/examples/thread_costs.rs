@@ -5,7 +5,14 @@
 //! It takes any workload's flags. Each request has an id and its broker's key. Times are the thread's processor time.
 //! Set `MIMALLOC_ALLOW_THP=0`, as a resolver does for itself, or the heap's huge pages make the longest turns.
 
-use std::{collections::VecDeque, num::NonZero, time::Duration};
+use std::{
+    collections::VecDeque,
+    num::NonZero,
+    sync::Arc,
+    task::{Wake, Waker},
+    thread::{self, Thread},
+    time::Duration,
+};
 
 use clap::Parser;
 use keelhaul_clearing::{BrokerId, Notes, Transaction};
@@ -61,7 +68,15 @@ fn node(role: Role) -> NodeId {
 
 /// Drops every message, but learns from the heartbeats which blocks an archive would have, and keeps
 /// the roster that is proposed.
-struct Outside(LogIndex, Option<Ruling>);
+struct Outside(LogIndex, Option<Ruling>, Waker);
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
 
 impl Io for Outside {
     fn now(&self) -> Time {
@@ -74,6 +89,10 @@ impl Io for Outside {
             Message::Log(LogMessage::ProposeRuling(_, roster @ Ruling::Roster(_))) => self.1 = Some(roster),
             _ => {}
         }
+    }
+
+    fn waker(&self) -> Waker {
+        self.2.clone()
     }
 
     fn random(&mut self) -> u64 {
@@ -120,7 +139,7 @@ impl Rig {
         entry: usize,
         burst: usize,
     ) {
-        let (before, mut turns) = (self.transaction_count, Vec::new());
+        let (before, mut turns, mut elapsed) = (self.transaction_count, Vec::new(), Duration::ZERO);
         while let next @ [_, ..] = &Vec::from_iter(transactions.by_ref().take(entry * burst))[..] {
             let mut pushes =
                 VecDeque::from_iter(next.chunks(entry).map(|transactions| LogMessage::Entries {
@@ -128,6 +147,7 @@ impl Rig {
                     first: LogIndex(self.entry_count + 1),
                     entries: vec![self.entry(transactions)],
                 }));
+            let arrived = self.outside.now();
             loop {
                 let began = time(ClockId::ThreadCPUTime);
                 // A turn takes in only so much from the sockets.
@@ -137,16 +157,21 @@ impl Rig {
                 self.tell(Role::Archive, ArchiveMessage::Status(Box::new(status)));
                 let wake = self.resolver.advance(&mut self.outside).expect("there is one history");
                 turns.push(time(ClockId::ThreadCPUTime) - began);
-                if wake > self.outside.now() && pushes.is_empty() {
-                    break;
+                let now = self.outside.now();
+                if wake > now && pushes.is_empty() {
+                    if self.resolver.report().metric("executed_seq") == self.transaction_count {
+                        break elapsed += now - arrived;
+                    }
+                    assert!(now < arrived + Duration::from_secs(60), "every transaction is executed");
+                    thread::park_timeout(wake - now);
                 }
             }
         }
-        assert_eq!(self.resolver.report().metric("executed_seq"), self.transaction_count);
         let (count, total) = (self.transaction_count - before, turns.iter().sum::<Duration>());
         println!(
-            "{name}: {count} transactions in {total:.1?}, {} ns each; the longest turn {:.1?}",
+            "{name}: {count} transactions in {total:.1?}, {} ns each, and {} by the clock; the longest turn {:.1?}",
             total.as_nanos() / u128::from(count),
+            elapsed.as_nanos() / u128::from(count),
             turns.iter().max().expect("there was a turn"),
         );
     }
@@ -167,8 +192,13 @@ fn main() {
         keyring.collect(),
         Workers::threads(cores).expect("threads can be started"),
     );
-    let mut rig =
-        Rig { resolver, outside: Outside(LogIndex(0), None), keys, entry_count: 2, transaction_count: 0 };
+    let mut rig = Rig {
+        resolver,
+        outside: Outside(LogIndex(0), None, Arc::new(Unpark(thread::current())).into()),
+        keys,
+        entry_count: 2,
+        transaction_count: 0,
+    };
     let empty = Page {
         checkpoint: CheckpointId { index: LogIndex(0), layout: 0 },
         in_place_of: None,
