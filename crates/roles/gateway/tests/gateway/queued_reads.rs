@@ -46,7 +46,7 @@ fn sendings(min_seq: u64, offset: u64, busy_ms: u64) -> Vec<u64> {
 
 #[test]
 fn a_read_that_stays_queued_is_sent_only_twice_a_second() {
-    // A simulated node's clock runs a little fast or slow.
+    // A simulated node's clock gains a little whenever it is read.
     let times = sendings(0, 0, u64::MAX);
     assert!(matches!(times[..], [0, 480..520, 960..1_040]), "{times:?}");
 }
