@@ -69,6 +69,11 @@ impl Catalog {
         self.assets.get(asset.0)
     }
 
+    /// Starts loading the records of about [`PREFETCH_BATCH`](crate::PREFETCH_BATCH) assets.
+    pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
+        self.assets.get_all(&Vec::from_iter(assets), |asset| asset.0);
+    }
+
     #[inline]
     pub(crate) fn directory(&self) -> &Directory<Asset> {
         &self.assets

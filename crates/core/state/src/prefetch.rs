@@ -59,7 +59,7 @@ impl State {
 
     /// Starts loading the records of about [`PREFETCH_BATCH`] assets.
     pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
-        self.catalog().directory().get_all(&Vec::from_iter(assets), |asset| asset.0);
+        self.catalog().prefetch_assets(assets);
     }
 
     /// Starts loading about [`PREFETCH_BATCH`] rows, and their owners' rows around them.

@@ -4,9 +4,9 @@
 //! That is sent as soon as an executor has room, and grows until then.
 
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
-use keelhaul_engine::STEP_MAX;
+use keelhaul_engine::{Book, STEP_MAX};
 use keelhaul_protocol::Time;
-use keelhaul_state::{PREFETCH_BATCH, State};
+use keelhaul_state::PREFETCH_BATCH;
 
 use super::{
     Dispatcher, PATIENCE,
@@ -116,7 +116,7 @@ impl Dispatcher {
             let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
             if budget.is_multiple_of(PREFETCH_BATCH) {
                 let next = (seq.0..=end.0).take(PREFETCH_BATCH).map(|it| upcoming.get(Seq(it)));
-                validator.cost_estimator.prefetch(next, pipeline.book.whole());
+                validator.cost_estimator.prefetch(next, pipeline.book.catalog());
             }
             let transaction = upcoming.get(seq);
             // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
@@ -130,7 +130,7 @@ impl Dispatcher {
             }
             *budget -= 1;
             self.cursor = seq;
-            self.sender.rows.expect(seq, transaction, pipeline.book.whole());
+            self.sender.rows.expect(seq, transaction, pipeline.book.catalog());
             if changes_catalog(transaction) {
                 if let Operation::SetRule { asset, rule, .. } = transaction.operation {
                     validator.cost_estimator.expect_rule(seq, asset, rule);
@@ -138,7 +138,7 @@ impl Dispatcher {
                 self.sender.catalog_changes.push(seq, transaction);
             } else if !is_covered
                 && let Some(cost) =
-                    self.worth_sending(seq, transaction, pipeline.book.whole(), &validator.cost_estimator)
+                    self.worth_sending(seq, transaction, &pipeline.book, &validator.cost_estimator)
             {
                 self.open.push(seq, cost);
             }
@@ -151,10 +151,10 @@ impl Dispatcher {
         &self,
         seq: Seq,
         transaction: &Transaction,
-        state: &State,
+        book: &Book,
         costs: &CostEstimator,
     ) -> Option<u64> {
-        let cost = costs.cost(transaction, state, |key| self.sender.rows.get(key, state))?;
+        let cost = costs.cost(transaction, book.catalog(), |key| self.sender.rows.get(key, book))?;
         (cost >= self.settings.speculation_cost_min && self.policy.speculates_on(seq)).then_some(cost)
     }
 }

@@ -241,7 +241,7 @@ impl Dispatcher {
                         self.worth_sending(
                             seq,
                             upcoming.get(seq),
-                            pipeline.book.whole(),
+                            &pipeline.book,
                             &validator.cost_estimator,
                         )
                         .is_some()

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use keelhaul_clearing::{Packed, Row, RowKey, RowValue, RuleId, Seq, Transaction, View};
-use keelhaul_state::State;
+use keelhaul_engine::Book;
+use keelhaul_state::Catalog;
 
 use super::upcoming::Upcoming;
 
@@ -16,8 +17,8 @@ pub(super) struct UpcomingRows {
 
 impl UpcomingRows {
     #[inline]
-    pub fn expect(&mut self, seq: Seq, transaction: &Transaction, state: &State) {
-        let has_rule = |asset| state.asset(asset).is_some_and(|record| record.rule != RuleId::NONE);
+    pub fn expect(&mut self, seq: Seq, transaction: &Transaction, catalog: &Catalog) {
+        let has_rule = |asset| catalog.asset(asset).is_some_and(|record| record.rule != RuleId::NONE);
         if let Some(Row { key, value }) = transaction.expected_row(has_rule) {
             self.rows.insert(key, (seq, value));
             self.order.push_back((seq, key));
@@ -33,8 +34,8 @@ impl UpcomingRows {
         }
     }
 
-    pub fn get<'a>(&'a self, key: RowKey, state: &'a State) -> Option<&'a [u8]> {
-        self.rows.get(&key).map(|(_, value)| &**value).or_else(|| state.row(key))
+    pub fn get<'a>(&'a self, key: RowKey, book: &'a Book) -> Option<&'a [u8]> {
+        self.rows.get(&key).map(|(_, value)| &**value).or_else(|| book.row(key))
     }
 
     /// All that the rules of some transactions depend on.
@@ -44,7 +45,7 @@ impl UpcomingRows {
         keys.sort_unstable();
         keys.dedup();
         keys.into_iter()
-            .filter_map(|key| Some(Row { key, value: self.get(key, upcoming.pipeline.book.whole())?.into() }))
+            .filter_map(|key| Some(Row { key, value: self.get(key, &upcoming.pipeline.book)?.into() }))
             .collect()
     }
 }

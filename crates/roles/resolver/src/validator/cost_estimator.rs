@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use keelhaul_clearing::{AssetId, Movement, RowKey, RuleId, Seq, Transaction, View};
+use keelhaul_clearing::{AssetId, Movement, RowKey, RuleId, Seq, Transaction};
 use keelhaul_engine::RuleCall;
-use keelhaul_state::{State, prefetch};
+use keelhaul_state::{Catalog, prefetch};
 use rustc_hash::FxHashMap;
 
 /// For a rule that has never run: expensive enough to be sent away in small chunks.
@@ -91,15 +91,15 @@ impl CostEstimator {
         self.rules.entry(rule).or_default().observe(op, cost);
     }
 
-    fn has_rules(&self, state: &State) -> bool {
-        !self.coming.is_empty() || state.catalog().rules_digest() != 0
+    fn has_rules(&self, catalog: &Catalog) -> bool {
+        !self.coming.is_empty() || catalog.rules_digest() != 0
     }
 
     /// Loads what [`Self::cost`] will read of some transactions, whose cache misses then overlap.
-    pub fn prefetch<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>, state: &State) {
-        if self.has_rules(state) {
+    pub fn prefetch<'a>(&self, transactions: impl Iterator<Item = &'a Transaction>, catalog: &Catalog) {
+        if self.has_rules(catalog) {
             let assets = transactions.flat_map(Transaction::movements).map(Movement::asset);
-            state.prefetch_assets(assets.inspect(|&asset| prefetch(&self.assets[slot_of(asset)])));
+            catalog.prefetch_assets(assets.inspect(|&asset| prefetch(&self.assets[slot_of(asset)])));
         }
     }
 
@@ -107,26 +107,26 @@ impl CostEstimator {
     pub fn cost<'a>(
         &self,
         transaction: &Transaction,
-        state: &State,
+        catalog: &Catalog,
         row: impl Fn(RowKey) -> Option<&'a [u8]>,
     ) -> Option<u64> {
-        if !self.has_rules(state) {
+        if !self.has_rules(catalog) {
             return None;
         }
         let mut sum = None;
         transaction.for_each_call(row, |movement| {
-            if let Some(cost) = self.cost_of(movement, state) {
+            if let Some(cost) = self.cost_of(movement, catalog) {
                 *sum.get_or_insert(0) += cost;
             }
         });
         sum
     }
 
-    fn cost_of(&self, movement: &Movement, state: &State) -> Option<u64> {
+    fn cost_of(&self, movement: &Movement, catalog: &Catalog) -> Option<u64> {
         let asset = movement.asset();
         let rule = match self.coming.get(&asset) {
             Some(&(_, rule)) => rule,
-            None => state.asset(asset)?.rule,
+            None => catalog.asset(asset)?.rule,
         };
         let op = match movement {
             _ if rule == RuleId(0) => return None,
