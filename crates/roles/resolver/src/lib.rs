@@ -40,6 +40,7 @@ mod read_service;
 mod recent_requests;
 mod rule_list;
 mod settings;
+mod shard_lookups;
 mod strikes;
 mod subscription;
 mod transaction_queue;
@@ -58,12 +59,12 @@ use keelhaul_protocol::{
     keys::Keyring,
     log::{LogIndex, LogMessage, Request, rulings::Place},
     results::ResultMessage,
-    speculation::{Cell, Key, SpeculationMessage},
+    speculation::SpeculationMessage,
     timing::CatchUp,
 };
 use keelhaul_sequencing::Registry;
 use keelhaul_speculation::Loaded;
-use keelhaul_state::{PREFETCH_BATCH, State};
+use keelhaul_state::State;
 
 pub use self::settings::{Reads, Reruns, Settings};
 use self::{
@@ -286,9 +287,14 @@ impl Resolver {
                 self.dispatcher.on_traces(from, &traces, self.pipeline.executed(), now)
             }
             SpeculationMessage::Fetch { id, keys, .. } => {
-                let keys: Vec<_> = keys.iter().collect();
-                let cells = read_cells(self.pipeline.book.whole(), &keys).map(|(_, cell)| cell).collect();
-                io.send(from, SpeculationMessage::Fetched { id, cells }.into());
+                self.dispatcher.on_fetch(
+                    from,
+                    id,
+                    keys.iter().collect(),
+                    &self.pipeline,
+                    &self.validator,
+                    io,
+                );
             }
             _ => {}
         }
@@ -321,14 +327,6 @@ impl Resolver {
     fn is_current(&self) -> bool {
         matches!(self.readiness, Readiness::Current)
     }
-}
-
-/// What some keys hold.
-fn read_cells<'a>(state: &'a State, keys: &'a [Key]) -> impl Iterator<Item = (Key, Cell)> {
-    keys.chunks(PREFETCH_BATCH).flat_map(move |batch| {
-        state.prefetch_balances(batch.iter().copied());
-        batch.iter().map(move |&key| (key, keelhaul_speculation::read_cell(state, key)))
-    })
 }
 
 impl Node for Resolver {

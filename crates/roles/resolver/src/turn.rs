@@ -129,6 +129,7 @@ impl Resolver {
         }
         let mut worked = false;
         loop {
+            self.dispatcher.send_filled(io);
             // With no room for blocks nothing is executed, but entries are still taken in, so that keys can be revoked.
             let has_room = !self.block_buffer.is_full();
             let is_late = worked && (io.now() >= deadline || !self.strikes.debts.suspects.is_empty());

@@ -22,13 +22,14 @@ mod speculation_policy;
 mod upcoming;
 mod upcoming_rows;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::Seq;
+use keelhaul_engine::Ticket;
 use keelhaul_protocol::{
     Io, NodeId, Report, Time, Topology,
     log::{Command, LogIndex},
-    speculation::{ChunkHeader, Traces},
+    speculation::{ChunkHeader, Key, SpeculationMessage, Traces},
     timing::log_limited,
 };
 
@@ -41,10 +42,12 @@ use self::{
     speculation_policy::SpeculationPolicy,
     upcoming::Upcoming,
 };
-use crate::{Reruns, Settings, pipeline::Pipeline, validator::Validator};
+use crate::{Reruns, Settings, pipeline::Pipeline, shard_lookups::look_up_cells, validator::Validator};
 
 /// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
 const FLIGHTS_MAX: usize = 4096;
+/// While the shards have so many of the executors' reads to look up, more are dropped.
+const FETCHES_MAX: usize = 1024;
 /// The longest that work is put off because it may be running already. It is a little more than the largest chunk takes.
 const PATIENCE: Duration = Duration::from_millis(30);
 /// Among fewer busy executors, a chunk that runs twice takes too large a part of their time to be hedged early.
@@ -62,6 +65,8 @@ pub(crate) struct Dispatcher {
     open: OpenChunk,
     flights: Flights,
     policy: SpeculationPolicy,
+    /// The answers to executors' reads, which the shards are looking up.
+    fetches: VecDeque<Ticket<(NodeId, SpeculationMessage)>>,
 }
 
 impl Dispatcher {
@@ -76,6 +81,7 @@ impl Dispatcher {
             open: OpenChunk::default(),
             flights: Flights::default(),
             policy: SpeculationPolicy::default(),
+            fetches: VecDeque::new(),
         }
     }
 
@@ -180,8 +186,49 @@ impl Dispatcher {
         self.sender.read_predictor = predicts.then(|| self.sender.read_predictor.take().unwrap_or_default());
         let hedge_at = self.hedge(made_elsewhere, pipeline, validator, now);
         let cut_at = self.cut_and_send(made_elsewhere, pipeline, validator, now);
-        self.sender.flush(pipeline, validator, io);
+        self.sender.fill(pipeline, validator);
+        self.sender.send_filled(io);
         hedge_at.min(cut_at)
+    }
+
+    /// Has some keys looked up for an executor.
+    pub fn on_fetch(
+        &mut self,
+        executor: NodeId,
+        id: u64,
+        keys: Vec<Key>,
+        pipeline: &Pipeline,
+        validator: &Validator,
+        io: &mut dyn Io,
+    ) {
+        if self.fetches.len() < FETCHES_MAX {
+            let answer = move |_: &[Key], cells: Vec<_>| {
+                (executor, SpeculationMessage::Fetched { id, cells: cells.into_iter().collect() })
+            };
+            self.fetches.push_back(look_up_cells(
+                &pipeline.book,
+                validator.engine.workers.scheduler(),
+                keys,
+                answer,
+            ));
+        }
+        self.send_fetched(io);
+    }
+
+    fn send_fetched(&mut self, io: &mut dyn Io) -> bool {
+        let unsent = self.fetches.len();
+        while let Some((executor, answer)) = self.fetches.front_mut().and_then(|ticket| ticket.try_take()) {
+            self.fetches.pop_front();
+            io.send(executor, answer.into());
+        }
+        self.fetches.len() < unsent
+    }
+
+    /// Starts on their way the chunks and fetches that the shards have completed meanwhile.
+    pub fn send_filled(&mut self, io: &mut dyn Io) {
+        if self.sender.send_filled(io) | self.send_fetched(io) {
+            io.flush();
+        }
     }
 
     /// Whether the next traces have been awaited for a while, and no executor is known to be making them.
@@ -238,13 +285,8 @@ impl Dispatcher {
                         .map(Seq)
                         .filter(|&seq| seq > pipeline.executed());
                     let is_sent = |&seq: &Seq| {
-                        self.worth_sending(
-                            seq,
-                            upcoming.get(seq),
-                            &pipeline.book,
-                            &validator.cost_estimator,
-                        )
-                        .is_some()
+                        self.worth_sending(seq, upcoming.get(seq), &pipeline.book, &validator.cost_estimator)
+                            .is_some()
                     };
                     flight.seqs = range.filter(is_sent).collect();
                 }

@@ -1,11 +1,12 @@
 //! Sending one chunk to executors, and what is done when it does not come back.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{Packed, Row, Seq};
+use keelhaul_engine::Ticket;
 use keelhaul_protocol::{
     Io, NodeId, Time, Topology,
-    speculation::{Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage},
+    speculation::{Cell, Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage},
 };
 
 use super::{
@@ -18,7 +19,7 @@ use super::{
     upcoming::{Uncommitted, Upcoming},
     upcoming_rows::UpcomingRows,
 };
-use crate::{Reads, Settings, pipeline::Pipeline, read_cells, validator::Validator};
+use crate::{Reads, Settings, pipeline::Pipeline, shard_lookups::look_up_cells, validator::Validator};
 
 /// The executors, and all that goes into a chunk besides the pipeline's transactions and state.
 pub(super) struct Sender {
@@ -32,18 +33,24 @@ pub(super) struct Sender {
     pub read_predictor: Option<ReadPredictor>,
     pub counters: Counters,
     last_number: u64,
-    outbox: Vec<Unsent>,
+    outbox: Vec<Booked>,
+    /// The chunks whose reads the shards are looking up, by turn. Their bookings bound them.
+    filling: VecDeque<Ticket<Vec<Filled>>>,
 }
 
 /// A chunk that is booked with its executors, and still lacks its transactions and their reads. All get the same, or their
 /// traces could not confirm each other.
-struct Unsent {
+struct Booked {
     executors: Vec<NodeId>,
     seen: Seen,
     seqs: Vec<Seq>,
-    /// Those of its reads that are in doubt.
-    doubted: Vec<Key>,
+    header: ChunkHeader,
+}
+
+struct Filled {
+    executors: Vec<NodeId>,
     chunk: Chunk,
+    rows: Packed<Row>,
 }
 
 impl Sender {
@@ -59,6 +66,7 @@ impl Sender {
             counters: Counters::default(),
             last_number: 0,
             outbox: Vec::new(),
+            filling: VecDeque::new(),
         }
     }
 
@@ -93,7 +101,7 @@ impl Sender {
         )
     }
 
-    /// Books a chunk with its executors. It goes out with the next [`Self::flush`].
+    /// Books a chunk with its executors. It goes out after the next [`Self::fill`].
     pub fn send(&mut self, flight: &mut Flight, executors: &[NodeId], pipeline: &Pipeline, now: Time) {
         let seqs = &flight.seqs;
         self.counters.dispatched_early +=
@@ -108,46 +116,75 @@ impl Sender {
             flight.deadline = flight.deadline.max(usual);
             self.counters.chunks += 1;
         }
-        let (transactions, predictions, doubts, doubted, sources) = Default::default();
-        let chunk = Chunk { header: flight.header, transactions, predictions, doubts, sources };
-        self.outbox.push(Unsent { executors: executors.to_vec(), seen, seqs: seqs.clone(), doubted, chunk });
+        self.outbox.push(Booked {
+            executors: executors.to_vec(),
+            seen,
+            seqs: seqs.clone(),
+            header: flight.header,
+        });
     }
 
-    /// Fills in the chunks that are booked, and sends them. Looking up the balances that go with a chunk takes
-    /// about as long as executing it will, so a busy resolver does this on all of its cores.
-    pub fn flush(&mut self, pipeline: &Pipeline, validator: &mut Validator, io: &mut dyn Io) {
+    /// Fills in the chunks that are booked. Looking up the balances that go with a chunk takes about as long as executing
+    /// it will, so while the book is split the shards do that, and a later [`Self::send_filled`] sends it.
+    pub fn fill(&mut self, pipeline: &Pipeline, validator: &mut Validator) {
+        let (mut chunks, mut keys) = (Vec::new(), Vec::new());
         let upcoming = Upcoming { pipeline, uncommitted: &self.uncommitted };
-        if let Some(predictor) = &mut self.read_predictor {
-            for Unsent { seqs, chunk, .. } in &mut self.outbox {
-                chunk.predictions = predictor.reads(seqs, upcoming, &self.rows, validator);
+        for Booked { executors, seen, seqs, header } in self.outbox.drain(..) {
+            let mut wanted =
+                chunk_builder::expected_keys(&seqs, upcoming, &self.rows, &validator.access_patterns);
+            let assets = (!validator.asks_other_prices).then(|| wanted.iter().map(|&(_, asset)| asset));
+            let transactions = self.catalog_changes.interleave(&seqs, seen, assets, upcoming);
+            let predicted =
+                self.read_predictor.as_mut().map(|it| it.reads(&seqs, upcoming, &self.rows, validator));
+            if predicted.is_some() || self.settings.reads == Reads::Fetched {
+                wanted.clear();
             }
+            let doubts = wanted.iter().filter_map(|&key| validator.doubts.spend(key)).collect();
+            let predictions = predicted.unwrap_or_default();
+            let chunk = Chunk { header, transactions, predictions, doubts, sources: Vec::new() };
+            chunks.push((
+                Filled { executors, chunk, rows: self.rows.for_chunk(&seqs, upcoming) },
+                wanted.len(),
+            ));
+            keys.append(&mut wanted);
         }
-        let fill = |Unsent { seen, seqs, doubted, chunk, .. }: &mut Unsent| {
-            let keys = chunk_builder::expected_keys(seqs, upcoming, &self.rows, &validator.access_patterns);
-            let assets = (!validator.asks_other_prices).then(|| keys.iter().map(|&(_, asset)| asset));
-            chunk.transactions = self.catalog_changes.interleave(seqs, *seen, assets, upcoming);
-            if self.read_predictor.is_none() && self.settings.reads == Reads::Inlined {
-                let cells = read_cells(pipeline.book.whole(), &keys);
-                chunk.predictions = cells.map(|(key, cell)| (pipeline.executed(), key, cell)).collect();
-                doubted.extend(keys.iter().filter(|&&key| validator.doubts.contains(key)));
-            }
+        if chunks.is_empty() {
+            return;
+        }
+        let executed = pipeline.executed();
+        let inline = move |keys: &[Key], cells: Vec<Cell>| {
+            let mut reads = keys.iter().zip(cells).map(|(&key, cell)| (executed, key, cell));
+            let complete = |(mut filled, count): (Filled, usize)| {
+                if count > 0 {
+                    filled.chunk.predictions = reads.by_ref().take(count).collect();
+                }
+                filled
+            };
+            chunks.into_iter().map(complete).collect()
         };
-        let size = self.outbox.iter().map(|unsent| unsent.seqs.len()).sum();
-        validator.engine.workers.for_each(size, self.outbox.iter_mut(), fill);
-        for Unsent { executors, seqs, doubted, mut chunk, .. } in self.outbox.drain(..) {
-            let rows = self.rows.for_chunk(&seqs, upcoming);
-            chunk.doubts = doubted.into_iter().filter_map(|key| validator.doubts.spend(key)).collect();
-            for executor in executors {
-                self.counters.reads_inlined += chunk.predictions.len() as u64;
-                let chunk = Chunk { sources: self.pool.sources(executor), ..chunk.clone() };
-                let message = if rows.is_empty() {
-                    SpeculationMessage::Chunk(chunk)
-                } else {
-                    SpeculationMessage::ChunkWithRows(Box::new(chunk), rows.clone())
-                };
-                io.send(executor, message.into());
+        let scheduler = validator.engine.workers.scheduler();
+        self.filling.push_back(look_up_cells(&pipeline.book, scheduler, keys, inline));
+    }
+
+    /// Sends the chunks that are complete, and says whether there were any.
+    pub fn send_filled(&mut self, io: &mut dyn Io) -> bool {
+        let unsent = self.filling.len();
+        while let Some(chunks) = self.filling.front_mut().and_then(|ticket| ticket.try_take()) {
+            self.filling.pop_front();
+            for Filled { executors, chunk, rows } in chunks {
+                for executor in executors {
+                    self.counters.reads_inlined += chunk.predictions.len() as u64;
+                    let chunk = Chunk { sources: self.pool.sources(executor), ..chunk.clone() };
+                    let message = if rows.is_empty() {
+                        SpeculationMessage::Chunk(chunk)
+                    } else {
+                        SpeculationMessage::ChunkWithRows(Box::new(chunk), rows.clone())
+                    };
+                    io.send(executor, message.into());
+                }
             }
         }
+        self.filling.len() < unsent
     }
 
     /// Books the work that another resolver has given an executor. That resolver has `deferral` to hedge it first.

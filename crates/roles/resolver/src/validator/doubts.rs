@@ -27,12 +27,11 @@ impl Doubts {
         *doubt = (threshold, doubt.1.saturating_add(USES_PER_RERUN));
     }
 
-    pub fn contains(&self, key: Key) -> bool {
-        self.0.contains_key(&key)
-    }
-
     /// The question that is in doubt about a balance, for one more transaction that names it.
     pub fn spend(&mut self, key @ (account, asset): Key) -> Option<HostCall> {
+        if self.0.is_empty() {
+            return None;
+        }
         let (amount, uses_left) = self.0.remove(&key)?;
         self.0.extend((uses_left > 1).then(|| (key, (amount, uses_left - 1))));
         Some(HostCall::Holds { account: account.0.into(), asset: asset.0.into(), amount })
