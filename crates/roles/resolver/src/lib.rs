@@ -128,7 +128,7 @@ impl Resolver {
     ) -> Self {
         let archives = ReplicaClient::new(id, Role::Archive, topology);
         let state = State::genesis(Shard::WHOLE);
-        let has_threads = !workers.are_simulated();
+        let (has_threads, scheduler) = (!workers.are_simulated(), workers.scheduler().clone());
         workers.size_min = settings.parallel_transactions_min;
         let mut engine =
             Engine::new(workers).with_budget(u64::from(settings.strike_after_us) * SLOWEST_COST_PER_US);
@@ -149,7 +149,7 @@ impl Resolver {
             dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(engine),
             gateway_service: GatewayService::default(),
-            read_service: ReadService::new(initial_keys).with_sideline(has_threads),
+            read_service: ReadService::new(initial_keys, scheduler).with_sideline(has_threads),
             entry_timer: EntryTimer::default(),
             holdups: Holdups::default(),
             strikes: Strikes::new(id, settings.strike_after()),
@@ -308,7 +308,7 @@ impl Resolver {
                     reader,
                     gateway,
                     id,
-                    PendingRead { min_seq, min_index, read, asked_at: io.now() },
+                    PendingRead::new(read, min_seq, min_index, io.now()),
                 );
             }
             _ => {}

@@ -1,8 +1,9 @@
 //! Serving reads.
 //!
-//! They are served between two transactions, from the one exact state, so they always show a prefix. But execution
-//! stands still meanwhile. So they get only a short slice of each turn, and one that needs more takes several turns. Each
-//! broker's reads get only a small part of this thread's time, whichever gateways they come through. A stolen
+//! Each begins between two transactions, and shows the exact state there, so it always shows a prefix. While the book is
+//! split, queries of balances and assets are left to the shards, and the rarer reads wait to have it drained together.
+//! Execution stands still for the rest. So reads get only a short slice of each turn, and one that needs more takes
+//! several. Each broker's reads get only a small part of the time, whichever gateways they come through. A stolen
 //! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
 //!
 //! No read may show a request that could still be struck. So reads of the state wait until such a request is whole, and what
@@ -12,6 +13,7 @@ mod answers;
 mod balances;
 mod extracts;
 mod item_scan;
+mod on_shards;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,6 +22,7 @@ use std::{
 };
 
 use keelhaul_clearing::{BrokerId, Seq, Table};
+use keelhaul_engine::Scheduler;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
     archive::Block,
@@ -34,6 +37,7 @@ use self::{
     answers::{Means, READ_TIME},
     balances::Copying,
     item_scan::Listing,
+    on_shards::{Asked, OnShards, Served},
 };
 use super::{
     dry_run::{DryRun, RuleWork, Sideline},
@@ -42,6 +46,12 @@ use super::{
 
 /// In one turn, no more of the brokers' reads are begun once they have taken this long. The venue's get as much again.
 const SLICE_TIME: Duration = Duration::from_micros(400);
+/// A book that is split is made whole for reads no more often than this, as that stops the shards for a millisecond.
+const DRAIN_PERIOD: Duration = Duration::from_millis(10);
+/// Such a turn stands for about so many, and gets their slices.
+const SLICES_PER_DRAIN: u32 = 4;
+/// Of what the shards may spend on a read, one part in so many counts against the slice, as they work side by side.
+const SHARD_TIME_DIVISOR: u32 = 16;
 /// A query of more accounts than this, each counted once for every asset named, takes several turns.
 const LONG_QUERY_LOOKUPS: usize = 10_000;
 const MOVEMENT_BYTES_MAX: usize = 64;
@@ -69,9 +79,19 @@ pub(crate) struct PendingRead {
     pub min_index: LogIndex,
     pub read: Read,
     pub asked_at: Time,
+    /// It is a query that found more than the shards give room for.
+    is_oversized: bool,
 }
 
 impl PendingRead {
+    pub fn new(read: Read, min_seq: Seq, min_index: LogIndex, asked_at: Time) -> Self {
+        Self { min_seq, min_index, read, asked_at, is_oversized: false }
+    }
+
+    fn is_for_shards(&self, reader: BrokerId) -> bool {
+        matches!(self.read, Read::Balances(_)) && !self.is_oversized && lane_of(reader, &self.read).is_none()
+    }
+
     fn size(&self) -> usize {
         READ_SIZE + self.read.size().unwrap_or(PENDING_SIZE_MAX)
     }
@@ -145,7 +165,7 @@ struct BrokerReads {
     /// The gateway at whose read its time ran out. The others come next, or a flood at one would starve those after it.
     stopped_at: Option<NodeId>,
     /// The state in which none of its pending reads was ready, so that they need not be checked again until that changes.
-    none_ready_at: Option<(Seq, LogIndex, LogIndex, bool)>,
+    none_ready_at: Option<(Seq, LogIndex, LogIndex, bool, bool)>,
 }
 
 /// An answer that is true only if nothing is struck from the entries `through` this one.
@@ -155,7 +175,6 @@ struct Held {
     found: ReadResult,
 }
 
-#[cfg_attr(test, derive(Default))]
 pub(crate) struct ReadService {
     held: VecDeque<Held>,
     readers: BTreeMap<BrokerId, BrokerReads>,
@@ -163,6 +182,9 @@ pub(crate) struct ReadService {
     served_last: BrokerId,
     gateways: BTreeMap<NodeId, GatewayLoad>,
     means: Means,
+    on_shards: OnShards,
+    /// When a book that is split may next be made whole.
+    drain_at: Time,
     /// When gateways are next told which reads are queued. There is no such time while none is.
     announce_at: Option<Time>,
 }
@@ -172,6 +194,10 @@ struct Slice<'a> {
     pipeline: &'a Pipeline,
     gateways: &'a mut BTreeMap<NodeId, GatewayLoad>,
     means: &'a mut Means,
+    on_shards: &'a mut OnShards,
+    /// What reads of the whole state must wait for, if they must.
+    drain_at: Option<Time>,
+    has_drained: bool,
     held: &'a mut VecDeque<Held>,
     io: &'a mut dyn Io,
     now: Time,
@@ -179,7 +205,7 @@ struct Slice<'a> {
 }
 
 impl ReadService {
-    pub fn new(initial_keys: Keyring) -> Self {
+    pub fn new(initial_keys: Keyring, scheduler: Scheduler) -> Self {
         let means =
             Means { runner: Runner::default(), sideline: None, listings_sideline: None, initial_keys };
         Self {
@@ -188,6 +214,8 @@ impl ReadService {
             served_last: BrokerId::VENUE,
             gateways: BTreeMap::new(),
             means,
+            on_shards: OnShards::new(scheduler),
+            drain_at: Time::ZERO,
             announce_at: None,
         }
     }
@@ -211,7 +239,33 @@ impl ReadService {
 
     /// Serves a slice of what is ready and paid for, and says when more may be.
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
-        self.serve_slice(pipeline, io).min(self.announce_queued(pipeline, io))
+        let mut wake = self.serve_slice(pipeline, io);
+        self.on_shards.begin_queries(&pipeline.book);
+        while let Some(served) = self.on_shards.take_served() {
+            for served in served {
+                wake = wake.min(self.end_on_shards(served, io));
+            }
+        }
+        wake.min(self.announce_queued(pipeline, io))
+    }
+
+    /// Sends what the shards found, and sets what that took against its reader's deposit. Says when to serve again.
+    fn end_on_shards(&mut self, Served { asked, found, time }: Served, io: &mut dyn Io) -> Time {
+        let Asked { reader, asker: (gateway, id), asked_at, seq, deposit } = asked;
+        let (reads, load) =
+            (self.readers.entry(reader).or_default(), self.gateways.entry(gateway).or_default());
+        let divisor = time_divisor(reader);
+        reads.paid_up_at = (reads.paid_up_at + time * divisor).saturating_sub(deposit * divisor);
+        load.paid_up_at += time.saturating_sub(deposit / SHARD_TIME_DIVISOR) * 3 / 2;
+        let is_waiting = !reads.pending.is_empty() || found.is_err();
+        match found {
+            Ok(found) => io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into()),
+            Err(query) => {
+                let again = PendingRead::new(Read::Balances(query), seq, LogIndex(0), asked_at);
+                self.push(reader, gateway, id, PendingRead { is_oversized: true, ..again });
+            }
+        }
+        if is_waiting && !deposit.is_zero() { io.now() } else { Time::MAX }
     }
 
     /// Tells the gateways which reads wait here, if that is due, and says when it next will be.
@@ -243,28 +297,44 @@ impl ReadService {
         if self.readers.is_empty() {
             return Time::MAX;
         }
-        let Self { held, readers, served_last, gateways, means, .. } = self;
-        let (now, mut wake) = (io.now(), Time::MAX);
-        let mut slice = Slice { pipeline, gateways, means, held, io, now, time_left: SLICE_TIME };
-        let mut visit = |readers: &mut BTreeMap<_, BrokerReads>, broker, slice: &mut Slice| {
-            let Some(reads) = readers.get_mut(&broker) else { return };
-            wake = wake.min(reads.serve(broker, slice));
+        let Self { held, readers, served_last, gateways, means, on_shards, drain_at, .. } = self;
+        let now = io.now();
+        let mut slice = Slice {
+            pipeline,
+            gateways,
+            means,
+            on_shards,
+            held,
+            io,
+            now,
+            drain_at: Some(*drain_at).filter(|&at| now < at && pipeline.book.is_split()),
+            has_drained: false,
+            time_left: SLICE_TIME,
+        };
+        let visit = |readers: &mut BTreeMap<_, BrokerReads>, broker, slice: &mut Slice| {
+            let Some(reads) = readers.get_mut(&broker) else { return Time::MAX };
+            let wake = reads.serve(broker, slice);
             if reads.pending.is_empty()
                 && reads.under_way.iter().all(Option::is_none)
                 && reads.paid_up_at <= now
             {
                 readers.remove(&broker);
             }
+            wake
         };
-        visit(readers, BrokerId::VENUE, &mut slice);
-        slice.time_left = SLICE_TIME;
+        let mut wake = visit(readers, BrokerId::VENUE, &mut slice);
+        slice.time_left = SLICE_TIME * if slice.has_drained { SLICES_PER_DRAIN } else { 1 };
         for _ in 0..readers.len() - usize::from(readers.contains_key(&BrokerId::VENUE)) {
             if slice.time_left.is_zero() {
-                return now;
+                wake = now;
+                break;
             }
             let after = |broker| readers.range((Excluded(broker), Unbounded)).next().map(|(&next, _)| next);
             *served_last = after(*served_last).or_else(|| after(BrokerId::VENUE)).expect("they were counted");
-            visit(readers, *served_last, &mut slice);
+            wake = wake.min(visit(readers, *served_last, &mut slice));
+        }
+        if slice.has_drained {
+            *drain_at = now + DRAIN_PERIOD;
         }
         wake
     }
@@ -320,6 +390,7 @@ impl ReadService {
     /// Drops every read, as the state is about to be replaced. Gateways ask again.
     pub fn forget(&mut self) {
         self.forget_held();
+        self.on_shards.forget();
         self.readers.clear();
         self.gateways.clear();
     }
@@ -371,6 +442,12 @@ impl BrokerReads {
         if is_blocked && is_in_time {
             return slice.now + POLL_PERIOD;
         }
+        // Execution pauses for a query that is copied, so that one must not wait.
+        let pauses = matches!(read, LongRead::Query(copying) if copying.is_copied());
+        match slice.drain_at {
+            Some(drain_at) if !pauses => return drain_at,
+            _ => slice.drain(),
+        }
         let (found, time, is_waiting) = match read {
             _ if is_blocked => (None, Duration::ZERO, true),
             LongRead::Query(copying) => {
@@ -404,8 +481,16 @@ impl BrokerReads {
     /// Answers the short reads that are ready, and may begin a long one.
     fn begin_reads(&mut self, broker: BrokerId, slice: &mut Slice) -> Time {
         let (pipeline, now) = (slice.pipeline, slice.now);
-        let position @ (seq, index, taken, _) =
-            (pipeline.shown(), pipeline.finished(), pipeline.taken(), pipeline.hidden > 0);
+        let position @ (seq, index, taken, _, may_drain) = (
+            pipeline.shown(),
+            pipeline.finished(),
+            pipeline.taken(),
+            pipeline.hidden > 0,
+            slice.drain_at.is_none(),
+        );
+        let is_for_shards = |pending: &PendingRead| pipeline.book.is_split() && pending.is_for_shards(broker);
+        let needs_whole =
+            |pending: &PendingRead| answers::needs_whole(&pending.read) && !is_for_shards(pending);
         let is_expired = |pending: &PendingRead| now >= pending.asked_at + timing::REQUEST_DEADLINE;
         while !self.pending.is_empty() && self.none_ready_at != Some(position) {
             if self.paid_up_at > now + BURST || slice.time_left.is_zero() {
@@ -418,6 +503,7 @@ impl BrokerReads {
                 let is_of_registry =
                     is_of_keys || matches!(pending.read, Read::Stream(..) | Read::Precedent(_));
                 (pipeline.hidden == 0 || is_of_registry)
+                    && (may_drain || !needs_whole(pending))
                     && pending.min_seq <= seq
                     && pending.min_index <= known
                     && (self.under_way.iter().all(Option::is_none)
@@ -441,8 +527,21 @@ impl BrokerReads {
                 slice.end(broker, asker, size, None);
                 continue;
             }
-            let lane = lane_of(broker, &pending.read);
+            if needs_whole(&pending) {
+                slice.drain();
+            }
+            let asked =
+                Asked { reader: broker, asker, asked_at: pending.asked_at, seq, deposit: Duration::ZERO };
+            let (lane, is_for_shards) = (lane_of(broker, &pending.read), is_for_shards(&pending));
             let read = match (lane.is_some(), pending.read) {
+                (_, Read::Balances(query)) if is_for_shards => {
+                    let deposit = on_shards::deposit(broker, &query);
+                    self.charge(broker, gateway, READ_TIME + deposit / SHARD_TIME_DIVISOR, slice);
+                    self.paid_up_at += (deposit - deposit / SHARD_TIME_DIVISOR) * time_divisor(broker);
+                    slice.on_shards.push_query(Asked { deposit, ..asked }, query);
+                    slice.end(broker, asker, size, None);
+                    continue;
+                }
                 (true, Read::Balances(query)) => LongRead::Query(Copying::new(broker, query, pipeline)),
                 (true, Read::DryRun(transactions, wants_legs)) => {
                     let began = slice.io.now();
@@ -456,27 +555,39 @@ impl BrokerReads {
                 (_, read) => {
                     let (found, time) = answers::find(broker, read, pipeline, slice.means, slice.io);
                     self.charge(broker, gateway, READ_TIME + time, slice);
-                    slice.end(broker, asker, size, Some(found));
+                    let found = slice.on_shards.complete(asked, found, &pipeline.book);
+                    slice.end(broker, asker, size, found);
                     continue;
                 }
             };
             self.under_way[lane.expect("it is long") as usize] =
                 Some(UnderWay { asker, size, read, asked_at: pending.asked_at });
         }
-        Time::MAX
+        slice.drain_at.filter(|_| !self.pending.is_empty()).unwrap_or(Time::MAX)
     }
 
     fn charge(&mut self, broker: BrokerId, gateway: NodeId, time: Duration, slice: &mut Slice) {
-        let divisor = if broker == BrokerId::VENUE { VENUE_TIME_DIVISOR } else { BROKER_TIME_DIVISOR };
         let now = slice.now;
-        self.paid_up_at = self.paid_up_at.max(now) + time * divisor;
+        self.paid_up_at = self.paid_up_at.max(now) + time * time_divisor(broker);
         slice.time_left = slice.time_left.saturating_sub(time);
         let load = slice.load(gateway);
         load.paid_up_at = load.paid_up_at.max(now) + time * 3 / 2;
     }
 }
 
+fn time_divisor(reader: BrokerId) -> u32 {
+    if reader == BrokerId::VENUE { VENUE_TIME_DIVISOR } else { BROKER_TIME_DIVISOR }
+}
+
 impl Slice<'_> {
+    /// Makes the book whole, so that no single reader is timed while the shards finish their work.
+    fn drain(&mut self) {
+        if self.pipeline.book.is_split() && !std::mem::replace(&mut self.has_drained, true) {
+            self.pipeline.book.whole();
+            self.time_left += SLICE_TIME * (SLICES_PER_DRAIN - 1);
+        }
+    }
+
     fn load(&mut self, gateway: NodeId) -> &mut GatewayLoad {
         self.gateways.get_mut(&gateway).expect("it was noted when it asked")
     }

@@ -46,7 +46,13 @@ impl RuleList {
     }
 
     /// Up to `limit` assets after a cursor, or from the beginning if that is older than this list.
-    pub fn page(&self, cursor: Option<RuleCursor>, limit: usize, executed: Seq, state: &State) -> RulePage {
+    pub fn page(
+        &self,
+        cursor: Option<RuleCursor>,
+        limit: usize,
+        executed: Seq,
+        catalog: &Catalog,
+    ) -> RulePage {
         let after = match cursor {
             Some(RuleCursor::Within(seq, asset)) if seq == self.loaded => Some((seq, asset)),
             Some(RuleCursor::After(seq)) if seq >= self.loaded => Some((seq, AssetId(u32::MAX))),
@@ -63,7 +69,7 @@ impl RuleList {
             is_first: after.is_none(),
             assets,
             next: if is_last { RuleCursor::After(executed) } else { next },
-            digest: is_last.then(|| state.catalog().rules_digest()),
+            digest: is_last.then(|| catalog.rules_digest()),
         }
     }
 }
@@ -92,7 +98,7 @@ fn pages_from_either_resolver_add_up_to_the_rules_in_force_while_those_change() 
         if random.random_ratio(1, 50) {
             lists[random.random_range(0..2)] = RuleList::new(&state, seq);
         }
-        let page = lists[usize::from(random.random_ratio(1, 4))].page(cursor, 4, seq, &state);
+        let page = lists[usize::from(random.random_ratio(1, 4))].page(cursor, 4, seq, state.catalog());
         known.retain(|_, _| !page.is_first);
         known.extend(page.assets.iter().map(|&(asset, rule, _)| (asset, rule)));
         known.retain(|_, rule| *rule != RuleId::NONE);

@@ -98,6 +98,8 @@ impl Dispatcher {
         self.released = Seq(0);
         self.forget_after(Seq(0));
         self.sender.uncommitted = Default::default();
+        self.sender.filling.clear();
+        self.fetches.clear();
     }
 
     /// Forgets the chunks that reach beyond `seq`, so that their transactions are cut again.

@@ -35,7 +35,7 @@ pub(super) struct Sender {
     last_number: u64,
     outbox: Vec<Booked>,
     /// The chunks whose reads the shards are looking up, by turn. Their bookings bound them.
-    filling: VecDeque<Ticket<Vec<Filled>>>,
+    pub filling: VecDeque<Ticket<Vec<Filled>>>,
 }
 
 /// A chunk that is booked with its executors, and still lacks its transactions and their reads. All get the same, or their
@@ -47,7 +47,7 @@ struct Booked {
     header: ChunkHeader,
 }
 
-struct Filled {
+pub(super) struct Filled {
     executors: Vec<NodeId>,
     chunk: Chunk,
     rows: Packed<Row>,

@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_sequencing::Registry;
-use keelhaul_state::{PREFETCH_BATCH, State};
+use keelhaul_state::{Catalog, PREFETCH_BATCH};
 
 use super::{balances::Copying, extracts, item_scan};
 use crate::{
@@ -26,7 +26,6 @@ pub(super) const BALANCE_TIME: Duration = Duration::from_nanos(25);
 const PAGE_RULES: usize = 16_384;
 
 /// What answers take besides the pipeline.
-#[cfg_attr(test, derive(Default))]
 pub(super) struct Means {
     /// For dry runs.
     pub runner: Runner,
@@ -36,7 +35,7 @@ pub(super) struct Means {
     pub initial_keys: Keyring,
 }
 
-/// Answers a read in one go, and says how long that took.
+/// Answers a read in one go, but for the lifecycles of assets, and says how long that took.
 pub(super) fn find(
     reader: BrokerId,
     read: Read,
@@ -45,7 +44,7 @@ pub(super) fn find(
     io: &dyn Io,
 ) -> (ReadResult, Duration) {
     let Pipeline { book, rule_list, .. } = pipeline;
-    let state = book.whole();
+    let catalog = book.catalog();
     let costing = |records: usize, balances: usize, found| {
         (found, RECORD_TIME * records as u32 + BALANCE_TIME * balances as u32)
     };
@@ -65,6 +64,7 @@ pub(super) fn find(
     match read {
         Read::Balances(query) => Copying::at_once(reader, query, pipeline),
         Read::Account(account) => {
+            let state = book.whole();
             let Some((record, balances)) = state.holdings(account) else {
                 return costing(1, 0, ReadResult::Account(None));
             };
@@ -78,6 +78,7 @@ pub(super) fn find(
             )
         }
         Read::Brokers(ranges) => {
+            let state = book.whole();
             let mut brokers = Vec::with_capacity(ranges.len());
             for batch in ranges.chunks(PREFETCH_BATCH) {
                 state.prefetch_accounts(batch.iter().map(|&(first, _)| first));
@@ -90,37 +91,37 @@ pub(super) fn find(
         Read::Assets(assets) => {
             let mut found = Vec::with_capacity(assets.len());
             for batch in assets.chunks(PREFETCH_BATCH) {
-                state.prefetch_assets(batch.iter().copied());
-                found.extend(batch.iter().filter_map(|&asset| Some((asset, state.asset(asset)?.clone()))));
+                catalog.prefetch_assets(batch.iter().copied());
+                found.extend(batch.iter().filter_map(|&asset| Some((asset, catalog.asset(asset)?.clone()))));
             }
-            costing(2 * found.len(), assets.len(), with_lifecycles(found, state))
+            costing(2 * found.len(), assets.len(), listed(found, catalog))
         }
         Read::AssetsFrom { first, limit } => {
-            let later = state.catalog().assets_from(first).take(limit as usize);
-            let mut found = Vec::with_capacity(state.catalog().asset_count().min(limit as usize));
+            let later = catalog.assets_from(first).take(limit as usize);
+            let mut found = Vec::with_capacity(catalog.asset_count().min(limit as usize));
             found.extend(later.map(|(asset, record)| (asset, record.clone())));
-            costing(2 * found.len(), 0, with_lifecycles(found, state))
+            costing(2 * found.len(), 0, listed(found, catalog))
         }
         Read::AssetsNamed { symbol, first, limit } => {
-            let named = state.catalog().assets_named(&symbol, first).take(limit as usize);
+            let named = catalog.assets_named(&symbol, first).take(limit as usize);
             let found = Vec::from_iter(named.map(|(asset, record)| (asset, record.clone())));
-            costing(4 + 2 * found.len(), 0, with_lifecycles(found, state))
+            costing(4 + 2 * found.len(), 0, listed(found, catalog))
         }
         Read::RulePage(cursor) => {
-            let page = rule_list.page(cursor, PAGE_RULES, pipeline.executed(), state);
+            let page = rule_list.page(cursor, PAGE_RULES, pipeline.executed(), catalog);
             costing(0, page.assets.len(), ReadResult::RulePage(page))
         }
         Read::DryRun(transactions, wants_legs) => timed(&mut || {
             let mut run = DryRun::new(reader, &transactions, wants_legs);
             loop {
-                if let Some(found) = run.pass(state, runner, None, io) {
+                if let Some(found) = run.pass(book.whole(), runner, None, io) {
                     return ReadResult::DryRun(found);
                 }
             }
         }),
-        Read::OpenItems(wanted) => {
-            timed(&mut || ReadResult::OpenItems(item_scan::scan_at_once(reader, wanted, state, runner, io)))
-        }
+        Read::OpenItems(wanted) => timed(&mut || {
+            ReadResult::OpenItems(item_scan::scan_at_once(reader, wanted, book.whole(), runner, io))
+        }),
         Read::Stream(stream, recall) => {
             costing(0, 0, ReadResult::Stream(pipeline.registry().stream(&stream, recall)))
         }
@@ -143,12 +144,28 @@ pub(super) fn find(
     }
 }
 
-fn with_lifecycles(assets: Vec<(AssetId, Asset)>, state: &State) -> ReadResult {
+/// Some assets, still without their lifecycles, which lie in the shards.
+fn listed(assets: Vec<(AssetId, Asset)>, catalog: &Catalog) -> ReadResult {
     let complete = |(asset, mut record): (AssetId, Asset)| {
         if let Some(bond) = record.listing.security.filter(|it| it.coupon.is_some()) {
-            record.decimals = state.asset(bond.cash).and_then(|cash| cash.decimals);
+            record.decimals = catalog.asset(bond.cash).and_then(|cash| cash.decimals);
         }
-        (asset, record, Lifecycle::of(state, asset))
+        (asset, record, Lifecycle::default())
     };
-    ReadResult::Assets(assets.into_iter().map(complete).collect(), state.date(), state.feature_level())
+    ReadResult::Assets(assets.into_iter().map(complete).collect(), catalog.date(), catalog.feature_level())
+}
+
+/// Whether [`find`] needs the state in one piece for a read, and not just the catalog or the registry.
+pub(super) fn needs_whole(read: &Read) -> bool {
+    !matches!(
+        read,
+        Read::Stream(..)
+            | Read::Precedent(_)
+            | Read::Keys
+            | Read::KeyChanges(_)
+            | Read::RulePage(_)
+            | Read::Assets(_)
+            | Read::AssetsFrom { .. }
+            | Read::AssetsNamed { .. }
+    )
 }

@@ -89,8 +89,7 @@ impl Copying {
         self.room += self.pages[place].balances.count();
         self.time += RECORD_TIME;
         let page = page(self.reader, &self.query, self.query.accounts[place], self.room, state)?;
-        self.time +=
-            BALANCE_TIME * (page.balances.count() + page.reserved.len() + self.query.assets.len()) as u32;
+        self.time += page_time(&page, &self.query);
         self.room = self.room.checked_sub(page.balances.count()).ok_or(ReadResult::TooLarge)?;
         self.pages[place] = page;
         Ok(())
@@ -120,8 +119,13 @@ impl Copying {
     }
 }
 
+/// What a page took, besides finding its account.
+pub(super) fn page_time(page: &AccountPage, query: &BalanceQuery) -> Duration {
+    BALANCE_TIME * (page.balances.count() + page.reserved.len() + query.assets.len()) as u32
+}
+
 /// One account's page. Nothing is copied for a reader that does not carry it, or if it surely has no `room`.
-fn page(
+pub(super) fn page(
     reader: BrokerId,
     query: &BalanceQuery,
     account: AccountId,

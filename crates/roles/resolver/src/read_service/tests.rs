@@ -6,7 +6,22 @@ use keelhaul_state::State;
 use super::*;
 use crate::dry_run::tests as dry_runs;
 
+impl Default for ReadService {
+    fn default() -> Self {
+        Self::of_keys(Keyring::default())
+    }
+}
+
 impl ReadService {
+    fn of_keys(keys: Keyring) -> Self {
+        Self::new(keys, crate::Workers::simulated(1.try_into().unwrap(), 0).scheduler().clone())
+    }
+
+    /// When it last made a split book whole.
+    pub(crate) fn drained_at(&self) -> Option<Time> {
+        self.drain_at.checked_sub(DRAIN_PERIOD)
+    }
+
     /// Takes turns until it would sleep.
     fn serve_due(&mut self, pipeline: &Pipeline, io: &mut Recorder) -> Time {
         let now = io.now;
@@ -63,7 +78,7 @@ fn many_balances() -> Pipeline {
 fn ask(service: &mut ReadService, reader: u16, id: u64, accounts: std::ops::Range<u32>) {
     let read =
         Read::Balances(keelhaul_protocol::results::balances::BalanceQuery::of(accounts.map(AccountId)));
-    let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+    let pending = PendingRead::new(read, Seq(0), LogIndex(0), Time::ZERO);
     service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
 }
 
@@ -83,9 +98,8 @@ fn nothing_is_copied_for_a_broker_that_does_not_carry_it_nor_more_than_a_budget_
 fn a_gateway_hears_of_a_revocation_only_if_it_began_with_the_key() {
     let (first, added, mut registry) = ([1; 32], [2; 32], Registry::default());
     [first, added].into_iter().for_each(|id| registry.change_key(id, None));
-    let mut service = ReadService::new([(first, KeyGrant::full(BrokerId(1)))].into());
-    let pending =
-        PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+    let mut service = ReadService::of_keys([(first, KeyGrant::full(BrokerId(1)))].into());
+    let pending = PendingRead::new(Read::Keys, Seq(0), LogIndex(0), Time::ZERO);
     service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, 0, pending);
     let mut io = Recorder::default();
     service.serve_due(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
@@ -105,8 +119,7 @@ fn reads_of_the_keys_pay_for_those_that_they_pass_over_too() {
     let registry = many_revocations();
     let (mut service, mut io) = (ReadService::default(), Recorder::default());
     for id in 0..100 {
-        let pending =
-            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+        let pending = PendingRead::new(Read::Keys, Seq(0), LogIndex(0), Time::ZERO);
         service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
     }
     service.serve_due(&Pipeline::new(State::genesis(Shard::WHOLE), registry), &mut io);
@@ -119,8 +132,7 @@ fn a_reader_that_is_short_of_time_is_served_at_each_gateway_in_turn() {
     let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), registry);
     let (mut service, mut io) = (ReadService::default(), Recorder::default());
     for (index, id) in (0..20).map(|id| (0, id)).chain([(1, 100), (1, 101)]) {
-        let pending =
-            PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read: Read::Keys, asked_at: Time::ZERO };
+        let pending = PendingRead::new(Read::Keys, Seq(0), LogIndex(0), Time::ZERO);
         service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index }, id, pending);
     }
     while io.answers.len() < 22 {
@@ -143,7 +155,7 @@ fn adding_a_key_costs_little_however_many_are_in_force() {
     for (id, added) in [(0, 0..60_000), (1, 60_000..60_001)] {
         let read = Read::KeyChanges(added.start);
         added.map(key).for_each(|(id, grant)| pipeline.registry().change_key(id, grant));
-        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: io.now };
+        let pending = PendingRead::new(read, Seq(0), LogIndex(0), io.now);
         service.push(BrokerId::VENUE, NodeId { role: Role::Gateway, index: 0 }, id, pending);
         service.serve_due(&pipeline, &mut io);
         io.now += Duration::from_secs(1);
@@ -158,7 +170,7 @@ fn a_gateway_that_asks_in_every_brokers_name_gets_a_bounded_part_of_the_time_and
     let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
     for reader in 0..=u16::MAX {
         let read = Read::Brokers(vec![(AccountId(1), 8_192)]);
-        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        let pending = PendingRead::new(read, Seq(0), LogIndex(0), Time::ZERO);
         service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, 0, pending);
         assert!(service.readers.len() < 3_000);
         if reader % 1_000 == 0 {
@@ -175,12 +187,7 @@ fn dry_runs_that_fill_a_gateways_room_make_way_for_others_reads() {
         let bytes = vec![0; 4 * (PENDING_SIZE_MAX / 64 - READ_SIZE)];
         let read = Read::DryRun(Packed::from_parts(1, bytes.into()), false);
         for id in 0..80 {
-            let pending = PendingRead {
-                min_seq: Seq(1),
-                min_index: LogIndex(0),
-                read: read.clone(),
-                asked_at: Time::ZERO,
-            };
+            let pending = PendingRead::new(read.clone(), Seq(1), LogIndex(0), Time::ZERO);
             service.push(
                 BrokerId(10 + id % hogs),
                 NodeId { role: Role::Gateway, index: 0 },
@@ -201,7 +208,7 @@ fn the_venue_is_answered_when_brokers_have_used_up_a_gateways_time() {
     let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
     for reader in 1..=3_000 {
         let read = Read::Brokers(vec![(AccountId(1), 8_192)]);
-        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        let pending = PendingRead::new(read, Seq(0), LogIndex(0), Time::ZERO);
         service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, 0, pending);
         service.serve_due(&pipeline, &mut io);
     }
@@ -230,7 +237,7 @@ fn a_turn_serves_only_a_slice_of_the_reads_and_the_next_goes_on_with_other_broke
     let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
     for id in 0..200 {
         let read = Read::Brokers(vec![(AccountId(1), 1); 8_192]);
-        let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at: Time::ZERO };
+        let pending = PendingRead::new(read, Seq(0), LogIndex(0), Time::ZERO);
         service.push(BrokerId(1 + id as u16 / 4), NodeId { role: Role::Gateway, index: 0 }, id, pending);
     }
     for turn in 0..25 {
@@ -246,12 +253,7 @@ fn a_read_that_is_under_way_makes_way_too_if_its_broker_has_most_of_a_full_room(
     let push = |service: &mut ReadService, reader: u16, count| {
         let query =
             keelhaul_protocol::results::balances::BalanceQuery::of((5_000..).take(count).map(AccountId));
-        let pending = PendingRead {
-            min_seq: Seq(0),
-            min_index: LogIndex(0),
-            read: Read::Balances(query),
-            asked_at: Time::ZERO,
-        };
+        let pending = PendingRead::new(Read::Balances(query), Seq(0), LogIndex(0), Time::ZERO);
         service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, reader.into(), pending);
     };
     push(&mut service, 0, 200_000);
@@ -264,7 +266,7 @@ fn a_read_that_is_under_way_makes_way_too_if_its_broker_has_most_of_a_full_room(
 }
 
 fn push(service: &mut ReadService, reader: u16, id: u64, read: Read, asked_at: Time) {
-    let pending = PendingRead { min_seq: Seq(0), min_index: LogIndex(0), read, asked_at };
+    let pending = PendingRead::new(read, Seq(0), LogIndex(0), asked_at);
     service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
 }
 

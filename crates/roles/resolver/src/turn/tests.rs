@@ -29,6 +29,7 @@ struct Gateway {
     progress: Progress,
     answers: usize,
     last_answer: Option<(Seq, ReadResult)>,
+    by_id: Vec<(u64, Seq, ReadResult)>,
 }
 
 impl Io for Gateway {
@@ -39,7 +40,8 @@ impl Io for Gateway {
     fn send(&mut self, _: NodeId, message: Message) {
         match message {
             Message::Results(ResultMessage::Progress(progress)) => self.progress = progress,
-            Message::Results(ResultMessage::ReadResult { seq, found, .. }) => {
+            Message::Results(ResultMessage::ReadResult { id, seq, found }) => {
+                self.by_id.push((id, seq, found.clone()));
                 self.answers += 1;
                 self.last_answer = Some((seq, found));
             }

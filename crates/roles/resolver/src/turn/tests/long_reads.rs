@@ -1,5 +1,7 @@
 //! Reads that take several turns show one state, though payments go on meanwhile.
 
+mod on_shards;
+
 use keelhaul_clearing::{Notes, Status};
 use keelhaul_protocol::results::balances::BalanceQuery;
 use keelhaul_state::Serial;
