@@ -30,3 +30,6 @@ None is sent while a request is half executed, as the other resolver may be thro
 | **a second connection for all reads, answers and notices** | One more connection for each gateway and resolver, and one more write in a turn that sends both kinds. |
 
 A gateway that has just started used to open its link to a resolver by its first read, and so heard progress at once. With reads on another link it would have waited for the resolver's next dial, up to 200 ms. So a read opens both.
+
+By the timers, a read that waits for half a second was sent seven times to two resolvers, and is now sent once. In the test of the links, results that follow an answer of 12 MiB now arrive before it, and those that follow one of 20 MiB are not dropped.
+Neither change has been timed in a whole venue.
