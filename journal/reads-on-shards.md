@@ -45,3 +45,7 @@ So the period is a fixed 10 ms. A broker's dry run gets one pass in 8 ms anyway,
 - Dry runs, open items, clerks' extracts, one account's authorities and the venue's long queries drain. Only dry runs and listings of instructions need to.
 - Pages of assets are copied on the node's thread, at an estimated 1.6 ms for 8,192.
 - Answers are put together on the pool, but encoded by the thread that works the sockets.
+
+## What was measured
+
+No step has been timed by itself, and no profile was taken after the shards came, so the figures above are the only ones.

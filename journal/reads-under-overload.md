@@ -20,6 +20,7 @@ A gateway cannot tell a busy resolver from a deaf one by its other messages: res
 
 Only the last was built. The notice also says how far the resolver has executed, so a read of a later state still goes to the other resolver after 20 ms.
 None is sent while a request is half executed, as the other resolver may be through its rules. A read that is answered within 8 ms causes no notice at all.
+The first version told clerks too, as they read through the same service. The table of permissions forbids that, and the simulation with clerks found it.
 
 ## Results that wait behind an answer
 
