@@ -81,6 +81,8 @@ pub struct Topology {
     pub generation_name: crate::settlement::GenerationName,
     /// Which bodies go to the base ledger.
     pub publish: crate::mirror::Publish,
+    /// Whether the last mirror was once taken away, so that certificates can be true although `nodes` has none.
+    pub had_mirrors: bool,
 }
 
 impl Topology {

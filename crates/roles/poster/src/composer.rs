@@ -72,7 +72,7 @@ pub(crate) struct Composer {
     pub anchorable_elsewhere: BatchNumber,
     bodies: BodyFeed,
     voucher: Voucher,
-    has_mirrors: bool,
+    trusts_certificates: bool,
     /// The parent of the last entry that was made, and when another may be made for it.
     offered: (Hash, Time),
     /// The end of the ledger's stream when it was last compared with this one.
@@ -89,7 +89,7 @@ impl Composer {
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology, compression),
             voucher: Voucher::default(),
-            has_mirrors: topology.of(Role::Mirror).next().is_some(),
+            trusts_certificates: trusts_certificates(topology),
             offered: Default::default(),
             compared: Cursor::default(),
             status: StreamStatus::default(),
@@ -99,7 +99,7 @@ impl Composer {
 
     pub fn reconfigure(&mut self, topology: &Topology) {
         self.certifier.reconfigure(topology);
-        self.has_mirrors = topology.of(Role::Mirror).next().is_some();
+        self.trusts_certificates = trusts_certificates(topology);
     }
 
     pub fn receive(&mut self, id: u64, result: &LookupResult, now: Time) {
@@ -121,7 +121,7 @@ impl Composer {
         let newest = self.newest_batch(tip);
         wake = wake.min(self.certifier.advance(newest, io));
         self.bodies.collect(&vouched.map(|it| it.finalized.watermarks).unwrap_or_default(), now);
-        *vouched = self.voucher.review(&view.standing, self.bodies.encoder.as_deref(), self.has_mirrors);
+        *vouched = self.voucher.review(&view.standing, self.bodies.encoder.as_deref(), self.trusts_certificates);
         let publishes = self.publishes();
         if publishes {
             self.review_stream(tip);
@@ -138,7 +138,8 @@ impl Composer {
         }
         if let Some(finalized) = vouched.map(|it| it.finalized) {
             watcher.tail.hold(finalized.height);
-            if fork_checker.has_matched() && publishes {
+            // The bodies that were posted before the mode changed must still be compared.
+            if fork_checker.has_matched() && (publishes || finalized.watermarks.cursor != tip.cursor) {
                 wake = wake.min(self.bodies.advance(&finalized.watermarks, tip, io));
             }
         }
@@ -238,6 +239,11 @@ impl Composer {
         self.offered = (standing.head.tip().hash, now + RETRY_PERIOD);
         Some((payload, certificate))
     }
+}
+
+/// In a venue that never had a mirror, every certificate is a thief's.
+fn trusts_certificates(topology: &Topology) -> bool {
+    topology.had_mirrors || topology.of(Role::Mirror).next().is_some()
 }
 
 fn has_diverged(encoder: &BodyEncoder, tip: &Watermarks) -> bool {

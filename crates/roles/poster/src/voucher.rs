@@ -27,12 +27,12 @@ impl Voucher {
         &mut self,
         Standing { head, steps, .. }: &Standing,
         encoder: Option<&BodyEncoder>,
-        has_mirrors: bool,
+        trusts_certificates: bool,
     ) -> Option<Vouched> {
         // The mirrors vouch for a certificate, and the stream that came before it is made no more.
         let certified =
             steps.windows(2).rposition(|it| it[0].watermarks.origin() != it[1].watermarks.origin());
-        let mut count = certified.filter(|_| has_mirrors).map_or(1, |index| index + 2);
+        let mut count = certified.filter(|_| trusts_certificates).map_or(1, |index| index + 2);
         let mut known = std::mem::take(&mut self.findings);
         while let Some(step) = steps.get(count) {
             let (before, after) = (&steps[count - 1].watermarks, &step.watermarks);

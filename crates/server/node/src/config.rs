@@ -65,6 +65,9 @@ pub struct Config {
     /// Which bodies go to the base ledger.
     #[serde(default, skip_serializing_if = "Publish::is_always")]
     pub publish: Publish,
+    /// Whether the last mirror was once taken away.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_mirrors: bool,
     /// The object store's URL.
     pub store: String,
     /// For an archive or a sequencer: the id that the store there must bear.
@@ -252,6 +255,7 @@ impl Config {
             founders: self.founders.clone(),
             leaving: self.leaving.clone(),
             publish: self.publish,
+            had_mirrors: self.had_mirrors,
             generation_name: self.generation_name.unwrap_or_default(),
         }
     }

@@ -229,6 +229,7 @@ fn topology(rng: &mut SeededRng) -> Topology {
         shards: 1 << shards.ilog2(),
         slot: Duration::from_millis(pick(rng, &[300, 600, 1_200])),
         generation_name: Default::default(),
+        had_mirrors: false,
         ..Topology::default()
     }
 }

@@ -111,6 +111,9 @@ pub struct Plan {
     /// How many mirrors `init` was told to have, whether or not its list names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     mirrors: Option<u16>,
+    /// Whether the last mirror was once taken away.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    had_mirrors: bool,
     /// How many clerks the operator has asked for, if any number.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) clerks: Option<u16>,
@@ -297,6 +300,7 @@ impl Plan {
             }
         }
         self.leaving = leaving;
+        self.had_mirrors |= count(&self.members, Role::Mirror) > 0 && count(&endpoints, Role::Mirror) == 0;
         let leavers = self.members.extract_if(.., |id, member| endpoints.get(id) != Some(&member.place));
         for (id, _) in Vec::from_iter(leavers) {
             self.accepted_secrets_mut().for_each(|secrets| secrets.forget(id));
@@ -399,6 +403,7 @@ impl Plan {
             tables_kept: self.tables_kept.clone(),
             formats: self.formats,
             publish: self.publish,
+            had_mirrors: self.had_mirrors,
             store: self.store(),
             store_id: self.store_id.clone().filter(|_| uses_store),
             store_key: uses_store.then(|| self.store_key.clone()),

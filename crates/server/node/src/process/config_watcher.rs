@@ -164,6 +164,7 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
         leaving: written.leaving.clone(),
         node_keys: written.node_keys.clone(),
         sites: written.sites.clone(),
+        had_mirrors: written.had_mirrors,
         faults: written.faults.clone(),
         secret: written.secret.clone(),
         halt_key: written.halt_key.clone(),

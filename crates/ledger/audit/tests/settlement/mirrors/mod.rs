@@ -184,6 +184,27 @@ fn batches_whose_certificate_a_rewrite_takes_are_published_after_all() {
 }
 
 #[test]
+fn a_certificate_becomes_final_after_the_last_mirror_is_taken_away() {
+    let mut venue = just_certified();
+    let topology = &mut venue.stage.topology;
+    topology.nodes.retain(|id| id.role != Role::Mirror);
+    (topology.publish, topology.had_mirrors) = (Publish::Always, true);
+    venue.stage.start_archives();
+    venue.assert_settles("without mirrors");
+}
+
+#[test]
+fn the_last_bodies_become_final_after_a_change_to_never() {
+    let mut venue = Venue::new(1, small_history(1), 3, Publish::Always);
+    assert!(venue.stage.run_until(SLOT * 20, |stage| {
+        stage.chain().standing().unwrap().included.watermarks.published.seq.0 == 2000
+    }));
+    venue.stage.topology.publish = Publish::Never;
+    venue.stage.start_archives();
+    venue.assert_settles("with nothing left to certify");
+}
+
+#[test]
 fn without_all_mirrors_but_one_an_overflow_is_published() {
     for (mirrors, down) in [(2, 1), (3, 2), (4, 2)] {
         let mut venue = Venue::new(1, small_history(1), mirrors, Publish::Overflow);
