@@ -21,8 +21,8 @@ use crate::{
     payload,
 };
 
-/// After so many `set_date`s a seal comes at once. With two more bundles, as a new leader may add, that makes fewer batches
-/// than an entry of the base ledger holds.
+/// After so many `set_date`s a seal comes at once. With one more bundle, that makes fewer batches than an entry of the base
+/// ledger holds.
 const UNSEALED_DATES_MAX: usize = 200;
 
 /// What the leader knows of one gateway's current channel.
@@ -112,7 +112,7 @@ pub struct Leadership {
     unruled_from: LogIndex,
     /// The ends of batches, and those of ranges.
     cuts: [Cut; 2],
-    /// The `set_date`s that this term has appended since its last seal.
+    /// The `set_date`s since the last seal. A new leader does not know how many there are, so it seals first.
     unsealed_dates: usize,
     channels: BTreeMap<NodeId, OpenChannel>,
     /// Subscribers that have an entry which this log had not reached: that entry, and the one appended on hearing so.
@@ -130,7 +130,7 @@ impl Leadership {
             annex_key: 0,
             unruled_from: next_index,
             cuts,
-            unsealed_dates: 0,
+            unsealed_dates: UNSEALED_DATES_MAX,
             channels: BTreeMap::new(),
             ahead: BTreeMap::new(),
         }
@@ -181,6 +181,10 @@ impl Leadership {
         until: Time,
         replica: &mut Replica,
     ) -> u64 {
+        if self.unsealed_dates >= UNSEALED_DATES_MAX && self.chain.append(&Command::Seal, replica).is_some() {
+            let [seal, _] = &mut self.cuts;
+            (seal.is_owed, self.unsealed_dates) = (false, 0);
+        }
         let mut count = 0;
         while replica.has_room()
             && self.unsealed_dates < UNSEALED_DATES_MAX

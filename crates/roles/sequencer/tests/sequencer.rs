@@ -198,6 +198,21 @@ fn confirmed_bundles_outlive_their_leader_and_each_busy_period_ends_in_one_seal(
     assert_eq!(commands(scene.wait(3 * BATCH_PERIOD_MS)), [""; 0], "an idle log grew");
 }
 
+/// It cannot know how many `set_date`s its predecessor has left unsealed.
+#[test]
+fn a_new_leader_seals_before_it_appends_the_bundles_that_waited() {
+    let mut scene = Scene::new();
+    let first = scene.leader().unwrap();
+    scene.world.kill(first);
+    for _ in 0..20 {
+        scene.tell(GATEWAY, &proposal(0, [0]));
+    }
+    let second = scene.leader().unwrap();
+    let log = commands(scene.subscribe(second, 0, u64::MAX, false));
+    let term = log.rsplit(|command| command == "SwitchFormats").next().unwrap();
+    assert!(term[0] == "Seal" && term.contains(&"0".to_owned()), "{log:?}");
+}
+
 #[test]
 fn the_chain_runs_on_through_pruning_and_a_change_of_leader() {
     let mut scene = Scene::new();
