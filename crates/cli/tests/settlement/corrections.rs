@@ -77,12 +77,15 @@ fn a_signed_false_root_is_corrected() {
 
 #[test]
 fn a_signed_false_body_is_corrected() {
-    assert_corrects("its transactions are not those that its header commits to", |venue, next| {
-        let (truth, mut forgery) =
-            (venue.next_batch(next, None), venue.next_batch(workload().setup().next().unwrap(), None));
-        (forgery.headers, forgery.watermarks.header_hash) = (truth.headers, truth.watermarks.header_hash);
-        forgery
-    });
+    assert_corrects("its transactions are not those that its header commits to", false_body);
+}
+
+/// An entry with the true header of this transaction's batch, and another's body.
+fn false_body(venue: &mut Venue, next: Transaction) -> Payload {
+    let (truth, mut forgery) =
+        (venue.next_batch(next, None), venue.next_batch(workload().setup().next().unwrap(), None));
+    (forgery.headers, forgery.watermarks.header_hash) = (truth.headers, truth.watermarks.header_hash);
+    forgery
 }
 
 #[test]
@@ -94,12 +97,8 @@ fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
         [Role::Poster, Role::Referee].map(|role| Vec::from_iter(venue.cluster.topology().of(role)));
     watchers.concat().into_iter().for_each(|id| venue.cluster.kill(id).unwrap());
     let transaction = workload.traffic().next().unwrap();
-    let (truth, mut forgery) = (
-        venue.next_batch(transaction.clone(), None),
-        venue.next_batch(workload.setup().next().unwrap(), None),
-    );
-    let wrong = truth.headers[0].number;
-    (forgery.headers, forgery.watermarks.header_hash) = (truth.headers, truth.watermarks.header_hash);
+    let forgery = false_body(&mut venue, transaction.clone());
+    let wrong = forgery.headers[0].number;
     venue.submit([transaction].into_iter());
     until("it is sealed", || venue.runtime.block_on(venue.client.batch(wrong)).is_ok());
     let others = venue.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger);
@@ -125,6 +124,31 @@ fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
     venue.cluster.stop_for(recover).unwrap();
     venue.submit(workload.traffic().skip(1).take(10));
     venue.assert_audit_holds();
+}
+
+#[test]
+fn archives_with_empty_disks_do_not_believe_a_false_body_that_is_final() {
+    let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
+    venue.submit(workload.setup());
+    venue.wait_until_final();
+    let (topology, true_final) = (venue.cluster.topology(), venue.submitted);
+    topology.of(Role::Referee).for_each(|id| venue.cluster.kill(id).unwrap());
+    let transaction = workload.traffic().next().unwrap();
+    let forgery = false_body(&mut venue, transaction.clone());
+    venue.submit_under(transaction, forgery);
+    for count in [1, 3] {
+        let archives = Vec::from_iter(topology.of(Role::Archive).take(count));
+        archives.iter().for_each(|&id| venue.cluster.wipe(id).unwrap());
+        let log = venue.cluster.log_path(archives[0]);
+        let findings = || std::fs::read_to_string(&log).unwrap().matches("lacks the bodies").count();
+        let before = findings();
+        archives.iter().for_each(|&id| venue.cluster.restart(id).unwrap());
+        until("it finds the entry false", || {
+            let shown = venue.runtime.block_on(venue.client.status()).map_or(0, |it| it.r#final());
+            assert!(shown <= true_final, "{count} empty archives made a false entry final");
+            findings() > before
+        });
+    }
 }
 
 #[test]

@@ -121,7 +121,8 @@ impl Composer {
         let newest = self.newest_batch(tip);
         wake = wake.min(self.certifier.advance(newest, io));
         self.bodies.collect(&vouched.map(|it| it.finalized.watermarks).unwrap_or_default(), now);
-        *vouched = self.voucher.review(&view.standing, self.bodies.encoder.as_deref(), self.trusts_certificates);
+        *vouched =
+            self.voucher.review(&view.standing, self.bodies.encoder.as_deref(), self.trusts_certificates);
         let publishes = self.publishes();
         if publishes {
             self.review_stream(tip);

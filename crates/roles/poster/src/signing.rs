@@ -10,7 +10,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     archive::ArchiveMessage,
     keys::Keyring,
-    ledger::{Append, Head, LedgerMessage, Request},
+    ledger::{Append, Head, Height, LedgerMessage, Request},
     mirror::{Auditors, MirrorMessage},
     settlement::SettlementProgress,
 };
@@ -51,6 +51,7 @@ pub struct Signing<N> {
     registry_of: Option<fn(&N) -> &Registry>,
     admits_head: fn(&mut N, &Head) -> bool,
     settlement_of: fn(&N) -> Option<SettlementProgress>,
+    stored_vouched: fn(&N) -> Option<Height>,
 }
 
 /// Gives the archives' key as it is now, and during a rotation the one that another archive may be using already.
@@ -111,6 +112,7 @@ impl<N: Node> Signing<N> {
             registry_of: None,
             admits_head: |_, _| true,
             settlement_of: |_| None,
+            stored_vouched: |_| Some(Height(0)),
         }
     }
 
@@ -136,6 +138,12 @@ impl<N: Node> Signing<N> {
     #[must_use]
     pub fn with_settlement(self, settlement_of: fn(&N) -> Option<SettlementProgress>) -> Self {
         Self { settlement_of, ..self }
+    }
+
+    /// Has it go on from the store's record if the archive has none, and wait until that is read.
+    #[must_use]
+    pub fn with_stored_vouched(self, stored_vouched: fn(&N) -> Option<Height>) -> Self {
+        Self { stored_vouched, ..self }
     }
 
     fn on_mirror_message(&mut self, from: NodeId, message: &MirrorMessage, io: &mut dyn Io) {
@@ -188,9 +196,11 @@ impl<N: Node> Signing<N> {
         let Self { topology, signer, observer, composer, .. } = self;
         let known = (self.settlement_of)(&self.archive);
         let start = observer.watcher.view.as_ref().filter(|it| it.standing.steps.is_empty());
-        // With no record, as after a recovery, it begins at what is final.
+        // With no record anywhere, as after an upgrade, it begins at what is final.
         let start =
             start.filter(|_| observer.fork_checker.has_matched()).map(|it| it.standing.head.finalized.height);
+        let stored = (self.stored_vouched)(&self.archive);
+        let start = stored.and_then(|stored| if stored > Height(0) { Some(stored) } else { start });
         if let Some(height) = known.as_ref().map(|it| it.vouched).or(start) {
             observer.watcher.tail.hold(height);
         }

@@ -270,6 +270,11 @@ impl Archive {
         self.settlement.clone().or_else(|| self.saved_settlement.clone())
     }
 
+    /// The store's record of the last entry that was vouched for, or 0. It is `None` until the store has been read.
+    pub fn stored_vouched(&self) -> Option<keelhaul_protocol::ledger::Height> {
+        self.floors.vouched()
+    }
+
     fn on_settlement(&mut self, settlement: SettlementProgress) -> Result<(), Fatal> {
         let settlement = settlement.merge(self.settlement().as_ref());
         let saved =

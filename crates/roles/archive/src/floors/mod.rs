@@ -89,6 +89,11 @@ impl FloorKeeper {
         }
     }
 
+    /// How far any archive has saved that it is vouched for, once the store has been read. It is 0 without a record.
+    pub fn vouched(&self) -> Option<Height> {
+        self.copies.has_read_store().then_some(self.kept.finality.vouched)
+    }
+
     /// Learns of claims that other archives have promised.
     pub fn note_claimants(&mut self, claimants: &Claimants) {
         self.kept.claimants.merge(claimants);

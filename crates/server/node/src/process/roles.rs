@@ -87,6 +87,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     .with_postscripts(keelhaul_archive::annex_keys(&store), Archive::registry)
                     .with_floor(Archive::admits_head)
                     .with_settlement(Archive::settlement)
+                    .with_stored_vouched(Archive::stored_vouched)
                     .with_auditors(Archive::registry);
                 Ok(Leaseholder::archive(signing, Signing::is_superseded, id, &topology, store))
             };
