@@ -25,6 +25,11 @@ SITES = """\
 127.0.8.2 sequencer archive ledger gateway resolver poster executor site=west
 127.0.8.3 sequencer archive ledger referee site=north
 """
+MIRRORS = """\
+127.0.8.5 mirror site=east
+127.0.8.6 mirror site=west
+127.0.8.7 mirror site=north
+"""
 
 
 def init(venue, machines=SITES, settings=(), flags=()):
@@ -33,14 +38,14 @@ def init(venue, machines=SITES, settings=(), flags=()):
     return venue.try_init(machines, *shape, *(f"--set={s}" for s in settings))
 
 
-def begin(venue, brokers, settings=()):
-    require(init(venue, settings=settings).returncode == 0, "init failed")
+def begin(venue, brokers, settings=(), machines=SITES, flags=()):
+    require(init(venue, machines, settings, flags).returncode == 0, "init failed")
     venue.start()
     require(venue.operate("bootstrap").returncode == 0, "bootstrap failed")
     brokers.set_up()
     brokers.start()
     brokers.wait_for_more()
-    if settings:
+    if "archive.history_batches=10" in settings:
         wait_for("a snapshot", lambda: len(venue.objects("snapshots")) > 1, 120)
 
 
@@ -51,10 +56,10 @@ def restart_in_turn(venue):
         venue.wait_healthy(name)
 
 
-def recover(venue, brokers, at_least):
+def recover(venue, brokers, at_least, overlooked=()):
     """The steps of docs/operators/recovery.md for a venue on many machines. Returns the numbers that lost their ids."""
     brokers.stop()
-    venue.kill(*(name for name in venue.nodes if name not in venue.named("ledger")))
+    venue.kill(*(name for name in venue.nodes if name not in [*venue.named("ledger"), *overlooked]))
     done = venue.operate("recover", "--confirm", "--json", *word_on_folders(rehearse(venue)))
     venue.note("recovered", "recovery")
     require(done.returncode == 0, f"recover --confirm failed: {done.stdout[-300:]}{done.stderr}")
@@ -64,7 +69,7 @@ def recover(venue, brokers, at_least):
     for name in venue.named("sequencer", "archive"):
         venue.empty(name)
         shutil.copytree(venue.dir / "data" / name, venue.data(name))
-    venue.stop()
+    venue.kill(*(name for name in venue.pids if name not in overlooked))
     venue.start()
     gaps = [gap for gap in report["bridged"] if gap["from_ledger"]]
     return {seq for gap in gaps for seq in range(int(gap["first"]), int(gap["last"]) + 1)}
