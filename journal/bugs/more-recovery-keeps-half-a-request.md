@@ -23,7 +23,7 @@ What would serve new chains is a mark in the annex that a batch ends within a re
 ## A bound on the dates between two seals
 
 That look missed that the two ways to pass 1,024 headers can each be bounded. A gateway puts at most 400 `set_date`s in a bundle, and answers a larger request with `too_large` and `fits`. A request that a client splits is several requests, so that is no cut.
-The leader seals at once after 200. A run is then under 600 headers, or 1,000 if the leader is lost between a full bundle and its seal and the next begins with another.
+The leader seals at once after 200. A run is then under 600 headers. A new leader seals first, since it cannot know what was left unsealed. At first it did not, and [a check](../an-independent-check-of-the-last-fixes.md) found that two leaders could make 1,198.
 
 **Not chosen.** To refuse a late `set_date` at every level, as level 4 does, would delete more. But it breaks programs that send a day's file as one request, and the specification allows those below level 4.
 
