@@ -81,11 +81,6 @@ pub trait Routes: Send + Sync + 'static {
         async {}
     }
 
-    /// Whether the requests that it has taken are late. New connections under TLS are then begun slowly.
-    fn is_behind(&self) -> bool {
-        false
-    }
-
     /// A task for the port's first thread, which takes no turns. Each of its steps must be quick.
     fn resident(&self) -> impl Future<Output = ()> + Send {
         async {}
@@ -112,9 +107,8 @@ pub async fn serve<R: Routes>(
     listener.set_nonblocking(true)?;
     let (listener, routes, connections) =
         (TcpListener::from_std(listener)?, Arc::new(routes), Connections::new(budgets));
-    let threads = (0..budgets.threads)
-        .map(|_| start_thread(routes.clone(), tls().is_some()))
-        .collect::<io::Result<Vec<_>>>()?;
+    let threads =
+        (0..budgets.threads).map(|_| start_thread(routes.clone())).collect::<io::Result<Vec<_>>>()?;
     let own_routes = routes.clone();
     threads[0].0.spawn(async move { own_routes.resident().await });
     // An evicted connection keeps its file until its task has ended.

@@ -24,13 +24,13 @@ thread_local! {
 }
 
 /// Starts a thread that lasts as long as the process.
-pub(crate) fn start_thread(routes: Arc<impl Routes>, has_tls: bool) -> io::Result<(Handle, Arc<Turns>)> {
+pub(crate) fn start_thread(routes: Arc<impl Routes>) -> io::Result<(Handle, Arc<Turns>)> {
     let runtime =
         Builder::new_current_thread().on_thread_park(nap).on_thread_unpark(note_wake).enable_all().build()?;
     let (handle, turns) = (runtime.handle().clone(), Arc::new(Turns::new()));
     let own_turns = turns.clone();
     // As a task it queues behind the others, so that a lap is one pass through them all.
-    let laps = runtime.spawn(async move { own_turns.run(&*routes, has_tls).await });
+    let laps = runtime.spawn(async move { own_turns.run(&*routes).await });
     thread::Builder::new().name("port".into()).spawn(move || runtime.block_on(laps))?;
     Ok((handle, turns))
 }

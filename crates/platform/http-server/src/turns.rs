@@ -1,8 +1,8 @@
 //! Whose connection one thread reads next.
 //!
 //! Tokio's own queue is first come, first served, so it must stay short. A *lap* is one pass through it, and each
-//! [`Class`] may add only so much work to a lap. What is over waits in that class's [`FairQueue`]. A class that is
-//! alone gets the whole thread. Only TLS handshakes ever wait for a timer: while the routes are behind, they are *paced*.
+//! [`Class`] may add only so much work to a lap. What is over waits in that class's [`FairQueue`]. Nothing waits for a
+//! timer, so a class that is alone gets the whole thread.
 //!
 //! Costs are estimated from counts and not measured, so that nobody pays for a time in which the process did not run.
 
@@ -15,16 +15,12 @@ use std::{
 use tokio::{
     sync::{Notify, oneshot},
     task::yield_now,
-    time::{Instant, timeout_at},
 };
 
 use crate::{Owner, Routes, Traffic, fair_queue::FairQueue, lock, socket::Gate};
 
 /// What the open connections may add to a lap. New ones may add half as much.
 const LAP: Duration = Duration::from_micros(500);
-/// A paced thread begins one handshake in this time, which takes an eighth of it. Thousands at once would take the cores
-/// and the links from whatever the routes are waiting for.
-const HANDSHAKE_PERIOD: Duration = Duration::from_millis(2);
 /// So many waiting reads keep a thread busy for longer than a call usually takes.
 const CONGESTED: usize = 512;
 /// So many take several laps.
@@ -108,28 +104,17 @@ impl Turns {
     }
 
     /// Begins lap after lap while anybody waits, but none while the routes have no room.
-    pub async fn run(&self, routes: &impl Routes, has_tls: bool) {
-        let (mut opening_due, mut holds_openings) = (Instant::now(), false);
+    pub async fn run(&self, routes: &impl Routes) {
         loop {
-            if holds_openings {
-                _ = timeout_at(opening_due, self.has_waiters.notified()).await;
-            } else {
-                self.has_waiters.notified().await;
-            }
+            self.has_waiters.notified().await;
             routes.room().await;
-            let now = Instant::now();
-            holds_openings = has_tls && now < opening_due && routes.is_behind();
-            if !holds_openings {
-                opening_due = now + HANDSHAKE_PERIOD;
-            }
-            self.begin_lap(holds_openings);
+            self.begin_lap();
             yield_now().await;
         }
     }
 
-    fn begin_lap(&self, holds_openings: bool) {
-        let count = Class::Openings as usize + usize::from(!holds_openings);
-        for line in &mut lock(&self.lines)[..count] {
+    fn begin_lap(&self) {
+        for line in lock(&self.lines).iter_mut() {
             line.spent = Duration::ZERO;
             while line.spent < line.allowance
                 && let Some((cost, waiter)) = line.queue.pop()
@@ -158,56 +143,12 @@ fn new_connections_neither_starve_among_many_brokers_nor_take_most_of_their_time
         waits
     };
     let waits = [Class::Brokers, Class::Openings].map(flood);
-    (0..100).for_each(|_| turns.begin_lap(false));
+    (0..100).for_each(|_| turns.begin_lap());
     assert_eq!(
         waits.map(|waits| waits.into_iter().filter_map(|mut wait| wait.try_recv().ok()).count()),
         [1_000, 500]
     );
     assert!(turns.is_congested());
-    (0..500).for_each(|_| turns.begin_lap(false));
+    (0..500).for_each(|_| turns.begin_lap());
     assert!(!turns.is_congested());
-}
-
-#[tokio::test]
-async fn handshakes_alone_are_paced_and_only_while_the_routes_are_behind() {
-    struct Stub(bool);
-    impl Routes for Stub {
-        async fn answer(
-            &self,
-            _: hyper::Request<crate::Incoming>,
-            _: &crate::Connection,
-        ) -> (axum::response::Response, crate::Unsent) {
-            Default::default()
-        }
-
-        fn is_behind(&self) -> bool {
-            self.0
-        }
-    }
-    let have_all_come = |waits: Vec<oneshot::Receiver<()>>| {
-        waits.into_iter().all(|mut it| it.try_recv() != Err(oneshot::error::TryRecvError::Empty))
-    };
-    for (has_tls, is_behind) in [(true, true), (true, false), (false, true)] {
-        let (turns, routes, began) = (Turns::new(), Stub(is_behind), Instant::now());
-        let [openings, calls] = [Class::Openings, Class::Brokers].map(|class| {
-            let (tasks, waits): (Vec<_>, Vec<_>) = (0..100).map(|_| oneshot::channel()).unzip();
-            for task in tasks {
-                turns.ask(class, Flow::Connection(0), LAP / 2, || Waiter::Task(task));
-            }
-            waits
-        });
-        let check = async {
-            for _ in 0..500 {
-                yield_now().await;
-            }
-            assert!(have_all_come(calls));
-            if has_tls && is_behind {
-                futures_util::future::join_all(openings).await;
-                assert!(began.elapsed() >= 98 * HANDSHAKE_PERIOD);
-            } else {
-                assert!(have_all_come(openings));
-            }
-        };
-        tokio::select! { () = check => {}, () = turns.run(&routes, has_tls) => {} }
-    }
 }

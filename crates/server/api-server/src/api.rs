@@ -323,10 +323,6 @@ impl Routes for Api {
         self.service.inbox().room()
     }
 
-    fn is_behind(&self) -> bool {
-        self.service.inbox().is_behind()
-    }
-
     fn resident(&self) -> impl Future<Output = ()> + Send {
         lock(&self.gateway).take().expect("it is served only once")
     }

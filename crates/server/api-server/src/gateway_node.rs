@@ -55,7 +55,6 @@ impl Node for GatewayNode {
             self.gateway.call_late(ticket, call, now - since, io);
         }
         let due = self.gateway.advance(io)?;
-        self.inbox.note_oldest_wait(self.gateway.oldest_wait(io.now()));
         let uptime = io.uptime();
         if let Some(time) = self.gateway.venue_time(uptime) {
             self.time.set(time, uptime);

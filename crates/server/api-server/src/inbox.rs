@@ -3,12 +3,9 @@
 //! Waking a thread costs as much as a whole call does, so both cross in batches.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use futures_util::task::AtomicWaker;
@@ -24,8 +21,6 @@ use crate::{broker_quota::Permit, session::SessionTicket};
 
 /// The port stops reading while the gateway has this many calls to take in: a few milliseconds' work.
 const CALLS_MAX: usize = 2_048;
-/// The gateway is behind while a request has awaited its results for longer than this, as none does even from a far site.
-const BEHIND_WAIT: Duration = Duration::from_millis(100);
 
 thread_local! {
     /// Each thread that makes calls has one runtime, for as long as the process lasts.
@@ -66,7 +61,6 @@ pub struct Inbox {
     calls: Mutex<Vec<QueuedCall>>,
     gateway: AtomicWaker,
     has_room: Notify,
-    is_behind: AtomicBool,
 }
 
 impl Inbox {
@@ -93,15 +87,6 @@ impl Inbox {
             self.has_room.notify_waiters();
         }
         if taken.is_empty() { Poll::Pending } else { Poll::Ready(()) }
-    }
-
-    /// Notes for how long the gateway's oldest request has awaited its results.
-    pub fn note_oldest_wait(&self, wait: Duration) {
-        self.is_behind.store(wait > BEHIND_WAIT, Relaxed);
-    }
-
-    pub fn is_behind(&self) -> bool {
-        self.is_behind.load(Relaxed)
     }
 
     pub async fn room(&self) {

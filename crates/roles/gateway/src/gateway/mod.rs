@@ -171,7 +171,7 @@ impl<Ticket> Gateway<Ticket> {
             }
             Call::Ping => {
                 let log_round_trip = self.cluster.sequencers.round_trip(now).unwrap_or_default();
-                let oldest_wait = self.oldest_wait(now);
+                let oldest_wait = now.saturating_sub(self.proposer.oldest_arrival().unwrap_or(now));
                 let (is_connected, log_end) = (self.is_connected(now), self.cluster.log_end.get(now));
                 return self
                     .reply(ticket, Reply::Pong { is_connected, log_round_trip, oldest_wait, log_end });
@@ -228,11 +228,6 @@ impl<Ticket> Gateway<Ticket> {
 
     fn is_connected(&self, now: Time) -> bool {
         self.cluster.is_connected(now) && self.keys.keyring().is_some()
-    }
-
-    /// For how long the oldest request that it has proposed has awaited its results.
-    pub fn oldest_wait(&self, now: Time) -> Duration {
-        now.saturating_sub(self.proposer.oldest_arrival().unwrap_or(now))
     }
 
     fn reply(&mut self, ticket: Caller<Ticket>, reply: Reply) {
