@@ -5,7 +5,7 @@ It read each changed test, weighed each remainder that was called a limit, and r
 
 ## What it found
 
-All four were found by reading. Each has a test that failed before its fix.
+These four were found by reading. Each has a test that failed before its fix.
 
 | fault | fix | test |
 |---|---|---|
@@ -13,6 +13,8 @@ All four were found by reading. Each has a test that failed before its fix.
 | **`final` stood still for good** if the last mirror was taken away before a certificate was final. Without mirrors no certificate was believed. | The plan remembers that the venue had mirrors. | `a_certificate_becomes_final_after_the_last_mirror_is_taken_away`, `mirrors_removed_in_a_stop` |
 | After a change to `--publish never`, the last bodies were never compared, so `final` waited for the next transaction. | The stream is made for as long as a body is not final. | `the_last_bodies_become_final_after_a_change_to_never` |
 | Two leaders could leave 1,198 `set_date`s between two seals, and an entry holds 1,024 headers. Each counted from 0, and may append 199 and then 400. No such cut was run. | A new leader seals first. | `a_new_leader_seals_before_it_appends_the_bundles_that_waited` |
+
+The simulation then showed a fifth. `recover` passed over an archive's record of the floor if that could not be read, so `whichever_read_of_a_disk_fails_a_recovery_stops` failed. It now refuses, as for any other read.
 
 **Not chosen.** An empty archive could wait to hear its peers, but that needs a timeout, and fails when all are empty. To believe every certificate would end the stall too, but would let a thief of the signing key make a venue without mirrors prune what nobody holds.
 

@@ -101,7 +101,7 @@ pub struct Copies {
 
 impl Copies {
     pub fn open(id: NodeId, disk: Box<dyn Disk>, store: VenueStore) -> Self {
-        let file = read_file(&*disk);
+        let file = read_file(&*disk).ok().flatten();
         let kept = file.filter(|file| file.generation == generation(&store)).map(|file| file.kept);
         let place = |holds, is_simulated| Place {
             holds,
@@ -155,14 +155,20 @@ pub fn known_finality<'a>(
     disks: impl Iterator<Item = &'a dyn Disk>,
 ) -> io::Result<Finality> {
     let mut kept = read(store)?;
-    for file in disks.filter_map(read_file).filter(|file| file.generation.0 == store.generation()) {
-        kept.merge(&file.kept);
+    for disk in disks {
+        if let Some(file) = read_file(disk)?.filter(|file| file.generation.0 == store.generation()) {
+            kept.merge(&file.kept);
+        }
     }
     Ok(kept.binding_finality())
 }
 
-fn read_file(disk: &dyn Disk) -> Option<File> {
-    postcard::from_bytes(&record::read(&mut *disk.share(), NAME, 0).ok()?.ok()?).ok()
+/// It is `None` if the file is missing or damaged.
+fn read_file(disk: &dyn Disk) -> io::Result<Option<File>> {
+    match record::read(&mut *disk.share(), NAME, 0) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        read => Ok(read?.ok().and_then(|bytes| postcard::from_bytes(&bytes).ok())),
+    }
 }
 
 fn read(store: &VenueStore) -> io::Result<Kept> {
