@@ -68,6 +68,10 @@ class Line:
     counterparty: int | None
     reference: str | None = None
     memo: str | None = None
+    date: str | None = None
+    op: str | None = None
+    security: int | None = None
+    instruction: str | None = None
 
 
 @dataclass(frozen=True)
@@ -240,6 +244,10 @@ def statement(body: dict[str, Any]) -> Statement:
             it.get("counterparty"),
             it.get("reference"),
             it.get("memo"),
+            it.get("date"),
+            it.get("op"),
+            it.get("security"),
+            it.get("instruction"),
         )
         for it in body["lines"]
     ]

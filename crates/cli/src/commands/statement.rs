@@ -1,15 +1,19 @@
 //! `keelhaul statement`. It prints each page as it comes, so a statement of any length takes little memory.
 
-use std::{collections::BTreeMap, fmt::Display};
+mod file;
 
-use keelhaul_clearing::{AssetId, Date, Note};
+use std::{collections::BTreeMap, fmt::Display, path::PathBuf};
+
+use keelhaul_clearing::{AccountId, AssetId, Date, Note};
 use keelhaul_client::rpc::{Statement, StatementRequest};
 use keelhaul_protocol::api::{Code, Failure};
 
+use self::file::StatementFile;
 use crate::{
     amounts::{Catalog, Measure},
     cluster::ClusterArgs,
-    output::print,
+    output::{ensure_apart, print},
+    sheet::SheetArgs,
 };
 
 /// Show an account's balances before and after a range of transactions, and every leg in between
@@ -20,6 +24,12 @@ pub struct Args {
     /// Only this business day. Until that has closed, the statement says that it is provisional
     #[arg(long, value_name = "YYYY-MM-DD")]
     date: Option<Date>,
+    /// The first business day
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "date")]
+    from_date: Option<Date>,
+    /// The last business day
+    #[arg(long, value_name = "YYYY-MM-DD", conflicts_with = "date")]
+    to_date: Option<Date>,
     /// The first transaction [default: 1]
     #[arg(long, value_name = "SEQ")]
     from: Option<u64>,
@@ -33,11 +43,17 @@ pub struct Args {
     /// this broker and came back, there is one for each stretch
     #[arg(long)]
     json: bool,
+    /// Write it to a file, as CSV or as a web page, by the name's ending: .csv or .html
+    #[arg(long, value_name = "FILE", conflicts_with = "json")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    sheet: SheetArgs,
     #[command(flatten)]
     cluster: ClusterArgs,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    ensure_apart(args.sheet.path(), args.out.as_deref())?;
     args.cluster.run(async |client, _| {
         let mut to = args.to;
         let date = args.date.map(|date| date.to_string());
@@ -46,10 +62,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             from: args.from,
             to,
             date,
+            from_date: args.from_date.map(|date| date.to_string()),
+            to_date: args.to_date.map(|date| date.to_string()),
+            order: None,
             limit: None,
             generation: args.generation.clone(),
         };
         let assets = if args.json { Catalog::default() } else { Catalog::of_all(&client).await? };
+        let begin =
+            |path| StatementFile::begin(path, AccountId(args.account), args.sheet.names(assets.clone())?);
+        let mut file = args.out.as_deref().map(begin).transpose()?;
         let (mut is_first, mut separator) = (true, "");
         // Where the next statement begins, if the account leaves this broker and comes back.
         let mut returns_at = None;
@@ -66,14 +88,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             // The end that is fixed below may lie before a close that comes between two pages.
             provisional = provisional.or(page.provisional);
             page.provisional = provisional;
-            print(&if args.json {
-                json(&page, is_first, &mut separator)?
-            } else {
-                table(&page, is_first, &assets)
-            });
+            match &mut file {
+                Some(file) => file.add(&page, is_first)?,
+                None if args.json => print(&json(&page, is_first, &mut separator)?),
+                None => print(&table(&page, is_first, &assets)),
+            }
             (request.from, is_first) = (page.next, page.next.is_none());
             if is_first {
-                let Some(from) = returns_at.take() else { return Ok(()) };
+                let Some(from) = returns_at.take() else { return file.map_or(Ok(()), StatementFile::finish) };
                 (request.from, request.to, separator) = (Some(from), to, "");
             } else if request.to.is_none() {
                 // The end is fixed, or the statement of a busy account would never reach it.

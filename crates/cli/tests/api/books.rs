@@ -118,7 +118,14 @@ async fn statements_add_up(seller: &Caller, buyer: &Caller) {
         }
         page
     };
-    let line = |kind, asset, amount: i64, counterparty| json!({"seq": "12", "kind": kind, "asset": asset, "amount": amount.to_string(), "counterparty": counterparty});
+    let line = |kind, asset, amount: i64, counterparty| {
+        let mut line = json!({"seq": "12", "date": "2027-01-04", "op": "trade", "kind": kind, "asset": asset,
+                              "amount": amount.to_string(), "counterparty": counterparty});
+        if asset == 1 {
+            line["security"] = 2.into();
+        }
+        line
+    };
     let lines = [
         line("delivery", 2, -200, 10),
         line("cash", 1, 200, 10),

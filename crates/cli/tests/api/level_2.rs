@@ -13,7 +13,7 @@ use crate::{Caller, PROGRAM, Venue, assert_refused, transfer, until};
 
 impl Caller {
     /// Submits transactions that must all end `ok`, and gives the last one's sequence number.
-    async fn settles(&self, txs: Value) -> u64 {
+    pub(crate) async fn settles(&self, txs: Value) -> u64 {
         let first = self.get("/v1/streams/level-2").await.unwrap()["next"].as_u64().unwrap();
         let answer = self.submit("level-2", first, txs).await.unwrap();
         let results = answer["results"].as_array().unwrap();
@@ -30,12 +30,12 @@ fn number(decimal: &Value) -> u64 {
     decimal.as_str().unwrap().parse().unwrap()
 }
 
-fn column(list: &Value, field: &str) -> Value {
+pub(crate) fn column(list: &Value, field: &str) -> Value {
     list.as_array().unwrap().iter().map(|item| item[field].clone()).collect()
 }
 
 /// At level 2, with the fund 2, which broker 3's account 30 issues, and of which accounts 19 and 20 hold 500 each.
-async fn depository() -> (Venue, [Caller; 5]) {
+pub(crate) async fn depository() -> (Venue, [Caller; 5]) {
     let venue = without_clerks().fund().await;
     let callers = [0, 1, 2, 3, 4].map(|id| venue.broker(id, usize::from(id % 2)));
     let setup = json!([
@@ -51,7 +51,7 @@ async fn depository() -> (Venue, [Caller; 5]) {
     (venue, callers)
 }
 
-fn instruct(seller: u32, buyer: u32, reference: u64, quantity: u64, cash: u64) -> Value {
+pub(crate) fn instruct(seller: u32, buyer: u32, reference: u64, quantity: u64, cash: u64) -> Value {
     json!({"op": "instruct", "seller": seller, "buyer": buyer, "ref": reference, "asset": 2, "quantity": quantity,
            "cash_amount": cash, "settle_date": "2027-01-04"})
 }

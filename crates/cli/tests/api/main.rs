@@ -15,6 +15,7 @@ mod ids;
 mod inputs;
 mod level_2;
 mod level_4;
+mod lives;
 mod memory;
 mod moments;
 mod open_day;

@@ -258,3 +258,30 @@ async fn an_asset_whose_symbol_ends_in_a_space_is_not_written_as_another() {
     venue.answer("export|balances|balances.csv").unwrap();
     assert!(venue.text("balances.csv").contains("\n10,#5,7.00\n"), "{}", venue.text("balances.csv"));
 }
+
+#[test]
+fn a_statement_is_written_as_csv_or_as_a_page_and_text_stays_text() {
+    let venue = listed_venue();
+    venue.submit_sheet(&PAYMENTS.replace("T-2", "<b>&T"), "--as|1").unwrap();
+    let write = |name: &str| {
+        let line =
+            format!("statement|10|--as|1|--from|12|--from-date|2027-01-04|--accounts|names.csv|--out|{name}");
+        venue.answer(&line).map(|_| venue.text(name))
+    };
+    let sheet = write("s.csv").unwrap();
+    for cells in [
+        "\nSmith,12,,,,opening,EUR,10000.00,,,,,\n",
+        "Z,transfer,delivery,EUR,-1234.50,20,,,'=A1,\"'=cmd, now\"\n",
+        "Z,trade,cash,EUR,991.25,11,BUND31,,<b>&T,\n",
+        "\nSmith,14,,,,closing,EUR,9656.75,,,,,\n",
+        ",provisional,",
+    ] {
+        assert!(sheet.contains(cells), "{cells} is not in {sheet}");
+    }
+    let page = write("s.html").unwrap();
+    assert!(
+        page.contains("<td>991.25<td>11<td>BUND31<td><td>&lt;b&gt;&amp;T<td>\n")
+            && page.ends_with("</html>\n")
+    );
+    assert!(write("s.pdf").unwrap_err().contains(".csv or .html"));
+}

@@ -346,8 +346,16 @@ async fn check_its_books(client: &Client, office: &BackOffice, accounts: &[Accou
                 [(from, -amount.cast_signed(), to), (to, amount.cast_signed(), from)]
             {
                 let (seq, time, kind) = (entry.seq, entry.time.clone(), kind.clone());
-                let line =
-                    rpc::StatementLine { seq, time, kind, asset, amount, counterparty, ..Default::default() };
+                let line = rpc::StatementLine {
+                    seq,
+                    time,
+                    date: entry.date.clone(),
+                    kind,
+                    asset,
+                    amount,
+                    counterparty,
+                    ..Default::default()
+                };
                 account.inspect(|&account| lines.entry(account).or_default().push(line));
             }
         }
@@ -369,7 +377,12 @@ async fn check_its_books(client: &Client, office: &BackOffice, accounts: &[Accou
         while request.from.is_some() {
             let page = client.statement(request.clone()).await.unwrap();
             assert_eq!(page.opening, balances);
-            stated.extend(page.lines);
+            stated.extend(page.lines.into_iter().map(|line| rpc::StatementLine {
+                op: None,
+                security: None,
+                instruction: None,
+                ..line
+            }));
             balances = page.closing;
             request.from = page.next;
         }

@@ -140,6 +140,8 @@ pub enum Lookup {
     Moment { reader: BrokerId, query: MomentQuery },
     /// Some transactions that have a `reference`, in order. A few others may be among them.
     ByReference(ReferenceQuery),
+    /// The transactions that changed an instruction.
+    Steps(crate::history::subjects::StepsQuery),
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -163,6 +165,7 @@ pub enum LookupResult {
     Transactions(Seq, Packed<Transaction>),
     Moment(MomentResult),
     ByReference(Vec<Seq>),
+    Steps(crate::history::subjects::Steps),
 }
 
 impl LookupResult {

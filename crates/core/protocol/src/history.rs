@@ -1,6 +1,7 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
 pub mod moment;
+pub mod subjects;
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Date, Detail, LegKind, Note, Notes, Operation, Outcome, Packed,
@@ -8,6 +9,7 @@ use keelhaul_clearing::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::subjects::Subject;
 use crate::{RequestId, Timestamp, brokers::Brokers, log::Reference};
 
 /// What a block must carry, beyond its outcomes, for its entries to be shown without executing them again.
@@ -287,6 +289,10 @@ pub struct StatementQuery {
     pub to: Seq,
     /// The most lines, unless the first transaction alone has more.
     pub limit: u32,
+    /// Whether the page is the last of the range, and not the first. Its lines are in the same order.
+    pub is_from_end: bool,
+    /// Whose own references the lines of a `settle` get.
+    pub reader: BrokerId,
 }
 
 /// One side of a leg, as the account on that side sees it.
@@ -328,10 +334,12 @@ pub struct Statement {
     pub opening: Vec<(AssetId, Amount)>,
     /// What changed them.
     pub lines: Vec<Line>,
+    /// One for each line.
+    pub subjects: Vec<Subject>,
     /// For those of their transactions that have one, in order.
     pub notes: Vec<LineNote>,
     /// The same as `opening`, after `to`.
     pub closing: Vec<(AssetId, Amount)>,
-    /// Whether it stops before the end of what was asked for.
+    /// Whether it covers less than was asked for.
     pub has_more: bool,
 }

@@ -70,7 +70,13 @@ pub(crate) fn fits_lookup(lookup: &Lookup, found: &LookupResult) -> bool {
         LookupResult::Entries(bundles) => {
             matches!(lookup, Lookup::Entries { .. }) && bundles.iter().all(is_whole)
         }
-        LookupResult::Statement(_) => matches!(lookup, Lookup::Statement(_)),
+        LookupResult::Statement(page) => {
+            matches!(lookup, Lookup::Statement(_)) && page.subjects.len() == page.lines.len()
+        }
+        LookupResult::Steps(steps) => {
+            steps.seqs.is_sorted_by(|seq, next| seq < next)
+                && matches!(lookup, Lookup::Steps(query) if steps.seqs.iter().all(|seq| (query.from..=query.to).contains(seq)))
+        }
         LookupResult::Reference(_) => matches!(lookup, Lookup::Reference { .. }),
         LookupResult::ByReference(seqs) => {
             let are_within = |from, to| seqs.iter().all(|seq| (from..=to).contains(seq));

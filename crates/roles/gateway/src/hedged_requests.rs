@@ -64,6 +64,7 @@ impl Query {
                 Lookup::Entries { .. }
                 | Lookup::Statement(_)
                 | Lookup::ByReference(_)
+                | Lookup::Steps(_)
                 | Lookup::Skip { .. }
                 | Lookup::Reference { .. }
                 | Lookup::Recall { .. },

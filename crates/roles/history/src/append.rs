@@ -11,7 +11,7 @@
 use std::io;
 
 use bytes::Bytes;
-use keelhaul_clearing::{Seq, SettledLeg};
+use keelhaul_clearing::{InstructionId, Seq, SettledLeg};
 use keelhaul_protocol::Formats;
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
@@ -23,7 +23,8 @@ use crate::{
         catalog::{Catalog, commit},
         fingerprint,
         holdings::{Holdings, UnsortedHoldings},
-        lines::{Lines, UnsortedLines},
+        instructions::{Instructions, UnsortedSteps},
+        lines::{self, Lines, UnsortedLines},
         listings::Listings,
         marks::{self, Marks},
         note_readers::{self, NoteReaders},
@@ -159,23 +160,30 @@ fn encode(
     let mut brokers = Gatherer::new(&catalog.carriers);
     let (mut marks, mut holdings) = (Vec::new(), UnsortedHoldings::default());
     let (mut notes, mut readers) = (UnsortedNotes::default(), Vec::new());
+    let mut steps = UnsortedSteps::default();
     for entry in tail.entries(span) {
+        steps.note_entry(&entry);
         if transactions.push(&entry) {
             references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
         }
         brokers.note_entry(&entry);
         marks.extend(marks::row_of(&entry));
         note_readers::add_rows(&entry, &catalog.carriers, &mut readers);
-        let take = |leg: SettledLeg| {
+        let take = |leg: SettledLeg, cause, id: Option<InstructionId>| {
+            if let Some(id) = id {
+                let sides =
+                    lines::sides(entry.seq, entry.time, leg).filter(|(_, line)| lines::is_of_side(line));
+                sides.for_each(|(account, _)| steps.note_line(entry.seq, account, id));
+            }
             if notes::is_on_lines(&entry) {
                 leg.accounts().for_each(|account| notes.push(&entry, account));
             }
             legs.push(&entry, &leg);
             brokers.note_leg(&entry, &leg);
             holdings.push(&leg, |asset| catalog.listings.terms(asset).is_some());
-            lines.push(&entry, leg);
+            lines.push(&entry, leg, cause);
         };
-        entry.for_each_leg(|asset| catalog.listings.terms(asset), take);
+        entry.for_each_caused_leg(|asset| catalog.listings.terms(asset), take);
     }
     let (transactions, mut others) = (transactions.finish(store, span, tail), vec![legs.finish(store, span)]);
     references.sort_unstable();
@@ -200,6 +208,10 @@ fn encode(
     run.set_parts(
         NoteReaders::NUMBER,
         Some(encode_table::<NoteReaders, _>(store, span, readers, &mut others)),
+    );
+    run.set_parts(
+        Instructions::NUMBER,
+        Some(encode_table::<Instructions, _>(store, span, steps.into_sorted(), &mut others)),
     );
     Draft { run, transactions, others }
 }

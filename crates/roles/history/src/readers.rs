@@ -52,6 +52,7 @@ pub(crate) fn reach(lookup: &Lookup) -> Option<Seq> {
         Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => Some(from),
         Lookup::Statement(query) => Some(query.to),
         Lookup::ByReference(ref query) => Some(query.to),
+        Lookup::Steps(ref query) => Some(query.to),
         Lookup::Moment { query, .. } => Some(query.reach()),
         Lookup::Reference { min_seq, .. } => Some(min_seq),
         Lookup::Recall { through, .. } | Lookup::Moves { through, .. } => Some(through),
@@ -120,6 +121,7 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
         }
         Lookup::Moment { query, .. } => LookupResult::Moment(moment::answer(view, query)?),
         Lookup::ByReference(ref query) => LookupResult::ByReference(by_reference::find(view, query)?),
+        Lookup::Steps(ref query) => LookupResult::Steps(crate::instructions::history(view, query)?),
         Lookup::Skip { broker, from } => LookupResult::Skip(view.skip(broker, from)?),
         _ => unreachable!("only a question with a reach is taken in"),
     }])

@@ -3,7 +3,10 @@
 use std::io;
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Seq};
-use keelhaul_protocol::history::{Line, LineNote, STATEMENT_LINES_MAX, Statement, StatementQuery};
+use keelhaul_protocol::history::{
+    Line, LineNote, STATEMENT_LINES_MAX, Statement, StatementQuery,
+    subjects::{Cause, Subject},
+};
 
 use crate::{
     index::{
@@ -13,6 +16,7 @@ use crate::{
         notes,
     },
     parquet_file::damaged,
+    subjects,
     view::HistoryView,
 };
 
@@ -21,7 +25,12 @@ const NOTE_BYTES_MAX: usize = 2 << 20;
 
 /// A page that is being filled with lines, which come in order.
 struct Page {
+    from: Seq,
+    /// The balances before it.
+    sums: Sums,
     lines: Vec<Line>,
+    /// One for each line that is stored, and perhaps more.
+    causes: Vec<Cause>,
     limit: usize,
     to: Seq,
     has_more: bool,
@@ -42,6 +51,25 @@ impl Page {
         }
         self.lines.push(line);
         true
+    }
+
+    /// Ends it with a transaction, if it has later lines.
+    fn end_with(&mut self, end: Seq) {
+        if self.lines.last().is_some_and(|last| last.seq > end) {
+            self.lines.retain(|line| line.seq <= end);
+            (self.to, self.has_more) = (end, true);
+        }
+    }
+
+    /// Finds what its lines are about, and ends it sooner if their references are too large.
+    fn find_subjects(&mut self, view: &HistoryView, query: StatementQuery) -> io::Result<Vec<Subject>> {
+        let (subjects, mut bytes) = (subjects::find(view, query, &self.lines, &self.causes)?, 0);
+        let filling = subjects.iter().position(|subject| {
+            bytes += subject.reference.as_ref().map_or(0, String::len);
+            bytes >= NOTE_BYTES_MAX
+        });
+        self.end_with(filling.map_or(self.to, |place| self.lines[place].seq));
+        Ok(subjects)
     }
 
     fn lines_in(&self, span: Span) -> &[Line] {
@@ -93,10 +121,7 @@ impl Page {
                 }
             }
         }
-        if self.lines.last().is_some_and(|last| last.seq > end) {
-            self.lines.retain(|line| line.seq <= end);
-            (self.to, self.has_more) = (end, true);
-        }
+        self.end_with(end);
         Ok(found)
     }
 }
@@ -104,24 +129,70 @@ impl Page {
 /// The view must reach the query's `to`.
 pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result<Statement> {
     // If there is no transaction to cover, the last is the one before the first.
-    let (from, to) = (query.from.clamp(Seq(1), Seq(query.to.0 + 1)), query.to);
-    let mut page =
-        Page { lines: Vec::new(), limit: query.limit.min(STATEMENT_LINES_MAX) as usize, to, has_more: false };
-    let mut sums = Sums::default();
-    // A sum of some of an account's lines may pass the largest amount on its way, but never at its end.
-    let add = |sums: &mut Sums, asset: AssetId, amount: i64| {
-        let sum = sums.entry(asset).or_default();
-        *sum = sum.wrapping_add(amount);
+    let query = StatementQuery { from: query.from.clamp(Seq(1), Seq(query.to.0 + 1)), ..query };
+    if !query.is_from_end {
+        return complete(view, query, first_page(view, query)?);
+    }
+    let mut found = complete(view, query, last_page(view, query)?)?;
+    // Its notes have ended it early.
+    while found.has_more {
+        found =
+            complete(view, query, first_page(view, StatementQuery { from: Seq(found.to.0 + 1), ..query })?)?;
+    }
+    Ok(Statement { has_more: found.from > query.from, ..found })
+}
+
+/// The index is read forwards, so this bisects for a start from which one page reaches the end.
+fn last_page(view: &HistoryView, query: StatementQuery) -> io::Result<Page> {
+    /// A page with so many lines is not worth another step.
+    const ENOUGH_LINES: usize = 1_000;
+    let whole = first_page(view, query)?;
+    if !whole.has_more {
+        return Ok(whole);
+    }
+    let (mut too_early, mut best) = (query.from.0, None::<Page>);
+    loop {
+        let fits = best.as_ref().map_or(query.to.0 + 1, |page| page.from.0);
+        let is_full = |page: &mut Page| page.lines.len() >= page.limit.min(ENOUGH_LINES);
+        if let Some(page) = best.take_if(|page| fits - too_early == 1 || is_full(page)) {
+            return Ok(page);
+        }
+        match first_page(view, StatementQuery { from: Seq(too_early.midpoint(fits)), ..query })? {
+            page if page.has_more => too_early = page.from.0,
+            page => best = Some(page),
+        }
+    }
+}
+
+/// A sum of some of an account's lines may pass the largest amount on its way, but never at its end.
+fn add(sums: &mut Sums, asset: AssetId, amount: i64) {
+    let sum = sums.entry(asset).or_default();
+    *sum = sum.wrapping_add(amount);
+}
+
+fn first_page(view: &HistoryView, query: StatementQuery) -> io::Result<Page> {
+    let (from, to, limit) = (query.from, query.to, query.limit.clamp(1, STATEMENT_LINES_MAX) as usize);
+    let mut page = Page {
+        from,
+        sums: Sums::default(),
+        lines: Vec::new(),
+        causes: Vec::new(),
+        limit,
+        to,
+        has_more: false,
     };
 
     let runs = &view.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
     for run in view.files.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from)) {
         let mut run = run?;
-        run.earlier.iter().for_each(|&(asset, amount)| add(&mut sums, asset, amount));
+        run.earlier.iter().for_each(|&(asset, amount)| add(&mut page.sums, asset, amount));
         while !page.has_more
             && let Some(lines) = run.next_lines(to)?
-            && lines.into_iter().all(|line| page.add(line))
+            && lines.into_iter().all(|(line, cause)| {
+                page.causes.push(cause);
+                page.add(line)
+            })
         {}
         if page.has_more {
             break;
@@ -141,7 +212,7 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
                 sides.filter(|&(account, _)| account == query.account && stored < seq && seq <= to)
             {
                 if line.seq < from {
-                    add(&mut sums, line.asset, line.amount);
+                    add(&mut page.sums, line.asset, line.amount);
                 } else {
                     page.add(line);
                 }
@@ -155,10 +226,18 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
         }
     }
 
-    let (opening, notes) = (balances(&sums)?, page.find_notes(view, query.account)?);
-    page.lines.iter().for_each(|line| add(&mut sums, line.asset, line.amount));
-    let Page { lines, to, has_more, .. } = page;
-    Ok(Statement { from, to, opening, lines, notes, closing: balances(&sums)?, has_more })
+    Ok(page)
+}
+
+/// Adds all that a statement has beside its lines.
+fn complete(view: &HistoryView, query: StatementQuery, mut page: Page) -> io::Result<Statement> {
+    let (mut notes, mut subjects) = (page.find_notes(view, query.account)?, page.find_subjects(view, query)?);
+    let Page { from, mut sums, lines, to, has_more, .. } = page;
+    notes.retain(|note| note.seq <= to);
+    subjects.truncate(lines.len());
+    let opening = balances(&sums)?;
+    lines.iter().for_each(|line| add(&mut sums, line.asset, line.amount));
+    Ok(Statement { from, to, opening, lines, subjects, notes, closing: balances(&sums)?, has_more })
 }
 
 fn balances(sums: &Sums) -> io::Result<Vec<(AssetId, Amount)>> {

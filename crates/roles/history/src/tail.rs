@@ -31,6 +31,7 @@ pub(crate) struct Unstored {
 struct Digest {
     is_administrative: bool,
     sets_marks: bool,
+    has_instructions: bool,
     /// When the oldest of its ids was made.
     oldest_id_ms: Option<u64>,
 }
@@ -42,6 +43,13 @@ impl Unstored {
             for transaction in self.bundle.transactions.iter() {
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
+                digest.has_instructions |= matches!(
+                    transaction.operation,
+                    Operation::Instruct { .. }
+                        | Operation::SetHold { .. }
+                        | Operation::Cancel { .. }
+                        | Operation::Settle { .. }
+                );
                 digest.sets_marks |= marks::set_by(&transaction, self.bundle.first).is_some();
             }
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
@@ -58,6 +66,11 @@ impl Unstored {
     /// Whether it may give an asset a mark.
     pub fn sets_marks(&self) -> bool {
         self.digest().sets_marks
+    }
+
+    /// Whether it may change an instruction.
+    pub fn has_instructions(&self) -> bool {
+        self.digest().has_instructions
     }
 
     /// Whether it has an id that was made at this time or before.

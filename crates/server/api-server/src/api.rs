@@ -65,11 +65,14 @@ pub struct Api {
 
 fn traffic_of(path: &str) -> Traffic {
     let is_history = match path.strip_prefix(grpc::PREFIX) {
-        Some(method) => matches!(method, "Feed" | "GetLog" | "GetStatement" | "FindReference"),
+        Some(method) => {
+            matches!(method, "Feed" | "GetLog" | "GetStatement" | "FindReference" | "GetInstructionHistory")
+        }
         None => {
             matches!(path, "/v1/feed" | "/v1/feed/next" | "/v1/log")
                 || path.starts_with("/v1/bodies/")
                 || path.starts_with("/v1/references/")
+                || path.starts_with("/v1/instructions/") && path.ends_with("/history")
                 || path.starts_with("/v1/accounts/") && path.ends_with("/statement")
         }
     };

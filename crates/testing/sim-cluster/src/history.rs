@@ -148,7 +148,14 @@ pub(crate) fn check(
         let (mut from, mut shown_count, mut closing) = (Seq(1), 0, Vec::new());
         // A page has at most 50,000 lines, and a flood gives the market maker more.
         while from <= end {
-            let query = StatementQuery { account, from, to: end, limit: u32::MAX };
+            let query = StatementQuery {
+                account,
+                from,
+                to: end,
+                limit: u32::MAX,
+                is_from_end: false,
+                reader: keelhaul_clearing::BrokerId::VENUE,
+            };
             match ask(cluster, Lookup::Statement(query))? {
                 LookupResult::Statement(page)
                     if page.opening == closing && page.to >= from && page.has_more == (page.to < end) =>

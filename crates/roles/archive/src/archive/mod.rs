@@ -429,9 +429,11 @@ impl Archive {
             Lookup::Entries { from, .. } | Lookup::Transactions { from, .. } => {
                 from <= self.storage.floor().seq && !self.historian.lacks(from)
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } | Lookup::ByReference(_) => {
-                true
-            }
+            Lookup::Statement(_)
+            | Lookup::Recall { .. }
+            | Lookup::Moment { .. }
+            | Lookup::ByReference(_)
+            | Lookup::Steps(_) => true,
             Lookup::Annexes { from, .. } => from <= self.storage.floor().batch,
             Lookup::Skip { .. } => self.historian.can_answer(lookup),
             _ => false,

@@ -195,9 +195,11 @@ impl Responder<'_> {
             Lookup::Moves { after, through } => {
                 self.storage.moves.page(after, through).map(|(moves, end)| LookupResult::Moves(moves, end))
             }
-            Lookup::Statement(_) | Lookup::Recall { .. } | Lookup::Moment { .. } | Lookup::ByReference(_) => {
-                None
-            }
+            Lookup::Statement(_)
+            | Lookup::Recall { .. }
+            | Lookup::Moment { .. }
+            | Lookup::ByReference(_)
+            | Lookup::Steps(_) => None,
         })
     }
 

@@ -65,7 +65,14 @@ fn archives_stop_at_a_store_of_another_history_and_neither_write_to_it_nor_answe
         for _ in 0..length / 50 {
             rig.play(50);
             let (from, to) = (Seq(1), rig.position().seq);
-            let query = StatementQuery { account: AccountId(1), from, to, limit: 100 };
+            let query = StatementQuery {
+                account: AccountId(1),
+                from,
+                to,
+                limit: 100,
+                is_from_end: false,
+                reader: keelhaul_clearing::BrokerId::VENUE,
+            };
             assert!(rig.look_up(0, Lookup::Statement(query)).is_none());
         }
         rig.world.run_for(A_WHILE);

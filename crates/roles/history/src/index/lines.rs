@@ -9,7 +9,7 @@ use std::io;
 use keelhaul_clearing::{AccountId, AssetId, LegKind, Seq, SettledLeg};
 use keelhaul_protocol::{
     Timestamp,
-    history::{Entry, Line},
+    history::{Entry, Line, subjects::Cause},
 };
 use rustc_hash::FxHashMap;
 
@@ -99,8 +99,13 @@ pub(crate) fn sides(
     giving.into_iter().chain(leg.to.map(|account| (account, line(amount, leg.from))))
 }
 
+/// Whether a line of a `settle` is that of its item's seller or buyer, and not of who gets a fee or a charge.
+pub(crate) fn is_of_side(line: &Line) -> bool {
+    line.amount < 0 || !matches!(line.kind, LegKind::Fee | LegKind::Charge)
+}
+
 /// The lines of one range, in the order of the sequence. They are kept as legs, which take a third of the room.
-pub(crate) struct UnsortedLines(Vec<(Seq, Timestamp, SettledLeg)>);
+pub(crate) struct UnsortedLines(Vec<(Seq, Timestamp, SettledLeg, Cause)>);
 
 impl UnsortedLines {
     /// Legs are copied this many at a time before they are used, so that their cache misses overlap.
@@ -110,14 +115,14 @@ impl UnsortedLines {
         Self(Vec::with_capacity(leg_count as usize))
     }
 
-    pub fn push(&mut self, entry: &Entry, leg: SettledLeg) {
-        self.0.push((entry.seq, entry.time, leg));
+    pub fn push(&mut self, entry: &Entry, leg: SettledLeg, cause: Cause) {
+        self.0.push((entry.seq, entry.time, leg, cause));
     }
 
     pub fn into_sorted(self) -> impl Iterator<Item = Row> {
         // For each line: its account, its leg's place, and which of the leg's lines it is, all in one number.
         let mut order = Vec::with_capacity(2 * self.0.len());
-        for (place, (.., leg)) in (0_u64..).zip(&self.0) {
+        for (place, (_, _, leg, _)) in (0_u64..).zip(&self.0) {
             order.extend(
                 (0..)
                     .zip(leg.accounts())
@@ -129,37 +134,42 @@ impl UnsortedLines {
             let keys = order[start..].iter().take(Self::GATHERED);
             let gathered: Vec<_> =
                 keys.map(|&key| (self.0[(key as u32 >> 1) as usize], key as usize & 1)).collect();
-            gathered.into_iter().map(|((seq, time, leg), side)| {
+            gathered.into_iter().map(|((seq, time, leg, cause), side)| {
                 let (account, line) =
                     sides(seq, time, leg).nth(side).expect("a leg has a line for each account");
-                row_of(account, &line)
+                row_of(account, &line, cause)
             })
         })
     }
 }
 
+/// The column `kind` has the leg's kind in its lowest byte, its operation in the next, and above those its security
+/// plus 1. So a cause takes no row of its own, and a row that has only a kind has the default one.
 #[inline]
-fn row_of(account: AccountId, line: &Line) -> Row {
+fn row_of(account: AccountId, line: &Line, cause: Cause) -> Row {
+    let security = cause.security.map_or(0, |asset| i64::from(asset.0) + 1);
     [
         account.0.into(),
         line.seq.0.cast_signed(),
         line.time.0.cast_signed(),
-        line.kind as i64,
+        line.kind as i64 | i64::from(cause.op) << 8 | security << 16,
         line.asset.0.into(),
         line.amount,
         line.counterparty.map_or(NULL, |account| account.0.into()),
     ]
 }
 
-fn line_of([_, seq, time, kind, asset, amount, counterparty]: Row) -> Line {
-    Line {
+fn line_of([_, seq, time, kind, asset, amount, counterparty]: Row) -> (Line, Cause) {
+    let security = (kind >> 16 > 0).then(|| AssetId(((kind >> 16) - 1) as u32));
+    let line = Line {
         seq: Seq(seq.cast_unsigned()),
         time: Timestamp(time.cast_unsigned()),
-        kind: LegKind::from_repr(kind as usize).expect("a line holds a kind of leg"),
+        kind: LegKind::from_repr(usize::from(kind as u8)).expect("a line holds a kind of leg"),
         asset: AssetId(asset as u32),
         amount,
         counterparty: (counterparty != NULL).then_some(AccountId(counterparty as u32)),
-    }
+    };
+    (line, Cause { op: (kind >> 8) as u8, security })
 }
 
 /// One account's lines in one run, from some transaction on.
@@ -169,7 +179,7 @@ pub(crate) struct AccountLines {
     /// What its lines before that transaction add up to.
     pub earlier: Vec<(AssetId, i64)>,
     /// The lines that were read along with that sum.
-    first_lines: Option<Vec<Line>>,
+    first_lines: Option<Vec<(Line, Cause)>>,
 }
 
 impl AccountLines {
@@ -189,7 +199,7 @@ impl AccountLines {
     }
 
     /// Some more lines, in whole transactions, or `None` if there are no more up to `to`. A few may lie beyond it.
-    pub fn next_lines(&mut self, to: Seq) -> io::Result<Option<Vec<Line>>> {
+    pub fn next_lines(&mut self, to: Seq) -> io::Result<Option<Vec<(Line, Cause)>>> {
         if let Some(lines) = self.first_lines.take() {
             return Ok(Some(lines));
         }

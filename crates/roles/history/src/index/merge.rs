@@ -19,6 +19,7 @@ use super::{
     Manifest, Span,
     brokers::Brokers,
     holdings::Holdings,
+    instructions::Instructions,
     lines::Lines,
     marks::Marks,
     note_readers::NoteReaders,
@@ -76,6 +77,10 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
     merged.set_parts(
         NoteReaders::NUMBER,
         Some(merge_table::<NoteReaders, _>(&files, &runs, Vec::new()).await?),
+    );
+    merged.set_parts(
+        Instructions::NUMBER,
+        Some(merge_table::<Instructions, _>(&files, &runs, Vec::new()).await?),
     );
     Ok(merged)
 }

@@ -11,6 +11,7 @@
 pub(crate) mod brokers;
 pub(crate) mod catalog;
 pub(crate) mod holdings;
+pub(crate) mod instructions;
 mod layers;
 pub(crate) mod lines;
 pub(crate) mod listings;
@@ -31,8 +32,18 @@ use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
-const TABLES: [&str; 9] =
-    ["lines", "references", "brokers", "marks", "holdings", "totals", "coupons", "notes", "note_readers"];
+const TABLES: [&str; 10] = [
+    "lines",
+    "references",
+    "brokers",
+    "marks",
+    "holdings",
+    "totals",
+    "coupons",
+    "notes",
+    "note_readers",
+    "instructions",
+];
 /// Stored manifests may name this one, which is neither read nor written.
 const UNUSED_TABLE: usize = 6;
 /// Every run has the first so many.

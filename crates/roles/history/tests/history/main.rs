@@ -7,6 +7,7 @@ mod moments;
 mod notes;
 mod rig;
 mod salvage;
+mod subjects;
 
 use std::{sync::Arc, time::Duration};
 
@@ -49,7 +50,7 @@ fn statement(rig: &mut Rig, rank: usize, query: StatementQuery) -> Option<Statem
 }
 
 fn whole(account: AccountId, to: Seq) -> StatementQuery {
-    StatementQuery { account, from: Seq(1), to, limit: u32::MAX }
+    StatementQuery { account, from: Seq(1), to, limit: u32::MAX, is_from_end: false, reader: BrokerId::VENUE }
 }
 
 fn assert_tables_are_whole(rig: &Rig) {
@@ -93,7 +94,14 @@ fn every_answer_is_right_and_no_row_is_missing_or_repeated_whatever_fails() {
 
             let account = *accounts.choose(rng).unwrap();
             let (from, to) = (Seq(rng.random_range(1..=rig.executed.0)), rig.executed);
-            let mut query = StatementQuery { account, from, to, limit: rng.random_range(1..400) };
+            let mut query = StatementQuery {
+                account,
+                from,
+                to,
+                limit: rng.random_range(1..400),
+                is_from_end: false,
+                reader: BrokerId::VENUE,
+            };
             let is_covered = |seq: Seq| (from..=to).contains(&seq);
             let all = rig.book.lines.get(&account).into_iter().flatten();
             let expected: Vec<_> = all.filter(|line| is_covered(line.seq)).copied().collect();

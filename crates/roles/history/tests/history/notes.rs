@@ -77,7 +77,12 @@ fn a_lookup_a_statement_and_the_tables_give_every_note_wherever_it_lies() {
             found_count += found.len();
 
             let account = *rig.book.lines.keys().nth(rng.random_range(0..8)).unwrap();
-            let page = statement(&mut rig, 0, StatementQuery { account, from, to, limit }).unwrap();
+            let page = statement(
+                &mut rig,
+                0,
+                StatementQuery { account, from, to, limit, is_from_end: false, reader: BrokerId::VENUE },
+            )
+            .unwrap();
             let expected = covered.iter().filter(|entry| {
                 entry.note.has_text()
                     && entry.transaction.operation.name() != "settle"

@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Note, Seq};
+use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Date, Note, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
-    history::{Line, LineNote, STATEMENT_LINES_MAX, StatementQuery, moment::Day},
+    history::{Line, LineNote, STATEMENT_LINES_MAX, StatementQuery, moment::Day, subjects::Subject},
     results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
 };
 
@@ -120,9 +120,33 @@ async fn within_tenure(
     }
 }
 
+/// The first and the last business day that a statement is to cover.
+fn dates(request: &rpc::StatementRequest) -> Result<(Option<Date>, Option<Date>), Failure> {
+    let parse = |name, text: &Option<String>| {
+        let date = text.as_deref().map(str::parse::<Date>).transpose();
+        date.map_err(|problem| Code::Malformed.because(format_args!("`{name}` {problem}")))
+    };
+    match (
+        parse("date", &request.date)?,
+        parse("from_date", &request.from_date)?,
+        parse("to_date", &request.to_date)?,
+    ) {
+        (date, None, None) => Ok((date, date)),
+        (Some(_), ..) => Err(Code::Malformed.because("give either `date`, or `from_date` and `to_date`")),
+        (_, Some(first), Some(last)) if first > last => {
+            Err(Code::Malformed.because("`from_date` is after `to_date`"))
+        }
+        (_, first, last) => Ok((first, last)),
+    }
+}
+
 pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
-    let date = request.date.as_deref().map(str::parse).transpose();
-    let date = date.map_err(|problem| Code::Malformed.because(format_args!("`date` {problem}")))?;
+    let (from_date, to_date) = dates(&request)?;
+    let is_from_end = match request.order.as_deref() {
+        None | Some("oldest") => false,
+        Some("newest") => true,
+        Some(_) => return Err(Code::Malformed.because("`order` must be oldest or newest")),
+    };
     let limit = request.limit.unwrap_or(LINES_DEFAULT).clamp(1, STATEMENT_LINES_MAX.into()) as u32;
     let (account, from) = (AccountId(request.account), Seq(request.from.unwrap_or(1).max(1)));
     let last_seen = request.to.unwrap_or(0).max(from.0 - 1);
@@ -132,34 +156,53 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     // The past can be stated without a majority, but "everything acknowledged" cannot.
     let (end, doubt) = executed_with_doubt(&caller.service, wanted).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    let (mut query, mut provisional) = (StatementQuery { account, from, to: wanted.min(end), limit }, None);
-    if let Some(date) = date {
-        let (first, last) = match day(service, caller.broker, date, end).await? {
-            Day::Closed { first, last } => (first, last),
-            Day::Open { first } => {
-                provisional = Some(true);
-                (first, end)
-            }
-            Day::ToCome { today } => {
-                let message = format_args!("{date} has no statement yet: the business date is {today}");
-                return Err(doubt.unwrap_or_else(|| Code::NotFound.because(message)));
-            }
-        };
-        (query.from, query.to) = (query.from.max(first), query.to.min(last));
+    let (mut query, mut provisional) = (
+        StatementQuery { account, from, to: wanted.min(end), limit, is_from_end, reader: caller.broker },
+        None,
+    );
+    let transactions_of = async |date: Date| match day(service, caller.broker, date, end).await? {
+        Day::Closed { first, last } => Ok((first, Some(last))),
+        Day::Open { first } => Ok((first, None)),
+        Day::ToCome { today } => {
+            let message = format!("{date} has no statement yet: the business date is {today}");
+            Err(doubt.clone().unwrap_or_else(|| Code::NotFound.because(message)))
+        }
+    };
+    if let Some(date) = from_date {
+        query.from = query.from.max(transactions_of(date).await?.0);
+    }
+    let to_date = match (from_date, to_date) {
+        (Some(_), None) => match day(service, caller.broker, Date::MAX, end).await? {
+            Day::ToCome { today } => Some(today),
+            _ => Some(Date::MAX),
+        },
+        _ => to_date,
+    };
+    if let Some(date) = to_date {
+        let last = transactions_of(date).await?.1;
+        (query.to, provisional) = (query.to.min(last.unwrap_or(end)), last.is_none().then_some(true));
     }
     let query = within_tenure(service, caller, query, end).await?;
     caller.expect_items(limit as usize)?;
     let mut page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
     // An archive whose storing lags far behind may cover less than it was asked for.
-    let stops_early = page.has_more || page.to < query.to;
+    let next = match is_from_end {
+        false => (page.has_more || page.to < query.to).then_some(page.to.0 + 1),
+        true if page.to < query.to => return Err(Code::Unavailable.because("the archive is behind")),
+        true => page.has_more.then(|| page.from.0 - 1),
+    };
     let broker = caller.broker;
     page.notes
         .retain(|it| it.only_for.is_none_or(|submitter| [BrokerId::VENUE, submitter].contains(&broker)));
     let note_of = move |seq, notes: &[LineNote]| {
         notes.binary_search_by_key(&seq, |it| it.seq).map_or(Note::None, |place| notes[place].note.clone())
     };
-    let line = |line: &Line, note: Note| rpc::StatementLine {
-        reference: note.borrowed().reference().map(String::from),
+    let line = |line: &Line, subject: Subject, note: Note| rpc::StatementLine {
+        date: subject.date.to_string(),
+        op: subject.cause.op_name().map(String::from),
+        security: subject.cause.security.map(|asset| asset.0),
+        instruction: subject.instruction.map(|id| format!("{}/{}/{}", id.seller, id.buyer, id.reference.0)),
+        reference: subject.reference.or_else(|| note.borrowed().reference().map(String::from)),
         memo: note.borrowed().memo().map(String::from),
         seq: line.seq.0,
         time: line.time.to_string(),
@@ -170,13 +213,15 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
     };
     let item_count = page.lines.len() + (page.opening.len() + page.closing.len()) / 4;
     build(caller, item_count, move || {
+        let lines = page.lines.iter().zip(page.subjects);
+        let lines = lines.map(|(it, subject)| line(it, subject, note_of(it.seq, &page.notes)));
         Ok(rpc::Statement {
             from: page.from.0,
             to: page.to.0,
             opening: by_asset(&page.opening),
-            lines: page.lines.iter().map(|it| line(it, note_of(it.seq, &page.notes))).collect(),
+            lines: if is_from_end { lines.rev().collect() } else { lines.collect() },
             closing: by_asset(&page.closing),
-            next: stops_early.then_some(page.to.0 + 1),
+            next,
             provisional,
         })
     })

@@ -3,6 +3,7 @@
 pub mod books;
 pub mod dry_run;
 pub mod feed;
+pub mod instruction_history;
 pub mod keys;
 pub mod legs;
 pub mod log;

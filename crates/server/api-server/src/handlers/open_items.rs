@@ -136,13 +136,23 @@ pub async fn instructions(
     Ok(rpc::InstructionsReply { seq: seq.0, instructions: items, next })
 }
 
+/// One of the caller's instructions if that is open, and the transaction after which it was looked for.
+pub(super) async fn find_instruction(
+    caller: &Caller,
+    id: InstructionId,
+) -> Result<(Seq, Option<rpc::InstructionRecord>), Failure> {
+    let mut found =
+        page(caller, [Instruction::key(id); 2], None, Some(1), |item| Some(show_instruction(item))).await?;
+    Ok((found.seq, found.items.pop()))
+}
+
 pub async fn instruction(
     caller: &Caller,
     request: rpc::InstructionRequest,
 ) -> Result<rpc::InstructionRecord, Failure> {
     let (seller, buyer) = (AccountId(request.seller), AccountId(request.buyer));
-    let key = Instruction::key(InstructionId { seller, buyer, reference: Ref(request.r#ref) });
-    let found = page(caller, [key; 2], None, Some(1), |item| Some(show_instruction(item))).await?.items.pop();
+    let (_, found) =
+        find_instruction(caller, InstructionId { seller, buyer, reference: Ref(request.r#ref) }).await?;
     found.ok_or_else(|| Code::NotFound.because("this broker has no such open instruction"))
 }
 

@@ -28,11 +28,11 @@ pub async fn entries(
 ) -> Result<rpc::ReferenceEntries, Failure> {
     let rpc::ReferenceLookup { reference, from, limit, generation } = request;
     Note::Reference(&*reference).check().map_err(|fault| Code::Malformed.because(fault))?;
-    let (began, from) = (Instant::now(), Seq(from.unwrap_or(1).max(1)));
+    let from = Seq(from.unwrap_or(1).max(1));
     caller.ensure_kept(generation.as_deref(), from.0 - 1).await?;
     let to = executed(&caller.service, Seq(u64::MAX)).await?;
     let service = &caller.with_permit(Work::Lookup).await?;
-    let limit = limit.unwrap_or(LIMIT_DEFAULT).clamp(1, REFERENCE_PAGE_MAX.into()) as usize;
+    let limit = page_length(limit);
     // One more shows where the next page begins.
     let query = ReferenceQuery {
         reader: caller.broker,
@@ -42,12 +42,29 @@ pub async fn entries(
         limit: limit as u32 + 1,
     };
     let found = service.look_up(Lookup::ByReference(query)).await?.unwrap_by_reference();
+    let (entries, next) = page(service, caller, &found, limit, Some(&reference)).await?;
+    Ok(rpc::ReferenceEntries { entries, next })
+}
+
+pub(super) fn page_length(limit: Option<u64>) -> usize {
+    limit.unwrap_or(LIMIT_DEFAULT).clamp(1, REFERENCE_PAGE_MAX.into()) as usize
+}
+
+/// The first of some scattered entries, and where the next page begins.
+pub(super) async fn page(
+    service: &Service,
+    caller: &Caller,
+    found: &[Seq],
+    limit: usize,
+    reference: Option<&str>,
+) -> Result<(Vec<rpc::LogEntry>, Option<u64>), Failure> {
+    let began = Instant::now();
     let mut stretches =
         found[..found.len().min(limit)].chunk_by(|a, b| a.0 / STRETCH_LENGTH == b.0 / STRETCH_LENGTH);
     let (mut entries, mut done, mut size_bytes) = (Vec::new(), 0, 0);
     loop {
         let next = Vec::from_iter(stretches.by_ref().take(STRETCHES_AT_ONCE));
-        let shown = try_join_all(next.iter().map(|seqs| show(service, caller, seqs, &reference))).await?;
+        let shown = try_join_all(next.iter().map(|seqs| show(service, caller, seqs, reference))).await?;
         for entry in shown.into_iter().flatten() {
             size_bytes += entries::size_bytes(&entry);
             entries.push(entry);
@@ -59,29 +76,30 @@ pub async fn entries(
     }
     caller.memory.add(size_bytes)?;
     caller.count_items(entries::item_count(&entries));
-    Ok(rpc::ReferenceEntries { entries, next: found.get(done).map(|seq| seq.0) })
+    Ok((entries, found.get(done).map(|seq| seq.0)))
 }
 
-/// Those of some entries that do have the reference, and on which the caller may see it. An archive goes by a hash.
+/// Those of some entries that the caller sees, and sees the reference on if one is given. An archive goes by a hash.
 async fn show(
     service: &Service,
     caller: &Caller,
     mut seqs: &[Seq],
-    reference: &str,
+    reference: Option<&str>,
 ) -> Result<Vec<rpc::LogEntry>, Failure> {
     let mut entries = Vec::new();
     while let (Some(&first), Some(last)) = (seqs.first(), seqs.last()) {
         let stretch = fetch::stretch(service, first, last.0 - first.0 + 1).await?;
         let held;
         (held, seqs) = seqs.split_at(seqs.partition_point(|&seq| stretch.holds(seq)));
-        let (held, reference, service) = (held.to_vec(), reference.to_owned(), service.clone());
+        let (held, reference, service) = (held.to_vec(), reference.map(String::from), service.clone());
         let (broker, form, weight) =
             (caller.broker, caller.form, if stretch.is_quick_to_show() { 0 } else { usize::MAX });
         let show = move || {
             let known = service.directory().known();
-            let own = held
-                .into_iter()
-                .filter(|&seq| stretch.note(seq, broker, &known).reference() == Some(&reference));
+            let own = held.into_iter().filter(|&seq| match &reference {
+                Some(text) => stretch.note(seq, broker, &known).reference() == Some(text),
+                None => stretch.next_visible(broker, seq) == Some(seq),
+            });
             Ok(Vec::from_iter(own.map(|seq| stretch.show(seq, broker, form, &known))))
         };
         entries.extend(build(caller, weight, show).await?);

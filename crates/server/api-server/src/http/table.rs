@@ -122,11 +122,19 @@ table! {
         /// Only this business day, which must not be after the business date. Give it again with each `from` that a page's `next` names.
         #[param(format = Date)]
         date: Option<String>,
+        /// In place of `date`: the first business day to cover.
+        #[param(format = Date)]
+        from_date: Option<String>,
+        /// In place of `date`: the last.
+        #[param(format = Date)]
+        to_date: Option<String>,
+        /// `oldest` unless given. With `newest` the lines and the pages go backwards, and `next` is the `to` to go on with.
+        order: Option<String>,
         /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
         limit: Option<u64>,
         /// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
         generation: Option<String>
-    ) => books::statement(StatementRequest { account, from, to, date, limit, generation }) -> Statement;
+    ) => books::statement(StatementRequest { account, from, to, date, from_date, to_date, order, limit, generation }) -> Statement;
 
     /// An account's record, with its authorities and its balances.
     account: get "/v1/accounts/{account}" (account: u32) ()
@@ -209,6 +217,18 @@ table! {
     /// One of the caller's open instructions.
     instruction: get "/v1/instructions/{seller}/{buyer}/{reference}" (seller: u32, buyer: u32, reference: u64) ()
         => open_items::instruction(InstructionRequest { seller, buyer, r#ref: reference }) -> InstructionRecord;
+
+    /// The entries that changed an instruction, and how it stands, also once it is gone.
+    instruction_history: get "/v1/instructions/{seller}/{buyer}/{reference}/history" (seller: u32, buyer: u32, reference: u64) (
+        /// The first sequence number. 1 unless given.
+        from: Option<u64>,
+        /// The most entries. 100 unless given, and at most 1,000 are given.
+        limit: Option<u64>,
+        /// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+        generation: Option<String>
+    ) => instruction_history::history(InstructionHistoryRequest {
+        seller, buyer, r#ref: reference, from, limit, generation
+    }) -> InstructionHistory;
 
     /// An account's reservations: all for its broker, and for another those that are for its own accounts.
     reservations: get "/v1/accounts/{account}/reservations" (account: u32) (

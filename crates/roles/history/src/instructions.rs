@@ -1,0 +1,81 @@
+//! What happened to instructions, from the index and then from the tail.
+
+use std::{collections::BTreeMap, io};
+
+use keelhaul_clearing::{AccountId, BrokerId, InstructionId, Seq};
+use keelhaul_protocol::history::{
+    REFERENCE_PAGE_MAX,
+    subjects::{Steps, StepsQuery},
+};
+
+use crate::{
+    index::{
+        Span,
+        instructions::{self, Step},
+    },
+    tail::Unstored,
+    view::HistoryView,
+};
+
+/// Each instruction's steps, in order.
+pub(crate) type Lives = BTreeMap<InstructionId, Vec<(Seq, Step)>>;
+
+/// The steps up to a transaction of some instructions, of all of which the account is a side.
+pub(crate) fn lives(
+    view: &HistoryView,
+    account: AccountId,
+    ids: impl IntoIterator<Item = InstructionId>,
+    to: Seq,
+) -> io::Result<Lives> {
+    let mut lives = Lives::from_iter(ids.into_iter().map(|id| (id, Vec::new())));
+    if lives.is_empty() {
+        return Ok(lives);
+    }
+    let mut keys = Vec::from_iter(lives.keys().map(|&id| instructions::key_of_steps(account, id)));
+    keys.sort_unstable();
+    let mut add = |seq, id, step| {
+        if let Some(life) = lives.get_mut(&id).filter(|_| seq <= to) {
+            life.push((seq, step));
+        }
+    };
+    let span = Span { first: Seq(1), last: to };
+    let find = |run: &_| instructions::find(&view.files, run, &keys, span);
+    for found in view.files.read_each(view.catalog.runs_in(span), |run| find(run)) {
+        found?.into_iter().for_each(|(seq, id, step)| add(seq, id, step));
+    }
+    for entry in view.unstored(Unstored::has_instructions) {
+        instructions::for_each_step(&entry, |id, step| add(entry.seq, id, step));
+    }
+    Ok(lives)
+}
+
+/// The `reference` that a broker gave to the use of an instruction that was open at a transaction.
+pub(crate) fn own_reference(life: &[(Seq, Step)], at: Seq, reader: BrokerId) -> Option<String> {
+    let earlier = life[..life.partition_point(|&(seq, _)| seq < at)].iter().rev().map(|(_, step)| step);
+    let mut steps = earlier
+        .skip_while(|step| !matches!(step, Step::Instruct { .. }))
+        .filter(|step| !matches!(step, Step::SetHold));
+    // One `instruct` matched it, and at most one came before that.
+    let matching = steps.next();
+    let opening = steps.next().filter(|step| matches!(step, Step::Instruct { is_matched: false, .. }));
+    matching.into_iter().chain(opening).find_map(|step| match step {
+        Step::Instruct { by, reference, .. } if *by == reader => reference.clone(),
+        _ => None,
+    })
+}
+
+/// The view must reach the query's `to`.
+pub(crate) fn history(view: &HistoryView, query: &StepsQuery) -> io::Result<Steps> {
+    let life = lives(view, query.id.seller, [query.id], query.to)?.remove(&query.id).unwrap_or_default();
+    let is_visible = |seq: &Seq| query.visible.iter().any(|stretch| stretch.contains(seq));
+    let visible = || life.iter().map(|&(seq, _)| seq).filter(is_visible);
+    let limit = query.limit.min(REFERENCE_PAGE_MAX + 1) as usize;
+    Ok(Steps {
+        seqs: visible().filter(|&seq| seq >= query.from).take(limit).collect(),
+        is_any_visible: visible().next().is_some(),
+        ends_with_cancel: life
+            .last()
+            .filter(|(seq, _)| is_visible(seq))
+            .map(|(_, step)| matches!(step, Step::Cancel)),
+    })
+}
