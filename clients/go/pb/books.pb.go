@@ -158,6 +158,11 @@ type StatementRequest struct {
 	Date *string `protobuf:"bytes,4,opt,name=date,proto3,oneof" json:"date,omitempty"`
 	// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000.
 	Limit *uint64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// In place of `date`: the first and the last business day to cover.
+	FromDate *string `protobuf:"bytes,6,opt,name=from_date,json=fromDate,proto3,oneof" json:"from_date,omitempty"`
+	ToDate   *string `protobuf:"bytes,7,opt,name=to_date,json=toDate,proto3,oneof" json:"to_date,omitempty"`
+	// `oldest` unless given. With `newest` the lines and the pages go backwards.
+	Order *string `protobuf:"bytes,8,opt,name=order,proto3,oneof" json:"order,omitempty"`
 	// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
 	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -229,6 +234,27 @@ func (x *StatementRequest) GetLimit() uint64 {
 	return 0
 }
 
+func (x *StatementRequest) GetFromDate() string {
+	if x != nil && x.FromDate != nil {
+		return *x.FromDate
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetToDate() string {
+	if x != nil && x.ToDate != nil {
+		return *x.ToDate
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetOrder() string {
+	if x != nil && x.Order != nil {
+		return *x.Order
+	}
+	return ""
+}
+
 func (x *StatementRequest) GetGeneration() string {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
@@ -248,9 +274,9 @@ type Statement struct {
 	Lines   []*StatementLine  `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
 	// The same after `to`.
 	Closing map[uint32]uint64 `protobuf:"bytes,5,rep,name=closing,proto3" json:"closing,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Only if the page stops early: the `from` to go on with.
+	// Only if the page stops early: the `from` to go on with, or with `newest` the `to`.
 	Next *uint64 `protobuf:"varint,6,opt,name=next,proto3,oneof" json:"next,omitempty"`
-	// True if `date` is the business date and its day has not closed, so that lines may follow and `closing` may change.
+	// True if the dates include the business date and its day has not closed, so that lines may follow and `closing` may change.
 	Provisional   *bool `protobuf:"varint,7,opt,name=provisional,proto3,oneof" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -348,9 +374,17 @@ type StatementLine struct {
 	Amount int64 `protobuf:"zigzag64,5,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The account on the other side. An issue and a retirement have none.
 	Counterparty *uint32 `protobuf:"varint,6,opt,name=counterparty,proto3,oneof" json:"counterparty,omitempty"`
-	// Those of its transaction, if the caller may see them.
-	Reference     *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
-	Memo          *string `protobuf:"bytes,8,opt,name=memo,proto3,oneof" json:"memo,omitempty"`
+	// Those of its transaction, if the caller may see them. A settled item has the `reference` of the caller's own `instruct`.
+	Reference *string `protobuf:"bytes,7,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
+	Memo      *string `protobuf:"bytes,8,opt,name=memo,proto3,oneof" json:"memo,omitempty"`
+	// The business date.
+	Date string `protobuf:"bytes,9,opt,name=date,proto3" json:"date,omitempty"`
+	// Its transaction's operation.
+	Op *string `protobuf:"bytes,10,opt,name=op,proto3,oneof" json:"op,omitempty"`
+	// The bond or fund that a cash leg is for.
+	Security *uint32 `protobuf:"varint,11,opt,name=security,proto3,oneof" json:"security,omitempty"`
+	// The instruction that it settled, as SELLER/BUYER/REF.
+	Instruction   *string `protobuf:"bytes,12,opt,name=instruction,proto3,oneof" json:"instruction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +471,34 @@ func (x *StatementLine) GetReference() string {
 func (x *StatementLine) GetMemo() string {
 	if x != nil && x.Memo != nil {
 		return *x.Memo
+	}
+	return ""
+}
+
+func (x *StatementLine) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+func (x *StatementLine) GetOp() string {
+	if x != nil && x.Op != nil {
+		return *x.Op
+	}
+	return ""
+}
+
+func (x *StatementLine) GetSecurity() uint32 {
+	if x != nil && x.Security != nil {
+		return *x.Security
+	}
+	return 0
+}
+
+func (x *StatementLine) GetInstruction() string {
+	if x != nil && x.Instruction != nil {
+		return *x.Instruction
 	}
 	return ""
 }
@@ -1126,20 +1188,28 @@ const file_books_proto_rawDesc = "" +
 	"\x05_fromB\x05\n" +
 	"\x03_to\",\n" +
 	"\x04Legs\x12$\n" +
-	"\x04legs\x18\x01 \x03(\v2\x10.keelhaul.v1.LegR\x04legs\"\xe5\x01\n" +
+	"\x04legs\x18\x01 \x03(\v2\x10.keelhaul.v1.LegR\x04legs\"\xe4\x02\n" +
 	"\x10StatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x17\n" +
 	"\x04from\x18\x02 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x13\n" +
 	"\x02to\x18\x03 \x01(\x04H\x01R\x02to\x88\x01\x01\x12\x17\n" +
 	"\x04date\x18\x04 \x01(\tH\x02R\x04date\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x05 \x01(\x04H\x03R\x05limit\x88\x01\x01\x12#\n" +
+	"\x05limit\x18\x05 \x01(\x04H\x03R\x05limit\x88\x01\x01\x12 \n" +
+	"\tfrom_date\x18\x06 \x01(\tH\x04R\bfromDate\x88\x01\x01\x12\x1c\n" +
+	"\ato_date\x18\a \x01(\tH\x05R\x06toDate\x88\x01\x01\x12\x19\n" +
+	"\x05order\x18\b \x01(\tH\x06R\x05order\x88\x01\x01\x12#\n" +
 	"\n" +
-	"generation\x18\x0f \x01(\tH\x04R\n" +
+	"generation\x18\x0f \x01(\tH\aR\n" +
 	"generation\x88\x01\x01B\a\n" +
 	"\x05_fromB\x05\n" +
 	"\x03_toB\a\n" +
 	"\x05_dateB\b\n" +
-	"\x06_limitB\r\n" +
+	"\x06_limitB\f\n" +
+	"\n" +
+	"_from_dateB\n" +
+	"\n" +
+	"\b_to_dateB\b\n" +
+	"\x06_orderB\r\n" +
 	"\v_generation\"\xbc\x03\n" +
 	"\tStatement\x12\x16\n" +
 	"\x04from\x18\x01 \x01(\x04B\x020\x01R\x04from\x12\x12\n" +
@@ -1156,7 +1226,7 @@ const file_books_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\x0e\n" +
-	"\f_provisional\"\x8c\x02\n" +
+	"\f_provisional\"\xa1\x03\n" +
 	"\rStatementLine\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x12\n" +
@@ -1165,11 +1235,19 @@ const file_books_proto_rawDesc = "" +
 	"\x06amount\x18\x05 \x01(\x12B\x020\x01R\x06amount\x12'\n" +
 	"\fcounterparty\x18\x06 \x01(\rH\x00R\fcounterparty\x88\x01\x01\x12!\n" +
 	"\treference\x18\a \x01(\tH\x01R\treference\x88\x01\x01\x12\x17\n" +
-	"\x04memo\x18\b \x01(\tH\x02R\x04memo\x88\x01\x01B\x0f\n" +
+	"\x04memo\x18\b \x01(\tH\x02R\x04memo\x88\x01\x01\x12\x12\n" +
+	"\x04date\x18\t \x01(\tR\x04date\x12\x13\n" +
+	"\x02op\x18\n" +
+	" \x01(\tH\x03R\x02op\x88\x01\x01\x12\x1f\n" +
+	"\bsecurity\x18\v \x01(\rH\x04R\bsecurity\x88\x01\x01\x12%\n" +
+	"\vinstruction\x18\f \x01(\tH\x05R\vinstruction\x88\x01\x01B\x0f\n" +
 	"\r_counterpartyB\f\n" +
 	"\n" +
 	"_referenceB\a\n" +
-	"\x05_memo\"*\n" +
+	"\x05_memoB\x05\n" +
+	"\x03_opB\v\n" +
+	"\t_securityB\x0e\n" +
+	"\f_instruction\"*\n" +
 	"\x0eAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\"\xc8\x02\n" +
 	"\rAccountRecord\x12\x18\n" +

@@ -3441,6 +3441,156 @@ func (x *Key) GetAuditor() bool {
 	return false
 }
 
+type InstructionHistoryRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Seller uint32                 `protobuf:"varint,1,opt,name=seller,proto3" json:"seller,omitempty"`
+	Buyer  uint32                 `protobuf:"varint,2,opt,name=buyer,proto3" json:"buyer,omitempty"`
+	Ref    uint64                 `protobuf:"varint,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	// The first sequence number. 1 unless given.
+	From *uint64 `protobuf:"varint,4,opt,name=from,proto3,oneof" json:"from,omitempty"`
+	// The most entries. 100 unless given, and at most 1,000.
+	Limit *uint64 `protobuf:"varint,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// The generation in which `from` was learnt. If a recovery has not kept that position, the answer is `recovered`.
+	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstructionHistoryRequest) Reset() {
+	*x = InstructionHistoryRequest{}
+	mi := &file_keelhaul_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstructionHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstructionHistoryRequest) ProtoMessage() {}
+
+func (x *InstructionHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstructionHistoryRequest.ProtoReflect.Descriptor instead.
+func (*InstructionHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *InstructionHistoryRequest) GetSeller() uint32 {
+	if x != nil {
+		return x.Seller
+	}
+	return 0
+}
+
+func (x *InstructionHistoryRequest) GetBuyer() uint32 {
+	if x != nil {
+		return x.Buyer
+	}
+	return 0
+}
+
+func (x *InstructionHistoryRequest) GetRef() uint64 {
+	if x != nil {
+		return x.Ref
+	}
+	return 0
+}
+
+func (x *InstructionHistoryRequest) GetFrom() uint64 {
+	if x != nil && x.From != nil {
+		return *x.From
+	}
+	return 0
+}
+
+func (x *InstructionHistoryRequest) GetLimit() uint64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *InstructionHistoryRequest) GetGeneration() string {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return ""
+}
+
+// The entries that changed an instruction, oldest first. A `ref` that was used again has each use.
+type InstructionHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How its last use stands: `open`, `settled` or `cancelled`.
+	State   string      `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Entries []*LogEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Unless this is the last page: the `from` to go on with.
+	Next          *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstructionHistory) Reset() {
+	*x = InstructionHistory{}
+	mi := &file_keelhaul_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstructionHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstructionHistory) ProtoMessage() {}
+
+func (x *InstructionHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_keelhaul_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstructionHistory.ProtoReflect.Descriptor instead.
+func (*InstructionHistory) Descriptor() ([]byte, []int) {
+	return file_keelhaul_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *InstructionHistory) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *InstructionHistory) GetEntries() []*LogEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *InstructionHistory) GetNext() uint64 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
 var File_keelhaul_proto protoreflect.FileDescriptor
 
 const file_keelhaul_proto_rawDesc = "" +
@@ -3806,7 +3956,24 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\n" +
 	"\b_expiresB\n" +
 	"\n" +
-	"\b_auditor2\xf7\x10\n" +
+	"\b_auditor\"\xd6\x01\n" +
+	"\x19InstructionHistoryRequest\x12\x16\n" +
+	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
+	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\x12\x17\n" +
+	"\x04from\x18\x04 \x01(\x04H\x00R\x04from\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\x05 \x01(\x04H\x01R\x05limit\x88\x01\x01\x12#\n" +
+	"\n" +
+	"generation\x18\x0f \x01(\tH\x02R\n" +
+	"generation\x88\x01\x01B\a\n" +
+	"\x05_fromB\b\n" +
+	"\x06_limitB\r\n" +
+	"\v_generation\"\x81\x01\n" +
+	"\x12InstructionHistory\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12/\n" +
+	"\aentries\x18\x02 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\x12\x1b\n" +
+	"\x04next\x18\x03 \x01(\x04B\x020\x01H\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next2\xbb\x12\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +
@@ -3830,7 +3997,9 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\vListHolders\x12\x1b.keelhaul.v1.HoldersRequest\x1a\x1b.keelhaul.v1.PositionsReply\x12H\n" +
 	"\fListAccounts\x12\x1c.keelhaul.v1.AccountsRequest\x1a\x1a.keelhaul.v1.AccountsReply\x12T\n" +
 	"\x10ListInstructions\x12 .keelhaul.v1.InstructionsRequest\x1a\x1e.keelhaul.v1.InstructionsReply\x12Q\n" +
-	"\x0eGetInstruction\x12\x1f.keelhaul.v1.InstructionRequest\x1a\x1e.keelhaul.v1.InstructionRecord\x12T\n" +
+	"\x0eGetInstruction\x12\x1f.keelhaul.v1.InstructionRequest\x1a\x1e.keelhaul.v1.InstructionRecord\x12`\n" +
+	"\x15SummarizeInstructions\x12&.keelhaul.v1.InstructionSummaryRequest\x1a\x1f.keelhaul.v1.InstructionSummary\x12`\n" +
+	"\x15GetInstructionHistory\x12&.keelhaul.v1.InstructionHistoryRequest\x1a\x1f.keelhaul.v1.InstructionHistory\x12T\n" +
 	"\x10ListReservations\x12 .keelhaul.v1.AccountItemsRequest\x1a\x1e.keelhaul.v1.ReservationsReply\x12H\n" +
 	"\n" +
 	"ListOrders\x12 .keelhaul.v1.AccountItemsRequest\x1a\x18.keelhaul.v1.OrdersReply\x12A\n" +
@@ -3857,90 +4026,94 @@ func file_keelhaul_proto_rawDescGZIP() []byte {
 	return file_keelhaul_proto_rawDescData
 }
 
-var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_keelhaul_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_keelhaul_proto_goTypes = []any{
-	(*Error)(nil),               // 0: keelhaul.v1.Error
-	(*SubmitRequest)(nil),       // 1: keelhaul.v1.SubmitRequest
-	(*SubmitReply)(nil),         // 2: keelhaul.v1.SubmitReply
-	(*RequestTiming)(nil),       // 3: keelhaul.v1.RequestTiming
-	(*TransactionResult)(nil),   // 4: keelhaul.v1.TransactionResult
-	(*PackedResults)(nil),       // 5: keelhaul.v1.PackedResults
-	(*SubmitEachRequest)(nil),   // 6: keelhaul.v1.SubmitEachRequest
-	(*SubmitEachReply)(nil),     // 7: keelhaul.v1.SubmitEachReply
-	(*SubmitOutcome)(nil),       // 8: keelhaul.v1.SubmitOutcome
-	(*Submissions)(nil),         // 9: keelhaul.v1.Submissions
-	(*Submission)(nil),          // 10: keelhaul.v1.Submission
-	(*Answers)(nil),             // 11: keelhaul.v1.Answers
-	(*Answer)(nil),              // 12: keelhaul.v1.Answer
-	(*QueryRequest)(nil),        // 13: keelhaul.v1.QueryRequest
-	(*QueryReply)(nil),          // 14: keelhaul.v1.QueryReply
-	(*AccountBalances)(nil),     // 15: keelhaul.v1.AccountBalances
-	(*Amounts)(nil),             // 16: keelhaul.v1.Amounts
-	(*StreamRequest)(nil),       // 17: keelhaul.v1.StreamRequest
-	(*StreamReply)(nil),         // 18: keelhaul.v1.StreamReply
-	(*ReferenceRequest)(nil),    // 19: keelhaul.v1.ReferenceRequest
-	(*RequestLookup)(nil),       // 20: keelhaul.v1.RequestLookup
-	(*RequestEntries)(nil),      // 21: keelhaul.v1.RequestEntries
-	(*ReferenceLookup)(nil),     // 22: keelhaul.v1.ReferenceLookup
-	(*ReferenceEntries)(nil),    // 23: keelhaul.v1.ReferenceEntries
-	(*LogRequest)(nil),          // 24: keelhaul.v1.LogRequest
-	(*FeedRequest)(nil),         // 25: keelhaul.v1.FeedRequest
-	(*LogReply)(nil),            // 26: keelhaul.v1.LogReply
-	(*LogEntry)(nil),            // 27: keelhaul.v1.LogEntry
-	(*StatusRequest)(nil),       // 28: keelhaul.v1.StatusRequest
-	(*StatusReply)(nil),         // 29: keelhaul.v1.StatusReply
-	(*NodeStatus)(nil),          // 30: keelhaul.v1.NodeStatus
-	(*HotAccount)(nil),          // 31: keelhaul.v1.HotAccount
-	(*TransactionRequest)(nil),  // 32: keelhaul.v1.TransactionRequest
-	(*TransactionReply)(nil),    // 33: keelhaul.v1.TransactionReply
-	(*BatchRequest)(nil),        // 34: keelhaul.v1.BatchRequest
-	(*Batch)(nil),               // 35: keelhaul.v1.Batch
-	(*ProofRequest)(nil),        // 36: keelhaul.v1.ProofRequest
-	(*ProofReply)(nil),          // 37: keelhaul.v1.ProofReply
-	(*StateRequest)(nil),        // 38: keelhaul.v1.StateRequest
-	(*StateReply)(nil),          // 39: keelhaul.v1.StateReply
-	(*AddKeyRequest)(nil),       // 40: keelhaul.v1.AddKeyRequest
-	(*RevokeKeyRequest)(nil),    // 41: keelhaul.v1.RevokeKeyRequest
-	(*ListKeysRequest)(nil),     // 42: keelhaul.v1.ListKeysRequest
-	(*ListKeysReply)(nil),       // 43: keelhaul.v1.ListKeysReply
-	(*RenewKeyRequest)(nil),     // 44: keelhaul.v1.RenewKeyRequest
-	(*ApproveKeysRequest)(nil),  // 45: keelhaul.v1.ApproveKeysRequest
-	(*Key)(nil),                 // 46: keelhaul.v1.Key
-	nil,                         // 47: keelhaul.v1.PackedResults.ReasonsEntry
-	nil,                         // 48: keelhaul.v1.AccountBalances.BalancesEntry
-	nil,                         // 49: keelhaul.v1.Amounts.AmountsEntry
-	nil,                         // 50: keelhaul.v1.NodeStatus.MetricsEntry
-	(*Transaction)(nil),         // 51: keelhaul.v1.Transaction
-	(*Legs)(nil),                // 52: keelhaul.v1.Legs
-	(*Leg)(nil),                 // 53: keelhaul.v1.Leg
-	(*StatementRequest)(nil),    // 54: keelhaul.v1.StatementRequest
-	(*AccountRequest)(nil),      // 55: keelhaul.v1.AccountRequest
-	(*AssetRequest)(nil),        // 56: keelhaul.v1.AssetRequest
-	(*AssetsRequest)(nil),       // 57: keelhaul.v1.AssetsRequest
-	(*PositionsRequest)(nil),    // 58: keelhaul.v1.PositionsRequest
-	(*HoldersRequest)(nil),      // 59: keelhaul.v1.HoldersRequest
-	(*AccountsRequest)(nil),     // 60: keelhaul.v1.AccountsRequest
-	(*InstructionsRequest)(nil), // 61: keelhaul.v1.InstructionsRequest
-	(*InstructionRequest)(nil),  // 62: keelhaul.v1.InstructionRequest
-	(*AccountItemsRequest)(nil), // 63: keelhaul.v1.AccountItemsRequest
-	(*Statement)(nil),           // 64: keelhaul.v1.Statement
-	(*AccountRecord)(nil),       // 65: keelhaul.v1.AccountRecord
-	(*AssetRecord)(nil),         // 66: keelhaul.v1.AssetRecord
-	(*AssetsReply)(nil),         // 67: keelhaul.v1.AssetsReply
-	(*PositionsReply)(nil),      // 68: keelhaul.v1.PositionsReply
-	(*AccountsReply)(nil),       // 69: keelhaul.v1.AccountsReply
-	(*InstructionsReply)(nil),   // 70: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 71: keelhaul.v1.InstructionRecord
-	(*ReservationsReply)(nil),   // 72: keelhaul.v1.ReservationsReply
-	(*OrdersReply)(nil),         // 73: keelhaul.v1.OrdersReply
+	(*Error)(nil),                     // 0: keelhaul.v1.Error
+	(*SubmitRequest)(nil),             // 1: keelhaul.v1.SubmitRequest
+	(*SubmitReply)(nil),               // 2: keelhaul.v1.SubmitReply
+	(*RequestTiming)(nil),             // 3: keelhaul.v1.RequestTiming
+	(*TransactionResult)(nil),         // 4: keelhaul.v1.TransactionResult
+	(*PackedResults)(nil),             // 5: keelhaul.v1.PackedResults
+	(*SubmitEachRequest)(nil),         // 6: keelhaul.v1.SubmitEachRequest
+	(*SubmitEachReply)(nil),           // 7: keelhaul.v1.SubmitEachReply
+	(*SubmitOutcome)(nil),             // 8: keelhaul.v1.SubmitOutcome
+	(*Submissions)(nil),               // 9: keelhaul.v1.Submissions
+	(*Submission)(nil),                // 10: keelhaul.v1.Submission
+	(*Answers)(nil),                   // 11: keelhaul.v1.Answers
+	(*Answer)(nil),                    // 12: keelhaul.v1.Answer
+	(*QueryRequest)(nil),              // 13: keelhaul.v1.QueryRequest
+	(*QueryReply)(nil),                // 14: keelhaul.v1.QueryReply
+	(*AccountBalances)(nil),           // 15: keelhaul.v1.AccountBalances
+	(*Amounts)(nil),                   // 16: keelhaul.v1.Amounts
+	(*StreamRequest)(nil),             // 17: keelhaul.v1.StreamRequest
+	(*StreamReply)(nil),               // 18: keelhaul.v1.StreamReply
+	(*ReferenceRequest)(nil),          // 19: keelhaul.v1.ReferenceRequest
+	(*RequestLookup)(nil),             // 20: keelhaul.v1.RequestLookup
+	(*RequestEntries)(nil),            // 21: keelhaul.v1.RequestEntries
+	(*ReferenceLookup)(nil),           // 22: keelhaul.v1.ReferenceLookup
+	(*ReferenceEntries)(nil),          // 23: keelhaul.v1.ReferenceEntries
+	(*LogRequest)(nil),                // 24: keelhaul.v1.LogRequest
+	(*FeedRequest)(nil),               // 25: keelhaul.v1.FeedRequest
+	(*LogReply)(nil),                  // 26: keelhaul.v1.LogReply
+	(*LogEntry)(nil),                  // 27: keelhaul.v1.LogEntry
+	(*StatusRequest)(nil),             // 28: keelhaul.v1.StatusRequest
+	(*StatusReply)(nil),               // 29: keelhaul.v1.StatusReply
+	(*NodeStatus)(nil),                // 30: keelhaul.v1.NodeStatus
+	(*HotAccount)(nil),                // 31: keelhaul.v1.HotAccount
+	(*TransactionRequest)(nil),        // 32: keelhaul.v1.TransactionRequest
+	(*TransactionReply)(nil),          // 33: keelhaul.v1.TransactionReply
+	(*BatchRequest)(nil),              // 34: keelhaul.v1.BatchRequest
+	(*Batch)(nil),                     // 35: keelhaul.v1.Batch
+	(*ProofRequest)(nil),              // 36: keelhaul.v1.ProofRequest
+	(*ProofReply)(nil),                // 37: keelhaul.v1.ProofReply
+	(*StateRequest)(nil),              // 38: keelhaul.v1.StateRequest
+	(*StateReply)(nil),                // 39: keelhaul.v1.StateReply
+	(*AddKeyRequest)(nil),             // 40: keelhaul.v1.AddKeyRequest
+	(*RevokeKeyRequest)(nil),          // 41: keelhaul.v1.RevokeKeyRequest
+	(*ListKeysRequest)(nil),           // 42: keelhaul.v1.ListKeysRequest
+	(*ListKeysReply)(nil),             // 43: keelhaul.v1.ListKeysReply
+	(*RenewKeyRequest)(nil),           // 44: keelhaul.v1.RenewKeyRequest
+	(*ApproveKeysRequest)(nil),        // 45: keelhaul.v1.ApproveKeysRequest
+	(*Key)(nil),                       // 46: keelhaul.v1.Key
+	(*InstructionHistoryRequest)(nil), // 47: keelhaul.v1.InstructionHistoryRequest
+	(*InstructionHistory)(nil),        // 48: keelhaul.v1.InstructionHistory
+	nil,                               // 49: keelhaul.v1.PackedResults.ReasonsEntry
+	nil,                               // 50: keelhaul.v1.AccountBalances.BalancesEntry
+	nil,                               // 51: keelhaul.v1.Amounts.AmountsEntry
+	nil,                               // 52: keelhaul.v1.NodeStatus.MetricsEntry
+	(*Transaction)(nil),               // 53: keelhaul.v1.Transaction
+	(*Legs)(nil),                      // 54: keelhaul.v1.Legs
+	(*Leg)(nil),                       // 55: keelhaul.v1.Leg
+	(*StatementRequest)(nil),          // 56: keelhaul.v1.StatementRequest
+	(*AccountRequest)(nil),            // 57: keelhaul.v1.AccountRequest
+	(*AssetRequest)(nil),              // 58: keelhaul.v1.AssetRequest
+	(*AssetsRequest)(nil),             // 59: keelhaul.v1.AssetsRequest
+	(*PositionsRequest)(nil),          // 60: keelhaul.v1.PositionsRequest
+	(*HoldersRequest)(nil),            // 61: keelhaul.v1.HoldersRequest
+	(*AccountsRequest)(nil),           // 62: keelhaul.v1.AccountsRequest
+	(*InstructionsRequest)(nil),       // 63: keelhaul.v1.InstructionsRequest
+	(*InstructionRequest)(nil),        // 64: keelhaul.v1.InstructionRequest
+	(*InstructionSummaryRequest)(nil), // 65: keelhaul.v1.InstructionSummaryRequest
+	(*AccountItemsRequest)(nil),       // 66: keelhaul.v1.AccountItemsRequest
+	(*Statement)(nil),                 // 67: keelhaul.v1.Statement
+	(*AccountRecord)(nil),             // 68: keelhaul.v1.AccountRecord
+	(*AssetRecord)(nil),               // 69: keelhaul.v1.AssetRecord
+	(*AssetsReply)(nil),               // 70: keelhaul.v1.AssetsReply
+	(*PositionsReply)(nil),            // 71: keelhaul.v1.PositionsReply
+	(*AccountsReply)(nil),             // 72: keelhaul.v1.AccountsReply
+	(*InstructionsReply)(nil),         // 73: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),         // 74: keelhaul.v1.InstructionRecord
+	(*InstructionSummary)(nil),        // 75: keelhaul.v1.InstructionSummary
+	(*ReservationsReply)(nil),         // 76: keelhaul.v1.ReservationsReply
+	(*OrdersReply)(nil),               // 77: keelhaul.v1.OrdersReply
 }
 var file_keelhaul_proto_depIdxs = []int32{
-	51, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
+	53, // 0: keelhaul.v1.SubmitRequest.txs:type_name -> keelhaul.v1.Transaction
 	4,  // 1: keelhaul.v1.SubmitReply.results:type_name -> keelhaul.v1.TransactionResult
 	5,  // 2: keelhaul.v1.SubmitReply.packed:type_name -> keelhaul.v1.PackedResults
 	3,  // 3: keelhaul.v1.SubmitReply.timing:type_name -> keelhaul.v1.RequestTiming
-	52, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
-	47, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
+	54, // 4: keelhaul.v1.TransactionResult.legs:type_name -> keelhaul.v1.Legs
+	49, // 5: keelhaul.v1.PackedResults.reasons:type_name -> keelhaul.v1.PackedResults.ReasonsEntry
 	1,  // 6: keelhaul.v1.SubmitEachRequest.requests:type_name -> keelhaul.v1.SubmitRequest
 	8,  // 7: keelhaul.v1.SubmitEachReply.answers:type_name -> keelhaul.v1.SubmitOutcome
 	2,  // 8: keelhaul.v1.SubmitOutcome.reply:type_name -> keelhaul.v1.SubmitReply
@@ -3951,89 +4124,94 @@ var file_keelhaul_proto_depIdxs = []int32{
 	2,  // 13: keelhaul.v1.Answer.reply:type_name -> keelhaul.v1.SubmitReply
 	0,  // 14: keelhaul.v1.Answer.error:type_name -> keelhaul.v1.Error
 	15, // 15: keelhaul.v1.QueryReply.accounts:type_name -> keelhaul.v1.AccountBalances
-	48, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
+	50, // 16: keelhaul.v1.AccountBalances.balances:type_name -> keelhaul.v1.AccountBalances.BalancesEntry
 	16, // 17: keelhaul.v1.AccountBalances.reserved:type_name -> keelhaul.v1.Amounts
-	49, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
+	51, // 18: keelhaul.v1.Amounts.amounts:type_name -> keelhaul.v1.Amounts.AmountsEntry
 	27, // 19: keelhaul.v1.RequestEntries.entries:type_name -> keelhaul.v1.LogEntry
 	27, // 20: keelhaul.v1.ReferenceEntries.entries:type_name -> keelhaul.v1.LogEntry
 	27, // 21: keelhaul.v1.LogReply.entries:type_name -> keelhaul.v1.LogEntry
-	51, // 22: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
-	53, // 23: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
+	53, // 22: keelhaul.v1.LogEntry.transaction:type_name -> keelhaul.v1.Transaction
+	55, // 23: keelhaul.v1.LogEntry.legs:type_name -> keelhaul.v1.Leg
 	30, // 24: keelhaul.v1.StatusReply.nodes:type_name -> keelhaul.v1.NodeStatus
 	35, // 25: keelhaul.v1.StatusReply.batch:type_name -> keelhaul.v1.Batch
 	31, // 26: keelhaul.v1.StatusReply.hottest:type_name -> keelhaul.v1.HotAccount
-	50, // 27: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
+	52, // 27: keelhaul.v1.NodeStatus.metrics:type_name -> keelhaul.v1.NodeStatus.MetricsEntry
 	27, // 28: keelhaul.v1.TransactionReply.entry:type_name -> keelhaul.v1.LogEntry
 	35, // 29: keelhaul.v1.ProofReply.header:type_name -> keelhaul.v1.Batch
 	46, // 30: keelhaul.v1.ListKeysReply.keys:type_name -> keelhaul.v1.Key
 	46, // 31: keelhaul.v1.ListKeysReply.renewable:type_name -> keelhaul.v1.Key
-	1,  // 32: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
-	6,  // 33: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
-	9,  // 34: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
-	13, // 35: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
-	17, // 36: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
-	24, // 37: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
-	19, // 38: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
-	20, // 39: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
-	22, // 40: keelhaul.v1.Keelhaul.FindReference:input_type -> keelhaul.v1.ReferenceLookup
-	25, // 41: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
-	54, // 42: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
-	55, // 43: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
-	56, // 44: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
-	57, // 45: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
-	58, // 46: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
-	59, // 47: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
-	60, // 48: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
-	61, // 49: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
-	62, // 50: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
-	63, // 51: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
-	63, // 52: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
-	28, // 53: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
-	32, // 54: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
-	34, // 55: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
-	36, // 56: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
-	38, // 57: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
-	40, // 58: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
-	41, // 59: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
-	42, // 60: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
-	44, // 61: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
-	45, // 62: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
-	2,  // 63: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
-	7,  // 64: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
-	11, // 65: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
-	14, // 66: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
-	18, // 67: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
-	26, // 68: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
-	27, // 69: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
-	21, // 70: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
-	23, // 71: keelhaul.v1.Keelhaul.FindReference:output_type -> keelhaul.v1.ReferenceEntries
-	26, // 72: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
-	64, // 73: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
-	65, // 74: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
-	66, // 75: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
-	67, // 76: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
-	68, // 77: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
-	68, // 78: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
-	69, // 79: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
-	70, // 80: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
-	71, // 81: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
-	72, // 82: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
-	73, // 83: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
-	29, // 84: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
-	33, // 85: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
-	35, // 86: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
-	37, // 87: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
-	39, // 88: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
-	46, // 89: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
-	46, // 90: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
-	43, // 91: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
-	46, // 92: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
-	43, // 93: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
-	63, // [63:94] is the sub-list for method output_type
-	32, // [32:63] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	27, // 32: keelhaul.v1.InstructionHistory.entries:type_name -> keelhaul.v1.LogEntry
+	1,  // 33: keelhaul.v1.Keelhaul.Submit:input_type -> keelhaul.v1.SubmitRequest
+	6,  // 34: keelhaul.v1.Keelhaul.SubmitEach:input_type -> keelhaul.v1.SubmitEachRequest
+	9,  // 35: keelhaul.v1.Keelhaul.Session:input_type -> keelhaul.v1.Submissions
+	13, // 36: keelhaul.v1.Keelhaul.Query:input_type -> keelhaul.v1.QueryRequest
+	17, // 37: keelhaul.v1.Keelhaul.GetStream:input_type -> keelhaul.v1.StreamRequest
+	24, // 38: keelhaul.v1.Keelhaul.GetLog:input_type -> keelhaul.v1.LogRequest
+	19, // 39: keelhaul.v1.Keelhaul.GetStreamEntry:input_type -> keelhaul.v1.ReferenceRequest
+	20, // 40: keelhaul.v1.Keelhaul.GetRequest:input_type -> keelhaul.v1.RequestLookup
+	22, // 41: keelhaul.v1.Keelhaul.FindReference:input_type -> keelhaul.v1.ReferenceLookup
+	25, // 42: keelhaul.v1.Keelhaul.Feed:input_type -> keelhaul.v1.FeedRequest
+	56, // 43: keelhaul.v1.Keelhaul.GetStatement:input_type -> keelhaul.v1.StatementRequest
+	57, // 44: keelhaul.v1.Keelhaul.GetAccount:input_type -> keelhaul.v1.AccountRequest
+	58, // 45: keelhaul.v1.Keelhaul.GetAsset:input_type -> keelhaul.v1.AssetRequest
+	59, // 46: keelhaul.v1.Keelhaul.ListAssets:input_type -> keelhaul.v1.AssetsRequest
+	60, // 47: keelhaul.v1.Keelhaul.ListPositions:input_type -> keelhaul.v1.PositionsRequest
+	61, // 48: keelhaul.v1.Keelhaul.ListHolders:input_type -> keelhaul.v1.HoldersRequest
+	62, // 49: keelhaul.v1.Keelhaul.ListAccounts:input_type -> keelhaul.v1.AccountsRequest
+	63, // 50: keelhaul.v1.Keelhaul.ListInstructions:input_type -> keelhaul.v1.InstructionsRequest
+	64, // 51: keelhaul.v1.Keelhaul.GetInstruction:input_type -> keelhaul.v1.InstructionRequest
+	65, // 52: keelhaul.v1.Keelhaul.SummarizeInstructions:input_type -> keelhaul.v1.InstructionSummaryRequest
+	47, // 53: keelhaul.v1.Keelhaul.GetInstructionHistory:input_type -> keelhaul.v1.InstructionHistoryRequest
+	66, // 54: keelhaul.v1.Keelhaul.ListReservations:input_type -> keelhaul.v1.AccountItemsRequest
+	66, // 55: keelhaul.v1.Keelhaul.ListOrders:input_type -> keelhaul.v1.AccountItemsRequest
+	28, // 56: keelhaul.v1.Keelhaul.GetStatus:input_type -> keelhaul.v1.StatusRequest
+	32, // 57: keelhaul.v1.Keelhaul.GetTransaction:input_type -> keelhaul.v1.TransactionRequest
+	34, // 58: keelhaul.v1.Keelhaul.GetBatch:input_type -> keelhaul.v1.BatchRequest
+	36, // 59: keelhaul.v1.Keelhaul.GetProof:input_type -> keelhaul.v1.ProofRequest
+	38, // 60: keelhaul.v1.Keelhaul.GetState:input_type -> keelhaul.v1.StateRequest
+	40, // 61: keelhaul.v1.Keelhaul.AddKey:input_type -> keelhaul.v1.AddKeyRequest
+	41, // 62: keelhaul.v1.Keelhaul.RevokeKey:input_type -> keelhaul.v1.RevokeKeyRequest
+	42, // 63: keelhaul.v1.Keelhaul.ListKeys:input_type -> keelhaul.v1.ListKeysRequest
+	44, // 64: keelhaul.v1.Keelhaul.RenewKey:input_type -> keelhaul.v1.RenewKeyRequest
+	45, // 65: keelhaul.v1.Keelhaul.ApproveKeys:input_type -> keelhaul.v1.ApproveKeysRequest
+	2,  // 66: keelhaul.v1.Keelhaul.Submit:output_type -> keelhaul.v1.SubmitReply
+	7,  // 67: keelhaul.v1.Keelhaul.SubmitEach:output_type -> keelhaul.v1.SubmitEachReply
+	11, // 68: keelhaul.v1.Keelhaul.Session:output_type -> keelhaul.v1.Answers
+	14, // 69: keelhaul.v1.Keelhaul.Query:output_type -> keelhaul.v1.QueryReply
+	18, // 70: keelhaul.v1.Keelhaul.GetStream:output_type -> keelhaul.v1.StreamReply
+	26, // 71: keelhaul.v1.Keelhaul.GetLog:output_type -> keelhaul.v1.LogReply
+	27, // 72: keelhaul.v1.Keelhaul.GetStreamEntry:output_type -> keelhaul.v1.LogEntry
+	21, // 73: keelhaul.v1.Keelhaul.GetRequest:output_type -> keelhaul.v1.RequestEntries
+	23, // 74: keelhaul.v1.Keelhaul.FindReference:output_type -> keelhaul.v1.ReferenceEntries
+	26, // 75: keelhaul.v1.Keelhaul.Feed:output_type -> keelhaul.v1.LogReply
+	67, // 76: keelhaul.v1.Keelhaul.GetStatement:output_type -> keelhaul.v1.Statement
+	68, // 77: keelhaul.v1.Keelhaul.GetAccount:output_type -> keelhaul.v1.AccountRecord
+	69, // 78: keelhaul.v1.Keelhaul.GetAsset:output_type -> keelhaul.v1.AssetRecord
+	70, // 79: keelhaul.v1.Keelhaul.ListAssets:output_type -> keelhaul.v1.AssetsReply
+	71, // 80: keelhaul.v1.Keelhaul.ListPositions:output_type -> keelhaul.v1.PositionsReply
+	71, // 81: keelhaul.v1.Keelhaul.ListHolders:output_type -> keelhaul.v1.PositionsReply
+	72, // 82: keelhaul.v1.Keelhaul.ListAccounts:output_type -> keelhaul.v1.AccountsReply
+	73, // 83: keelhaul.v1.Keelhaul.ListInstructions:output_type -> keelhaul.v1.InstructionsReply
+	74, // 84: keelhaul.v1.Keelhaul.GetInstruction:output_type -> keelhaul.v1.InstructionRecord
+	75, // 85: keelhaul.v1.Keelhaul.SummarizeInstructions:output_type -> keelhaul.v1.InstructionSummary
+	48, // 86: keelhaul.v1.Keelhaul.GetInstructionHistory:output_type -> keelhaul.v1.InstructionHistory
+	76, // 87: keelhaul.v1.Keelhaul.ListReservations:output_type -> keelhaul.v1.ReservationsReply
+	77, // 88: keelhaul.v1.Keelhaul.ListOrders:output_type -> keelhaul.v1.OrdersReply
+	29, // 89: keelhaul.v1.Keelhaul.GetStatus:output_type -> keelhaul.v1.StatusReply
+	33, // 90: keelhaul.v1.Keelhaul.GetTransaction:output_type -> keelhaul.v1.TransactionReply
+	35, // 91: keelhaul.v1.Keelhaul.GetBatch:output_type -> keelhaul.v1.Batch
+	37, // 92: keelhaul.v1.Keelhaul.GetProof:output_type -> keelhaul.v1.ProofReply
+	39, // 93: keelhaul.v1.Keelhaul.GetState:output_type -> keelhaul.v1.StateReply
+	46, // 94: keelhaul.v1.Keelhaul.AddKey:output_type -> keelhaul.v1.Key
+	46, // 95: keelhaul.v1.Keelhaul.RevokeKey:output_type -> keelhaul.v1.Key
+	43, // 96: keelhaul.v1.Keelhaul.ListKeys:output_type -> keelhaul.v1.ListKeysReply
+	46, // 97: keelhaul.v1.Keelhaul.RenewKey:output_type -> keelhaul.v1.Key
+	43, // 98: keelhaul.v1.Keelhaul.ApproveKeys:output_type -> keelhaul.v1.ListKeysReply
+	66, // [66:99] is the sub-list for method output_type
+	33, // [33:66] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_keelhaul_proto_init() }
@@ -4071,13 +4249,15 @@ func file_keelhaul_proto_init() {
 	file_keelhaul_proto_msgTypes[39].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[40].OneofWrappers = []any{}
 	file_keelhaul_proto_msgTypes[46].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[47].OneofWrappers = []any{}
+	file_keelhaul_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelhaul_proto_rawDesc), len(file_keelhaul_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

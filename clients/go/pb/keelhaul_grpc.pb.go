@@ -21,37 +21,39 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Keelhaul_Submit_FullMethodName           = "/keelhaul.v1.Keelhaul/Submit"
-	Keelhaul_SubmitEach_FullMethodName       = "/keelhaul.v1.Keelhaul/SubmitEach"
-	Keelhaul_Session_FullMethodName          = "/keelhaul.v1.Keelhaul/Session"
-	Keelhaul_Query_FullMethodName            = "/keelhaul.v1.Keelhaul/Query"
-	Keelhaul_GetStream_FullMethodName        = "/keelhaul.v1.Keelhaul/GetStream"
-	Keelhaul_GetLog_FullMethodName           = "/keelhaul.v1.Keelhaul/GetLog"
-	Keelhaul_GetStreamEntry_FullMethodName   = "/keelhaul.v1.Keelhaul/GetStreamEntry"
-	Keelhaul_GetRequest_FullMethodName       = "/keelhaul.v1.Keelhaul/GetRequest"
-	Keelhaul_FindReference_FullMethodName    = "/keelhaul.v1.Keelhaul/FindReference"
-	Keelhaul_Feed_FullMethodName             = "/keelhaul.v1.Keelhaul/Feed"
-	Keelhaul_GetStatement_FullMethodName     = "/keelhaul.v1.Keelhaul/GetStatement"
-	Keelhaul_GetAccount_FullMethodName       = "/keelhaul.v1.Keelhaul/GetAccount"
-	Keelhaul_GetAsset_FullMethodName         = "/keelhaul.v1.Keelhaul/GetAsset"
-	Keelhaul_ListAssets_FullMethodName       = "/keelhaul.v1.Keelhaul/ListAssets"
-	Keelhaul_ListPositions_FullMethodName    = "/keelhaul.v1.Keelhaul/ListPositions"
-	Keelhaul_ListHolders_FullMethodName      = "/keelhaul.v1.Keelhaul/ListHolders"
-	Keelhaul_ListAccounts_FullMethodName     = "/keelhaul.v1.Keelhaul/ListAccounts"
-	Keelhaul_ListInstructions_FullMethodName = "/keelhaul.v1.Keelhaul/ListInstructions"
-	Keelhaul_GetInstruction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetInstruction"
-	Keelhaul_ListReservations_FullMethodName = "/keelhaul.v1.Keelhaul/ListReservations"
-	Keelhaul_ListOrders_FullMethodName       = "/keelhaul.v1.Keelhaul/ListOrders"
-	Keelhaul_GetStatus_FullMethodName        = "/keelhaul.v1.Keelhaul/GetStatus"
-	Keelhaul_GetTransaction_FullMethodName   = "/keelhaul.v1.Keelhaul/GetTransaction"
-	Keelhaul_GetBatch_FullMethodName         = "/keelhaul.v1.Keelhaul/GetBatch"
-	Keelhaul_GetProof_FullMethodName         = "/keelhaul.v1.Keelhaul/GetProof"
-	Keelhaul_GetState_FullMethodName         = "/keelhaul.v1.Keelhaul/GetState"
-	Keelhaul_AddKey_FullMethodName           = "/keelhaul.v1.Keelhaul/AddKey"
-	Keelhaul_RevokeKey_FullMethodName        = "/keelhaul.v1.Keelhaul/RevokeKey"
-	Keelhaul_ListKeys_FullMethodName         = "/keelhaul.v1.Keelhaul/ListKeys"
-	Keelhaul_RenewKey_FullMethodName         = "/keelhaul.v1.Keelhaul/RenewKey"
-	Keelhaul_ApproveKeys_FullMethodName      = "/keelhaul.v1.Keelhaul/ApproveKeys"
+	Keelhaul_Submit_FullMethodName                = "/keelhaul.v1.Keelhaul/Submit"
+	Keelhaul_SubmitEach_FullMethodName            = "/keelhaul.v1.Keelhaul/SubmitEach"
+	Keelhaul_Session_FullMethodName               = "/keelhaul.v1.Keelhaul/Session"
+	Keelhaul_Query_FullMethodName                 = "/keelhaul.v1.Keelhaul/Query"
+	Keelhaul_GetStream_FullMethodName             = "/keelhaul.v1.Keelhaul/GetStream"
+	Keelhaul_GetLog_FullMethodName                = "/keelhaul.v1.Keelhaul/GetLog"
+	Keelhaul_GetStreamEntry_FullMethodName        = "/keelhaul.v1.Keelhaul/GetStreamEntry"
+	Keelhaul_GetRequest_FullMethodName            = "/keelhaul.v1.Keelhaul/GetRequest"
+	Keelhaul_FindReference_FullMethodName         = "/keelhaul.v1.Keelhaul/FindReference"
+	Keelhaul_Feed_FullMethodName                  = "/keelhaul.v1.Keelhaul/Feed"
+	Keelhaul_GetStatement_FullMethodName          = "/keelhaul.v1.Keelhaul/GetStatement"
+	Keelhaul_GetAccount_FullMethodName            = "/keelhaul.v1.Keelhaul/GetAccount"
+	Keelhaul_GetAsset_FullMethodName              = "/keelhaul.v1.Keelhaul/GetAsset"
+	Keelhaul_ListAssets_FullMethodName            = "/keelhaul.v1.Keelhaul/ListAssets"
+	Keelhaul_ListPositions_FullMethodName         = "/keelhaul.v1.Keelhaul/ListPositions"
+	Keelhaul_ListHolders_FullMethodName           = "/keelhaul.v1.Keelhaul/ListHolders"
+	Keelhaul_ListAccounts_FullMethodName          = "/keelhaul.v1.Keelhaul/ListAccounts"
+	Keelhaul_ListInstructions_FullMethodName      = "/keelhaul.v1.Keelhaul/ListInstructions"
+	Keelhaul_GetInstruction_FullMethodName        = "/keelhaul.v1.Keelhaul/GetInstruction"
+	Keelhaul_SummarizeInstructions_FullMethodName = "/keelhaul.v1.Keelhaul/SummarizeInstructions"
+	Keelhaul_GetInstructionHistory_FullMethodName = "/keelhaul.v1.Keelhaul/GetInstructionHistory"
+	Keelhaul_ListReservations_FullMethodName      = "/keelhaul.v1.Keelhaul/ListReservations"
+	Keelhaul_ListOrders_FullMethodName            = "/keelhaul.v1.Keelhaul/ListOrders"
+	Keelhaul_GetStatus_FullMethodName             = "/keelhaul.v1.Keelhaul/GetStatus"
+	Keelhaul_GetTransaction_FullMethodName        = "/keelhaul.v1.Keelhaul/GetTransaction"
+	Keelhaul_GetBatch_FullMethodName              = "/keelhaul.v1.Keelhaul/GetBatch"
+	Keelhaul_GetProof_FullMethodName              = "/keelhaul.v1.Keelhaul/GetProof"
+	Keelhaul_GetState_FullMethodName              = "/keelhaul.v1.Keelhaul/GetState"
+	Keelhaul_AddKey_FullMethodName                = "/keelhaul.v1.Keelhaul/AddKey"
+	Keelhaul_RevokeKey_FullMethodName             = "/keelhaul.v1.Keelhaul/RevokeKey"
+	Keelhaul_ListKeys_FullMethodName              = "/keelhaul.v1.Keelhaul/ListKeys"
+	Keelhaul_RenewKey_FullMethodName              = "/keelhaul.v1.Keelhaul/RenewKey"
+	Keelhaul_ApproveKeys_FullMethodName           = "/keelhaul.v1.Keelhaul/ApproveKeys"
 )
 
 // KeelhaulClient is the client API for Keelhaul service.
@@ -102,6 +104,10 @@ type KeelhaulClient interface {
 	ListInstructions(ctx context.Context, in *InstructionsRequest, opts ...grpc.CallOption) (*InstructionsReply, error)
 	// One of them.
 	GetInstruction(ctx context.Context, in *InstructionRequest, opts ...grpc.CallOption) (*InstructionRecord, error)
+	// The count and the cash of the caller's open instructions, by what they are waiting for.
+	SummarizeInstructions(ctx context.Context, in *InstructionSummaryRequest, opts ...grpc.CallOption) (*InstructionSummary, error)
+	// The entries that changed an instruction, and how it stands, also once it is gone.
+	GetInstructionHistory(ctx context.Context, in *InstructionHistoryRequest, opts ...grpc.CallOption) (*InstructionHistory, error)
 	// An account's reservations.
 	ListReservations(ctx context.Context, in *AccountItemsRequest, opts ...grpc.CallOption) (*ReservationsReply, error)
 	// An account's orders.
@@ -338,6 +344,26 @@ func (c *keelhaulClient) GetInstruction(ctx context.Context, in *InstructionRequ
 	return out, nil
 }
 
+func (c *keelhaulClient) SummarizeInstructions(ctx context.Context, in *InstructionSummaryRequest, opts ...grpc.CallOption) (*InstructionSummary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstructionSummary)
+	err := c.cc.Invoke(ctx, Keelhaul_SummarizeInstructions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keelhaulClient) GetInstructionHistory(ctx context.Context, in *InstructionHistoryRequest, opts ...grpc.CallOption) (*InstructionHistory, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InstructionHistory)
+	err := c.cc.Invoke(ctx, Keelhaul_GetInstructionHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *keelhaulClient) ListReservations(ctx context.Context, in *AccountItemsRequest, opts ...grpc.CallOption) (*ReservationsReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReservationsReply)
@@ -506,6 +532,10 @@ type KeelhaulServer interface {
 	ListInstructions(context.Context, *InstructionsRequest) (*InstructionsReply, error)
 	// One of them.
 	GetInstruction(context.Context, *InstructionRequest) (*InstructionRecord, error)
+	// The count and the cash of the caller's open instructions, by what they are waiting for.
+	SummarizeInstructions(context.Context, *InstructionSummaryRequest) (*InstructionSummary, error)
+	// The entries that changed an instruction, and how it stands, also once it is gone.
+	GetInstructionHistory(context.Context, *InstructionHistoryRequest) (*InstructionHistory, error)
 	// An account's reservations.
 	ListReservations(context.Context, *AccountItemsRequest) (*ReservationsReply, error)
 	// An account's orders.
@@ -596,6 +626,12 @@ func (UnimplementedKeelhaulServer) ListInstructions(context.Context, *Instructio
 }
 func (UnimplementedKeelhaulServer) GetInstruction(context.Context, *InstructionRequest) (*InstructionRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetInstruction not implemented")
+}
+func (UnimplementedKeelhaulServer) SummarizeInstructions(context.Context, *InstructionSummaryRequest) (*InstructionSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method SummarizeInstructions not implemented")
+}
+func (UnimplementedKeelhaulServer) GetInstructionHistory(context.Context, *InstructionHistoryRequest) (*InstructionHistory, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetInstructionHistory not implemented")
 }
 func (UnimplementedKeelhaulServer) ListReservations(context.Context, *AccountItemsRequest) (*ReservationsReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReservations not implemented")
@@ -978,6 +1014,42 @@ func _Keelhaul_GetInstruction_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Keelhaul_SummarizeInstructions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstructionSummaryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).SummarizeInstructions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_SummarizeInstructions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).SummarizeInstructions(ctx, req.(*InstructionSummaryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Keelhaul_GetInstructionHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InstructionHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeelhaulServer).GetInstructionHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Keelhaul_GetInstructionHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeelhaulServer).GetInstructionHistory(ctx, req.(*InstructionHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Keelhaul_ListReservations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AccountItemsRequest)
 	if err := dec(in); err != nil {
@@ -1268,6 +1340,14 @@ var Keelhaul_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetInstruction",
 			Handler:    _Keelhaul_GetInstruction_Handler,
+		},
+		{
+			MethodName: "SummarizeInstructions",
+			Handler:    _Keelhaul_SummarizeInstructions_Handler,
+		},
+		{
+			MethodName: "GetInstructionHistory",
+			Handler:    _Keelhaul_GetInstructionHistory_Handler,
 		},
 		{
 			MethodName: "ListReservations",

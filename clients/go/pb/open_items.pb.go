@@ -344,6 +344,202 @@ func (x *InstructionRecord) GetWaitingFor() string {
 	return ""
 }
 
+type InstructionSummaryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The `next` of the page before.
+	After         *string `protobuf:"bytes,1,opt,name=after,proto3,oneof" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstructionSummaryRequest) Reset() {
+	*x = InstructionSummaryRequest{}
+	mi := &file_open_items_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstructionSummaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstructionSummaryRequest) ProtoMessage() {}
+
+func (x *InstructionSummaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_open_items_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstructionSummaryRequest.ProtoReflect.Descriptor instead.
+func (*InstructionSummaryRequest) Descriptor() ([]byte, []int) {
+	return file_open_items_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *InstructionSummaryRequest) GetAfter() string {
+	if x != nil && x.After != nil {
+		return *x.After
+	}
+	return ""
+}
+
+// The totals of the caller's open instructions. Those of several pages add up.
+type InstructionSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last of them was read after this many transactions.
+	Seq    uint64              `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Totals []*InstructionTotal `protobuf:"bytes,2,rep,name=totals,proto3" json:"totals,omitempty"`
+	// Only for the venue. An instruction between two brokers counts for each.
+	ByBroker []*InstructionTotal `protobuf:"bytes,3,rep,name=by_broker,json=byBroker,proto3" json:"by_broker,omitempty"`
+	// Unless all have been counted: the `after` to go on with.
+	Next          *string `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstructionSummary) Reset() {
+	*x = InstructionSummary{}
+	mi := &file_open_items_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstructionSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstructionSummary) ProtoMessage() {}
+
+func (x *InstructionSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_open_items_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstructionSummary.ProtoReflect.Descriptor instead.
+func (*InstructionSummary) Descriptor() ([]byte, []int) {
+	return file_open_items_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *InstructionSummary) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *InstructionSummary) GetTotals() []*InstructionTotal {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *InstructionSummary) GetByBroker() []*InstructionTotal {
+	if x != nil {
+		return x.ByBroker
+	}
+	return nil
+}
+
+func (x *InstructionSummary) GetNext() string {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return ""
+}
+
+type InstructionTotal struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Broker *uint32                `protobuf:"varint,1,opt,name=broker,proto3,oneof" json:"broker,omitempty"`
+	// As an instruction has it, or `ready`.
+	WaitingFor string `protobuf:"bytes,2,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// The asset that they are paid in.
+	Cash  uint32 `protobuf:"varint,3,opt,name=cash,proto3" json:"cash,omitempty"`
+	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// What is left to pay, in decimal digits. It may not fit in 64 bits.
+	CashAmount    string `protobuf:"bytes,5,opt,name=cash_amount,json=cashAmount,proto3" json:"cash_amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InstructionTotal) Reset() {
+	*x = InstructionTotal{}
+	mi := &file_open_items_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InstructionTotal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InstructionTotal) ProtoMessage() {}
+
+func (x *InstructionTotal) ProtoReflect() protoreflect.Message {
+	mi := &file_open_items_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InstructionTotal.ProtoReflect.Descriptor instead.
+func (*InstructionTotal) Descriptor() ([]byte, []int) {
+	return file_open_items_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *InstructionTotal) GetBroker() uint32 {
+	if x != nil && x.Broker != nil {
+		return *x.Broker
+	}
+	return 0
+}
+
+func (x *InstructionTotal) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
+func (x *InstructionTotal) GetCash() uint32 {
+	if x != nil {
+		return x.Cash
+	}
+	return 0
+}
+
+func (x *InstructionTotal) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *InstructionTotal) GetCashAmount() string {
+	if x != nil {
+		return x.CashAmount
+	}
+	return ""
+}
+
 type InstructionSide struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Agreed        bool                   `protobuf:"varint,1,opt,name=agreed,proto3" json:"agreed,omitempty"`
@@ -355,7 +551,7 @@ type InstructionSide struct {
 
 func (x *InstructionSide) Reset() {
 	*x = InstructionSide{}
-	mi := &file_open_items_proto_msgTypes[4]
+	mi := &file_open_items_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +563,7 @@ func (x *InstructionSide) String() string {
 func (*InstructionSide) ProtoMessage() {}
 
 func (x *InstructionSide) ProtoReflect() protoreflect.Message {
-	mi := &file_open_items_proto_msgTypes[4]
+	mi := &file_open_items_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +576,7 @@ func (x *InstructionSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstructionSide.ProtoReflect.Descriptor instead.
 func (*InstructionSide) Descriptor() ([]byte, []int) {
-	return file_open_items_proto_rawDescGZIP(), []int{4}
+	return file_open_items_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *InstructionSide) GetAgreed() bool {
@@ -416,7 +612,7 @@ type AccountItemsRequest struct {
 
 func (x *AccountItemsRequest) Reset() {
 	*x = AccountItemsRequest{}
-	mi := &file_open_items_proto_msgTypes[5]
+	mi := &file_open_items_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +624,7 @@ func (x *AccountItemsRequest) String() string {
 func (*AccountItemsRequest) ProtoMessage() {}
 
 func (x *AccountItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_open_items_proto_msgTypes[5]
+	mi := &file_open_items_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +637,7 @@ func (x *AccountItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountItemsRequest.ProtoReflect.Descriptor instead.
 func (*AccountItemsRequest) Descriptor() ([]byte, []int) {
-	return file_open_items_proto_rawDescGZIP(), []int{5}
+	return file_open_items_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AccountItemsRequest) GetAccount() uint32 {
@@ -477,7 +673,7 @@ type ReservationsReply struct {
 
 func (x *ReservationsReply) Reset() {
 	*x = ReservationsReply{}
-	mi := &file_open_items_proto_msgTypes[6]
+	mi := &file_open_items_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +685,7 @@ func (x *ReservationsReply) String() string {
 func (*ReservationsReply) ProtoMessage() {}
 
 func (x *ReservationsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_open_items_proto_msgTypes[6]
+	mi := &file_open_items_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +698,7 @@ func (x *ReservationsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationsReply.ProtoReflect.Descriptor instead.
 func (*ReservationsReply) Descriptor() ([]byte, []int) {
-	return file_open_items_proto_rawDescGZIP(), []int{6}
+	return file_open_items_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReservationsReply) GetSeq() uint64 {
@@ -541,7 +737,7 @@ type ReservationRecord struct {
 
 func (x *ReservationRecord) Reset() {
 	*x = ReservationRecord{}
-	mi := &file_open_items_proto_msgTypes[7]
+	mi := &file_open_items_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +749,7 @@ func (x *ReservationRecord) String() string {
 func (*ReservationRecord) ProtoMessage() {}
 
 func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_open_items_proto_msgTypes[7]
+	mi := &file_open_items_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +762,7 @@ func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRecord.ProtoReflect.Descriptor instead.
 func (*ReservationRecord) Descriptor() ([]byte, []int) {
-	return file_open_items_proto_rawDescGZIP(), []int{7}
+	return file_open_items_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReservationRecord) GetAccount() uint32 {
@@ -623,7 +819,7 @@ type OrdersReply struct {
 
 func (x *OrdersReply) Reset() {
 	*x = OrdersReply{}
-	mi := &file_open_items_proto_msgTypes[8]
+	mi := &file_open_items_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +831,7 @@ func (x *OrdersReply) String() string {
 func (*OrdersReply) ProtoMessage() {}
 
 func (x *OrdersReply) ProtoReflect() protoreflect.Message {
-	mi := &file_open_items_proto_msgTypes[8]
+	mi := &file_open_items_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +844,7 @@ func (x *OrdersReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersReply.ProtoReflect.Descriptor instead.
 func (*OrdersReply) Descriptor() ([]byte, []int) {
-	return file_open_items_proto_rawDescGZIP(), []int{8}
+	return file_open_items_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OrdersReply) GetSeq() uint64 {
@@ -685,7 +881,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_open_items_proto_msgTypes[9]
+	mi := &file_open_items_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +893,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_open_items_proto_msgTypes[9]
+	mi := &file_open_items_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +906,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_open_items_proto_rawDescGZIP(), []int{9}
+	return file_open_items_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OrderRecord) GetAsset() uint32 {
@@ -781,7 +977,25 @@ const file_open_items_proto_rawDesc = "" +
 	"buyer_side\x18\v \x01(\v2\x1c.keelhaul.v1.InstructionSideR\tbuyerSide\x12$\n" +
 	"\vwaiting_for\x18\f \x01(\tH\x00R\n" +
 	"waitingFor\x88\x01\x01B\x0e\n" +
-	"\f_waiting_for\"]\n" +
+	"\f_waiting_for\"@\n" +
+	"\x19InstructionSummaryRequest\x12\x19\n" +
+	"\x05after\x18\x01 \x01(\tH\x00R\x05after\x88\x01\x01B\b\n" +
+	"\x06_after\"\xbf\x01\n" +
+	"\x12InstructionSummary\x12\x14\n" +
+	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x125\n" +
+	"\x06totals\x18\x02 \x03(\v2\x1d.keelhaul.v1.InstructionTotalR\x06totals\x12:\n" +
+	"\tby_broker\x18\x03 \x03(\v2\x1d.keelhaul.v1.InstructionTotalR\bbyBroker\x12\x17\n" +
+	"\x04next\x18\x04 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\"\xaa\x01\n" +
+	"\x10InstructionTotal\x12\x1b\n" +
+	"\x06broker\x18\x01 \x01(\rH\x00R\x06broker\x88\x01\x01\x12\x1f\n" +
+	"\vwaiting_for\x18\x02 \x01(\tR\n" +
+	"waitingFor\x12\x12\n" +
+	"\x04cash\x18\x03 \x01(\rR\x04cash\x12\x18\n" +
+	"\x05count\x18\x04 \x01(\x04B\x020\x01R\x05count\x12\x1f\n" +
+	"\vcash_amount\x18\x05 \x01(\tR\n" +
+	"cashAmountB\t\n" +
+	"\a_broker\"]\n" +
 	"\x0fInstructionSide\x12\x16\n" +
 	"\x06agreed\x18\x01 \x01(\bR\x06agreed\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1e\n" +
@@ -831,30 +1045,35 @@ func file_open_items_proto_rawDescGZIP() []byte {
 	return file_open_items_proto_rawDescData
 }
 
-var file_open_items_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_open_items_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_open_items_proto_goTypes = []any{
-	(*InstructionRequest)(nil),  // 0: keelhaul.v1.InstructionRequest
-	(*InstructionsRequest)(nil), // 1: keelhaul.v1.InstructionsRequest
-	(*InstructionsReply)(nil),   // 2: keelhaul.v1.InstructionsReply
-	(*InstructionRecord)(nil),   // 3: keelhaul.v1.InstructionRecord
-	(*InstructionSide)(nil),     // 4: keelhaul.v1.InstructionSide
-	(*AccountItemsRequest)(nil), // 5: keelhaul.v1.AccountItemsRequest
-	(*ReservationsReply)(nil),   // 6: keelhaul.v1.ReservationsReply
-	(*ReservationRecord)(nil),   // 7: keelhaul.v1.ReservationRecord
-	(*OrdersReply)(nil),         // 8: keelhaul.v1.OrdersReply
-	(*OrderRecord)(nil),         // 9: keelhaul.v1.OrderRecord
+	(*InstructionRequest)(nil),        // 0: keelhaul.v1.InstructionRequest
+	(*InstructionsRequest)(nil),       // 1: keelhaul.v1.InstructionsRequest
+	(*InstructionsReply)(nil),         // 2: keelhaul.v1.InstructionsReply
+	(*InstructionRecord)(nil),         // 3: keelhaul.v1.InstructionRecord
+	(*InstructionSummaryRequest)(nil), // 4: keelhaul.v1.InstructionSummaryRequest
+	(*InstructionSummary)(nil),        // 5: keelhaul.v1.InstructionSummary
+	(*InstructionTotal)(nil),          // 6: keelhaul.v1.InstructionTotal
+	(*InstructionSide)(nil),           // 7: keelhaul.v1.InstructionSide
+	(*AccountItemsRequest)(nil),       // 8: keelhaul.v1.AccountItemsRequest
+	(*ReservationsReply)(nil),         // 9: keelhaul.v1.ReservationsReply
+	(*ReservationRecord)(nil),         // 10: keelhaul.v1.ReservationRecord
+	(*OrdersReply)(nil),               // 11: keelhaul.v1.OrdersReply
+	(*OrderRecord)(nil),               // 12: keelhaul.v1.OrderRecord
 }
 var file_open_items_proto_depIdxs = []int32{
-	3, // 0: keelhaul.v1.InstructionsReply.instructions:type_name -> keelhaul.v1.InstructionRecord
-	4, // 1: keelhaul.v1.InstructionRecord.seller_side:type_name -> keelhaul.v1.InstructionSide
-	4, // 2: keelhaul.v1.InstructionRecord.buyer_side:type_name -> keelhaul.v1.InstructionSide
-	7, // 3: keelhaul.v1.ReservationsReply.reservations:type_name -> keelhaul.v1.ReservationRecord
-	9, // 4: keelhaul.v1.OrdersReply.orders:type_name -> keelhaul.v1.OrderRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3,  // 0: keelhaul.v1.InstructionsReply.instructions:type_name -> keelhaul.v1.InstructionRecord
+	7,  // 1: keelhaul.v1.InstructionRecord.seller_side:type_name -> keelhaul.v1.InstructionSide
+	7,  // 2: keelhaul.v1.InstructionRecord.buyer_side:type_name -> keelhaul.v1.InstructionSide
+	6,  // 3: keelhaul.v1.InstructionSummary.totals:type_name -> keelhaul.v1.InstructionTotal
+	6,  // 4: keelhaul.v1.InstructionSummary.by_broker:type_name -> keelhaul.v1.InstructionTotal
+	10, // 5: keelhaul.v1.ReservationsReply.reservations:type_name -> keelhaul.v1.ReservationRecord
+	12, // 6: keelhaul.v1.OrdersReply.orders:type_name -> keelhaul.v1.OrderRecord
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_open_items_proto_init() }
@@ -865,17 +1084,20 @@ func file_open_items_proto_init() {
 	file_open_items_proto_msgTypes[1].OneofWrappers = []any{}
 	file_open_items_proto_msgTypes[2].OneofWrappers = []any{}
 	file_open_items_proto_msgTypes[3].OneofWrappers = []any{}
+	file_open_items_proto_msgTypes[4].OneofWrappers = []any{}
 	file_open_items_proto_msgTypes[5].OneofWrappers = []any{}
 	file_open_items_proto_msgTypes[6].OneofWrappers = []any{}
-	file_open_items_proto_msgTypes[7].OneofWrappers = []any{}
 	file_open_items_proto_msgTypes[8].OneofWrappers = []any{}
+	file_open_items_proto_msgTypes[9].OneofWrappers = []any{}
+	file_open_items_proto_msgTypes[10].OneofWrappers = []any{}
+	file_open_items_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_open_items_proto_rawDesc), len(file_open_items_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,7 +139,10 @@ async fn statements_add_up(seller: &Caller, buyer: &Caller) {
     let first = statement("limit=3").await;
     assert_eq!((&first["opening"], &first["closing"]), (&json!({}), &opening));
     assert_eq!((&first["to"], &first["next"]), (&json!("11"), &json!("12")));
-    assert_eq!(first["lines"][0], json!({"seq": "4", "kind": "issue", "asset": 1, "amount": "1000"}));
+    assert_eq!(
+        first["lines"][0],
+        json!({"seq": "4", "date": "1970-01-01", "op": "issue", "kind": "issue", "asset": 1, "amount": "1000"})
+    );
     assert_eq!(
         statement("from=12&limit=3").await["lines"],
         json!(lines),

@@ -178,6 +178,7 @@ async fn walk(caller: &Caller, news: &News) -> BTreeMap<String, Answer> {
         list_accounts AccountsRequest { date: Some(DAY.into()) }
         list_instructions InstructionsRequest {}
         get_instruction InstructionRequest { seller: ACCOUNT, buyer: 10, r#ref: 1 }
+        summarize_instructions InstructionSummaryRequest {}
         get_instruction_history InstructionHistoryRequest { seller: ACCOUNT, buyer: 10, r#ref: 1 }
         list_reservations AccountItemsRequest { account: ACCOUNT }
         list_orders AccountItemsRequest { account: ACCOUNT }

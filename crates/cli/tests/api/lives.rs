@@ -62,7 +62,8 @@ async fn each_use_of_a_ref_is_in_the_history_and_on_its_lines_before_and_after_i
         );
         assert_eq!(column(&txs, "reference"), json!([null, "bought", null, null, null, null]));
         for (reference, state) in [(1, "settled"), (2, "settled"), (3, "cancelled"), (4, "open")] {
-            assert_eq!(history(&operator, &format!("{reference}/history")).await.unwrap()["state"], state);
+            let found = history(&operator, &format!("{reference}/history")).await;
+            assert_eq!(found.map(|it| it["state"].clone()), Ok(state.into()), "{reference}, {is_stored}");
             assert_refused(history(&three, &format!("{reference}/history")).await, 403, "forbidden");
         }
         assert_refused(history(&one, "5/history").await, 404, "not_found");
@@ -110,4 +111,28 @@ async fn a_statement_goes_by_dates_and_backwards() {
         assert_refused(one.get(&format!("/v1/accounts/10/statement?{wrong}")).await, 400, "malformed");
     }
     assert_refused(one.get("/v1/accounts/10/statement?to_date=2027-01-08").await, 404, "not_found");
+}
+
+#[tokio::test]
+async fn the_summary_adds_up_each_readers_own_instructions() {
+    let (_venue, [operator, one, two, three, _]) = depository().await;
+    let (short, ready) = (instruct(20, 10, 1, 501, 7), instruct(20, 10, 2, 1, 11));
+    two.settles(json!([short, ready, instruct(20, 10, 3, 1, 100), instruct(20, 30, 1, 1, 1_000)])).await;
+    one.settles(json!([short, ready, instruct(19, 10, 1, 1, 20)])).await;
+    let total = |wait, count: u64, amount: u64| json!({"waiting_for": wait, "cash": 1, "count": count.to_string(), "cash_amount": amount.to_string()});
+    let summary = async |caller: &Caller| caller.get("/v1/instructions/summary").await.unwrap();
+    let own = summary(&one).await;
+    assert_eq!(
+        own["totals"],
+        json!([total("match", 1, 100), total("ready", 2, 31), total("securities", 1, 7)])
+    );
+    assert_eq!((&own["by_broker"], &own["next"]), (&json!([]), &Value::Null));
+    assert_eq!(summary(&three).await["totals"], json!([total("match", 1, 1_000)]));
+    let all = summary(&operator).await;
+    assert_eq!(column(&all["totals"], "cash_amount"), json!(["1100", "31", "7"]));
+    assert_eq!(column(&all["by_broker"], "broker"), json!([1, 1, 1, 2, 2, 2, 3]));
+    assert_eq!(
+        column(&all["by_broker"], "cash_amount"),
+        json!(["100", "31", "7", "1100", "11", "7", "1000"])
+    );
 }

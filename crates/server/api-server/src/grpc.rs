@@ -136,6 +136,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         "ListInstructions" => one!(open_items::instructions),
         "GetInstruction" => one!(open_items::instruction),
         "GetInstructionHistory" => one!(instruction_history::history),
+        "SummarizeInstructions" => one!(instruction_summary::summary),
         "ListReservations" => one!(open_items::reservations),
         "ListOrders" => one!(open_items::orders),
         "GetStatus" => one!(status::status),

@@ -13,7 +13,7 @@ use super::{
     Manifest, Span,
     sorted::{Cursor, Table},
 };
-use crate::parquet_file::{Column, Kind, ParquetFiles, damaged, encode};
+use crate::parquet_file::{Column, Kind, ParquetFiles, damaged};
 
 pub(crate) const WIDTH: usize = 5;
 type Row = [i64; WIDTH];
@@ -92,7 +92,8 @@ impl UnsortedSteps {
     }
 
     fn push(&mut self, key: i64, seq: Seq, id: InstructionId, step: &Step) {
-        for some in encode(&(id, step)).chunks(ROW_BYTES) {
+        let encoded = postcard::to_stdvec(&(id, step)).expect("encoding into memory cannot fail");
+        for some in encoded.chunks(ROW_BYTES) {
             let mut bytes = [0; ROW_BYTES];
             bytes[..some.len()].copy_from_slice(some);
             let word = |place: usize| i64::from_le_bytes(bytes.as_chunks().0[place]);

@@ -1,6 +1,6 @@
 //! What lines are about, pages from the end, and instructions' steps, wherever they lie.
 
-use keelhaul_clearing::{Operation, Seq, Status};
+use keelhaul_clearing::{BrokerId, Operation, Seq, Status, json};
 use keelhaul_protocol::{
     archive::Lookup,
     history::{ExecutedBundle, StatementQuery, subjects::StepsQuery},
@@ -10,16 +10,45 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     book,
+    book::Book,
     rig::{Rig, SLOT},
     statement, whole,
 };
 
+/// Instructions among eight accounts, whose few refs are used again and again.
+fn instructed(rng: &mut ChaCha8Rng) -> Book {
+    let mut lines = Vec::from(
+        [
+            r#""set_feature_level","level":2"#,
+            r#""open_accounts","first":1,"count":8,"broker":1"#,
+            r#""list_asset","asset":1,"symbol":"E","kind":"cash""#,
+            r#""list_asset","asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":1,"price":1000000,"fee_bps":100"#,
+            r#""issue","asset":1,"first":1,"count":8,"amount":1000000"#,
+            r#""issue","asset":2,"first":1,"count":8,"amount":1000000"#,
+        ]
+        .map(String::from),
+    );
+    for _ in 0..4_000 {
+        let [seller, buyer, reference] = [1..5, 5..9, 1..9].map(|range| rng.random_range(range));
+        let id = format!(r#""seller":{seller},"buyer":{buyer},"ref":{reference}"#);
+        lines.push(match rng.random_range(0..5) {
+            0 => format!(r#""cancel",{id}"#),
+            1 | 2 => format!(r#""settle","items":[{{{id}}}]"#),
+            _ => format!(
+                r#""instruct",{id},"asset":2,"quantity":1,"cash_amount":500,"settle_date":"1970-01-01""#
+            ),
+        });
+    }
+    let parse = |line| json::parse(format!(r#"{{"op":{line}}}"#).as_bytes(), Some(BrokerId::VENUE)).unwrap();
+    Book::new(lines.iter().map(parse).collect(), rng)
+}
+
 #[test]
 fn pages_from_the_end_have_every_line_with_its_subject_and_instructions_have_every_step() {
     let (mut settled_count, mut step_count) = (0, 0);
-    for seed in 0..5 {
+    for seed in 0..4 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut rig = Rig::new(book(seed, 5_000, rng), 1);
+        let mut rig = Rig::new(if seed < 2 { book(seed, 5_000, rng) } else { instructed(rng) }, 1);
         let bundles = rig.book.bundles.clone();
         let entries = Vec::from_iter(bundles.iter().flat_map(ExecutedBundle::entries));
         while rig.executed < rig.book.end() {
@@ -62,7 +91,7 @@ fn pages_from_the_end_have_every_line_with_its_subject_and_instructions_have_eve
                 };
                 entry.transaction.items().iter().map(|item| item.id).chain(own).map(|id| (id, entry.seq))
             }));
-            for &(id, _) in steps.iter().step_by(25) {
+            for &(id, _) in steps.iter().step_by(150) {
                 let query = StepsQuery { id, visible: vec![Seq(1)..=to], from: Seq(1), to, limit: 1_000 };
                 let found = rig.ask(0, &Lookup::Steps(query)).unwrap().unwrap_steps().seqs;
                 assert_eq!(

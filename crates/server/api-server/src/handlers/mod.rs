@@ -4,6 +4,7 @@ pub mod books;
 pub mod dry_run;
 pub mod feed;
 pub mod instruction_history;
+pub mod instruction_summary;
 pub mod keys;
 pub mod legs;
 pub mod log;

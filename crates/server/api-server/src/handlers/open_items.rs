@@ -19,12 +19,12 @@ use super::books::check_carrier;
 use crate::{broker_quota::Work, caller::Caller, level};
 
 const LIMIT_DEFAULT: u64 = 1_000;
-const LIMIT_MAX: u64 = 10_000;
+pub(super) const LIMIT_MAX: u64 = 10_000;
 /// Each instruction is tried, so a resolver is asked for no more than this at once.
 const SCAN_ITEMS_MAX: usize = 512;
 /// A broker's items may be far apart. After this long the search stops, and `next` says where.
 const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
-const WORK: Work = Work::ReadingLatest(64);
+pub(super) const WORK: Work = Work::ReadingLatest(64);
 
 /// What an instruction is `waiting_for`, where that has a word of its own.
 const WAITS: [(Status, &str); 5] = [

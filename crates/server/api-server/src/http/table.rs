@@ -214,6 +214,12 @@ table! {
         limit: Option<u64>
     ) => open_items::instructions(InstructionsRequest { state, after, limit }) -> InstructionsReply;
 
+    /// The count and the cash of the caller's open instructions, by what they are waiting for.
+    instruction_summary: get "/v1/instructions/summary" () (
+        /// The `next` of the page before. The totals of several pages add up.
+        after: Option<String>
+    ) => instruction_summary::summary(InstructionSummaryRequest { after }) -> InstructionSummary;
+
     /// One of the caller's open instructions.
     instruction: get "/v1/instructions/{seller}/{buyer}/{reference}" (seller: u32, buyer: u32, reference: u64) ()
         => open_items::instruction(InstructionRequest { seller, buyer, r#ref: reference }) -> InstructionRecord;
