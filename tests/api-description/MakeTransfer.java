@@ -24,7 +24,7 @@ public class MakeTransfer {
         List<LogEntry> log = api.log(1L, 1000L, null).getEntries();
         check(log.get(0).getTx().getOp().equals("open_accounts"), log.get(0));
         QueryReply held = api.query(new QueryRequest().accounts(List.of(11L)).minSeq(result.getSeq()));
-        Statement statement = api.statement(11L, null, Long.valueOf(held.getSeq()), null, null, null);
+        Statement statement = api.statement(11L, null, Long.valueOf(held.getSeq()), null, null, null, null, null, null);
         check(statement.getClosing().equals(held.getAccounts().get(0).getBalances()), statement);
         check(!api.status().getNodes().isEmpty(), "no nodes");
 

@@ -122,6 +122,10 @@ table! {
         /// Only this business day, which must not be after the business date. Give it again with each `from` that a page's `next` names.
         #[param(format = Date)]
         date: Option<String>,
+        /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
+        limit: Option<u64>,
+        /// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
+        generation: Option<String>,
         /// In place of `date`: the first business day to cover.
         #[param(format = Date)]
         from_date: Option<String>,
@@ -129,11 +133,7 @@ table! {
         #[param(format = Date)]
         to_date: Option<String>,
         /// `oldest` unless given. With `newest` the lines and the pages go backwards, and `next` is the `to` to go on with.
-        order: Option<String>,
-        /// The most lines, unless one transaction alone has more. 10,000 unless given, and at most 50,000 are given.
-        limit: Option<u64>,
-        /// The generation in which `from` and `to` were learnt. If a recovery has not kept both, the answer is `recovered`.
-        generation: Option<String>
+        order: Option<String>
     ) => books::statement(StatementRequest { account, from, to, date, from_date, to_date, order, limit, generation }) -> Statement;
 
     /// An account's record, with its authorities and its balances.
