@@ -285,7 +285,7 @@ pub(crate) fn known_finality(sources: &Sources, generation: u32) -> anyhow::Resu
     let archives = sources.folders.iter().filter(|folder| folder.node.role == Role::Archive);
     let store = sources.store.for_reading(generation).skipping();
     keelhaul_archive::known_finality(&store, archives.map(|folder| &*folder.disk))
-        .context("cannot read the ledgers' floor in the store or in an archive's folder")
+        .context("cannot read the store or an archive's folder")
 }
 
 /// Whether the base ledger has lost what was final. No archive runs during a recovery that could hold the ledgers to their floor.
