@@ -49,3 +49,5 @@ So the period is a fixed 10 ms. A broker's dry run gets one pass in 8 ms anyway,
 ## What was measured
 
 No step has been timed by itself, and no profile was taken after the shards came, so the figures above are the only ones.
+As a check of function only, a development build ran `keelhaul bench --workload market --accounts 20000 --in-flight 3000 --reads 300 --feeds 5 --check`, with the thresholds for splitting lowered.
+Of its 94,312 transactions 86,778 ran on leased values, all 2,400 reads were answered, and every result and the root matched serial execution.
