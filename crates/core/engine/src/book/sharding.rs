@@ -1,6 +1,6 @@
 //! When the book is split. That never changes a result.
 //!
-//! Splitting takes the cache misses off the ordered stage, and about doubles the processor time. So it pays only while
+//! Splitting takes the cache misses off the ordered stage, and about triples the processor time. So it pays only while
 //! transactions wait, the state is too large for the cache, and nearly all that they touch can be foreseen.
 
 use keelhaul_clearing::Seq;
