@@ -53,6 +53,8 @@ The longest turn in bursts of 200 grew, from 6 to 10 ms to 10 to 27. I suspect t
 ### Wrong guesses
 
 - I expected the registry's lane to stay on its home worker. In a real venue with a small load, that worker ran for 0.1 ms and another for 83. Whoever decodes a batch would otherwise sleep, and so admits it too. That saves a wake-up, but affinity holds only while workers are busy.
+- I expected seeded workers to find a strike that drains only the first batch. Planted, it passed 500 random logs, and 20 padded to many batches. It does harm only if batches are admitted between the node's last look and its strike, and seeded workers get on only inside the scheduler's calls.
+  A test now sets that scene directly. The whole simulation probably has the same blind spot.
 - The benchmark took a resolver that wanted to sleep for one that was done, and failed. Any other driver of a resolver with real threads must give it a waker too.
 
 ## What is left

@@ -61,10 +61,12 @@ fn draw_request(random: &mut StdRng) -> (Request, KeyProof) {
     (request, if sender == 0 || random.random() { venue } else { broker })
 }
 
-fn draw_log(random: &mut StdRng) -> Vec<Command> {
+/// So many empty entries come before each bundle.
+fn draw_log(random: &mut StdRng, padding: usize) -> Vec<Command> {
     let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
     let (mut log, mut open) = (vec![Command::SwitchBlocks], Vec::new());
     for number in 0..8 {
+        log.extend(vec![Command::Nothing; padding]);
         let requests = Vec::from_iter((0..random.random_range(1..=3)).map(|_| draw_request(random)));
         let index = LogIndex(log.len() as u64 + 1);
         let strikable = (0..).zip(&requests).filter(|(_, (request, _))| request.can_be_struck());
@@ -87,12 +89,16 @@ fn draw_log(random: &mut StdRng) -> Vec<Command> {
     log
 }
 
-/// Reads the rulings first, as a recovery does, and so admits each entry once.
-fn with_hindsight(log: &[Command]) -> (Vec<Command>, Registry, FeatureLevel) {
-    let struck = BTreeSet::from_iter(log.iter().flat_map(|command| match command {
+fn struck_in(log: &[Command]) -> BTreeSet<Place> {
+    BTreeSet::from_iter(log.iter().flat_map(|command| match command {
         Command::Ruling(Ruling::Strike(places, _)) => places.clone(),
         _ => Vec::new(),
-    }));
+    }))
+}
+
+/// Reads the rulings first, as a recovery does, and so admits each entry once.
+fn with_hindsight(log: &[Command]) -> (Vec<Command>, Registry, FeatureLevel) {
+    let struck = struck_in(log);
     let (keys, mut registry, mut level) = (Authorizer::new(keys()), Registry::default(), FeatureLevel::FIRST);
     let mut commands = log.to_vec();
     for (index, command) in (1..).map(LogIndex).zip(&mut commands) {
@@ -176,7 +182,7 @@ fn read(
 fn what_is_admitted_depends_on_the_log_alone() {
     for seed in 0..500 {
         let random = &mut StdRng::seed_from_u64(seed);
-        let log = draw_log(random);
+        let log = draw_log(random, 0);
         let (commands, registry, level) = with_hindsight(&log);
         let mut made = Vec::new();
         let readers = [(1, false), (4, false), (1000, false), (1, true), (4, true)];
@@ -192,5 +198,22 @@ fn what_is_admitted_depends_on_the_log_alone() {
             );
             made = blocks;
         }
+    }
+}
+
+#[test]
+fn a_strike_renumbers_the_batches_that_are_under_way_behind_it() {
+    for seed in 0..20 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let log = draw_log(random, 2_000);
+        let (_, mut resolver) = read(&[], &[], 1, 4, random);
+        let entries = log.iter().map(|it| LogEntry { link: None, command: it.clone() });
+        resolver.intake.push((1..).map(LogIndex).zip(entries).collect());
+        let workers = &resolver.validator.engine.workers;
+        resolver.intake.feed(&mut resolver.pipeline, workers);
+        // All are admitted by the old numbers, and none is collected.
+        workers.scheduler().run_here();
+        resolver.strike(struck_in(&log));
+        assert!(*resolver.pipeline.registry() == with_hindsight(&log).1, "seed {seed}");
     }
 }
