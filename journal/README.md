@@ -19,22 +19,36 @@ If you read only a few, read these, in this order:
 
 **The decisions of version 0.6**
 
+- [A back office tries CSV and references](a-back-office-tries-csv-and-references.md)
 - [A benchmark that can be believed](a-benchmark-to-believe.md)
 - [Opening a day without reading history](a-day-without-history.md)
 - [A file is its name](a-file-is-its-name.md)
+- [A floor with a hash](a-floor-with-a-hash.md)
 - [Coming back without the base ledger](a-new-ledger.md)
+- [A stall is not an overload](a-stall-is-not-an-overload.md)
 - [A store has an id](a-store-has-an-id.md)
 - [An independent attack on `resume` and the upgrade](an-independent-attack-on-resume-and-the-upgrade.md)
 - [An independent attack on the new ledger and the store's key](an-independent-attack-on-the-store.md)
+- [An independent check of the last fixes](an-independent-check-of-the-last-fixes.md)
+- [An instruction's life](an-instructions-life.md)
 - [An upgrade is one stop](an-upgrade-is-one-stop.md)
 - [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
 - [Checking level 4 where things meet](checking-level-4.md)
 - [CI in 15 minutes](ci-in-15-minutes.md)
+- [A CSV row is a JSON object, spelled for people](csv-rows-are-json-objects.md)
 - [Epochs and floors](epochs-and-floors.md)
 - [Feature level 4 in the core](feature-level-4-in-the-core.md)
+- [Gentle returns](gentle-returns.md)
 - [An independent check of changed tests](independent-check-of-changed-tests.md)
+- [A scheduler of lanes, and the intake on it](lanes-and-the-intake.md)
 - [One table of operations](one-table-of-operations.md)
+- [Reads and dispatch on a split book](reads-on-shards.md)
+- [Reads under overload](reads-under-overload.md)
+- [References and memos](references-and-memos.md)
 - [Replacing a file](replacing-a-file.md)
+- [Shards and leases](shards-and-leases.md)
+- [The annexes' key follows the log](the-annexes-key-follows-the-log.md)
+- [The block's format](the-blocks-format.md)
 - [The main job at level 4](the-main-job-at-level-4.md)
 - [Versions of the store's key](versions-of-the-stores-key.md)
 
