@@ -8,7 +8,7 @@
 use std::time::Instant;
 
 use keelhaul_clearing::{RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Engine, STEP_MAX, Workers};
+use keelhaul_engine::{Book, Engine, STEP_MAX, Workers};
 use keelhaul_protocol::speculation::{PackedTraces, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -85,7 +85,7 @@ fn prepare(name: &str, count: usize) -> Input {
 /// Returns the seconds that it took.
 fn measure(input: &Input, engine: &mut Engine) -> f64 {
     input.chunks.iter().for_each(|chunk| engine.traces.admit(chunk));
-    let (mut state, mut executed, mut packed) = (input.state.clone(), 0, 0);
+    let (mut state, mut executed, mut packed) = (Book::new(input.state.clone()), 0, 0);
     let began = Instant::now();
     while executed < input.log.len() {
         let offered = &input.log[executed..input.log.len().min(executed + STEP_MAX)];

@@ -199,10 +199,11 @@ impl Registry {
     }
 
     /// What is left without its ids and its place in a log. All that comes through any gap that has its annexes.
+    /// The switch of the blocks' form belongs to a log, and the next leader makes it again.
     #[must_use]
     pub fn without_ids(self) -> Self {
         let position = Position { seq: self.position.seq, batch: self.position.batch, ..Position::default() };
-        let mut rest = Self { ids: Default::default(), ..self };
+        let mut rest = Self { ids: Default::default(), blocks_switched_at: None, ..self };
         rest.restart_at(position);
         rest
     }
