@@ -23,6 +23,12 @@ This way an account's steps lie together, and a page reads each of its row group
 
 A first version cut the output of the files' `encode` into words. That begins with a format's byte, so every stored step was misread, and a stored instruction was `not_found`. The test that reads before and after storing found it.
 
+## Runs without the table
+
+At first a run of 0.5 counted as having no steps, so after an upgrade a settled instruction was `not_found`.
+Such a run could be made again as a damaged one is, by deleting its manifest. But the catalog then ends before it, so storing would stand still until all history had been indexed again. That was not built.
+The answer has `known_from` instead. A merge gives each such run one row that says where it ended, and later merges carry that row like any other.
+
 ## Newest first
 
 The index is read forwards, with sums brought forward. In place of a second reader, the archive bisects for a start from which one page reaches the end. It stops at `limit` lines or at 1,000.

@@ -3531,11 +3531,13 @@ func (x *InstructionHistoryRequest) GetGeneration() string {
 // The entries that changed an instruction, oldest first. A `ref` that was used again has each use.
 type InstructionHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How its last use stands: `open`, `settled` or `cancelled`.
+	// How its last use stands: `open`, `settled` or `cancelled`. It is `unknown` if it is not open, and has no entry from `known_from` on.
 	State   string      `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	Entries []*LogEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Unless this is the last page: the `from` to go on with.
-	Next          *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Next *uint64 `protobuf:"varint,3,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// Unless the history is whole: the sequence number before which its entries are not indexed, and so are left out.
+	KnownFrom     *uint64 `protobuf:"varint,4,opt,name=known_from,json=knownFrom,proto3,oneof" json:"known_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3587,6 +3589,13 @@ func (x *InstructionHistory) GetEntries() []*LogEntry {
 func (x *InstructionHistory) GetNext() uint64 {
 	if x != nil && x.Next != nil {
 		return *x.Next
+	}
+	return 0
+}
+
+func (x *InstructionHistory) GetKnownFrom() uint64 {
+	if x != nil && x.KnownFrom != nil {
+		return *x.KnownFrom
 	}
 	return 0
 }
@@ -3968,12 +3977,15 @@ const file_keelhaul_proto_rawDesc = "" +
 	"generation\x88\x01\x01B\a\n" +
 	"\x05_fromB\b\n" +
 	"\x06_limitB\r\n" +
-	"\v_generation\"\x81\x01\n" +
+	"\v_generation\"\xb8\x01\n" +
 	"\x12InstructionHistory\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.keelhaul.v1.LogEntryR\aentries\x12\x1b\n" +
-	"\x04next\x18\x03 \x01(\x04B\x020\x01H\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next2\xbb\x12\n" +
+	"\x04next\x18\x03 \x01(\x04B\x020\x01H\x00R\x04next\x88\x01\x01\x12&\n" +
+	"\n" +
+	"known_from\x18\x04 \x01(\x04B\x020\x01H\x01R\tknownFrom\x88\x01\x01B\a\n" +
+	"\x05_nextB\r\n" +
+	"\v_known_from2\xbb\x12\n" +
 	"\bKeelhaul\x12>\n" +
 	"\x06Submit\x12\x1a.keelhaul.v1.SubmitRequest\x1a\x18.keelhaul.v1.SubmitReply\x12J\n" +
 	"\n" +

@@ -231,6 +231,48 @@ kept! {
 }
 
 #[test]
+fn an_instructions_history_says_where_it_begins_also_once_the_older_runs_are_merged() {
+    let dir = unpack(&keelhaul_golden::folder().join("venue-998d44d5.tar.xz"));
+    let kept = fs::read_to_string(dir.path().join("log")).unwrap().lines().count() as u64;
+    let cluster = start(&dir, Options { slot_ms: Some(120), ..Options::default() });
+    let (manifest, http) = (cluster.manifest(), reqwest::blocking::Client::new());
+    let connection = Connection::new(&manifest);
+    let Connection { client, threads } = &connection;
+    let stream = client.stream("later", 1);
+    let store = |line: &str| {
+        let transaction = json::parse(line.as_bytes(), Some(BrokerId::VENUE)).unwrap();
+        threads.block_on(stream.submit([transaction].iter().collect())).unwrap();
+        until("it is stored", || connection.status().stored == connection.status().executed);
+    };
+    let history = |id: &str| -> serde_json::Value {
+        let request = http.get(format!("{}/v1/instructions/{id}/history", manifest.gateways[0]));
+        serde_json::from_str(&request.bearer_auth(&manifest.keys[&2]).send().unwrap().text().unwrap())
+            .unwrap()
+    };
+    let assert_histories = || {
+        for (id, state, count) in [("2/1/7", "unknown", 0), ("2/1/8", "open", 0), ("2/1/9", "cancelled", 1)] {
+            let found = history(id);
+            assert_eq!(found["state"], state, "{found}");
+            assert_eq!(found["known_from"], (kept + 1).to_string(), "{found}");
+            assert_eq!(found["entries"].as_array().map_or(0, Vec::len), count, "{found}");
+        }
+    };
+    store(r#"{"op":"cancel","seller":2,"buyer":1,"ref":9}"#);
+    assert_histories();
+    until("an old run is merged with a new one", || {
+        store(r#"{"op":"set_date_limit","days":9}"#);
+        paths_under(&dir.path().join("store/index/manifests")).iter().any(|path| {
+            let span = path.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
+            span.0.parse().is_ok_and(|first: u64| first <= kept)
+                && span.1.parse().is_ok_and(|last: u64| last > kept)
+        })
+    });
+    // The archives read the catalog again to learn of this one.
+    store(r#"{"op":"set_date_limit","days":9}"#);
+    assert_histories();
+}
+
+#[test]
 fn a_sequencer_refuses_a_folder_that_was_never_activated() {
     let dir = unpack(&keelhaul_golden::folder().join("venue-48b8ed49-backlog.tar.xz"));
     let node = ["node", "--config", "config/sequencer-0.toml", "--data-dir", "data/sequencer-0"];

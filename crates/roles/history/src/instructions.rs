@@ -66,7 +66,14 @@ pub(crate) fn own_reference(life: &[(Seq, Step)], at: Seq, reader: BrokerId) -> 
 
 /// The view must reach the query's `to`.
 pub(crate) fn history(view: &HistoryView, query: &StepsQuery) -> io::Result<Steps> {
-    let life = lives(view, query.id.seller, [query.id], query.to)?.remove(&query.id).unwrap_or_default();
+    let mut life = lives(view, query.id.seller, [query.id], query.to)?.remove(&query.id).unwrap_or_default();
+    let mut unindexed = None;
+    for last in view.files.read_each(&view.catalog.runs, |run| instructions::last_unindexed(&view.files, run))
+    {
+        unindexed = unindexed.max(last?);
+    }
+    // An earlier run may have been made again, but its last step need not be the instruction's last.
+    life.retain(|&(seq, _)| Some(seq) > unindexed);
     let is_visible = |seq: &Seq| query.visible.iter().any(|stretch| stretch.contains(seq));
     let visible = || life.iter().map(|&(seq, _)| seq).filter(is_visible);
     let limit = query.limit.min(REFERENCE_PAGE_MAX + 1) as usize;
@@ -77,5 +84,8 @@ pub(crate) fn history(view: &HistoryView, query: &StepsQuery) -> io::Result<Step
             .last()
             .filter(|(seq, _)| is_visible(seq))
             .map(|(_, step)| matches!(step, Step::Cancel)),
+        known_from: unindexed
+            .filter(|last| query.visible.iter().any(|stretch| stretch.start() <= last))
+            .map(|last| Seq(last.0 + 1)),
     })
 }

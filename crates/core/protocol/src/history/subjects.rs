@@ -126,4 +126,6 @@ pub struct Steps {
     pub is_any_visible: bool,
     /// Whether the last of all was a `cancel`, if the reader sees that one.
     pub ends_with_cancel: Option<bool>,
+    /// Where the steps begin to count, if the reader may see earlier ones that are not indexed.
+    pub known_from: Option<Seq>,
 }

@@ -13,11 +13,13 @@ use super::{
     Manifest, Span,
     sorted::{Cursor, Table},
 };
-use crate::parquet_file::{Column, Kind, ParquetFiles, damaged};
+use crate::parquet_file::{Column, Kind, ParquetFiles, Rows, damaged};
 
 pub(crate) const WIDTH: usize = 5;
 type Row = [i64; WIDTH];
 const ROW_BYTES: usize = 24;
+/// Under this key a merged run has the last transaction of each run in it that had no such table.
+const UNINDEXED: i64 = -1;
 
 #[derive(Default)]
 pub(crate) struct Instructions;
@@ -105,6 +107,28 @@ impl UnsortedSteps {
         self.0.sort_by_key(|row| row[0]);
         self.0
     }
+}
+
+/// What a run without this table brings to a merge, so that it does not pass for one without steps.
+pub(crate) fn stand_in(run: &Manifest) -> Rows<WIDTH, 0> {
+    let mut rows = Rows::default();
+    if !run.has(Instructions::NUMBER) {
+        rows.push([UNINDEXED, run.span.last.0.cast_signed(), 0, 0, 0], []);
+    }
+    rows
+}
+
+/// The last transaction of a run whose steps are not indexed.
+pub(crate) fn last_unindexed(files: &ParquetFiles, run: &Manifest) -> io::Result<Option<Seq>> {
+    if !run.has(Instructions::NUMBER) {
+        return Ok(Some(run.span.last));
+    }
+    let (mut cursor, mut last) = (Cursor::<WIDTH>::seek::<Instructions>(files, run, (UNINDEXED, 0))?, None);
+    while let Some(group) = cursor.next_group((UNINDEXED, i64::MAX))? {
+        let rows = (0..group.len()).map(|row| group.numbers_at(row)).filter(|row| row[0] == UNINDEXED);
+        last = last.max(rows.map(|row| Seq(row[1].cast_unsigned())).max());
+    }
+    Ok(last)
 }
 
 /// What a run has under some keys, which are in order, and within a span. No row group is read twice.

@@ -19,7 +19,7 @@ use super::{
     Manifest, Span,
     brokers::Brokers,
     holdings::Holdings,
-    instructions::Instructions,
+    instructions::{self, Instructions},
     lines::Lines,
     marks::Marks,
     note_readers::NoteReaders,
@@ -78,9 +78,10 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         NoteReaders::NUMBER,
         Some(merge_table::<NoteReaders, _>(&files, &runs, Vec::new()).await?),
     );
+    let stand_ins = runs.iter().map(|run| instructions::stand_in(run)).collect();
     merged.set_parts(
         Instructions::NUMBER,
-        Some(merge_table::<Instructions, _>(&files, &runs, Vec::new()).await?),
+        Some(merge_table::<Instructions, _>(&files, &runs, stand_ins).await?),
     );
     Ok(merged)
 }

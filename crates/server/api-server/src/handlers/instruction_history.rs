@@ -46,8 +46,10 @@ pub async fn history(
                 Code::Forbidden.because("the instruction ended while this broker carried neither side")
             );
         }
+        None if steps.known_from.is_some() => "unknown",
         None => return Err(Code::NotFound.because("this broker has no history of such an instruction")),
     };
     let (entries, next) = references::page(service, caller, &steps.seqs, limit, None).await?;
-    Ok(rpc::InstructionHistory { state: state.to_owned(), entries, next })
+    let known_from = steps.known_from.map(|seq| seq.0);
+    Ok(rpc::InstructionHistory { state: state.to_owned(), entries, next, known_from })
 }
