@@ -209,7 +209,7 @@ fn a_new_leader_seals_before_it_appends_the_bundles_that_waited() {
     }
     let second = scene.leader().unwrap();
     let log = commands(scene.subscribe(second, 0, u64::MAX, false));
-    let term = log.rsplit(|command| command == "SwitchFormats").next().unwrap();
+    let term = log.rsplit(|command| command == "SwitchBlocks").next().unwrap();
     assert!(term[0] == "Seal" && term.contains(&"0".to_owned()), "{log:?}");
 }
 
