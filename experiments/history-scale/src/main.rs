@@ -68,6 +68,7 @@ fn execute(params: Params, count: u64) -> Receiver<ExecutedBundle> {
                 detail.into_iter().for_each(|detail| details.push(&(place, detail)));
             }
             let executed = ExecutedBundle {
+                brokers: Default::default(),
                 first: Seq(bundle * BUNDLE_TRANSACTIONS as u64 + 1),
                 time: Timestamp(1_799_000_000_000 + bundle),
                 requests: requests.take(),
@@ -142,7 +143,14 @@ impl Driver {
 
     fn lines(&mut self, account: u32, from: u64, limit: u32) -> usize {
         let (account, from, to) = (AccountId(account), Seq(from), self.historian.stored());
-        match self.ask(Lookup::Statement(StatementQuery { account, from, to, limit })) {
+        match self.ask(Lookup::Statement(StatementQuery {
+            account,
+            from,
+            to,
+            limit,
+            is_from_end: false,
+            reader: Default::default(),
+        })) {
             LookupResult::Statement(statement) => statement.lines.len(),
             other => panic!("a statement was answered with {other:?}"),
         }
