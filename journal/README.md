@@ -27,6 +27,7 @@ If you read only a few, read these, in this order:
 - [Coming back without the base ledger](a-new-ledger.md)
 - [A stall is not an overload](a-stall-is-not-an-overload.md)
 - [A store has an id](a-store-has-an-id.md)
+- [An attack on the sharded resolver](an-attack-on-the-sharded-resolver.md)
 - [An independent attack on `resume` and the upgrade](an-independent-attack-on-resume-and-the-upgrade.md)
 - [An independent attack on the new ledger and the store's key](an-independent-attack-on-the-store.md)
 - [An independent check of the last fixes](an-independent-check-of-the-last-fixes.md)
@@ -49,6 +50,7 @@ If you read only a few, read these, in this order:
 - [Shards and leases](shards-and-leases.md)
 - [The annexes' key follows the log](the-annexes-key-follows-the-log.md)
 - [The block's format](the-blocks-format.md)
+- [The first shards, timed](the-first-shards-timed.md)
 - [The main job at level 4](the-main-job-at-level-4.md)
 - [Versions of the store's key](versions-of-the-stores-key.md)
 

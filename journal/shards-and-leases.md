@@ -65,6 +65,7 @@ With `--check`, 3,100,463 results of `depository` equalled serial execution.
 - **That the shards would double the processor time.** The workers took 3,700, waking and waiting included, so it is about three times as much. Scattering misses the cache again, as it did in the prototype.
 - **That a step could be four batches long.** Tests use tiny batches, and each step takes simulated time, so three tests of the executors' capacity failed. A step is now bounded in transactions, and asks for more batches as it goes.
 - **That the swarm would reach far reads by itself.** Its books are so small that everything stayed leased, and its own count of them failed. Now some seeds route for the wrong transactions, and small batches get tiny caches.
+- **That a random hash could not reach the simulation.** It decides which unpinned values are evicted, and so the count of far reads. No result changed, but one seed gave 30 and then 31, and the test of repeatability failed in one of two runs. The seed is now fixed without real threads.
 
 ## How it is tested
 

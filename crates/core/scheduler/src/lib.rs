@@ -116,6 +116,12 @@ impl Scheduler {
         ticket::pair(self, None)
     }
 
+    /// A seed for a hash whose collisions steer the work. Without real threads it is fixed, so that a simulation repeats.
+    pub fn hash_seed(&self) -> u64 {
+        use std::hash::{BuildHasher, RandomState};
+        if self.0.workers == Kind::Threads { RandomState::new().hash_one(0) } else { 0 }
+    }
+
     /// Has the workers begin what is queued. The caller wakes one at most, and that one wakes the rest.
     pub fn share(&self) {
         match self.0.workers {

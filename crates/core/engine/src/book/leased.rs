@@ -82,16 +82,16 @@ pub(crate) struct Leased {
 
 impl Leased {
     /// The shards must have all of the partitions that `home` had.
-    pub fn new(home: State, shards: Shards, batch_size: usize) -> Self {
+    pub fn new(home: State, shards: Shards, batch_size: usize, seed: u64) -> Self {
         // This suits batches of 512. Smaller ones get far less, so that tests evict and spill.
         let buckets = batch_size * batch_size / 8;
         Self {
             home,
             far: Far { shards, count: AtomicU64::new(0) },
-            accounts: Leases::new(buckets / 2, AccountId(0)),
-            balances: Leases::new(buckets, 0),
-            authorities: Leases::new(buckets / 4, (AccountId(0), BrokerId(0))),
-            rows: Leases::new(buckets / 4, RowKey::first(Table::Reserved, 0)),
+            accounts: Leases::new(buckets / 2, AccountId(0), seed),
+            balances: Leases::new(buckets, 0, seed),
+            authorities: Leases::new(buckets / 4, (AccountId(0), BrokerId(0)), seed),
+            rows: Leases::new(buckets / 4, RowKey::first(Table::Reserved, 0), seed),
             new_authorities: BTreeSet::new(),
             new_rows: BTreeSet::new(),
             outbox: Default::default(),

@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, Hash};
 
 use elsa::sync::FrozenMap;
-use foldhash::{HashMap, fast::RandomState};
+use foldhash::{HashMap, fast::FixedState};
 use keelhaul_state::prefetch;
 
 const WAYS: usize = 3;
@@ -66,7 +66,7 @@ impl<K: Copy + Eq, V> Bucket<K, V> {
 pub(super) struct Leases<K, V> {
     buckets: Box<[Bucket<K, V>]>,
     /// It is seeded, as brokers choose the keys.
-    hasher: RandomState,
+    hasher: FixedState,
     /// Those whose buckets were full of pinned values.
     spilled: HashMap<K, (Stamps, V)>,
     /// What was read under a shard's lock in this term, unless it is leased since.
@@ -76,7 +76,7 @@ pub(super) struct Leases<K, V> {
 
 impl<K: Copy + Eq + Hash, V: Clone + Default> Leases<K, V> {
     /// It has at least so many buckets, whose empty ways hold any key.
-    pub fn new(buckets: usize, any_key: K) -> Self {
+    pub fn new(buckets: usize, any_key: K, seed: u64) -> Self {
         let empty = |_| Bucket {
             keys: [any_key; _],
             stamps: Default::default(),
@@ -86,7 +86,7 @@ impl<K: Copy + Eq + Hash, V: Clone + Default> Leases<K, V> {
         };
         Self {
             buckets: (0..buckets.next_power_of_two()).map(empty).collect(),
-            hasher: RandomState::default(),
+            hasher: FixedState::with_seed(seed),
             spilled: HashMap::default(),
             far: FrozenMap::new(),
             now: Term(0),

@@ -107,7 +107,7 @@ impl Book {
                 None => {
                     let ahead = Ahead::new(scheduler.clone(), home.shared_terms(), batch_size);
                     self.split = Some(Box::new(Split {
-                        leased: Leased::new(home, shards.clone(), batch_size),
+                        leased: Leased::new(home, shards.clone(), batch_size, scheduler.hash_seed()),
                         ahead,
                     }));
                 }
