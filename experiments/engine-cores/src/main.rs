@@ -90,9 +90,11 @@ fn measure(input: &Input, engine: &mut Engine) -> f64 {
     while executed < input.log.len() {
         let offered = &input.log[executed..input.log.len().min(executed + STEP_MAX)];
         let runs = vec![ENTRY_TRANSACTIONS; executed / ENTRY_TRANSACTIONS - packed];
-        let step = engine.step(&mut state, Seq(executed as u64 + 1), offered, &runs, Vec::new());
-        executed += step.executed;
-        packed += std::hint::black_box(step.packed).len();
+        let runs = engine.take_runs(runs);
+        packed = executed / ENTRY_TRANSACTIONS;
+        engine.workers.scheduler().push(|| drop(std::hint::black_box(runs.pack())));
+        engine.workers.scheduler().share();
+        executed += engine.step(&mut state, Seq(executed as u64 + 1), offered).executed;
     }
     began.elapsed().as_secs_f64()
 }

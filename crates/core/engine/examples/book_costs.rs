@@ -91,16 +91,14 @@ impl Rig {
             let began = Instant::now();
             let seqs = Seq(self.executed + 1)..Seq(first + waiting.len() as u64);
             self.engine.expect(&mut self.book, seqs, |seq| &waiting[(seq.0 - first) as usize]);
-            let done =
-                self.engine.step(&mut self.book, Seq(self.executed + 1), rest, &[], Vec::new()).executed;
+            let done = self.engine.step(&mut self.book, Seq(self.executed + 1), rest).executed;
             times.steps.push(began.elapsed());
             (rest, self.executed) = (&rest[done..], self.executed + done as u64);
         }
         let began = Instant::now();
-        let mut step =
-            self.engine.step(&mut self.book, Seq(self.executed + 1), &[], &[transactions.len()], Vec::new());
+        let mut packed = self.engine.take_runs(vec![transactions.len()]).pack();
         times.packing += began.elapsed();
-        step.packed.pop().expect("one run was asked for").writes
+        packed.pop().expect("one run was asked for").writes
     }
 
     fn trace(&mut self, transactions: &[Transaction]) {

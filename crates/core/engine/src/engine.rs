@@ -12,13 +12,13 @@ use keelhaul_state::{Catalog, State};
 use crate::{
     book::{Book, Sharding, Split},
     forecast::FORECAST_COST,
-    journal::{Executed, Journal, Packers, Packing},
     lookahead::{self, Call, Walk},
+    packing::{Runs, Unpacked},
     serial_pass::{PassResult, Store, prefetch, serial_pass},
     timed_runner::{RuleRun, TimedRunner},
     traces::Traces,
     verdicts::{BUDGET, PAUSE_COST, RuleCall, Source, Verdicts},
-    workers::{Job, Workers},
+    workers::Workers,
 };
 
 /// The most transactions in a step. They take a few milliseconds, which only a resolver that is behind ever spends.
@@ -51,8 +51,6 @@ pub struct Totals {
 pub struct Step<'a> {
     /// How many transactions it executed.
     pub executed: usize,
-    /// The runs that it was asked to pack.
-    pub packed: Vec<Executed>,
     /// Every verdict that it took from a trace, and every call that it ran.
     pub calls: &'a [RuleCall],
 }
@@ -62,12 +60,9 @@ pub struct Step<'a> {
 #[repr(align(128))]
 struct WorkerState {
     runner: TimedRunner,
-    packers: Packers,
     /// What it has spent in the present round of looking ahead.
     spent: u64,
 }
-
-type Task<'a> = Box<dyn FnOnce(&mut WorkerState) + Send + 'a>;
 
 /// Executes transactions in sequence order.
 pub struct Engine {
@@ -86,9 +81,7 @@ pub struct Engine {
     pub sharding: Sharding,
     worker_states: Vec<WorkerState>,
     /// The transactions that are executed and not yet packed.
-    journal: Journal,
-    /// Those that the workers are packing, while the serial pass adds to the other.
-    closed_journal: Journal,
+    journal: Unpacked,
     calls: Vec<RuleCall>,
     runs: Vec<RuleRun>,
     unfinished: Vec<Trace>,
@@ -122,8 +115,7 @@ impl Engine {
             blocks_switched_at: None,
             may_be_struck: false,
             sharding: Sharding::default(),
-            journal: Journal::default(),
-            closed_journal: Journal::default(),
+            journal: Unpacked::default(),
             calls: Vec::new(),
             runs: Vec::new(),
             unfinished: Vec::new(),
@@ -140,7 +132,7 @@ impl Engine {
 
     /// Forgets what it has not yet packed, so that it can go on from another state.
     pub fn restart(&mut self) {
-        (self.journal, self.prepared_rules, self.irreversible) = (Journal::default(), 0, Seq(0));
+        (self.journal, self.prepared_rules, self.irreversible) = (Unpacked::default(), 0, Seq(0));
     }
 
     /// Has each step end once its rules have cost this much, if that is sooner than usual.
@@ -197,31 +189,15 @@ impl Engine {
     /// Executes the first of `transactions`, which is numbered `first`, and as many more as take a few milliseconds.
     /// If that one's calls are very slow, it takes several steps.
     /// `book` is then exactly what executing them one at a time would have made it.
-    ///
-    /// Meanwhile it has every one of the `jobs` done, and packs the oldest of the transactions that earlier steps
-    /// executed, in runs of the given lengths.
-    pub fn step(
-        &mut self,
-        book: &mut Book,
-        first: Seq,
-        transactions: &[Transaction],
-        run_lengths: &[usize],
-        jobs: Vec<Job<'_>>,
-    ) -> Step<'_> {
+    pub fn step(&mut self, book: &mut Book, first: Seq, transactions: &[Transaction]) -> Step<'_> {
         let transactions = &transactions[..transactions.len().min(STEP_MAX)];
         self.calls.clear();
         let looks_ahead = self.looks_ahead();
         let is_leased = book.is_split() && !looks_ahead;
         let (scheduler, batch_size) = (self.workers.scheduler().clone(), self.sharding.batch_size());
         let mut far_reads = None;
-        let size = jobs.iter().map(|job| job.size).chain(run_lengths.iter().copied()).sum();
-        let mut packing = Packing::begin(&mut self.journal, &mut self.closed_journal, run_lengths);
+        let size = transactions.len();
         let undecoded = self.traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64));
-        let decoding = undecoded.map(|chunk| -> Task { Box::new(|_| _ = chunk.decoded()) });
-        let jobs = jobs.into_iter().map(|job| -> Task { Box::new(|_| job.run()) });
-        let tasks = decoding
-            .chain(jobs)
-            .chain(packing.tasks().map(|task| -> Task { Box::new(|it| task(&mut it.packers)) }));
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
         let switches = [self.switched_at, self.blocks_switched_at];
         let pass = |worker: &mut WorkerState| {
@@ -233,7 +209,7 @@ impl Engine {
                 self.budget,
                 runs_through,
             );
-            let journal = &mut self.journal;
+            let journal = &mut self.journal.open;
             if transactions.is_empty() {
                 return PassResult::default();
             } else if !is_leased {
@@ -255,9 +231,14 @@ impl Engine {
             far_reads = Some(leased.far_reads() - before);
             passed
         };
-        let passed =
-            self.workers.run_alongside(size, &mut self.worker_states, tasks, |it, task| task(it), pass);
-        let (mut executed, packed) = (passed.transactions, packing.finish());
+        let passed = self.workers.run_alongside(
+            size,
+            &mut self.worker_states,
+            undecoded,
+            |_, it| _ = it.decoded(),
+            pass,
+        );
+        let mut executed = passed.transactions;
         self.totals.overlapped += if self.workers.pay_for(size) { executed as u64 } else { 0 };
         self.irreversible = self.irreversible.max(passed.irreversible);
         self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
@@ -281,7 +262,7 @@ impl Engine {
                 self.budget,
                 runs_through,
             );
-            let passed = serial_pass(state, prefetch, &mut self.journal, verdicts, next, rest, switches);
+            let passed = serial_pass(state, prefetch, &mut self.journal.open, verdicts, next, rest, switches);
             executed += passed.transactions;
             self.irreversible = self.irreversible.max(passed.irreversible);
             self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
@@ -295,7 +276,12 @@ impl Engine {
         let run_here: u64 =
             self.calls.iter().filter(|it| it.source != Source::Validated).map(|it| it.cost).sum();
         self.excess = (self.excess + run_here).saturating_sub(executed as u64 * FORECAST_COST).min(BUDGET);
-        Step { executed, packed, calls: &self.calls }
+        Step { executed, calls: &self.calls }
+    }
+
+    /// Hands out the oldest of the transactions that it has executed, in runs of the given lengths.
+    pub fn take_runs(&mut self, lengths: Vec<usize>) -> Runs {
+        self.journal.take(lengths)
     }
 
     fn gather_runs(&mut self) {

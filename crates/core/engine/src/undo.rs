@@ -3,6 +3,7 @@
 use keelhaul_clearing::{Amount, Asset, Authority, Row, RowValue, View, Write};
 
 /// What was where a write went. The write itself says where that is.
+#[derive(Clone)]
 pub(crate) enum Replaced {
     Balance(Amount),
     Authority(Option<Authority>),

@@ -24,24 +24,6 @@ const SPIN_MAX: Duration = Duration::from_millis(1);
 /// How many spin-loop hints it gives between two checks, which comes to a microsecond or two.
 const PAUSES: u32 = 32;
 
-/// Work that the engine's caller hands to whichever worker is free.
-pub struct Job<'a> {
-    pub(crate) size: usize,
-    work: Box<dyn FnOnce() + Send + 'a>,
-}
-
-impl<'a> Job<'a> {
-    /// A job that deals with about `size` transactions.
-    pub fn new(size: usize, work: impl FnOnce() + Send + 'a) -> Self {
-        Self { size, work: Box::new(work) }
-    }
-
-    /// Does it on this thread.
-    pub fn run(self) {
-        (self.work)();
-    }
-}
-
 /// A fixed number of workers, of which the calling thread is one.
 pub struct Workers {
     count: NonZero<usize>,

@@ -77,9 +77,12 @@ impl BlockBuffer {
         self.bytes() > FULL_BYTES
     }
 
-    pub fn push(&mut self, block: impl Into<Arc<Block>>) {
-        let block = block.into();
-        let bytes = size_of_block(&block);
+    #[cfg(test)]
+    pub fn push(&mut self, block: Block) {
+        self.push_sized(size_of_block(&block), block.into());
+    }
+
+    pub fn push_sized(&mut self, bytes: usize, block: Arc<Block>) {
         self.blocks.push_back((block, self.pushed_bytes));
         self.pushed_bytes += bytes;
         if self.is_full() {

@@ -11,6 +11,7 @@
 //! | `pipeline` | queues them, and executes each on the exact state |
 //! | `strikes` | says which entries may be answered, and has the log strike requests whose rules are too slow |
 //! | `validator` | drives the engine, which takes a rule's verdict from a trace if that still holds, or else runs the rule |
+//! | `publisher` | packs what they did into blocks and results |
 //! | `gateway_service`, `read_service` | send gateways their results, and answer their reads |
 //! | `recent_requests` | remembers the latest results, to answer repeats |
 //! | `block_buffer` | keeps finished blocks for the archives and the other resolver |
@@ -36,6 +37,7 @@ mod holdups;
 mod intake;
 mod overlay;
 mod pipeline;
+mod publisher;
 mod read_service;
 mod recent_requests;
 mod rule_list;
@@ -43,7 +45,6 @@ mod settings;
 mod shard_lookups;
 mod strikes;
 mod subscription;
-mod transaction_queue;
 mod turn;
 mod usage_meter;
 mod validator;
@@ -78,6 +79,7 @@ use self::{
     holdups::Holdups,
     intake::Intake,
     pipeline::Pipeline,
+    publisher::Publisher,
     read_service::{PendingRead, ReadService},
     strikes::Strikes,
     subscription::Subscription,
@@ -106,6 +108,7 @@ pub struct Resolver {
     block_fetcher: BlockFetcher,
     intake: Intake,
     pipeline: Pipeline,
+    publisher: Publisher,
     dispatcher: Dispatcher,
     validator: Validator,
     gateway_service: GatewayService,
@@ -115,6 +118,7 @@ pub struct Resolver {
     strikes: Strikes,
     clock: VenueClock,
     block_buffer: BlockBuffer,
+    requests_unauthorized: u64,
 }
 
 impl Resolver {
@@ -127,7 +131,7 @@ impl Resolver {
         mut workers: Workers,
     ) -> Self {
         let archives = ReplicaClient::new(id, Role::Archive, topology);
-        let state = State::genesis(Shard::WHOLE);
+        let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
         let (has_threads, scheduler) = (!workers.are_simulated(), workers.scheduler().clone());
         workers.size_min = settings.parallel_transactions_min;
         let mut engine =
@@ -145,7 +149,8 @@ impl Resolver {
             fence: Fence::default(),
             block_fetcher: BlockFetcher::default(),
             intake: Intake::new(initial_keys.clone(), engine.workers.scheduler()),
-            pipeline: Pipeline::new(state, Registry::default()),
+            publisher: Publisher::new(&pipeline, &scheduler),
+            pipeline,
             dispatcher: Dispatcher::new(id, topology, settings),
             validator: Validator::new(engine),
             gateway_service: GatewayService::default(),
@@ -155,6 +160,7 @@ impl Resolver {
             strikes: Strikes::new(id, settings.strike_after()),
             clock: VenueClock::default(),
             block_buffer: BlockBuffer::new(LogIndex(0)),
+            requests_unauthorized: 0,
         }
     }
 
@@ -189,6 +195,7 @@ impl Resolver {
             self.intake.clear();
             self.validator.engine.restart();
             self.pipeline = Pipeline::new(state, registry);
+            self.publisher = Publisher::new(&self.pipeline, self.validator.engine.workers.scheduler());
             self.strikes.begin_life(position.index, self.settings.strike_after());
             self.block_buffer = BlockBuffer::new(position.index);
             self.readiness = Readiness::CatchingUp(None);
@@ -413,7 +420,7 @@ impl Node for Resolver {
             .counter(
                 "requests_unauthorized_total",
                 "Requests in the log that their keys did not allow.",
-                self.pipeline.requests_unauthorized,
+                self.requests_unauthorized,
             )
             .gauge("sequenced_seq", "The last transaction seen committed.", self.pipeline.sequenced().0)
             .gauge("executed_seq", "The last transaction that has its result.", self.pipeline.executed().0)

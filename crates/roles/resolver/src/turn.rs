@@ -13,7 +13,9 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::Admitted;
 use keelhaul_speculation::CheckpointLoader;
 
-use super::{Resolver, Workers, entry::NumberedEntry, holdups::EntryTimes};
+use super::{
+    Resolver, Workers, entry::NumberedEntry, holdups::EntryTimes, publisher::Published, validator::Validator,
+};
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
 const WORK_SLICE: Duration = Duration::from_millis(2);
@@ -72,7 +74,7 @@ impl Resolver {
         let mut wake = Time::MAX;
         if now < self.timers.listening_until {
             wake = self.timers.listening_until;
-        } else if self.pipeline.fetched_through().0 == self.pipeline.finished() {
+        } else if self.pipeline.fetched_through().0 == self.pipeline.released() {
             // Otherwise fetched blocks wait to be applied, and would overtake any chunk.
             let made_elsewhere =
                 self.block_fetcher.made_elsewhere(&self.pipeline, self.dispatcher.is_overdue(now), now);
@@ -124,37 +126,21 @@ impl Resolver {
     fn work(&mut self, deadline: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
         let executors = self.dispatcher.executor_pool().usable();
         let times = std::mem::take(&mut self.validator.usage.call_times);
-        if !times.is_empty() && self.pipeline.finished() >= self.strikes.roster.stood {
+        if !times.is_empty() && self.pipeline.released() >= self.strikes.roster.stood {
             self.strikes.debts.count_executors_times(&times, executors, &self.pipeline, io.now());
         }
         let mut worked = false;
         loop {
             self.dispatcher.send_filled(io);
+            self.finish_published(io);
             // With no room for blocks nothing is executed, but entries are still taken in, so that keys can be revoked.
             let has_room = !self.block_buffer.is_full();
             let is_late = worked && (io.now() >= deadline || !self.strikes.debts.suspects.is_empty());
-            // What is packed costs little to finish, and its brokers are waiting.
+            // What is executed costs little to release, and its brokers are waiting.
             let limit = self.strikes.roster.limit();
-            if has_room
-                && self.pipeline.may_finish(limit)
-                && (!is_late || self.pipeline.has_packed())
-                && let Some((block, result)) = self.pipeline.finish(&mut self.validator, executors)
-            {
-                self.block_buffer.push(block.clone());
-                self.read_service.on_block(&block);
-                if !block.command.requests().is_empty() {
-                    self.strikes.answered = block.index;
-                }
-                if let Some(mut result) = result {
-                    result.timing = self.entry_timer.timing(result.index, io.now());
-                    let times = result.usage.iter().map(|usage| usage.rule_time);
-                    if let Some(entry) = self.times_of(result.index, &block.command, times, io.now()) {
-                        self.holdups.count(entry, self.received(), io.now());
-                    }
-                    // A flood of results that the other resolver gave long ago would hold up its new ones.
-                    let is_stale = self.block_fetcher.is_far_behind(result.index, io.now());
-                    self.gateway_service.push_result(result, self.is_current() && !is_stale);
-                }
+            let Validator { engine, usage, .. } = &mut self.validator;
+            if has_room && let Some(release) = self.pipeline.release(limit, !is_late, engine) {
+                self.publisher.push(release, usage, executors, &engine.workers);
             } else if is_late {
                 break;
             } else {
@@ -165,7 +151,7 @@ impl Resolver {
                 } else {
                     Seq(0)
                 };
-                self.validator.engine.may_be_struck = self.pipeline.finished() >= self.strikes.roster.stood;
+                self.validator.engine.may_be_struck = self.pipeline.released() >= self.strikes.roster.stood;
                 let count = |pipeline: &_, engine: &_, elapsed| {
                     self.strikes.debts.count(engine, elapsed, executors, pipeline, io)
                 };
@@ -181,6 +167,30 @@ impl Resolver {
             worked = true;
         }
         Ok(worked)
+    }
+
+    /// Hands the blocks and results that the publisher has made to those who serve them.
+    fn finish_published(&mut self, io: &dyn Io) {
+        while let Some(Published { block, size_bytes, result, unauthorized_count }) = self.publisher.pop() {
+            self.pipeline.finish(block.index);
+            self.requests_unauthorized += unauthorized_count as u64;
+            self.read_service.on_block(&block);
+            if !block.command.requests().is_empty() {
+                self.strikes.answered = block.index;
+            }
+            if let Some(mut result) = result {
+                let now = io.now();
+                result.timing = self.entry_timer.timing(result.index, now);
+                let times = result.usage.iter().map(|usage| usage.rule_time);
+                if let Some(entry) = self.times_of(result.index, &block.command, times, now) {
+                    self.holdups.count(entry, self.received(), now);
+                }
+                // A flood of results that the other resolver gave long ago would hold up its new ones.
+                let is_stale = self.block_fetcher.is_far_behind(result.index, now);
+                self.gateway_service.push_result(result, self.is_current() && !is_stale);
+            }
+            self.block_buffer.push_sized(size_bytes, block);
+        }
     }
 
     /// What the requests of an entry took, if that may have held anybody up. It has not if another node was done sooner.
@@ -206,12 +216,12 @@ impl Resolver {
     fn review_holdups(&mut self, now: Time) -> Vec<Holdup> {
         let executors = self.dispatcher.executor_pool().usable();
         if let Some(NumberedEntry { index, command, admitted: Admitted::Bundle(dispositions, _), .. }) =
-            self.pipeline.front()
+            self.pipeline.front().filter(|_| self.pipeline.finished() == self.pipeline.released())
+            && let Some(mut press) = self.publisher.press()
         {
+            press.usage.take_in(self.validator.usage.take());
             let times = dispositions.iter().map(|disposition| match *disposition {
-                Disposition::Sequenced { first, count } => {
-                    self.validator.usage.time_so_far(first, count, executors)
-                }
+                Disposition::Sequenced { first, count } => press.usage.time_so_far(first, count, executors),
                 _ => Duration::ZERO,
             });
             if let Some(entry) = self.times_of(*index, command, times, now) {
@@ -231,8 +241,7 @@ impl Resolver {
             self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );
-        self.pipeline.discarded.extend(trimmed);
-        self.pipeline.recent_requests.trim();
+        self.publisher.discarded.extend(trimmed);
         self.validator.engine.prepare_rules(self.pipeline.book.catalog());
         self.review_readiness(now);
         let (finished, executed) = (self.pipeline.finished(), self.pipeline.shown());

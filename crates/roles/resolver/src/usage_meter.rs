@@ -12,7 +12,7 @@ use keelhaul_clearing::{Outcome, Packed, Seq, Status};
 use keelhaul_engine::{RuleCall, Source};
 use keelhaul_protocol::{
     results::{Disposition, RequestUsage},
-    speculation::{CallTime, PackedTraces, Traces},
+    speculation::{CallTime, ChunkHeader, PackedTraces, Traces},
 };
 use keelhaul_rules::worst_case_time;
 
@@ -73,14 +73,60 @@ pub(crate) struct UsageMeter {
     work: VecDeque<ChunkWork>,
     /// The transactions that have called a rule, in order, until their bundles are finished.
     spent: VecDeque<(Seq, Spent)>,
+}
+
+/// What the node's thread has seen since the meter, which is the publisher's, was last told.
+#[derive(Default)]
+pub(crate) struct UsageNotes {
+    notes: Vec<Note>,
     /// What executors have reported since the debts were last counted.
     pub call_times: Vec<CallTime>,
 }
 
-impl UsageMeter {
+pub(crate) enum Note {
+    Chunk(ChunkHeader, Duration, PackedTraces),
+    Calls(Vec<RuleCall>, Duration),
+    Forget,
+}
+
+impl UsageNotes {
     pub fn on_traces(&mut self, Traces { header, traces, busy_us, .. }: &Traces) {
         let (busy, (traces, times)) = (Duration::from_micros((*busy_us).into()), traces.split_times());
         self.call_times.extend(times);
+        if self.notes.len() < CHUNKS_MAX {
+            self.notes.push(Note::Chunk(*header, busy, traces));
+        }
+    }
+
+    /// Notes the calls of one step of execution, which took `elapsed`. They are in order.
+    pub fn on_calls(&mut self, calls: &[RuleCall], elapsed: Duration) {
+        if !calls.is_empty() {
+            self.notes.push(Note::Calls(calls.to_vec(), elapsed));
+        }
+    }
+
+    /// Forgets all times that were not yet charged.
+    pub fn forget(&mut self) {
+        *self = Self { notes: vec![Note::Forget], call_times: Vec::new() };
+    }
+
+    pub fn take(&mut self) -> Vec<Note> {
+        std::mem::take(&mut self.notes)
+    }
+}
+
+impl UsageMeter {
+    pub fn take_in(&mut self, notes: Vec<Note>) {
+        for note in notes {
+            match note {
+                Note::Chunk(header, busy, traces) => self.on_chunk(header, busy, traces),
+                Note::Calls(calls, elapsed) => self.on_calls(&calls, elapsed),
+                Note::Forget => *self = Self::default(),
+            }
+        }
+    }
+
+    fn on_chunk(&mut self, header: ChunkHeader, busy: Duration, traces: PackedTraces) {
         let is_blocking = busy > CHUNK_SLACK + Duration::from_nanos(header.cost);
         // Decoding is too costly to do for every chunk, and one that took the expected time had about the expected cost.
         let cost = if is_blocking { traces.iter().map(|trace| trace.cost).sum() } else { header.cost };
@@ -96,8 +142,7 @@ impl UsageMeter {
         }
     }
 
-    /// Counts the calls of one step of execution, which took `elapsed`. They are in order.
-    pub fn on_calls(&mut self, calls: &[RuleCall], elapsed: Duration) {
+    fn on_calls(&mut self, calls: &[RuleCall], elapsed: Duration) {
         let run_here = calls.iter().filter(|call| call.source != Source::Validated).map(|call| call.cost);
         let own_unit_seconds = elapsed.as_secs_f32() / run_here.sum::<u64>().max(1) as f32;
         for call in calls {
@@ -195,10 +240,7 @@ fn seconds_max(cost: u64) -> f32 {
 #[cfg(test)]
 mod tests {
     use keelhaul_clearing::{Amount, AssetId, RuleId};
-    use keelhaul_protocol::{
-        NodeId, Role,
-        speculation::{ChunkHeader, Trace},
-    };
+    use keelhaul_protocol::{NodeId, Role, speculation::Trace};
     use keelhaul_rules::{Arguments, ModuleHash, Verdict};
 
     use super::*;
@@ -244,7 +286,7 @@ mod tests {
     fn time_on_executors_overlaps_unless_one_transaction_takes_long() {
         let header = header();
         let mut meter = UsageMeter::default();
-        meter.on_traces(&Traces { header, traces: PackedTraces::default(), busy_us: 8_800, repeated: 0 });
+        meter.on_chunk(header, Duration::from_micros(8_800), PackedTraces::default());
         let mut calls = vec![call(3, 10_000_000, Source::Validated); 4];
         calls.insert(0, call(1, 4_000_000, Source::Validated));
         meter.on_calls(&calls, Duration::ZERO);
@@ -276,12 +318,7 @@ mod tests {
             std::iter::once(trace(1, 4_000_000)).chain(vec![trace(3, 10_000_000); 4]).collect();
         for calls_made in [0, 1, 4] {
             let mut meter = UsageMeter::default();
-            meter.on_traces(&Traces {
-                header: header(),
-                traces: traces.clone(),
-                busy_us: 8_800,
-                repeated: 0,
-            });
+            meter.on_chunk(header(), Duration::from_micros(8_800), traces.clone());
             meter.on_calls(&vec![call(3, 10_000_000, Source::Validated); calls_made], Duration::ZERO);
             assert_eq!(charges(&mut meter, Status::NotPermitted), [800 / 8, 8_000]);
         }

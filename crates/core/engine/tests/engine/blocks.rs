@@ -22,7 +22,7 @@ fn blocks(log: &[Transaction], switched_at: Option<Seq>) -> Vec<Executed> {
     let mut engine = Engine::new(Workers::simulated(3.try_into().unwrap(), 6));
     engine.blocks_switched_at = switched_at;
     while done < log.len() {
-        done += engine.step(&mut book, Seq(done as u64 + 1), &log[done..], &[], vec![]).executed;
+        done += engine.step(&mut book, Seq(done as u64 + 1), &log[done..]).executed;
     }
     pack(&mut engine, &LENGTHS)
 }

@@ -1,7 +1,7 @@
 //! The engine on real threads, against one transaction at a time, which is what `keelhaul replay` runs.
 
 use keelhaul_clearing::{Outcome, RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Book, Engine, Executed, Job, Sharding, Source, Totals, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Sharding, Source, Totals, Workers};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -59,7 +59,7 @@ pub fn genesis() -> Book {
 
 /// Packs runs, and executes nothing.
 pub fn pack(engine: &mut Engine, run_lengths: &[usize]) -> Vec<Executed> {
-    engine.step(&mut genesis(), Seq(1), &[], run_lengths, vec![]).packed
+    engine.take_runs(run_lengths.to_vec()).pack()
 }
 
 struct Run {
@@ -87,17 +87,14 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
             let longest = [3, 30, 300, 3000][random.random_range(0..4)];
             let start = if random.random_ratio(1, 20) || offered > done + 3000 { done } else { offered };
             offered = log.len().min(start.max(done) + random.random_range(1..=longest));
-            let runs = vec![ENTRY; done / ENTRY - blocks.len()];
-            let mut jobs_done = [0; 3];
-            let jobs = jobs_done.iter_mut().map(|count| Job::new(1, || *count += 1)).collect();
+            let runs = engine.take_runs(vec![ENTRY; done / ENTRY - blocks.len()]);
             engine.expect(&mut book, Seq(done as u64 + 1)..Seq(log.len() as u64 + 1), |seq| {
                 &log[seq.0 as usize - 1]
             });
-            let step = engine.step(&mut book, Seq(done as u64 + 1), &log[done..offered], &runs, jobs);
-            assert_eq!(jobs_done, [1; 3]);
+            let step = engine.step(&mut book, Seq(done as u64 + 1), &log[done..offered]);
             sources.extend(step.calls.iter().map(|call| call.source));
             done += step.executed;
-            blocks.extend(step.packed);
+            blocks.extend(runs.pack());
             if random.random_ratio(1, 4) || done == log.len() {
                 blocks.extend(pack(&mut engine, &vec![ENTRY; done / ENTRY - blocks.len()]));
             }
@@ -199,8 +196,7 @@ fn another_nodes_block_finishes_an_entry_that_is_any_part_of_the_way_executed() 
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
         engine.blocks_switched_at = Some(Seq(0));
         while executed < done {
-            executed +=
-                engine.step(&mut book, Seq(executed as u64 + 1), &log[executed..done], &[], vec![]).executed;
+            executed += engine.step(&mut book, Seq(executed as u64 + 1), &log[executed..done]).executed;
         }
         engine.apply(&mut book, &whole.blocks[0].writes);
         assert!(book.whole().writes().eq(whole.state.writes()), "after {done} transactions");

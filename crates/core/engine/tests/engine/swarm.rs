@@ -287,7 +287,7 @@ fn reference(log: &[Transaction], ends: &[usize]) -> (Vec<Executed>, State) {
     let (mut book, mut done) = (genesis(), 0);
     let mut engine = Engine::new(Workers::simulated(1.try_into().unwrap(), 0));
     while done < log.len() {
-        done += engine.step(&mut book, Seq(done as u64 + 1), &log[done..], &[], vec![]).executed;
+        done += engine.step(&mut book, Seq(done as u64 + 1), &log[done..]).executed;
     }
     let blocks = pack(&mut engine, &Vec::from_iter(ends.windows(2).map(|it| it[1] - it[0])));
     let (mut serial, mut runner) = (State::genesis(Shard::WHOLE), Runner::new());
@@ -358,8 +358,9 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
         let offered = &log[done..log.len().min(done + pick(random, &[5, 60, 600, 6000, 6000]))];
         let runs = if random.random() { complete(done, packed) } else { Vec::new() };
         let offered = &offered[..offered.len().min(disturbances.before_step(&mut engine, &mut book, done))];
-        let step = engine.step(&mut book, Seq(done as u64 + 1), offered, &runs, vec![]);
-        let (executed, mut made) = (step.executed, step.packed);
+        let runs = engine.take_runs(runs);
+        let executed = engine.step(&mut book, Seq(done as u64 + 1), offered).executed;
+        let mut made = runs.pack();
         // Steps on leased values are short, and blocks would otherwise finish nearly all of their entries.
         let is_interrupted = random.random_bool(interruptions * if book.is_split() { 0.1 } else { 1.0 });
         done = disturbances.after_step(&mut engine, &mut book, done, done + executed);

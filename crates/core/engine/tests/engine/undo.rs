@@ -21,8 +21,7 @@ fn every_run_of_brokers_transactions_can_be_undone_and_then_executed_again() {
             let execute = |engine: &mut Engine, book: &mut Book| {
                 let mut done = 0;
                 while done < run.len() {
-                    done +=
-                        engine.step(book, Seq(first + done as u64), &run[done..], &[], Vec::new()).executed;
+                    done += engine.step(book, Seq(first + done as u64), &run[done..]).executed;
                 }
             };
             if !run[0].operation.is_venue_only() && book.catalog().rules_digest() != 0 {
@@ -56,7 +55,7 @@ fn what_follows_the_first_set_rule_in_the_same_step_can_be_undone() {
     let log = log.map(|line| keelhaul_clearing::json::parse(line.as_bytes(), None).unwrap());
     let mut engine = Engine::new(Workers::simulated(NonZero::<usize>::MIN, 0));
     let (mut book, mut serial) = (genesis(), Serial::new());
-    assert_eq!(engine.step(&mut book, Seq(1), &log, &[], Vec::new()).executed, log.len());
+    assert_eq!(engine.step(&mut book, Seq(1), &log).executed, log.len());
     assert!(engine.can_undo_from(Seq(7)));
     engine.undo(&mut book, 2);
     serial.execute_all(&log[..6]);

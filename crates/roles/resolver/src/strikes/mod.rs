@@ -226,8 +226,10 @@ impl Resolver {
 
     /// Takes requests out of the pipeline, and forgets all that went by the old numbers.
     pub(crate) fn strike(&mut self, places: impl IntoIterator<Item = Place>) {
+        self.publisher.settle(0);
         let keys = self.intake.drain(&mut self.pipeline);
-        let is_renumbered = self.pipeline.strike(places, &keys, &mut self.validator.engine);
+        let past = || self.publisher.press().expect("it is settled").registry();
+        let is_renumbered = self.pipeline.strike(places, &keys, past, &mut self.validator.engine);
         drop(keys);
         if is_renumbered {
             self.dispatcher.forget();

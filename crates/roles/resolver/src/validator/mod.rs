@@ -10,13 +10,13 @@ mod hot_accounts;
 use std::time::Duration;
 
 use keelhaul_clearing::{Seq, Transaction, View};
-use keelhaul_engine::{Book, Conflict, Engine, Executed, Job, RuleCall, Source, Step, Traces};
+use keelhaul_engine::{Book, Conflict, Engine, RuleCall, Source, Step, Traces};
 use keelhaul_protocol::{Io, Report};
 use keelhaul_speculation::AccessPatterns;
 
 pub(crate) use self::cost_estimator::CostEstimator;
 use self::{doubts::Doubts, hot_accounts::HotAccounts};
-use crate::usage_meter::UsageMeter;
+use crate::usage_meter::UsageNotes;
 
 /// Of a long run of valid traces, the cost estimator is shown only about so many. Looking at all of them would be
 /// a large part of what is left on the node's own thread.
@@ -54,7 +54,7 @@ pub(super) struct Validator {
     pub asks_other_prices: bool,
     pub cost_estimator: CostEstimator,
     pub hottest: HotAccounts,
-    pub usage: UsageMeter,
+    pub usage: UsageNotes,
     pub costs: Costs,
     /// The cost of all verdicts that were found on this node, in instructions.
     pub cost_run: u64,
@@ -70,7 +70,7 @@ impl Validator {
             asks_other_prices: false,
             cost_estimator: CostEstimator::default(),
             hottest: HotAccounts::default(),
-            usage: UsageMeter::default(),
+            usage: UsageNotes::default(),
             costs: Costs::default(),
             cost_run: 0,
             calls: Calls::default(),
@@ -80,23 +80,20 @@ impl Validator {
     /// Forgets every trace, and all times that were not yet charged. The cost estimates stay, because without them chunks start out tiny.
     pub fn forget(&mut self) {
         self.engine.traces = Traces::default();
-        self.usage = UsageMeter::default();
+        self.usage.forget();
     }
 
-    /// Has the engine take a [step](Engine::step), and returns how many transactions it executed, what it packed, and how long that took.
+    /// Has the engine take a [step](Engine::step), and returns how many transactions it executed, and how long that took.
     pub fn execute(
         &mut self,
         book: &mut Book,
         first: Seq,
         transactions: &[Transaction],
-        run_lengths: &[usize],
-        jobs: Vec<Job<'_>>,
         io: &dyn Io,
-    ) -> (usize, Vec<Executed>, Duration) {
+    ) -> (usize, Duration) {
         let is_behind = self.engine.workers.backlog >= self.engine.workers.size_min;
         let began = io.now();
-        let Step { executed: count, packed, calls } =
-            self.engine.step(book, first, transactions, run_lengths, jobs);
+        let Step { executed: count, calls } = self.engine.step(book, first, transactions);
         let elapsed = io.now() - began;
         self.usage.on_calls(calls, elapsed);
         let sample_period = 1 + calls.len() / ESTIMATOR_SAMPLE;
@@ -132,7 +129,7 @@ impl Validator {
         }
         self.costs.transactions += count as u64;
         self.hottest.sample(first, &transactions[..count]);
-        (count, packed, elapsed)
+        (count, elapsed)
     }
 
     /// Transactions executed, and the re-runs among their rules.
