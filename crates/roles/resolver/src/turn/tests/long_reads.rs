@@ -69,6 +69,8 @@ impl Venue {
         let turns = (0..1_000).find(|&turn| {
             self.commit(traffic(turn));
             self.turn();
+            // Otherwise a turn might execute nothing, if the simulated workers are late with its entry.
+            self.resolver.validator.engine.workers.scheduler().run_here();
             self.gateway.last_answer.is_some()
         });
         let (seq, found) = self.gateway.last_answer.take().unwrap();
