@@ -283,9 +283,10 @@ impl Market {
 }
 
 /// The blocks that one worker makes of entries which end at `ends`, and the state, both held to serial execution.
-fn reference(log: &[Transaction], ends: &[usize]) -> (Vec<Executed>, State) {
+fn reference(log: &[Transaction], ends: &[usize], blocks_switched_at: Option<Seq>) -> (Vec<Executed>, State) {
     let (mut book, mut done) = (genesis(), 0);
     let mut engine = Engine::new(Workers::simulated(1.try_into().unwrap(), 0));
+    engine.blocks_switched_at = blocks_switched_at;
     while done < log.len() {
         done += engine.step(&mut book, Seq(done as u64 + 1), &log[done..]).executed;
     }
@@ -315,13 +316,15 @@ fn falsify(operation: &mut Operation, field: u32) {
     }
 }
 
-fn run(seed: u64, log: Vec<Transaction>) -> Totals {
+/// A run that is not disturbed keeps its book whole, as a small venue's resolver does.
+fn run(seed: u64, log: Vec<Transaction>, is_disturbed: bool) -> Totals {
     let random = &mut SmallRng::seed_from_u64(!seed);
     let next_end = |&end: &usize| {
         (end < log.len()).then(|| log.len().min(end + pick(random, &[0, 1, 7, 100, 512, 1500])))
     };
     let ends = Vec::from_iter(std::iter::successors(Some(0), next_end));
-    let (blocks, serial) = reference(&log, &ends);
+    let blocks_switched_at = (!seed.is_multiple_of(5)).then_some(Seq(0));
+    let (blocks, serial) = reference(&log, &ends, blocks_switched_at);
 
     let cores = random.random_range(2..8).try_into().unwrap();
     let mut workers = if seed.is_multiple_of(4) {
@@ -331,10 +334,11 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
     };
     workers.size_min = pick(random, &[1, 2, 50]);
     let (mut engine, mut book) = (Engine::new(workers), genesis());
-    let mut disturbances = Disturbances::new(&log, seed, &mut engine);
+    engine.blocks_switched_at = blocks_switched_at;
+    let mut disturbances = is_disturbed.then(|| Disturbances::new(&log, seed, &mut engine));
     let (stale, lost) = (pick(random, &[0.0, 0.002, 0.1]), pick(random, &[0.0, 0.05, 0.05, 1.0]));
     // Many rules without a valid trace make the book whole.
-    let is_traced_well = seed % 3 == 1;
+    let is_traced_well = is_disturbed && seed % 3 == 1;
     let (stale, lost) = if is_traced_well { (0.002, 0.0) } else { (stale, lost) };
     // The executors miss changes to the records too: these are refused, as they come from a broker.
     let mut seen = log.clone();
@@ -357,13 +361,18 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
     while packed < blocks.len() {
         let offered = &log[done..log.len().min(done + pick(random, &[5, 60, 600, 6000, 6000]))];
         let runs = if random.random() { complete(done, packed) } else { Vec::new() };
-        let offered = &offered[..offered.len().min(disturbances.before_step(&mut engine, &mut book, done))];
+        let most =
+            disturbances.as_mut().map_or(usize::MAX, |it| it.before_step(&mut engine, &mut book, done));
+        let offered = &offered[..offered.len().min(most)];
         let runs = engine.take_runs(runs);
         let executed = engine.step(&mut book, Seq(done as u64 + 1), offered).executed;
         let mut made = runs.pack();
         // Steps on leased values are short, and blocks would otherwise finish nearly all of their entries.
         let is_interrupted = random.random_bool(interruptions * if book.is_split() { 0.1 } else { 1.0 });
-        done = disturbances.after_step(&mut engine, &mut book, done, done + executed);
+        done = match &mut disturbances {
+            Some(it) => it.after_step(&mut engine, &mut book, done, done + executed),
+            None => done + executed,
+        };
         if is_interrupted || done == log.len() {
             made.extend(pack(&mut engine, &complete(done, packed + made.len())));
         }
@@ -385,18 +394,20 @@ fn run(seed: u64, log: Vec<Transaction>) -> Totals {
         }
     }
     assert!(book.whole().writes().eq(serial.writes()), "the state is not the serial one");
-    disturbances.finish();
+    disturbances.into_iter().for_each(Disturbances::finish);
     engine.totals()
 }
 
-/// Runs so many seeds, unless the environment says how many, and gives each one's totals.
+/// Runs so many seeds, unless the environment says how many, each calm and disturbed, and gives each run's totals.
 fn swarm(seeds: u64, log: fn(u64) -> Vec<Transaction>) -> Vec<Totals> {
     let seeds = std::env::var("SWARM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
-    let totals = Vec::from_iter((0..seeds).map(|seed| {
-        // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
-        let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-        thread.spawn(move || run(seed, log(seed))).unwrap().join().unwrap()
-    }));
+    let totals = Vec::from_iter((0..seeds).flat_map(|seed| [(seed, false), (seed, true)]).map(
+        |(seed, is_disturbed)| {
+            // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
+            let thread = std::thread::Builder::new().name(format!("seed {seed}, disturbed: {is_disturbed}"));
+            thread.spawn(move || run(seed, log(seed), is_disturbed)).unwrap().join().unwrap()
+        },
+    ));
     let [leased, far] = [sum(&totals, |it| it.leased), sum(&totals, |it| it.far_reads)];
     assert!(leased > 1000 * seeds && far > 100 * seeds, "a path was hardly taken: {leased} {far}");
     totals
