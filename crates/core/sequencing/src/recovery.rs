@@ -194,16 +194,17 @@ impl Registry {
     pub fn restart_at(&mut self, position: Position) {
         assert_eq!([self.position.seq, self.sealed], [position.seq; 2], "it has taken in the whole history");
         (self.position, self.channels) = (position, Default::default());
+        // The ledger does not record this switch, and the new log's first leader makes it again.
+        self.blocks_switched_at = None;
         // A later recovery may know more or less than this one did, and must still be able to read the new annexes.
         self.forget_recent_streams();
     }
 
     /// What is left without its ids and its place in a log. All that comes through any gap that has its annexes.
-    /// The switch of the blocks' form belongs to a log, and the next leader makes it again.
     #[must_use]
     pub fn without_ids(self) -> Self {
         let position = Position { seq: self.position.seq, batch: self.position.batch, ..Position::default() };
-        let mut rest = Self { ids: Default::default(), blocks_switched_at: None, ..self };
+        let mut rest = Self { ids: Default::default(), ..self };
         rest.restart_at(position);
         rest
     }
