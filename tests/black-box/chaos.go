@@ -212,7 +212,11 @@ func chaos() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return deck.underLoad(func() { deck.playRounds(*rounds) })
+	faults := func() { deck.playRounds(*rounds) }
+	if *leases {
+		return deck.underLoad(func() { deck.expectingLeases(faults) })
+	}
+	return deck.underLoad(faults)
 }
 
 // recoveries puts disasters between rounds of chaos. The gateways stop a moment before each, so the backup is complete, and nothing may be lost.

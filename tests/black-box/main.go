@@ -40,6 +40,7 @@ var (
 	clients    = flag.Bool("clients", false, "half of the requests go by gRPC, and the Python client and the commands join in")
 	batches    = flag.Bool("batches", false, "more brokers send many requests in each call, also through the Python client, and accounts are read in pages")
 	surges     = flag.Bool("surges", false, "surges of cheap transactions come every 8 s, and a request in doubt is often sent again in pieces")
+	leases     = flag.Bool("leases", false, "chaos: the resolvers are set to split their state, and must be seen to execute on leases")
 	bucket     = flag.String("bucket", "", "serve the folder of --store as the S3 bucket `venue`, at this HOST:PORT")
 	follow     = flag.Bool("follow", false, "an audit follows the ledger throughout")
 	smallDisks = flag.Bool("small-disks", false, "endurance: mount disks in memory, to fill them; for a mount namespace of its own")
