@@ -25,7 +25,9 @@ from venue import REPOSITORY, Venue, build, from_kept_book, parser_of  # noqa: E
 
 CORES = sorted(os.sched_getaffinity(0))
 BASE = os.nice(0)
-TASKS = re.compile("hasher|history-(wri|mer|che|swe|sea)|compactor|compression|snapshots|backup-ch|root-ch|writes|loader")
+TASKS = re.compile(
+    "hasher|history-(wri|mer|che|swe|sea)|compactor|compression|snapshots|backup-ch|root-ch|writes|loader"
+)
 WARM_UP_SECONDS = 4
 
 
@@ -129,10 +131,23 @@ def main() -> None:
         report = venue.offer(pace, take_turns, WARM_UP_SECONDS)
     say(" ".join(turns), in_brief(report))
     for name in flags.policies:
-        seconds = [it for at, it in enumerate(report["series"]) if at % flags.seconds and turns[at // flags.seconds :][:1] == [name]]
-        say(name, {"p50": round(statistics.median(it["p50_ms"] for it in seconds), 1), "p99s": sorted(round(it["p99_ms"]) for it in seconds)})
+        seconds = [
+            it
+            for at, it in enumerate(report["series"])
+            if at % flags.seconds and turns[at // flags.seconds :][:1] == [name]
+        ]
+        say(
+            name,
+            {
+                "p50": round(statistics.median(it["p50_ms"] for it in seconds), 1),
+                "p99s": sorted(round(it["p99_ms"]) for it in seconds),
+            },
+        )
         (ran, waited), whole = spent[name], 1e9 * flags.seconds * flags.rounds
-        print("   cores run/waited:", *(f"{it}={ns / whole:.2f}/{waited[it] / whole:.2f}" for it, ns in ran.most_common(22)))
+        print(
+            "   cores run/waited:",
+            *(f"{it}={ns / whole:.2f}/{waited[it] / whole:.2f}" for it, ns in ran.most_common(22)),
+        )
 
 
 if __name__ == "__main__":
