@@ -1,23 +1,20 @@
 //! One chunk on its way through an executor: fetch what did not come with it, run, and fetch again for
 //! whatever missed.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction, call_rules};
+use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
     speculation::{CallTime, Cell, Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage, Trace, Traces},
 };
-use keelhaul_rule_engine::Runner;
-use keelhaul_rules::HostCall;
 use keelhaul_speculation::AccessPatterns;
-use keelhaul_state::Catalog;
 use rustc_hash::FxHashSet;
 
 use super::{
-    speculative_view::{KnownState, Miss, Scratch, SpeculativeView, Tracer},
+    pass::{Found, Helpers, Missed, Pass, Work, Worker},
+    speculative_view::KnownState,
     versioned_shard::VersionedShard,
-    workers::Workers,
 };
 
 /// A rule that follows one read to the next may miss every time. After this many it is left to the resolver.
@@ -30,40 +27,17 @@ const RUN_TIMEOUT: Duration = Duration::from_secs(5);
 /// have turned slow, and the resolvers must see that for themselves.
 const OVERRUN_MIN: Duration = Duration::from_millis(100);
 const OVERRUN_UNIT_NS: u64 = 2;
-/// A slice is longer when more threads must be woken for it, up to this many times.
-const SLICES_MAX: usize = 3;
-/// The resolvers are told the time of a transaction whose calls take this long. A broker cannot have enough quicker ones in flight for a stall.
-const REPORTED_TIME_MIN: Duration = Duration::from_micros(50);
 
 /// What all of an executor's chunk runs share.
 #[derive(Default)]
 pub(crate) struct RunContext {
-    pub workers: Workers<Worker>,
+    pub worker: Worker,
+    pub helpers: Helpers,
     /// Whether calls are timed. A simulation's are not.
     pub has_clock: bool,
     pub access_patterns: AccessPatterns,
     pub next_fetch: u64,
     pub counts: Counts,
-}
-
-/// One thread's means, and what it has found in the present slice. It is aligned so that no two share a cache line.
-#[derive(Default)]
-#[repr(align(128))]
-pub(crate) struct Worker {
-    runner: Runner,
-    scratch: Scratch,
-    traces: Vec<Trace>,
-    missed: Vec<Missed>,
-    rule_cost: u64,
-    second_runs: u32,
-    times: Vec<CallTime>,
-}
-
-/// A transaction that read what was not there, and must run again.
-struct Missed {
-    place: usize,
-    rules: Vec<RuleId>,
-    misses: Vec<Miss>,
 }
 
 #[derive(Default)]
@@ -81,22 +55,21 @@ pub(crate) struct ChunkRun {
     pub header: ChunkHeader,
     /// The resolvers that get the traces.
     pub audience: Vec<NodeId>,
-    predictions: Vec<(Seq, Key, Cell)>,
-    doubts: FxHashSet<HostCall>,
     sources: Vec<NodeId>,
     expires: Time,
-    /// This pass's transactions, and the places of those that it has yet to run.
-    transactions: Vec<(Seq, Transaction)>,
-    todo: Range<usize>,
-    /// Those that missed, for the next pass.
+    /// The pass under way. There is none before the next has all that it must fetch.
+    pass: Option<Arc<Pass>>,
+    /// Since when helpers have been at that pass, unless that time is counted as `busy`.
+    helped_since: Option<Time>,
+    /// The transactions for the next pass.
     again: Vec<(Seq, Transaction)>,
     passes: u8,
     wanted: FxHashSet<Key>,
-    known: KnownState,
+    known: Arc<KnownState>,
     /// The keys of each fetch that is still out.
     fetches: BTreeMap<u64, Packed<Key>>,
     hedge_at: Time,
-    traces: Vec<Trace>,
+    traces: Vec<Vec<Trace>>,
     times: Vec<CallTime>,
     busy: Duration,
     repeated: u32,
@@ -111,58 +84,55 @@ impl ChunkRun {
         context: &mut RunContext,
         io: &mut dyn Io,
     ) -> Self {
+        let mut known = KnownState::new(&chunk, rows);
+        let (mut again, mut wanted) = (Vec::with_capacity(chunk.transactions.len()), FxHashSet::default());
+        for (seq, transaction) in chunk.transactions.iter() {
+            match &transaction.operation {
+                Operation::InstallRule { rule, module } => held.install_early(*rule, module),
+                operation if operation.may_call_rules() => again.push((seq, transaction)),
+                _ if seq > held.head().seq => known.change(seq, &transaction, &held.catalog()),
+                _ => {}
+            }
+        }
+        let catalog = held.catalog();
+        let mut predict = |movement: &Movement| {
+            let rule = || catalog.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
+            context.access_patterns.predict(rule, movement, |key| {
+                if !known.has(key) {
+                    wanted.insert(key);
+                }
+            });
+        };
+        again.iter().for_each(|(_, it)| it.for_each_call(|key| known.row(key), &mut predict));
         let mut run = Self {
             header: chunk.header,
             audience,
-            predictions: chunk.predictions.iter().collect(),
-            doubts: chunk.doubts.iter().collect(),
             // The resolver holds every shard, so it can stand in for them all.
             sources: if chunk.sources.is_empty() { vec![chunk.header.resolver] } else { chunk.sources },
             expires: io.now() + RUN_TIMEOUT,
-            transactions: Vec::new(),
-            todo: 0..0,
-            again: Vec::with_capacity(chunk.transactions.len()),
+            pass: None,
+            helped_since: None,
+            again,
             passes: 0,
-            wanted: FxHashSet::default(),
-            known: KnownState::with_capacity(chunk.predictions.len()),
+            wanted,
+            known: known.into(),
             fetches: BTreeMap::new(),
             hedge_at: Time::ZERO,
-            traces: Vec::with_capacity(chunk.transactions.len()),
+            traces: Vec::new(),
             times: Vec::new(),
             busy: Duration::ZERO,
             repeated: 0,
         };
-        for (seq, transaction) in chunk.transactions.iter() {
-            match &transaction.operation {
-                Operation::InstallRule { rule, module } => held.install_early(*rule, module),
-                operation if operation.may_call_rules() => run.again.push((seq, transaction)),
-                _ if seq > held.head().seq => run.known.change(seq, &transaction, held.catalog()),
-                _ => {}
-            }
-        }
-        run.predictions.iter().for_each(|&(_, key, cell)| run.known.insert(key, cell));
-        run.known.rows.extend(rows.iter().map(|row| (row.key, row.value)));
-        let mut predict = |movement: &Movement| {
-            let rule = || held.catalog().asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
-            context.access_patterns.predict(rule, movement, |key| {
-                if !run.known.has(key) {
-                    run.wanted.insert(key);
-                }
-            });
-        };
-        run.again.iter().for_each(|(_, it)| it.for_each_call(|key| run.known.row(key), &mut predict));
-        run.begin_pass(held, context, io);
+        run.fetch_wanted(held, context, io);
         run
     }
 
     /// Reads the wanted keys: at once from this executor's own shard, and in one message from each other.
-    fn begin_pass(&mut self, held: &VersionedShard, context: &mut RunContext, io: &mut dyn Io) {
-        self.passes += 1;
-        (self.todo, self.transactions) = (0..self.again.len(), std::mem::take(&mut self.again));
+    fn fetch_wanted(&mut self, held: &VersionedShard, context: &mut RunContext, io: &mut dyn Io) {
         let mut remote: BTreeMap<NodeId, Vec<Key>> = BTreeMap::new();
         for key in self.wanted.drain() {
             if held.shard().contains(key.0) {
-                self.known.insert(key, held.read(key, self.header.first));
+                Arc::make_mut(&mut self.known).insert(key, held.read(key, self.header.first));
                 context.counts.local_reads += 1;
             } else {
                 let shard = Shard::of(key.0, self.sources.len() as u16);
@@ -185,14 +155,18 @@ impl ChunkRun {
 
     pub fn on_fetched(&mut self, id: u64, cells: &Packed<Cell>) {
         if let Some(keys) = self.fetches.remove(&id) {
-            keys.iter().zip(cells.iter()).for_each(|(key, cell)| self.known.insert(key, cell));
+            let known = Arc::make_mut(&mut self.known);
+            keys.iter().zip(cells.iter()).for_each(|(key, cell)| known.insert(key, cell));
         }
     }
 
     /// Asks the resolver for what is overdue, and says when the chunk next needs attention.
     pub fn hedge(&mut self, counts: &mut Counts, io: &mut dyn Io) -> Time {
         let now = io.now();
-        if !self.is_runnable() && now >= self.hedge_at {
+        if self.fetches.is_empty() {
+            return if self.is_runnable() { now } else { Time::MAX };
+        }
+        if now >= self.hedge_at {
             for (&id, keys) in &self.fetches {
                 io.send(
                     self.header.resolver,
@@ -202,11 +176,12 @@ impl ChunkRun {
             }
             self.hedge_at = now + FETCH_TIMEOUT * 8;
         }
-        if self.is_runnable() { now } else { self.hedge_at }
+        self.hedge_at
     }
 
+    /// Whether the node's thread has anything to do for it.
     pub fn is_runnable(&self) -> bool {
-        self.fetches.is_empty()
+        self.fetches.is_empty() && self.pass.as_ref().is_none_or(|pass| !pass.waits_for_helpers())
     }
 
     pub fn is_expired(&self, now: Time) -> bool {
@@ -221,106 +196,94 @@ impl ChunkRun {
         context: &mut RunContext,
         io: &mut dyn Io,
     ) -> bool {
-        let cost_left = self.header.cost / u64::from(self.header.count.max(1))
-            * self.todo.len().min(self.header.count as usize) as u64;
-        let (threads, mut todo) = (context.workers.count_for(cost_left), self.todo.clone());
-        let (began, mut spent, catalog) = (io.now(), Duration::ZERO, held.catalog());
-        let has_time = || {
-            spent = io.now() - began;
-            spent < slice * threads.min(SLICES_MAX) as u32
-        };
-        context.workers.share(
-            threads,
-            &mut todo,
-            |worker, place| self.run_one(place, catalog, context.has_clock, worker),
-            has_time,
-        );
-        context.counts.speculated += (todo.start - self.todo.start) as u64;
-        (self.todo, self.busy) = (todo, self.busy + spent);
-        if context.has_clock {
-            self.gather_times(&mut context.workers.each[..threads], io.now() - began);
-        }
-        for worker in &mut context.workers.each[..threads] {
-            self.traces.append(&mut worker.traces);
-            context.counts.rule_cost += std::mem::take(&mut worker.rule_cost);
-            context.counts.missed += worker.missed.len() as u64;
-            self.repeated += std::mem::take(&mut worker.second_runs) + worker.missed.len() as u32;
-            worker.missed.drain(..).for_each(|missed| self.retry(missed, &mut context.access_patterns));
-        }
+        let began = io.now();
+        let pass = self.pass.clone().unwrap_or_else(|| self.begin_pass(held, context, began, io));
+        pass.run(&mut context.worker, || io.now() < began + slice);
+        let now = io.now();
+        self.busy += now - self.helped_since.as_mut().map_or(began, |since| std::mem::replace(since, now));
         let is_overrun =
             self.busy > OVERRUN_MIN + Duration::from_nanos(self.header.cost.saturating_mul(OVERRUN_UNIT_NS));
-        if !self.todo.is_empty() && !is_overrun {
+        if is_overrun {
+            pass.cut_short();
+        }
+        let (found, is_all) = pass.take_found();
+        found.into_iter().for_each(|found| self.gather(found, &pass.work, context));
+        if !is_all {
             return false;
         }
+        self.pass = None;
+        drop(pass);
         if !self.wanted.is_empty() && !is_overrun {
-            self.begin_pass(held, context, io);
+            self.fetch_wanted(held, context, io);
             return false;
         }
-        let mut in_order = Vec::from_iter(&self.traces);
-        in_order.sort_by_key(|trace| trace.seq);
-        let traces = PackedTraces::from_iter(in_order).with_times(&self.times);
-        let busy_us = self.busy.as_micros() as u32;
-        let done = Traces { header: self.header, traces, busy_us, repeated: self.repeated };
-        for &resolver in &self.audience {
-            io.send(resolver, SpeculationMessage::Traces(done.clone()).into());
-        }
+        self.send_traces(io);
         true
     }
 
-    /// Calls that ran side by side share the time that has `elapsed`.
-    fn gather_times(&mut self, workers: &mut [Worker], elapsed: Duration) {
-        let total_us: f32 = workers.iter().flat_map(|worker| &worker.times).map(|time| time.us as f32).sum();
-        let share = (elapsed.as_micros() as f32 / total_us).min(1.0);
-        let times = workers.iter_mut().flat_map(|worker| worker.times.drain(..));
-        let part = |us| (us as f32 * share) as u32;
-        self.times.extend(times.map(|it| CallTime {
-            us: part(it.us),
-            diagnosing_us: part(it.diagnosing_us),
-            ..it
-        }));
+    fn begin_pass(
+        &mut self,
+        held: &VersionedShard,
+        context: &RunContext,
+        now: Time,
+        io: &dyn Io,
+    ) -> Arc<Pass> {
+        self.passes += 1;
+        let count = self.again.len().min(self.header.count as usize) as u64;
+        let pass = Pass::new(Work {
+            transactions: std::mem::take(&mut self.again),
+            known: self.known.clone(),
+            catalog: held.shared_catalog(),
+            may_retry: self.passes < PASSES_MAX,
+            is_timed: context.has_clock,
+        });
+        let cost = self.header.cost / u64::from(self.header.count.max(1)) * count;
+        self.helped_since = context.helpers.call(&pass, cost, || io.waker()).then_some(now);
+        self.pass.insert(pass).clone()
     }
 
-    fn run_one(&self, place: usize, catalog: &Catalog, is_timed: bool, worker: &mut Worker) {
-        let Worker { runner, scratch, traces, missed, rule_cost, second_runs, times } = worker;
-        let (&(seq, ref transaction), kept) = (&self.transactions[place], traces.len());
-        let later = &self.predictions[self.predictions.partition_point(|&(it, ..)| it < seq)..];
-        let own = later.iter().take_while(|&&(it, ..)| it == seq).map(|&(_, key, cell)| (key, cell));
-        let mut view = SpeculativeView::new(catalog, &self.known, seq, own, scratch);
-        let mut calls = |runner: &mut Runner| {
-            call_rules(
-                transaction,
-                &mut view,
-                &mut Tracer { runner, seq, doubts: &self.doubts, second_runs, traces },
-            );
-        };
-        if !is_timed {
-            calls(runner);
-        } else if let ((), timed) = runner.timed(calls)
-            && timed.own >= REPORTED_TIME_MIN
-        {
-            let [us, diagnosing_us] = [timed.own, timed.diagnosing].map(|time| time.as_micros() as u32);
-            times.push(CallTime { seq, by: transaction.by, us, diagnosing_us });
-        }
-        *rule_cost += traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
-        let misses = view.into_misses();
-        if !misses.is_empty() && self.passes < PASSES_MAX {
-            missed.push(Missed {
-                place,
-                rules: traces.drain(kept..).map(|trace| trace.rule).collect(),
-                misses,
-            });
+    fn gather(&mut self, mut found: Found, work: &Work, context: &mut RunContext) {
+        context.counts.speculated += found.count as u64;
+        context.counts.rule_cost += found.rule_cost;
+        context.counts.missed += found.missed.len() as u64;
+        self.repeated += found.second_runs + found.missed.len() as u32;
+        self.times.append(&mut found.times);
+        self.traces.push(found.traces);
+        for missed in found.missed {
+            self.retry(&work.transactions[missed.place], missed, &mut context.access_patterns);
         }
     }
 
-    fn retry(&mut self, Missed { place, rules, misses }: Missed, access_patterns: &mut AccessPatterns) {
-        let (mut first, (_, transaction)) = (None, &self.transactions[place]);
-        transaction.for_each_call(|key| self.known.row(key), |&movement| _ = first.get_or_insert(movement));
+    fn retry(&mut self, numbered: &(Seq, Transaction), missed: Missed, access_patterns: &mut AccessPatterns) {
+        let mut first = None;
+        numbered.1.for_each_call(|key| self.known.row(key), |&movement| _ = first.get_or_insert(movement));
         let Some(movement) = &first else { return };
-        for (account, asset) in misses {
+        for (account, asset) in missed.misses {
             let key = (account, asset.unwrap_or(movement.asset()));
             self.wanted.insert(key);
-            rules.iter().for_each(|&rule| access_patterns.learn(rule, movement, key));
+            missed.rules.iter().for_each(|&rule| access_patterns.learn(rule, movement, key));
         }
-        self.again.push(self.transactions[place].clone());
+        self.again.push(numbered.clone());
+    }
+
+    fn send_traces(&mut self, io: &mut dyn Io) {
+        // Calls that ran side by side share the time that has passed.
+        let busy_us = self.busy.as_micros() as u32;
+        let share = (busy_us as f32 / self.times.iter().map(|time| time.us as f32).sum::<f32>()).min(1.0);
+        for CallTime { us, diagnosing_us, .. } in &mut self.times {
+            [*us, *diagnosing_us] = [*us, *diagnosing_us].map(|us| (us as f32 * share) as u32);
+        }
+        let mut in_order = Vec::from_iter(self.traces.iter().flatten());
+        in_order.sort_by_key(|trace| trace.seq);
+        let traces = PackedTraces::from_iter(in_order).with_times(&self.times);
+        let done = Traces { header: self.header, traces, busy_us, repeated: self.repeated };
+        io.send_each(self.audience.iter().copied(), SpeculationMessage::Traces(done));
+    }
+}
+
+impl Drop for ChunkRun {
+    /// Its helpers have newer chunks to see to.
+    fn drop(&mut self) {
+        self.pass.iter().for_each(|pass| pass.cut_short());
     }
 }

@@ -1,10 +1,11 @@
 //! The executor, which speculates, serves its shard to the others, and hashes it at each seal.
 //!
-//! Each chunk becomes a `chunk_run`, which runs its rules on a `speculative_view` of the state. The executor holds one
+//! Each chunk becomes a `chunk_run`, each `pass` of which runs its rules on a `speculative_view` of the state. The executor holds one
 //! `versioned_shard`, which the `shard_follower` keeps current from an archive. The `root_publisher` hands out the
 //! shard's roots and proofs, and a `survey` searches it for a clerk.
 
 mod chunk_run;
+mod pass;
 mod root_publisher;
 mod shard_follower;
 mod speculative_view;
@@ -13,7 +14,6 @@ mod survey;
 mod tests;
 mod versioned_shard;
 mod warm_up;
-mod workers;
 
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
@@ -29,10 +29,10 @@ use keelhaul_protocol::{
 pub use self::survey::survey;
 use self::{
     chunk_run::{ChunkRun, RunContext},
+    pass::Helpers,
     root_publisher::RootPublisher,
     shard_follower::ShardFollower,
     warm_up::WarmUp,
-    workers::Workers,
 };
 
 /// Other executors' reads wait this long at most, or for one rule.
@@ -88,7 +88,7 @@ impl Executor {
     pub fn with_rule_threads(mut self) -> std::io::Result<Self> {
         const CORES_MAX: NonZero<usize> = NonZero::new(8).unwrap();
         let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-        self.context.workers = Workers::new(cores.min(CORES_MAX))?;
+        self.context.helpers = Helpers::for_cores(cores.min(CORES_MAX))?;
         self.context.has_clock = true;
         Ok(self)
     }
@@ -258,7 +258,11 @@ impl Node for Executor {
             let is_stalled =
                 !self.catch_up.is_current() && now > self.shard_follower.fed_at + HEALTHY_LAG_MAX;
             let held = self.shard_follower.loaded();
-            self.warm_up.review(held.map(|held| held.catalog()), self.shard_follower.is_simulated, now);
+            self.warm_up.review(
+                held.map(|held| held.catalog()).as_deref(),
+                self.shard_follower.is_simulated,
+                now,
+            );
             let head = held.filter(|_| self.warm_up.is_done()).map(|held| held.head().seq);
             let status = SpeculationMessage::ExecutorStatus(ExecutorStatus {
                 shard: self.shard_follower.shard(),

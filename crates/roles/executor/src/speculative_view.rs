@@ -10,10 +10,10 @@
 use std::{cell::RefCell, collections::BTreeMap};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
-    RowValue, RuleId, Rules, Seq, Transaction, View, Write, execute,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, Packed, Row,
+    RowKey, RowValue, RuleId, Rules, Seq, Transaction, View, Write, execute,
 };
-use keelhaul_protocol::speculation::{Cell, Key, ReadSet, Trace};
+use keelhaul_protocol::speculation::{Cell, Chunk, Key, ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, HostCall, Module, Run, Verdict};
 use keelhaul_state::Catalog;
@@ -23,22 +23,34 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub(crate) type Miss = (AccountId, Option<AssetId>);
 
 /// What a chunk knows beyond the catalog. Its transactions only read it, so they can run in any order.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct KnownState {
+    /// What the resolver expects keys to hold just before a transaction, in order.
+    predictions: Vec<(Seq, Key, Cell)>,
+    pub doubts: FxHashSet<HostCall>,
     accounts: FxHashMap<AccountId, Option<Account>>,
     balances: FxHashMap<Key, Amount>,
     /// What each of the changes that came with the chunk has made of an asset or the date, in order.
     assets: FxHashMap<AssetId, Vec<(Seq, Asset)>>,
     dates: Vec<(Seq, Date)>,
     /// The rows that came with the chunk. Any other is taken not to exist.
-    pub rows: BTreeMap<RowKey, RowValue>,
+    rows: BTreeMap<RowKey, RowValue>,
 }
 
 impl KnownState {
-    pub fn with_capacity(keys: usize) -> Self {
-        let mut known = Self::default();
-        known.accounts.reserve(keys);
-        known.balances.reserve(keys);
+    /// What came with a chunk, but for its changes to the catalog.
+    pub fn new(chunk: &Chunk, rows: &Packed<Row>) -> Self {
+        let mut known = Self {
+            doubts: chunk.doubts.iter().collect(),
+            rows: rows.iter().map(|row| (row.key, row.value)).collect(),
+            ..Self::default()
+        };
+        known.accounts.reserve(chunk.predictions.len());
+        known.balances.reserve(chunk.predictions.len());
+        for prediction @ (seq, key, cell) in chunk.predictions.iter() {
+            known.insert(key, cell);
+            known.predictions.extend((seq >= chunk.header.first).then_some(prediction));
+        }
         known
     }
 
@@ -58,7 +70,7 @@ impl KnownState {
     /// Executes a change to the catalog, for the transactions after it to see.
     pub fn change(&mut self, seq: Seq, transaction: &Transaction, catalog: &Catalog) {
         let mut scratch = Scratch::default();
-        let mut view = SpeculativeView::new(catalog, self, seq, std::iter::empty(), &mut scratch);
+        let mut view = SpeculativeView::new(catalog, self, seq, &mut scratch);
         execute(transaction, &mut view, &mut Runner::new());
         match view.written {
             Some(Write::Asset { asset, record }) => {
@@ -93,17 +105,13 @@ pub(crate) struct SpeculativeView<'a> {
 }
 
 impl<'a> SpeculativeView<'a> {
-    pub fn new(
-        catalog: &'a Catalog,
-        known: &'a KnownState,
-        seq: Seq,
-        predictions: impl Iterator<Item = (Key, Cell)>,
-        own: &'a mut Scratch,
-    ) -> Self {
+    pub fn new(catalog: &'a Catalog, known: &'a KnownState, seq: Seq, own: &'a mut Scratch) -> Self {
         own.undo.clear();
         own.balances.clear();
+        let later = &known.predictions[known.predictions.partition_point(|&(it, ..)| it < seq)..];
+        let predictions = later.iter().take_while(|&&(it, ..)| it == seq);
         own.balances
-            .extend(predictions.map(|(key, cell)| (key, cell.map_or(Amount(0), |(_, amount)| amount))));
+            .extend(predictions.map(|&(_, key, cell)| (key, cell.map_or(Amount(0), |(_, amount)| amount))));
         Self { catalog, known, seq, own, misses: RefCell::default(), written: None }
     }
 

@@ -1,6 +1,10 @@
 //! One executor, driven by hand.
 
-use std::cell::Cell;
+use std::{
+    cell::Cell,
+    sync::Arc,
+    task::{Wake, Waker},
+};
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Movement, Operation, Packed, RuleId, Seq, Transaction, Write,
@@ -10,7 +14,7 @@ use keelhaul_protocol::{
     checkpoint::{CheckpointId, Page, Piece, Section},
     log::LogIndex,
     settlement::BatchNumber,
-    speculation::{Chunk, ChunkHeader},
+    speculation::{Chunk, ChunkHeader, Trace},
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Recording, State, WriteCoalescer};
@@ -34,6 +38,7 @@ struct TestIo {
     chunks_done: Vec<Seq>,
     /// And of each that was claimed.
     claimed: Vec<Seq>,
+    traces: Vec<Trace>,
     /// The transactions whose times were sent.
     timed: Vec<Seq>,
     /// The archives that were asked for a checkpoint.
@@ -48,6 +53,7 @@ impl Io for TestIo {
     fn send(&mut self, to: NodeId, message: Message) {
         if let Message::Speculation(SpeculationMessage::Traces(traces)) = &message {
             self.chunks_done.push(traces.header.first);
+            self.traces.extend(traces.traces.iter());
             self.timed.extend(traces.traces.split_times().1.iter().map(|time| time.seq));
         }
         if let Message::Speculation(SpeculationMessage::Claim(header)) = &message {
@@ -63,8 +69,20 @@ impl Io for TestIo {
         }
     }
 
+    fn waker(&self) -> Waker {
+        Arc::new(Unpark(std::thread::current())).into()
+    }
+
     fn random(&mut self) -> u64 {
         0
+    }
+}
+
+struct Unpark(std::thread::Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
     }
 }
 
@@ -310,4 +328,28 @@ fn the_resolvers_are_told_what_slow_calls_took() {
     executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk).into(), &mut io).unwrap();
     while executor.advance(&mut io).unwrap() <= io.now() {}
     assert_eq!(io.timed, [Seq(3)]);
+}
+
+#[test]
+fn helpers_change_no_trace_and_the_last_of_them_wakes_the_node() {
+    let traces_with = |cores: usize| {
+        let (mut executor, mut io) = (executor(), TestIo::default());
+        executor.context.helpers = Helpers::for_cores(cores.try_into().unwrap()).unwrap();
+        load(&mut executor, Shard::WHOLE, venue(), &mut io);
+        let [set_rule, call] = calls_to_a_rule();
+        for first in (1..20_000).step_by(100) {
+            let mut chunk = chunk(first, &[vec![set_rule.clone()], vec![call.clone(); 99]].concat());
+            (chunk.header.count, chunk.header.cost) = (99, 100_000_000);
+            executor.receive(RESOLVER, SpeculationMessage::Chunk(chunk).into(), &mut io).unwrap();
+            while !executor.runs.is_empty() {
+                if executor.advance(&mut io).unwrap() > io.now() && !executor.runs.is_empty() {
+                    std::thread::park();
+                }
+            }
+        }
+        io.traces
+    };
+    let alone = traces_with(1);
+    assert_eq!(alone.len(), 200 * 99);
+    assert!(traces_with(4) == alone);
 }

@@ -19,6 +19,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_rules::Module;
 use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use versions::Versions;
 
@@ -74,7 +75,8 @@ pub(crate) struct VersionedShard {
     backlog: usize,
     versions: Versions,
     /// The date, assets and rules as of `head`, and any later rules that a resolver has sent. It is never hashed.
-    catalog: Catalog,
+    /// A helper holds the lock for one transaction, and only the node's thread writes.
+    catalog: Arc<RwLock<Catalog>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -96,7 +98,7 @@ impl VersionedShard {
         let shard = state.shard();
         Self {
             shard,
-            catalog: state.catalog().clone(),
+            catalog: Arc::new(state.catalog().clone().into()),
             base: Arc::new(state),
             commitment: Some(Commitment::new(shard)),
             hasher,
@@ -122,7 +124,7 @@ impl VersionedShard {
 
     /// Notes one turn's worth of writes, which at ordinary rates is all.
     pub fn note(&mut self) {
-        let mut budget = NOTE_WRITES * self.slices();
+        let (mut budget, mut catalog) = (NOTE_WRITES * self.slices(), None);
         while let Some(delta) = self.unnoted.front_mut() {
             let count = delta.to_note.len().min(budget);
             budget -= count;
@@ -133,7 +135,8 @@ impl VersionedShard {
                     }
                     // These have no versions, and show once they are in the base.
                     Write::Credit { .. } | Write::Accounts { .. } => delta.is_urgent = true,
-                    _ => self.catalog.apply(&write),
+                    Write::Authority { .. } | Write::Row(_) => {}
+                    _ => catalog.get_or_insert_with(|| self.catalog.write()).apply(&write),
                 }
             }
             if !delta.to_note.is_empty() {
@@ -151,10 +154,10 @@ impl VersionedShard {
 
     /// Takes a rule that the log is certain to install, before the delta that has it.
     pub fn install_early(&mut self, rule: RuleId, module: &Module) {
-        if self.catalog.rule(rule).is_none() {
+        if self.catalog().rule(rule).is_none() {
             // The copy lets the rest of the message be freed.
             let module = Box::new(Module::new(module.wasm().to_vec().into()));
-            self.catalog.apply(&Write::Rule { rule, module });
+            self.catalog.write().apply(&Write::Rule { rule, module });
         }
     }
 
@@ -177,8 +180,12 @@ impl VersionedShard {
         self.head
     }
 
-    pub fn catalog(&self) -> &Catalog {
-        &self.catalog
+    pub fn catalog(&self) -> RwLockReadGuard<'_, Catalog> {
+        self.catalog.read()
+    }
+
+    pub fn shared_catalog(&self) -> Arc<RwLock<Catalog>> {
+        self.catalog.clone()
     }
 
     /// The base, if it includes this transaction. It may stand in the middle of a later one.

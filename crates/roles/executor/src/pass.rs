@@ -1,0 +1,180 @@
+//! One pass over a chunk's transactions. Those do not depend on each other, so each thread takes the next that is left.
+//!
+//! The node's thread never waits for a helper. One that is slow to wake finds less to do, and the one that finishes the
+//! last transaction wakes the node.
+
+use std::{
+    cell::RefCell,
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::Waker,
+    time::Duration,
+};
+
+use keelhaul_clearing::{RuleId, Seq, Transaction, call_rules};
+use keelhaul_protocol::speculation::{CallTime, Trace};
+use keelhaul_rule_engine::Runner;
+use keelhaul_scheduler::Pool;
+use keelhaul_state::Catalog;
+use parking_lot::{Mutex, RwLock};
+
+use crate::speculative_view::{KnownState, Miss, Scratch, SpeculativeView, Tracer};
+
+/// A thread is woken only for about half a millisecond of work, in a rule's instructions.
+const SHARE_COST_MIN: u64 = 4_000_000;
+/// The resolvers are told the time of a transaction whose calls take this long. A broker cannot have enough quicker ones in flight for a stall.
+const REPORTED_TIME_MIN: Duration = Duration::from_micros(50);
+
+/// The threads beside the node's own. They sleep as soon as they have no work.
+pub(crate) struct Helpers {
+    pub pool: Pool,
+    count: usize,
+}
+
+impl Default for Helpers {
+    fn default() -> Self {
+        Self { pool: Pool::simulated(0, 0), count: 0 }
+    }
+}
+
+impl Helpers {
+    pub fn for_cores(cores: NonZero<usize>) -> std::io::Result<Self> {
+        let count = cores.get() - 1;
+        Ok(Self { pool: Pool::threads(count, || ())?, count })
+    }
+
+    /// Calls as many to a pass as its cost is worth, and says whether that was any.
+    pub fn call(&self, pass: &Arc<Pass>, cost: u64, node: impl Fn() -> Waker) -> bool {
+        thread_local!(static WORKER: RefCell<Worker> = RefCell::default());
+        let threads =
+            ((cost / SHARE_COST_MIN) as usize).min(pass.work.transactions.len()).min(1 + self.count);
+        for _ in 1..threads {
+            let (pass, node) = (Arc::downgrade(pass), node());
+            self.pool.push(move || {
+                let work = |pass: Arc<Pass>| WORKER.with_borrow_mut(|worker| pass.run(worker, || true));
+                if pass.upgrade().is_some_and(work) {
+                    node.wake();
+                }
+            });
+        }
+        if threads > 1 {
+            self.pool.share();
+        }
+        threads > 1
+    }
+}
+
+/// One thread's means.
+#[derive(Default)]
+pub(crate) struct Worker {
+    runner: Runner,
+    scratch: Scratch,
+}
+
+/// What came of some transactions, in no order.
+#[derive(Default)]
+pub(crate) struct Found {
+    pub count: usize,
+    pub traces: Vec<Trace>,
+    pub missed: Vec<Missed>,
+    pub times: Vec<CallTime>,
+    pub rule_cost: u64,
+    pub second_runs: u32,
+}
+
+/// A transaction that read what was not there, and must run again.
+pub(crate) struct Missed {
+    pub place: usize,
+    pub rules: Vec<RuleId>,
+    pub misses: Vec<Miss>,
+}
+
+/// What all threads read.
+pub(crate) struct Work {
+    pub transactions: Vec<(Seq, Transaction)>,
+    pub known: Arc<KnownState>,
+    pub catalog: Arc<RwLock<Catalog>>,
+    /// Whether a transaction that misses gets another pass. If not, its traces stand.
+    pub may_retry: bool,
+    /// A simulation's calls are not timed.
+    pub is_timed: bool,
+}
+
+pub(crate) struct Pass {
+    pub work: Work,
+    next: AtomicUsize,
+    progress: Mutex<Progress>,
+}
+
+struct Progress {
+    unfinished: usize,
+    found: Vec<Found>,
+}
+
+impl Pass {
+    pub fn new(work: Work) -> Arc<Self> {
+        let progress = Progress { unfinished: work.transactions.len(), found: Vec::new() };
+        Arc::new(Self { work, next: AtomicUsize::new(0), progress: progress.into() })
+    }
+
+    /// Runs one transaction, and more for as long as `has_time`. True if it finished the last.
+    pub fn run(&self, worker: &mut Worker, mut has_time: impl FnMut() -> bool) -> bool {
+        let mut found = Found::default();
+        let take = || Some(self.next.fetch_add(1, Relaxed)).filter(|&it| it < self.work.transactions.len());
+        while take().map(|place| self.work.run(place, worker, &mut found)).is_some() && has_time() {}
+        if found.count == 0 {
+            return false;
+        }
+        let mut progress = self.progress.lock();
+        progress.unfinished -= found.count;
+        progress.found.push(found);
+        progress.unfinished == 0
+    }
+
+    /// Gives up the transactions that nobody has begun.
+    pub fn cut_short(&self) {
+        let count = self.work.transactions.len();
+        self.progress.lock().unfinished -= count.saturating_sub(self.next.swap(count, Relaxed));
+    }
+
+    /// Whether all that is left is in the helpers' hands.
+    pub fn waits_for_helpers(&self) -> bool {
+        self.next.load(Relaxed) >= self.work.transactions.len() && self.progress.lock().unfinished > 0
+    }
+
+    /// What has been found since the last call, and whether that is all.
+    pub fn take_found(&self) -> (Vec<Found>, bool) {
+        let mut progress = self.progress.lock();
+        (std::mem::take(&mut progress.found), progress.unfinished == 0)
+    }
+}
+
+impl Work {
+    fn run(&self, place: usize, Worker { runner, scratch }: &mut Worker, found: &mut Found) {
+        let Found { count, traces, missed, times, rule_cost, second_runs } = found;
+        let (&(seq, ref transaction), kept) = (&self.transactions[place], traces.len());
+        let (catalog, doubts) = (self.catalog.read(), &self.known.doubts);
+        let mut view = SpeculativeView::new(&catalog, &self.known, seq, scratch);
+        let mut calls = |runner: &mut Runner| {
+            call_rules(transaction, &mut view, &mut Tracer { runner, seq, doubts, second_runs, traces });
+        };
+        if !self.is_timed {
+            calls(runner);
+        } else if let ((), timed) = runner.timed(calls)
+            && timed.own >= REPORTED_TIME_MIN
+        {
+            let [us, diagnosing_us] = [timed.own, timed.diagnosing].map(|time| time.as_micros() as u32);
+            times.push(CallTime { seq, by: transaction.by, us, diagnosing_us });
+        }
+        *count += 1;
+        *rule_cost += traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
+        let misses = view.into_misses();
+        if !misses.is_empty() && self.may_retry {
+            let rules = traces.drain(kept..).map(|trace| trace.rule).collect();
+            missed.push(Missed { place, rules, misses });
+        }
+    }
+}
