@@ -198,8 +198,11 @@ impl ChunkRun {
     ) -> bool {
         let began = io.now();
         let pass = self.pass.clone().unwrap_or_else(|| self.begin_pass(held, context, began, io));
-        pass.run(&mut context.worker, || io.now() < began + slice);
-        let now = io.now();
+        let mut now = began;
+        pass.run(&mut context.worker, || {
+            now = io.now();
+            now < began + slice
+        });
         self.busy += now - self.helped_since.as_mut().map_or(began, |since| std::mem::replace(since, now));
         let is_overrun =
             self.busy > OVERRUN_MIN + Duration::from_nanos(self.header.cost.saturating_mul(OVERRUN_UNIT_NS));
