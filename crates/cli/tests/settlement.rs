@@ -150,6 +150,10 @@ impl Venue {
 
     /// Signs with the archives' own key.
     fn sign_and_append(&mut self, payload: Payload) {
+        self.append_signed(Signed::batches(Default::default(), payload));
+    }
+
+    fn append_signed(&mut self, entry: Signed) {
         let plan: Value =
             serde_json::from_slice(&std::fs::read(self.folder.path().join("venue/plan.json")).unwrap())
                 .unwrap();
@@ -161,7 +165,6 @@ impl Venue {
         until("that key is published", || {
             self.ledger.published_key().unwrap().is_some_and(|it| it.key == key.public())
         });
-        let entry = Signed::batches(Default::default(), payload);
         self.append(|tip| entry.sign(&key, tip));
     }
 }

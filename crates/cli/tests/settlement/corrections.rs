@@ -2,6 +2,8 @@
 
 mod verdicts;
 
+use keelhaul_ledger_format::{Certificate, Watermarks};
+
 use super::*;
 
 impl Venue {
@@ -88,8 +90,12 @@ fn false_body(venue: &mut Venue, next: Transaction) -> Payload {
     forgery
 }
 
-#[test]
-fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
+/// Forges the next batch's entry while only the ledgers run. `recover` must refuse, until it is given the remedy.
+fn assert_recovery_refuses(
+    forge: impl FnOnce(&mut Venue, Transaction) -> Signed,
+    refusal: &str,
+    remedy: impl Fn(u64) -> String,
+) -> Venue {
     let (mut venue, workload) = (Venue::start(&["ledger.rewrite_one_in=0"]), workload());
     venue.submit(workload.setup());
     venue.wait_until_final();
@@ -97,13 +103,13 @@ fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
         [Role::Poster, Role::Referee].map(|role| Vec::from_iter(venue.cluster.topology().of(role)));
     watchers.concat().into_iter().for_each(|id| venue.cluster.kill(id).unwrap());
     let transaction = workload.traffic().next().unwrap();
-    let forgery = false_body(&mut venue, transaction.clone());
-    let wrong = forgery.headers[0].number;
+    let forgery = forge(&mut venue, transaction.clone());
+    let wrong = forgery.payload.headers[0].number;
     venue.submit([transaction].into_iter());
     until("it is sealed", || venue.runtime.block_on(venue.client.batch(wrong)).is_ok());
     let others = venue.cluster.nodes().into_iter().filter(|id| id.role != Role::Ledger);
     Vec::from_iter(others).into_iter().for_each(|id| venue.cluster.kill(id).unwrap());
-    venue.sign_and_append(forgery);
+    venue.append_signed(forgery);
 
     let recover = |program: &Path, dir: &Path| {
         let run = |flags: &str| {
@@ -113,17 +119,44 @@ fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
             command.env("KEELHAUL_TEST_VENUE_IS_DEAD", "1").output().unwrap()
         };
         let refused = run("");
-        assert!(
-            String::from_utf8_lossy(&refused.stderr).contains("lacks the bodies that it claims"),
-            "{refused:?}"
-        );
-        let corrected = run("--correct");
+        assert!(String::from_utf8_lossy(&refused.stderr).contains(refusal), "{refused:?}");
+        let corrected = run(&remedy(wrong.0));
         assert!(corrected.status.success(), "{corrected:?}");
         Ok(())
     };
     venue.cluster.stop_for(recover).unwrap();
     venue.submit(workload.traffic().skip(1).take(10));
-    venue.assert_audit_holds();
+    venue
+}
+
+#[test]
+fn a_recovery_refuses_a_false_body_that_came_while_no_archive_or_referee_ran() {
+    let forge = |venue: &mut Venue, next| Signed::batches(Default::default(), false_body(venue, next));
+    assert_recovery_refuses(forge, "lacks the bodies that it claims", |_| "--correct".to_owned())
+        .assert_audit_holds();
+}
+
+#[test]
+fn a_recovery_refuses_a_certificate_in_a_venue_that_never_had_a_mirror() {
+    let forge = |venue: &mut Venue, next| {
+        let (before, Payload { headers, watermarks, .. }) =
+            (venue.ledger.standing().unwrap().tip.watermarks, venue.next_batch(next, None));
+        let Watermarks { anchored, header_hash, .. } = watermarks;
+        let watermarks = Watermarks { anchored, header_hash, ..before }.certifying(anchored);
+        let mut certificate = Certificate::blank(&headers[0], 3);
+        for key in [1, 2, 3].map(|seed| SigningKey::from_seed(&[seed; 32])) {
+            certificate.signatures.insert(key.public(), key.vouch_for(&headers[0]));
+        }
+        let payload = Payload { headers, watermarks, body: Default::default() };
+        Signed { certificate: Some(certificate), ..Signed::batches(Default::default(), payload) }
+    };
+    let mut venue =
+        assert_recovery_refuses(forge, "never had a mirror", |batch| format!("--correct --disown {batch}"));
+    venue.wait_until_final();
+    assert!(venue.ledger.standing().unwrap().tip.watermarks.certified.is_none());
+    let generation = venue.json("audit", 1)["corrections"][0]["generation"].take();
+    let accepting = format!("audit --accept-correction {}", generation.as_str().unwrap());
+    assert_eq!(venue.json(&accepting, 0)["root"], hex::encode(venue.serial.root()));
 }
 
 #[test]

@@ -91,6 +91,11 @@ impl Topology {
         self.nodes.iter().copied().filter(move |node| node.role == role)
     }
 
+    /// In a venue that never had a mirror, every certificate is a thief's.
+    pub fn trusts_certificates(&self) -> bool {
+        self.had_mirrors || self.of(Role::Mirror).next().is_some()
+    }
+
     /// The nodes that the log of a role began with.
     pub fn founders_of(&self, role: Role) -> impl Iterator<Item = NodeId> + Clone + '_ {
         let has_changed = self.founders.iter().any(|node| node.role == role);

@@ -11,7 +11,7 @@ use keelhaul_ledger_format::{
     BatchEnd, BodyEncoder, Certificate, ChainState, Cursor, Payload, Watermarks, anchor, compose,
 };
 use keelhaul_protocol::{
-    Hash, Io, NodeId, Report, Role, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
+    Hash, Io, NodeId, Report, Time, Topology, archive::LookupResult, ledger::ENTRY_BYTES_MAX,
     mirror::Publish, settlement::BatchNumber,
 };
 
@@ -89,7 +89,7 @@ impl Composer {
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology, compression),
             voucher: Voucher::default(),
-            trusts_certificates: trusts_certificates(topology),
+            trusts_certificates: topology.trusts_certificates(),
             offered: Default::default(),
             compared: Cursor::default(),
             status: StreamStatus::default(),
@@ -99,7 +99,7 @@ impl Composer {
 
     pub fn reconfigure(&mut self, topology: &Topology) {
         self.certifier.reconfigure(topology);
-        self.trusts_certificates = trusts_certificates(topology);
+        self.trusts_certificates = topology.trusts_certificates();
     }
 
     pub fn receive(&mut self, id: u64, result: &LookupResult, now: Time) {
@@ -240,11 +240,6 @@ impl Composer {
         self.offered = (standing.head.tip().hash, now + RETRY_PERIOD);
         Some((payload, certificate))
     }
-}
-
-/// In a venue that never had a mirror, every certificate is a thief's.
-fn trusts_certificates(topology: &Topology) -> bool {
-    topology.had_mirrors || topology.of(Role::Mirror).next().is_some()
 }
 
 fn has_diverged(encoder: &BodyEncoder, tip: &Watermarks) -> bool {

@@ -16,7 +16,7 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, GenerationName, Header},
 };
 
-use crate::{ChangedResult, Corrected, Sources, Wrong, lineage::Lineage, succession};
+use crate::{ChangedResult, Corrected, Sources, Wrong, lineage::Lineage, succession, unvouched::Unvouched};
 
 /// What the notice board says of halts.
 #[derive(Clone, Copy, Default)]
@@ -73,7 +73,9 @@ impl Doubt {
         if from.is_none() {
             let generation = Lineage::read(sources)?.generation;
             let finality = succession::known_finality(sources, generation)?;
-            from = succession::overstated(sources.ledger, finality)?;
+            if let Some(claims) = Unvouched::read(sources.ledger, finality)? {
+                from = claims.false_body(sources.ledger)?;
+            }
         }
         let top = sources.ledger.head()?.included();
         let chain = Inspection::of(sources.ledger, top.height, from)?;

@@ -37,6 +37,7 @@ mod stopped_ledger;
 mod succession;
 mod survey;
 mod unread;
+mod unvouched;
 
 use std::{io, time::Duration};
 
@@ -94,6 +95,8 @@ pub struct Sources<'a> {
     pub folders: Vec<Folder>,
     /// The mirrors that can be read.
     pub mirrors: Vec<MirrorSource>,
+    /// Whether the venue has ever had a mirror.
+    pub trusts_certificates: bool,
     /// The sequencers that the venue began with. A log that has had others says so itself.
     pub founders: Vec<NodeId>,
     /// Its API keys.

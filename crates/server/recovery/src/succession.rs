@@ -21,6 +21,7 @@ use crate::{
     correction::{Doubt, Halts},
     lease::Leases,
     lineage::Lineage,
+    unvouched::Unvouched,
 };
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -65,7 +66,7 @@ pub(crate) struct Predecessor {
     /// Whether the chain's generation is the one whose sources are read.
     is_newest: bool,
     /// Why this plan cannot succeed it.
-    obstacle: Option<&'static str>,
+    obstacle: Option<String>,
     /// The wrong batch, if the venue is halted and this recovery leaves it so.
     pub halted_at: Option<u64>,
     correction_count: usize,
@@ -103,20 +104,26 @@ impl Predecessor {
         let halted_at =
             Halts::read(sources)?.upheld.filter(|_| !sources.assurances.corrects).map(|batch| batch.0);
         let is_judged = halted_at.is_some() || sources.assurances.corrects;
-        let is_false = !is_judged && !is_below_floor && overstated(sources.ledger, finality)?.is_some();
+        let claims = if is_below_floor { None } else { Unvouched::read(sources.ledger, finality)? };
+        let forged = claims.and_then(|claims| claims.forged_certificate(sources));
+        let is_false = match claims {
+            Some(claims) if !is_judged => claims.false_body(sources.ledger)?.is_some(),
+            _ => false,
+        };
         let obstacles = [
             (is_retired, RETIRED),
             (!may_append, FORBIDDEN),
             (is_below_floor, BELOW_FLOOR),
             (is_false, OVERSTATED),
         ];
+        let obstacle = obstacles.into_iter().find_map(|(holds, obstacle)| holds.then(|| obstacle.to_owned()));
         Ok(Self {
             leases,
             read_at,
             names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
             rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
             is_newest: known.contains(&(generation, newest.0)) && !is_new,
-            obstacle: obstacles.into_iter().find_map(|(holds, obstacle)| holds.then_some(obstacle)),
+            obstacle: obstacle.or(forged.map(describe_forgery)),
             halted_at,
             correction_count,
             is_blank: is_empty && key.is_none(),
@@ -164,7 +171,7 @@ impl Predecessor {
         report.kept.iter_mut().for_each(|kept| self.qualify(kept));
         (report.halted_at, report.is_ledger_new) = (self.halted_at, self.is_new);
         report.warnings.extend(self.rival.map(describe_rival));
-        report.warnings.extend(self.obstacle.map(str::to_owned));
+        report.warnings.extend(self.obstacle.clone());
     }
 
     /// Fails if anything shows that it may still run. That takes until a running one would have renewed its lease.
@@ -193,7 +200,7 @@ impl Predecessor {
 
     /// A recovery that the ledger refuses would fail only after it had shut the venue out of its store.
     pub fn ensure_may_be_succeeded(&self) -> anyhow::Result<()> {
-        self.obstacle.map_or(Ok(()), |obstacle| bail!(obstacle))
+        self.obstacle.clone().map_or(Ok(()), |obstacle| bail!(obstacle))
     }
 
     /// Once the store has been taken, gives a moment after which it has confirmed no lease.
@@ -298,26 +305,6 @@ fn is_below_floor(
     Ok(is_replaced || floor.is_undone_by(&head))
 }
 
-/// A batch whose body is falsely claimed by an entry that no archive has vouched for. The next archives would believe it.
-pub(crate) fn overstated(
-    ledger: &mut dyn BaseLedger,
-    finality: Finality,
-) -> anyhow::Result<Option<BatchNumber>> {
-    let claimed = ledger.standing()?.included.watermarks;
-    // Without a record it would take the whole chain, and the ledger cannot show whether a certificate is true.
-    if finality.height == Height(0) || claimed.certified.is_some() {
-        return Ok(None);
-    }
-    let vouched = ledger.watermarks_at(finality.vouched.min(finality.height))?.published.batch;
-    if claimed.published.batch <= vouched {
-        return Ok(None);
-    }
-    match keelhaul_audit::confirm_published_between(ledger, vouched, claimed.published.batch) {
-        Err(keelhaul_audit::Error::Wrong(wrong)) => Ok(Some(wrong.batch)),
-        checked => Ok(checked.map(|()| None)?),
-    }
-}
-
 /// The generation that a recovery makes.
 pub(crate) struct Successor {
     pub name: GenerationName,
@@ -354,6 +341,13 @@ fn end_of(batches: &[Batch]) -> BatchEnd {
 fn lost_to(winner: GenerationName) -> String {
     format!(
         "another recovery has just given the base ledger to generation {winner}, so first find out whose that is"
+    )
+}
+
+fn describe_forgery(BatchNumber(batch): BatchNumber) -> String {
+    format!(
+        "the base ledger has a certificate though this venue never had a mirror, so the signing key is stolen: replace \
+         the secrets, and give --correct --disown {batch}"
     )
 }
 

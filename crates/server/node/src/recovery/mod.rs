@@ -194,6 +194,7 @@ fn gather<'a>(
         ledger,
         folders: std::mem::take(&mut survivors.folders),
         mirrors: survivors.mirrors.drain(..).map(|(_, mirror)| mirror).collect(),
+        trusts_certificates: archive.topology().trusts_certificates(),
         founders: archive.topology().founders_of(Role::Sequencer).collect(),
         keys: KeyPlan {
             original: plan.config(resolver).original_keys()?,

@@ -150,6 +150,7 @@ impl Run {
             })),
             store: cluster.venue_store(),
             annex_keys: keelhaul_archive::annex_keys(&cluster.venue_store()),
+            trusts_certificates: cluster.scenario.topology.trusts_certificates(),
             founders: cluster.scenario.topology.founders_of(Role::Sequencer).collect(),
             keys: KeyPlan {
                 original: cluster::original_keys(),
