@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use keelhaul_clearing::FeatureLevel;
-use keelhaul_node::{Options, PublicCertificate, StoreChange};
+use keelhaul_node::{MachineChanges, Options, Plan, PublicCertificate, StoreChange};
 use keelhaul_protocol::Role;
 
 /// Writes configuration and certificates for a list of machines
@@ -72,6 +72,24 @@ pub fn warn_of_unmarked(stores: &[String]) {
     }
 }
 
+fn say_what_to_copy(plan: &Plan) {
+    let (folder, MachineChanges { changed, removed }) = (plan.machines_dir(), &plan.machine_changes);
+    if !folder.is_dir() {
+        remark!(
+            "keelhaul: warning: {} is not a folder, so the hosts have no files of their own",
+            folder.display()
+        );
+        say!("\nCopy config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
+    } else if changed.is_empty() {
+        say!("\nNo host's file has changed.");
+    } else {
+        say!("\nCopy each of these to its host, for `keelhaul machine --config FILE --data-dir DIR`:\n");
+        changed.iter().for_each(|host| say!("    {}/{host}.toml", folder.display()));
+        say!("\nFor `keelhaul node`, copy its nodes' files from config/ instead.");
+    }
+    removed.iter().for_each(|host| say!("{host} has no nodes any more. Stop them, if they still run."));
+}
+
 pub fn run(args: Args) -> anyhow::Result<()> {
     let files = args.public_certificate.zip(args.public_key);
     let public_certificate = files.map(|(chain_file, key_file)| PublicCertificate { chain_file, key_file });
@@ -86,7 +104,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         say!("{:<14}{}", node.name, node.url);
     }
     let dir = args.dir.display();
-    say!("\nCopy {dir}/config/NAME.toml to each node's machine, and run `keelhaul node --config NAME.toml`.");
+    say_what_to_copy(&plan);
     say!("If the venue is new, then run these, the last with its first business date:\n");
     say!("    keelhaul bootstrap --dir {dir}");
     say!("    keelhaul activate {} --cluster {dir}/cluster.json", FeatureLevel::SUPPORTED);

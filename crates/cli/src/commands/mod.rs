@@ -19,6 +19,7 @@ mod id;
 mod init;
 mod instruction;
 mod keys;
+mod machine;
 mod node;
 mod one_core;
 mod open_day;
@@ -106,6 +107,7 @@ commands! {
     Recover: recover,
     Rotate: rotate,
     Activate: activate,
+    Machine: machine,
     Node: node,
     Completions: completions,
     Reap: reap,

@@ -43,7 +43,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 
 fn announce(args: &Args, step: RotationStep) {
     let dir = args.dir.display();
-    let copy = format!("Copy {dir}/config/NAME.toml to each node's machine");
+    let copy = format!("Copy {dir}/machines/HOST.toml, or its nodes' config/NAME.toml, to each host");
     let wait = "Once every node has logged that it took new credentials, run this again.";
     match step {
         RotationStep::Renewed => say!("Every node has a new certificate.\n{copy}."),

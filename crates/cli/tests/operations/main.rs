@@ -17,6 +17,7 @@ mod far_site;
 mod gateways;
 mod kept_venues;
 mod limits;
+mod machine;
 mod maxima;
 mod moments;
 mod monitoring;

@@ -29,6 +29,8 @@ const SLOT_MS_MIN: u64 = 12;
 pub(crate) const RETIRED_SETTING: &str = "vetted_rules";
 /// All but one must sign, so more would seldom be up together.
 const MIRRORS_MAX: usize = 32;
+pub(crate) const CUT_SHORT: &str =
+    "it lacks the line `[end]`, so it was cut short, or an older release wrote it: take a fresh copy";
 
 /// The file's contents. It has no `Debug`, so that its secrets cannot slip into a log.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -172,6 +174,14 @@ pub struct Certificates {
     pub key: String,
 }
 
+/// The parser's full message quotes the line, which may hold a secret, so this gives only its number.
+pub(crate) fn from_toml<T: DeserializeOwned>(text: &str) -> anyhow::Result<T> {
+    toml::from_str(text).map_err(|error| {
+        let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+        anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
+    })
+}
+
 impl Config {
     /// Reads a file, and checks everything in it.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
@@ -186,21 +196,14 @@ impl Config {
     }
 
     pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
-        // The parser's full message quotes the line, which may hold a secret.
-        let mut config: Self = toml::from_str(text).map_err(|error| {
-            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
-            anyhow!("line {}: {}", before.matches('\n').count() + 1, error.message())
-        })?;
+        let mut config: Self = from_toml(text)?;
         config.settings.remove(RETIRED_SETTING);
         config.check()?;
         Ok(config)
     }
 
     pub(crate) fn check(&self) -> anyhow::Result<()> {
-        ensure!(
-            self.end.is_some(),
-            "it lacks the line `[end]`, so it was cut short, or an older release wrote it: take a fresh copy"
-        );
+        ensure!(self.end.is_some(), CUT_SHORT);
         ensure!(self.nodes.contains_key(&self.name), "{} is not listed under [nodes]", self.name);
         ensure!(self.slot_ms >= SLOT_MS_MIN, "slot_ms must be at least {SLOT_MS_MIN}");
         self.check_addresses()?;

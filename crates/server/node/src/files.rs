@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::Path,
     thread,
     time::{Duration, Instant},
@@ -32,6 +32,13 @@ pub fn write_private(path: &Path, contents: &str) -> anyhow::Result<()> {
         fs::rename(temporary, path).and_then(|()| sync_name(path))
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Differs whenever a file may have changed. It is `None` for one that is missing.
+pub type FileVersion = Option<(u64, u64, i64, i64)>;
+
+pub fn version(path: &Path) -> FileVersion {
+    fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
 }
 
 /// Makes it durable that a file or a folder has come to a path, or has left it.

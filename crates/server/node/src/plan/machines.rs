@@ -76,7 +76,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
         options.store.is_some() || !plan.is_new(),
         "a venue needs a store: name an empty one with --store file:///FOLDER or --store s3://BUCKET/PREFIX"
     );
-    let before = plan.clone();
+    let (before, machine_files) = (plan.clone(), plan.machine_files());
     // It is the first replicas that `auto` places, and later ones are named.
     let were_free = plan.auto_hosts.replace(list.free_hosts.clone()).unwrap_or_else(|| {
         let is_first =
@@ -145,6 +145,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     plan.take_up_store(&before.store(), options.store_change)?;
     plan.leave_stores()?;
     lock.write(&plan)?;
+    plan.begin_machine_files(&machine_files)?;
     plan.write_manifest(&plan.manifest())?;
     Ok(plan)
 }

@@ -1,10 +1,11 @@
 //! The whole cluster on paper: which node runs where, and every secret.
 //!
 //! A plan lives in a folder, as `plan.json`. The other files there are made from it: `config/NAME.toml` for
-//! each node, and `cluster.json` for clients.
+//! each node, `machines/HOST.toml` for each host, and `cluster.json` for clients.
 
 mod authority;
 mod lock;
+mod machine_files;
 mod machines;
 mod migration;
 mod options;
@@ -40,6 +41,7 @@ use crate::{
 use authority::{Credential, authority_of, tls_host};
 pub(crate) use authority::{DAY, RENEWAL_PERIOD};
 pub(crate) use lock::PlanLock;
+pub use machine_files::MachineChanges;
 pub use machines::init;
 pub use options::Options;
 use rotation::Rotation;
@@ -97,6 +99,9 @@ pub struct Plan {
     pub(crate) dir: PathBuf,
     #[serde(skip)]
     pub(crate) faults: Faults,
+    /// What `init` has just done to the hosts' files.
+    #[serde(skip)]
+    pub machine_changes: MachineChanges,
     format: u32,
     /// Those with which this generation of the venue began.
     pub(crate) formats: Formats,
@@ -378,7 +383,7 @@ impl Plan {
                 fs::remove_file(path)?;
             }
         }
-        Ok(())
+        self.write_machine_files(configs)
     }
 
     pub(crate) fn config(&self, id: NodeId) -> Config {

@@ -1,11 +1,6 @@
 //! Follows a running node's configuration file: the list of nodes, injected faults, and its credentials.
 
-use std::{
-    fs,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    time::{Duration, Instant, SystemTime},
-};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::ensure;
 use keelhaul_ledger_format::{PublicKey, SigningKey};
@@ -19,18 +14,16 @@ use keelhaul_store::{KeyRing, StoreKeys};
 use tokio::sync::watch;
 
 use crate::{
-    Config,
+    Config, ConfigFile,
+    files::{FileVersion, version},
     plan::{DAY, RENEWAL_PERIOD},
 };
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(3_600);
 
-/// Differs whenever a file may have changed. It is `None` for one that is missing.
-type FileVersion = Option<(u64, u64, i64, i64)>;
-
 pub(super) struct ConfigWatcher {
-    path: PathBuf,
+    file: ConfigFile,
     initial: Config,
     identity: watch::Sender<Identity>,
     /// For a ledger: the hashes of the tokens that the venue may show.
@@ -54,9 +47,9 @@ struct Applied {
 }
 
 impl ConfigWatcher {
-    pub fn new(path: &Path, config: Config) -> anyhow::Result<Self> {
+    pub fn new(file: ConfigFile, config: Config) -> anyhow::Result<Self> {
         let watcher = Self {
-            path: path.to_owned(),
+            file,
             identity: watch::Sender::new(config.identity_on_own_machine()?),
             token_hashes: Default::default(),
             operator_hashes: Default::default(),
@@ -100,7 +93,7 @@ impl ConfigWatcher {
         let (started, mut warnings, mut seen) = (Instant::now(), Periodic::new(EXPIRY_WARNING_PERIOD), None);
         loop {
             tokio::time::sleep(POLL_PERIOD).await;
-            let versions = Some((version(&self.path), public_certificate_versions(&applied.config)));
+            let versions = Some((version(&self.file.path), public_certificate_versions(&applied.config)));
             if versions != seen {
                 seen = versions;
                 match self.reread(&mut applied, handle) {
@@ -128,7 +121,7 @@ impl ConfigWatcher {
 
     fn reread<N: Node + 'static>(&self, applied: &mut Applied, handle: &Handle<N>) -> anyhow::Result<()> {
         let old = &applied.config;
-        let new = merge(old, Config::read(&self.path)?)?;
+        let new = merge(old, self.file.read()?)?;
         let public_certificate = public_certificate_versions(&new);
         // These come before the line in the log, which tells the operator that the next step is safe.
         self.take_tokens(&new)?;
@@ -201,8 +194,4 @@ fn merge(applied: &Config, written: Config) -> anyhow::Result<Config> {
 fn public_certificate_versions(config: &Config) -> Vec<FileVersion> {
     let files = config.public_certificate.iter().flat_map(|files| [&files.chain_file, &files.key_file]);
     files.map(|path| version(path)).collect()
-}
-
-fn version(path: &Path) -> FileVersion {
-    fs::metadata(path).ok().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
 }

@@ -33,7 +33,7 @@ use tokio::{
     sync::oneshot,
 };
 
-use crate::{Config, files::retry_until_released};
+use crate::{Config, ConfigFile, files::retry_until_released};
 use config_watcher::ConfigWatcher;
 pub(crate) use data_dir::DataDir;
 pub use logging::{LogFormat, start_logging};
@@ -48,10 +48,10 @@ const GATEWAY_THREADS_MAX: usize = 4;
 const GATEWAY_ANONYMOUS_CONNECTIONS: usize = 20_480;
 
 /// Runs the node that a configuration file describes. It returns if the node fails, or has stopped in good order.
-pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
+pub fn run(file: ConfigFile, data_dir: &Path) -> anyhow::Result<()> {
     let exits_on_sigterm = exit_on_signals()?;
     crate::files::keep_new_files_private();
-    let config = Config::read(config_path)?;
+    let config = file.read()?;
     #[cfg(target_os = "linux")]
     kernel::tune_for(config.name.role);
     if let Err(error) = crate::files::allow_many_open_files() {
@@ -59,7 +59,7 @@ pub fn run(config_path: &Path, data_dir: &Path) -> anyhow::Result<()> {
     }
     let data = DataDir::claim(data_dir, &config)?;
     data.keep_stamps();
-    let watcher = ConfigWatcher::new(config_path, config.clone())?;
+    let watcher = ConfigWatcher::new(file, config.clone())?;
     roles::start(&Process { config, data, watcher, exits_on_sigterm, stopping: Stopping::default() })
 }
 
@@ -143,7 +143,7 @@ fn budgets(role: Role) -> anyhow::Result<Budgets> {
     Ok(if role == Role::Gateway { Budgets { threads, anonymous_connections, ..usual } } else { usual })
 }
 
-fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
+pub(crate) fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
     let address = address.into();
     let bind = || {
         let socket =
