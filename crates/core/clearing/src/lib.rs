@@ -24,6 +24,7 @@ mod records;
 mod row;
 mod schedule;
 mod shard;
+pub mod sharing;
 mod tables;
 mod transaction;
 mod units;

@@ -127,7 +127,7 @@ impl<'a> Note<&'a str> {
 /// Neither the sequencers nor the resolvers look inside, so any bytes must be readable. The notes end where they stop making sense.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
-pub struct Notes(Bytes);
+pub struct Notes(#[serde(deserialize_with = "crate::sharing::bytes")] Bytes);
 
 impl fmt::Debug for Notes {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

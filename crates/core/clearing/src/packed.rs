@@ -19,6 +19,7 @@ const KEPT_BYTES_MAX: usize = 1 << 20;
 #[serde(bound = "")]
 pub struct Packed<T> {
     count: u32,
+    #[serde(deserialize_with = "crate::sharing::bytes")]
     bytes: Bytes,
     item: PhantomData<fn() -> T>,
 }

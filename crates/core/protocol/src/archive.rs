@@ -3,11 +3,9 @@
 //! All but a shard's roots is pulled. A request that cannot be answered yet is held for up to a second, and
 //! the sender turns to another node when it hears nothing.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use keelhaul_clearing::{
-    AccountId, AssetId, BrokerId, Outcome, Packed, Seq, TooOld, Transaction, Write, WriteRun,
+    AccountId, AssetId, BrokerId, Outcome, Packed, Packer, Seq, TooOld, Transaction, Write, WriteRun, sharing,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +60,44 @@ impl Block {
             Write::FeatureLevel(level) => level.ensure_supported(),
             _ => Ok(()),
         })
+    }
+}
+
+/// A [`Block`] as it is kept and sent: encoded once, for all of its readers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EncodedBlock {
+    /// Its place in the log.
+    pub index: LogIndex,
+    #[serde(deserialize_with = "sharing::bytes")]
+    bytes: Bytes,
+}
+
+impl EncodedBlock {
+    /// The block in postcard.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The block, whose lists share these bytes. It fails only if the sender is broken.
+    pub fn decode(&self) -> std::io::Result<Block> {
+        let block = sharing::sharing(&self.bytes, |bytes| postcard::from_bytes::<Block>(bytes).ok());
+        let malformed = || std::io::Error::other(format!("block {} is malformed", self.index.0));
+        block.filter(|block| block.index == self.index).ok_or_else(malformed)
+    }
+}
+
+impl<B: std::borrow::Borrow<Block>> From<B> for EncodedBlock {
+    fn from(block: B) -> Self {
+        /// Room for what a request, and a block, have besides their lists.
+        const FIELD_BYTES: usize = 32;
+        let block @ Block { command, outcomes, particulars, writes, runs, brokers, .. } = block.borrow();
+        let lists =
+            [outcomes.bytes(), particulars.details.bytes(), writes.bytes(), runs.bytes(), brokers.bytes()];
+        let requests = command.requests().iter().map(|request| FIELD_BYTES + request.transaction_bytes());
+        let mut bytes =
+            Vec::with_capacity(6 * FIELD_BYTES + requests.chain(lists.map(Bytes::len)).sum::<usize>());
+        Packer::encode_onto(&mut bytes, block);
+        Self { index: block.index, bytes: bytes.into() }
     }
 }
 
@@ -277,7 +313,7 @@ pub enum ArchiveMessage {
     /// Asks a resolver or an archive for the blocks after this one.
     GetBlocks { after: LogIndex },
     /// Consecutive blocks, and the epoch in which their history stands. None at all means that the sender no longer has those asked for.
-    Blocks(Vec<Arc<Block>>, Epoch),
+    Blocks(Vec<EncodedBlock>, Epoch),
     /// Asks for page 0 of the newest checkpoint. An archive that has taken none answers with one empty page at the log's start.
     GetCheckpoint(Shard),
     /// From an executor: what happened to my shard after this entry?

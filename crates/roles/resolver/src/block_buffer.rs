@@ -8,7 +8,7 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
-    archive::{ArchiveMessage, Block},
+    archive::{ArchiveMessage, Block, EncodedBlock},
     epochs::Epoch,
     log::{LogIndex, Request},
     timing::log_limited,
@@ -41,14 +41,13 @@ struct BlockReader {
 pub(crate) struct BlockBuffer {
     /// The blocks after this one are here.
     after: LogIndex,
-    /// They are shared with the messages that carry them, since a copy would allocate for every request. Each
-    /// has the size of all that were pushed before it.
-    blocks: VecDeque<(Arc<Block>, usize)>,
+    /// Each has the size of all that were pushed before it.
+    blocks: VecDeque<(Arc<EncodedBlock>, usize)>,
     pushed_bytes: usize,
     readers: BTreeMap<NodeId, BlockReader>,
 }
 
-/// About how much memory a block takes.
+/// About how much memory a block takes once it is decoded, as it is if one of its requests is repeated.
 pub(crate) fn size_of_block(block: &Block) -> usize {
     let size = |request: &Request| REQUEST_OVERHEAD_BYTES + request.transaction_bytes();
     let results = block.outcomes.bytes().len() + block.writes.bytes().len() + block.brokers.bytes().len();
@@ -79,10 +78,10 @@ impl BlockBuffer {
 
     #[cfg(test)]
     pub fn push(&mut self, block: Block) {
-        self.push_sized(size_of_block(&block), block.into());
+        self.push_sized(size_of_block(&block), Arc::new(block.into()));
     }
 
-    pub fn push_sized(&mut self, bytes: usize, block: Arc<Block>) {
+    pub fn push_sized(&mut self, bytes: usize, block: Arc<EncodedBlock>) {
         self.blocks.push_back((block, self.pushed_bytes));
         self.pushed_bytes += bytes;
         if self.is_full() {
@@ -94,15 +93,9 @@ impl BlockBuffer {
         }
     }
 
-    /// Removes and returns the blocks that are durable on all archives that can be heard, or on one if room is short.
+    /// Removes the blocks that are durable on all archives that can be heard, or on one if room is short.
     /// It is not worth stopping the venue to keep blocks that the other resolver is making again.
-    pub fn trim(
-        &mut self,
-        durable: impl Iterator<Item = LogIndex>,
-        are_made_again: bool,
-        kept_bytes: usize,
-    ) -> Vec<Arc<Block>> {
-        let mut trimmed = Vec::new();
+    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, are_made_again: bool, kept_bytes: usize) {
         let (safe, kept_bytes) = match (self.bytes() > FULL_BYTES / 2, are_made_again) {
             (false, _) => (durable.min(), kept_bytes),
             (true, false) => (durable.max(), kept_bytes),
@@ -112,9 +105,7 @@ impl BlockBuffer {
             && let Some((block, _)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
         {
             self.after = block.index;
-            trimmed.push(block);
         }
-        trimmed
     }
 
     /// Takes a request. One that goes on from a reply acknowledges it, and any other starts afresh.
@@ -153,7 +144,7 @@ impl BlockBuffer {
             if !is_asking && !is_full {
                 continue;
             }
-            let blocks = self.blocks.range(start..start + count).map(|(block, _)| block.clone());
+            let blocks = self.blocks.range(start..start + count).map(|(block, _)| EncodedBlock::clone(block));
             io.send(node, ArchiveMessage::Blocks(blocks.collect(), epoch).into());
             reader.sent.0 += count as u64;
             reader.is_turned_away = count == 0;

@@ -49,13 +49,13 @@ mod turn;
 mod usage_meter;
 mod validator;
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use keelhaul_engine::Engine;
 pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology, VenueClock,
-    archive::ArchiveMessage,
+    archive::{ArchiveMessage, EncodedBlock},
     chain::{Link, another_history},
     keys::Keyring,
     log::{LogIndex, LogMessage, Request, rulings::Place},
@@ -248,6 +248,7 @@ impl Resolver {
                 }
             }
             ArchiveMessage::Blocks(blocks, epoch) if epoch >= self.fence.epoch() => {
+                let blocks = blocks.iter().map(EncodedBlock::decode).collect::<Result<Vec<_>, _>>()?;
                 drop(self.intake.drain(&mut self.pipeline));
                 let mut linked =
                     blocks.iter().filter(|it| it.link != Link::unchanged(it.link.hash)).map(|it| it.index);
@@ -265,9 +266,7 @@ impl Resolver {
                 }
                 let keys = self.intake.drain(&mut self.pipeline);
                 for block in blocks {
-                    self.pipeline
-                        .push_block(Arc::unwrap_or_clone(block), &keys)
-                        .map_err(|fork| fork.met_in(from))?;
+                    self.pipeline.push_block(block, &keys).map_err(|fork| fork.met_in(from))?;
                 }
             }
             _ => {}

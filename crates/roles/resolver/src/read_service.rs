@@ -25,7 +25,6 @@ use keelhaul_clearing::{BrokerId, Seq, Table};
 use keelhaul_engine::Scheduler;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
-    archive::Block,
     keys::Keyring,
     log::LogIndex,
     results::{QueuedReads, Read, ReadResult, ResultMessage, Standing},
@@ -370,9 +369,9 @@ impl ReadService {
         }
     }
 
-    /// Must be shown every block as it is finished.
-    pub fn on_block(&mut self, block: &Block) {
-        self.long_query().into_iter().for_each(|query| query.note(&block.writes));
+    /// Must be shown the writes of every block as it is finished.
+    pub fn on_writes(&mut self, writes: &keelhaul_clearing::Packed<keelhaul_clearing::Write>) {
+        self.long_query().into_iter().for_each(|query| query.note(writes));
     }
 
     /// The last transaction that may be executed before the next [`Self::serve`]. A long query needs the end of an entry,

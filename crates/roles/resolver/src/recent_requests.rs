@@ -10,19 +10,19 @@ use std::{
 
 use keelhaul_clearing::{Notes, Outcome, Packed, Reason, Seq, Transaction};
 use keelhaul_protocol::{
-    archive::Block,
-    log::{Reference, Request, StreamId},
+    archive::{Block, EncodedBlock},
+    log::{Command, Reference, Request, StreamId},
     results::{Disposition, Original, Precedent, Reasons, reasons_of},
 };
 
 /// One entry in which requests were sequenced.
 struct Kept {
-    block: Weak<Block>,
+    block: Weak<EncodedBlock>,
     /// For each of those, its first transaction and its place among the entry's requests.
     starts: Vec<(Seq, usize)>,
     reasons: Reasons,
     /// One entry may have thousands of requests, and all may be repeated.
-    decoded_outcomes: OnceLock<Vec<Outcome>>,
+    decoded: OnceLock<(Command, Vec<Outcome>)>,
 }
 
 #[derive(Default)]
@@ -37,7 +37,8 @@ impl RecentRequests {
     /// Takes in the next bundle that counted, and says what is known of the original of each repeat in it.
     pub fn finish(
         &mut self,
-        block: &Arc<Block>,
+        block: &Block,
+        encoded: &Arc<EncodedBlock>,
         dispositions: &[Disposition],
         reasons: &[(Seq, Reason)],
     ) -> Vec<Original> {
@@ -55,9 +56,8 @@ impl RecentRequests {
         }
         // Two copies of a request may be in one bundle, so it is kept before any is looked for.
         if let Some(&(first, _)) = starts.first() {
-            let (block, reasons, decoded_outcomes) =
-                (Arc::downgrade(block), reasons.to_vec(), OnceLock::new());
-            self.entries.push_back((first, Box::new(Kept { block, starts, reasons, decoded_outcomes })));
+            let (block, reasons, decoded) = (Arc::downgrade(encoded), reasons.to_vec(), OnceLock::new());
+            self.entries.push_back((first, Box::new(Kept { block, starts, reasons, decoded })));
         }
         submissions
             .filter_map(|submission| match submission {
@@ -91,8 +91,11 @@ impl RecentRequests {
             &self.entries[self.entries.partition_point(|&(start, _)| start <= first).checked_sub(1)?];
         let (_, place) = entry.starts[entry.starts.binary_search_by_key(&first, |&(start, _)| start).ok()?];
         let block = entry.block.upgrade()?;
-        let Request::Submit { reference: original, transactions, notes, .. } =
-            &block.command.requests()[place]
+        let (command, outcomes) = entry.decoded.get_or_init(|| {
+            let Block { command, outcomes, .. } = block.decode().expect("it was encoded here");
+            (command, outcomes.iter().collect())
+        });
+        let Request::Submit { reference: original, transactions, notes, .. } = &command.requests()[place]
         else {
             return None;
         };
@@ -103,7 +106,6 @@ impl RecentRequests {
             if notes != repeated_notes {
                 return None;
             }
-            let outcomes = entry.decoded_outcomes.get_or_init(|| block.outcomes.iter().collect());
             return Some(Original::Same {
                 first,
                 outcomes: outcomes[(first.0 - entry_first.0) as usize..][..transactions.len()]
@@ -140,7 +142,7 @@ mod tests {
     use keelhaul_protocol::{
         NodeId, RequestId, Role,
         keys::KeyProof,
-        log::{Bundle, Channel, Command, LogIndex},
+        log::{Bundle, Channel, LogIndex},
     };
 
     use super::*;
@@ -161,12 +163,12 @@ mod tests {
         marks.iter().map(|&mark| Outcome { status: Status::Ok, amount: Amount(mark) }).collect()
     }
 
-    fn block(requests: impl IntoIterator<Item = Request>, marks: &[u64]) -> Arc<Block> {
+    fn block(requests: impl IntoIterator<Item = Request>, marks: &[u64]) -> Block {
         let (index, gateway) = (LogIndex(0), NodeId { role: Role::Gateway, index: 0 });
         let requests = requests.into_iter().map(|request| (request, KeyProof::of("key")));
         let command = Command::Bundle(Bundle::new(Channel { gateway, nonce: 0, opened: index }, 0, requests));
         let (link, particulars, writes) = Default::default();
-        Arc::new(Block {
+        Block {
             index,
             link,
             command,
@@ -175,7 +177,12 @@ mod tests {
             writes,
             runs: Default::default(),
             brokers: Default::default(),
-        })
+        }
+    }
+
+    fn repeat(recent: &mut RecentRequests, request: Request, disposition: Disposition) -> Vec<Original> {
+        let block = block([request], &[]);
+        recent.finish(&block, &Arc::new((&block).into()), &[disposition], &[])
     }
 
     #[test]
@@ -193,8 +200,9 @@ mod tests {
             [Precedent::Id { first: Seq(3) }, Precedent::Stream { next: 3 }].map(Disposition::Repeat);
         let mut recent = RecentRequests::default();
         let requests = [request(&stream(1), &[10, 11]), request(&id, &[12, 300]), request(&id, &[12, 300])];
-        let held = block(requests, &[10, 11, 12, 300]);
-        let originals = recent.finish(&held, &[sequenced(1, 2), sequenced(3, 2), of_id], &[]);
+        let first = block(requests, &[10, 11, 12, 300]);
+        let held = Arc::new((&first).into());
+        let originals = recent.finish(&first, &held, &[sequenced(1, 2), sequenced(3, 2), of_id], &[]);
         assert_eq!(originals, [same(3, &[12, 300])], "the copy is in the original's own bundle");
 
         let repeats = [
@@ -206,13 +214,13 @@ mod tests {
             (request(&id, &[12, 300, 5]), of_id, Original::Different),
         ];
         for (request, disposition, expected) in repeats.clone() {
-            assert_eq!(recent.finish(&block([request], &[]), &[disposition], &[]), [expected]);
+            assert_eq!(repeat(&mut recent, request, disposition), [expected]);
         }
         drop(held);
         recent.trim();
         assert!(recent.entries.is_empty() && recent.streams.is_empty());
         for (request, disposition, _) in repeats {
-            assert_eq!(recent.finish(&block([request], &[]), &[disposition], &[]), [Original::NotKept]);
+            assert_eq!(repeat(&mut recent, request, disposition), [Original::NotKept]);
         }
     }
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{FeatureLevel, Seq, TooOld, View};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Seq, TooOld, View};
 use keelhaul_protocol::{
     Io, ReplicaClient, Role, Shard, Time,
-    log::{Command, LogIndex},
+    log::LogIndex,
     results::{Disposition, Holdup, Progress, ResultMessage},
     speculation::{Heartbeat, SpeculationMessage},
     timing::{self, Periodic},
@@ -14,7 +14,11 @@ use keelhaul_sequencing::Admitted;
 use keelhaul_speculation::CheckpointLoader;
 
 use super::{
-    Resolver, Workers, entry::NumberedEntry, holdups::EntryTimes, publisher::Published, validator::Validator,
+    Resolver, Workers,
+    entry::NumberedEntry,
+    holdups::EntryTimes,
+    publisher::{Published, rule_times},
+    validator::Validator,
 };
 
 /// Messages wait this long at most, or for one rule. Every turn costs a system call for each busy link.
@@ -171,18 +175,19 @@ impl Resolver {
 
     /// Hands the blocks and results that the publisher has made to those who serve them.
     fn finish_published(&mut self, io: &dyn Io) {
-        while let Some(Published { block, size_bytes, result, unauthorized_count }) = self.publisher.pop() {
+        while let Some(published) = self.publisher.pop() {
+            let Published { block, size_bytes, writes, has_requests, rule_times, result, unauthorized_count } =
+                published;
             self.pipeline.finish(block.index);
             self.requests_unauthorized += unauthorized_count as u64;
-            self.read_service.on_block(&block);
-            if !block.command.requests().is_empty() {
+            self.read_service.on_writes(&writes);
+            if has_requests {
                 self.strikes.answered = block.index;
             }
             if let Some(mut result) = result {
                 let now = io.now();
                 result.timing = self.entry_timer.timing(result.index, now);
-                let times = result.usage.iter().map(|usage| usage.rule_time);
-                if let Some(entry) = self.times_of(result.index, &block.command, times, now) {
+                if let Some(entry) = self.times_of(result.index, || rule_times, now) {
                     self.holdups.count(entry, self.received(), now);
                 }
                 // A flood of results that the other resolver gave long ago would hold up its new ones.
@@ -197,8 +202,7 @@ impl Resolver {
     fn times_of(
         &self,
         index: LogIndex,
-        command: &Command,
-        times: impl Iterator<Item = Duration>,
+        requests: impl FnOnce() -> Vec<(BrokerId, Duration)>,
         now: Time,
     ) -> Option<EntryTimes> {
         let since =
@@ -206,10 +210,12 @@ impl Resolver {
         if !self.is_current() || self.block_fetcher.furthest(now) >= Some(index) {
             return None;
         }
-
-        let slow = command.requests().iter().zip(times).filter(|(_, time)| !time.is_zero());
-        let requests = slow.filter_map(|(request, time)| Some((request.sender()?, time))).collect();
-        Some(EntryTimes { index, since, requests, is_finished: index <= self.pipeline.finished() })
+        Some(EntryTimes {
+            index,
+            since,
+            requests: requests(),
+            is_finished: index <= self.pipeline.finished(),
+        })
     }
 
     /// Counts the entry that is under way, so that a broker is named while it holds up the log, and not only afterwards.
@@ -224,7 +230,7 @@ impl Resolver {
                 Disposition::Sequenced { first, count } => press.usage.time_so_far(first, count, executors),
                 _ => Duration::ZERO,
             });
-            if let Some(entry) = self.times_of(*index, command, times, now) {
+            if let Some(entry) = self.times_of(*index, || rule_times(command, times), now) {
                 self.holdups.count(entry, self.received(), now);
             }
         }
@@ -236,12 +242,11 @@ impl Resolver {
         let now = io.now();
         self.dispatcher.executor_pool().review(io);
         self.strikes.debts.review(now);
-        let trimmed = self.block_buffer.trim(
+        self.block_buffer.trim(
             self.block_fetcher.archives(now).map(|(_, status)| status.durable),
             self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );
-        self.publisher.discarded.extend(trimmed);
         self.validator.engine.prepare_rules(self.pipeline.book.catalog());
         self.review_readiness(now);
         let (finished, executed) = (self.pipeline.finished(), self.pipeline.shown());

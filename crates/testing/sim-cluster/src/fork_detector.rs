@@ -95,9 +95,15 @@ impl ForkDetector {
             Message::Results(ResultMessage::Results(results)) => results.iter().try_for_each(|it| {
                 agree(&mut self.dispositions, from, it.index, &it.dispositions, Check::Serial)
             }),
-            Message::Archive(ArchiveMessage::Blocks(blocks, _)) => blocks
-                .iter()
-                .try_for_each(|block| agree(&mut self.blocks, from, block.index, &**block, Check::Serial)),
+            Message::Archive(ArchiveMessage::Blocks(blocks, _)) => blocks.iter().try_for_each(|block| {
+                agree(
+                    &mut self.blocks,
+                    from,
+                    block.index,
+                    &block.decode().expect("a node made it"),
+                    Check::Serial,
+                )
+            }),
             Message::Archive(ArchiveMessage::Roots(roots)) => {
                 // The roots of a partition's rows follow those of all the accounts.
                 let rows = roots.shard.partitions().map(|number| number + keelhaul_clearing::PARTITIONS);

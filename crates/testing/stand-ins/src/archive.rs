@@ -100,6 +100,7 @@ impl StandIn for Archive {
             ArchiveMessage::Blocks(blocks, _)
                 if blocks.first().is_some_and(|first| first.index == self.stored.index.next()) =>
             {
+                let blocks = Vec::from_iter(blocks.iter().map(|it| it.decode().expect("a resolver made it")));
                 let count: usize = blocks.iter().map(|block| block.outcomes.len()).sum();
                 self.stored.seq = Seq(self.stored.seq.0 + count as u64);
                 self.stored.index.0 += blocks.len() as u64;

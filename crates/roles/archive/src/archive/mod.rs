@@ -215,8 +215,8 @@ impl Archive {
                 let stored = self.storage.position().index;
                 let fits =
                     |block: &Block| block.index <= stored || self.disk_watch.admit(packed_bytes(block));
-                let blocks =
-                    blocks.into_iter().map(std::sync::Arc::unwrap_or_clone).take_while(fits).collect();
+                let blocks = blocks.iter().map(|block| block.decode()).collect::<Result<Vec<_>, _>>()?;
+                let blocks = blocks.into_iter().take_while(fits).collect();
                 let blocks = self.block_fetcher.on_blocks(from, blocks, stored, &self.peers, io);
                 blocks.iter().try_for_each(Block::ensure_supported)?;
                 self.storage.append(&mut self.files, blocks, io.now())?;

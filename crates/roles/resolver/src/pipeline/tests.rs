@@ -118,7 +118,7 @@ fn with_hindsight(log: &[Command]) -> (Vec<Command>, Registry, FeatureLevel) {
 
 /// Keeps the blocks that a resolver sends.
 #[derive(Default)]
-struct Outside(Vec<Arc<Block>>);
+struct Outside(Vec<Block>);
 
 impl Io for Outside {
     fn now(&self) -> Time {
@@ -131,7 +131,7 @@ impl Io for Outside {
 
     fn send(&mut self, _: NodeId, message: Message) {
         if let Message::Archive(ArchiveMessage::Blocks(blocks, _)) = message {
-            self.0.extend(blocks);
+            self.0.extend(blocks.iter().map(|it| it.decode().unwrap()));
         }
     }
 
@@ -143,11 +143,11 @@ impl Io for Outside {
 /// A resolver reads the log in rounds of any size, and takes some rounds from the `blocks` instead, if there are any.
 fn read(
     log: &[Command],
-    blocks: &[Arc<Block>],
+    blocks: &[Block],
     round_max: usize,
     cores: usize,
     random: &mut StdRng,
-) -> (Vec<Arc<Block>>, Resolver) {
+) -> (Vec<Block>, Resolver) {
     let topology = Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER], ..Topology::default() };
     let workers = Workers::simulated(NonZero::new(cores).unwrap(), random.random());
     let settings = Settings { parallel_transactions_min: 1, ..Settings::default() };
@@ -166,7 +166,11 @@ fn read(
         let first = LogIndex(done as u64 + 1);
         done = round.end;
         if !blocks.is_empty() && random.random() {
-            tell(PEER, ArchiveMessage::Blocks(blocks[round].to_vec(), Default::default()).into());
+            tell(
+                PEER,
+                ArchiveMessage::Blocks(blocks[round].iter().map(Into::into).collect(), Default::default())
+                    .into(),
+            );
         } else {
             let entries = log[round].iter().map(|it| LogEntry { link: None, command: it.clone() }).collect();
             tell(SEQUENCER, LogMessage::Entries { epoch: Default::default(), first, entries }.into());

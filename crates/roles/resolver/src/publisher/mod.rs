@@ -6,12 +6,16 @@
 
 mod past;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{Date, Seq, View};
+use keelhaul_clearing::{BrokerId, Date, Packed, Seq, View, Write};
 use keelhaul_engine::{Executed, Guard, Lane, Scheduler, Ticket, Workers};
 use keelhaul_protocol::{
-    archive::Block, history::Particulars, log::Command, results::BundleResult, timing::log_limited,
+    archive::{Block, EncodedBlock},
+    history::Particulars,
+    log::Command,
+    results::BundleResult,
+    timing::log_limited,
 };
 use keelhaul_sequencing::{Admitted, Registry};
 use parking_lot::Mutex;
@@ -31,8 +35,12 @@ const UNDER_WAY_MAX: usize = 32;
 
 /// An entry that is finished.
 pub(crate) struct Published {
-    pub block: Arc<Block>,
+    pub block: Arc<EncodedBlock>,
     pub size_bytes: usize,
+    pub writes: Packed<Write>,
+    pub has_requests: bool,
+    /// The senders of the requests whose rules took any time, and that time.
+    pub rule_times: Vec<(BrokerId, Duration)>,
     /// Only a bundle that counted has one.
     pub result: Option<BundleResult>,
     /// How many of its requests their keys did not allow.
@@ -44,8 +52,6 @@ pub(crate) struct Publisher {
     under_way: VecDeque<Ticket<Vec<Published>>>,
     /// They come before those that are under way.
     done: VecDeque<Published>,
-    /// Blocks that are no longer needed, and are freed with the next release.
-    pub discarded: Vec<Arc<Block>>,
 }
 
 /// What the lane owns.
@@ -68,21 +74,16 @@ impl Publisher {
             recent_requests: RecentRequests::default(),
             usage: UsageMeter::default(),
         };
-        Self {
-            lane: scheduler.lane(press),
-            under_way: VecDeque::new(),
-            done: VecDeque::new(),
-            discarded: Vec::new(),
-        }
+        Self { lane: scheduler.lane(press), under_way: VecDeque::new(), done: VecDeque::new() }
     }
 
     /// Takes the next entries, and the `usage` that was noted since the last.
     pub fn push(&mut self, release: Release, usage: &mut UsageNotes, executors: usize, workers: &Workers) {
         let size = release.entries.iter().map(|entry| entry.length).sum();
-        let (notes, discarded) = (usage.take(), std::mem::take(&mut self.discarded));
+        let notes = usage.take();
         let Release { entries, runs, spent } = release;
         let pack = move || {
-            drop((spent, discarded));
+            drop(spent);
             runs.pack()
         };
         let publish = move |press: &mut Press, packed: Vec<Executed>| {
@@ -139,11 +140,19 @@ impl Press {
             packed.or(fetched).expect("an entry is executed or copied");
         let particulars = Particulars { date: self.date, details };
         self.date = new_date.unwrap_or(self.date);
-        let block = Arc::new(Block { index, link, command, outcomes, particulars, writes, runs, brokers });
-        let size_bytes = size_of_block(&block);
-        self.past.push(&block, size_bytes, || self.numbering.lock().registry.clone());
+        let block = Block { index, link, command, outcomes, particulars, writes, runs, brokers };
+        let mut published = Published {
+            block: Arc::new((&block).into()),
+            size_bytes: size_of_block(&block),
+            writes: block.writes.clone(),
+            has_requests: !block.command.requests().is_empty(),
+            rule_times: Vec::new(),
+            result: None,
+            unauthorized_count: 0,
+        };
+        self.past.push(&published.block, published.size_bytes, || self.numbering.lock().registry.clone());
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
-            return Published { block, size_bytes, result: None, unauthorized_count: 0 };
+            return published;
         };
         let (refused, gateway) =
             (credentials.map_or(0, |it| it.unauthorized_count(bundle)), bundle.channel.gateway);
@@ -156,7 +165,7 @@ impl Press {
             details.filter_map(|(place, detail)| Some((seq(place), detail.reason()?))).collect();
         let result = BundleResult {
             usage: self.usage.take(&dispositions, &block.outcomes, &new_entries, executors),
-            originals: self.recent_requests.finish(&block, &dispositions, &reasons),
+            originals: self.recent_requests.finish(&block, &published.block, &dispositions, &reasons),
             channel: bundle.channel,
             number: bundle.number,
             index,
@@ -166,6 +175,16 @@ impl Press {
             reasons,
             timing: Default::default(),
         };
-        Published { block, size_bytes, result: Some(result), unauthorized_count: refused }
+        published.rule_times = rule_times(&block.command, result.usage.iter().map(|usage| usage.rule_time));
+        Published { result: Some(result), unauthorized_count: refused, ..published }
     }
+}
+
+/// Those of the `times` of an entry's requests that are not 0, each with its sender.
+pub(crate) fn rule_times(
+    command: &Command,
+    times: impl Iterator<Item = Duration>,
+) -> Vec<(BrokerId, Duration)> {
+    let slow = command.requests().iter().zip(times).filter(|(_, time)| !time.is_zero());
+    slow.filter_map(|(request, time)| Some((request.sender()?, time))).collect()
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use keelhaul_protocol::archive::Block;
+use keelhaul_protocol::archive::EncodedBlock;
 use keelhaul_sequencing::Registry;
 
 /// A new copy is made once the blocks since the last take this much. Each copy costs up to a few milliseconds, in pages
@@ -13,9 +13,7 @@ const REPLAY_BYTES_MAX: usize = 32 << 20;
 /// All that it takes to make the registry as of the last published entry.
 pub(super) struct Past {
     registry: Registry,
-    blocks: Vec<Arc<Block>>,
-    /// Blocks from before the copy. To free them all at once would stall the lane.
-    stale: Vec<Arc<Block>>,
+    blocks: Vec<Arc<EncodedBlock>>,
     bytes: usize,
     /// A later copy, which serves once its entries are finished.
     next: Option<Registry>,
@@ -23,11 +21,16 @@ pub(super) struct Past {
 
 impl Past {
     pub fn new(registry: Registry) -> Self {
-        Self { registry, blocks: Vec::new(), stale: Vec::new(), bytes: 0, next: None }
+        Self { registry, blocks: Vec::new(), bytes: 0, next: None }
     }
 
     /// Takes the block that was just made.
-    pub fn push(&mut self, block: &Arc<Block>, size_bytes: usize, copy_present: impl FnOnce() -> Registry) {
+    pub fn push(
+        &mut self,
+        block: &Arc<EncodedBlock>,
+        size_bytes: usize,
+        copy_present: impl FnOnce() -> Registry,
+    ) {
         self.bytes += size_bytes;
         self.blocks.push(block.clone());
         if self.bytes > REPLAY_BYTES_MAX {
@@ -35,13 +38,13 @@ impl Past {
         }
         if let Some(next) = self.next.take_if(|next| next.position().index == block.index) {
             (self.registry, self.bytes) = (next, 0);
-            self.stale.extend(self.blocks.drain(..).rev());
+            self.blocks.clear();
         }
-        self.stale.truncate(self.stale.len().saturating_sub(4));
     }
 
     pub fn replay(&mut self) -> Registry {
         for block in self.blocks.drain(..) {
+            let block = block.decode().expect("it was encoded here");
             self.registry.admit(block.index, block.link, &block.command).expect("it was admitted before");
         }
         (self.bytes, self.next) = (0, None);

@@ -24,7 +24,10 @@ fn a_resolver_stops_at_a_level_that_it_does_not_know_and_again_after_a_restart()
                 assert!(results.iter().all(|result| result.outcomes.len() != 21), "its results got out");
             }
             Message::Archive(ArchiveMessage::Blocks(blocks, _)) => {
-                assert!(blocks.iter().all(|block| block.outcomes.len() != 21), "its block got out");
+                assert!(
+                    blocks.iter().all(|block| block.decode().unwrap().outcomes.len() != 21),
+                    "its block got out"
+                );
             }
             _ => {}
         }

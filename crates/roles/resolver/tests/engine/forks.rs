@@ -1,6 +1,6 @@
 //! A resolver that meets another history stops, and says what it saw.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
@@ -71,7 +71,7 @@ fn a_block_that_follows_another_history_stops_it() {
         rig.world.send(
             source,
             RESOLVER,
-            ArchiveMessage::Blocks(vec![Arc::new(block)], Default::default()).into(),
+            ArchiveMessage::Blocks(vec![block.into()], Default::default()).into(),
         );
         assert!(last_words(&mut rig).contains(&format!("{source} is of another history")));
     }
