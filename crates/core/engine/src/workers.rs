@@ -33,6 +33,8 @@ pub struct Workers {
     pub size_min: usize,
     /// The transactions that wait for the calling thread. They count too, as whatever else it does delays them.
     pub backlog: usize,
+    /// Whether so many keep coming that all work is shared out, however little waits.
+    pub is_busy: bool,
 }
 
 enum ForkJoin {
@@ -83,7 +85,7 @@ impl Workers {
     }
 
     fn new(count: NonZero<usize>, fork_join: ForkJoin, pool: Pool) -> Self {
-        Self { count, fork_join, pool, size_min: 1, backlog: 0 }
+        Self { count, fork_join, pool, size_min: 1, backlog: 0, is_busy: false }
     }
 
     /// For lanes, and other jobs that own their data.
@@ -103,7 +105,7 @@ impl Workers {
 
     /// Whether work on this many transactions is shared out.
     pub fn pay_for(&self, size: usize) -> bool {
-        size > 0 && size.saturating_add(self.backlog) >= self.size_min && self.count() > 1
+        size > 0 && (self.is_busy || size.saturating_add(self.backlog) >= self.size_min) && self.count() > 1
     }
 
     /// Does `work` on every task. Together they deal with `size` transactions.

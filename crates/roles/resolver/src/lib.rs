@@ -35,6 +35,7 @@ mod fence;
 mod gateway_service;
 mod holdups;
 mod intake;
+mod load_gauge;
 mod overlay;
 mod pipeline;
 mod publisher;

@@ -48,6 +48,7 @@ pub struct Settings {
     /// How many cores it uses. By default it is all that the machine has, up to 8.
     pub cores: Option<NonZero<usize>>,
     /// Fewer transactions than this are decoded and packed on one core, as that takes less time than waking the others.
+    /// While more come in every 25 ms, all work is shared out.
     #[default(4096)]
     pub parallel_transactions_min: usize,
     /// A smaller state is never split among the cores, as it mostly stays in the cache.

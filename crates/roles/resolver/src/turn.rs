@@ -17,6 +17,7 @@ use super::{
     Resolver, Workers,
     entry::NumberedEntry,
     holdups::EntryTimes,
+    load_gauge::LoadGauge,
     publisher::{Published, rule_times},
     validator::Validator,
 };
@@ -29,6 +30,8 @@ const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 /// After a pause it asks for no entries and sends no chunks for this long, in which it hears how far the other has got.
 const LISTEN_TIME: Duration = timing::RESOLVER_HEARTBEAT_PERIOD.saturating_mul(2);
+/// With fewer cores, work is shared out only under a backlog, since handing it over costs more than they can spare.
+const SHARING_CORES_MIN: usize = 4;
 /// No more entries are asked for while this much waits.
 const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
 const WAITING_ENTRIES_MAX: u64 = 50_000;
@@ -53,6 +56,7 @@ pub(crate) struct Timers {
     #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
     last_turn: Option<Time>,
+    load: LoadGauge,
     pub listening_until: Time,
 }
 
@@ -66,7 +70,10 @@ impl Resolver {
         }
         let ready =
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
-        self.validator.engine.workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
+        let workers = &mut self.validator.engine.workers;
+        workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
+        workers.is_busy = workers.count() >= SHARING_CORES_MIN
+            && self.timers.load.is_busy(self.pipeline.sequenced(), workers.size_min, now);
         self.intake.feed(&mut self.pipeline, &self.validator.engine.workers);
         self.obey_rulings(io);
         self.object_if_due(now, io);
