@@ -1,7 +1,7 @@
 //! Messages on a byte stream. A frame is its payload's length and CRC-32, as little-endian `u32`s, and then
 //! the payload in postcard.
 
-use std::io;
+use std::{io, ops::RangeInclusive};
 
 use bytes::{Buf, BufMut};
 use keelhaul_clearing::Packer;
@@ -10,8 +10,8 @@ use postcard::de_flavors::{Flavor, Slice};
 use serde::{Serialize, de::DeserializeOwned};
 
 const HEADER_BYTES: usize = 8;
-/// A buffer that grew beyond this for one burst is cut down once it is empty.
-const KEPT_BYTES_MAX: usize = 2 << 20;
+/// An empty buffer keeps room for as much as it has lately held, within these bounds.
+const KEPT_BYTES: RangeInclusive<usize> = 1 << 20..=8 << 20;
 
 /// The largest message that a role may send, which bounds what one peer can make a node hold.
 ///
@@ -27,6 +27,8 @@ pub struct Frames {
     bytes: Vec<u8>,
     /// How many of those are consumed.
     start: usize,
+    /// The most that it has held, less a little for each time that it was emptied since.
+    peak: usize,
 }
 
 impl Frames {
@@ -35,22 +37,33 @@ impl Frames {
     }
 
     pub fn extend(&mut self, bytes: &[u8]) {
+        self.compact();
         self.bytes.extend_from_slice(bytes);
     }
 
     /// Forgets the first `count` bytes.
     pub fn consume(&mut self, count: usize) {
         self.start += count;
-        if self.start >= self.bytes().len() {
-            self.bytes.drain(..std::mem::take(&mut self.start));
+        if count > 0 && self.bytes().is_empty() {
+            self.peak = self.bytes.len().max(self.peak - self.peak / 256);
+            self.start = 0;
+            self.bytes.clear();
+            if self.bytes.capacity() > (4 * self.peak).clamp(*KEPT_BYTES.start(), *KEPT_BYTES.end()) {
+                self.bytes = Vec::new();
+            }
         }
-        if self.bytes.is_empty() {
-            self.bytes.shrink_to(KEPT_BYTES_MAX);
+    }
+
+    /// Moves what is left to the front, once that is little beside the room that it frees.
+    fn compact(&mut self) {
+        if self.start > 2 * self.bytes().len() {
+            self.bytes.drain(..std::mem::take(&mut self.start));
         }
     }
 
     /// Encodes a value in place, and returns its frame's size. Nothing is added if it is too large.
     pub fn push(&mut self, value: &impl Serialize, payload_bytes_max: usize) -> Option<usize> {
+        self.compact();
         let start = self.bytes.len();
         self.bytes.put_bytes(0, HEADER_BYTES);
         Packer::encode_onto(&mut self.bytes, value);

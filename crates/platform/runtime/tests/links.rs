@@ -193,6 +193,32 @@ fn messages_of_every_size_arrive_whole_and_in_order() {
 }
 
 #[test]
+fn nothing_is_lost_or_reordered_as_traffic_turns_heavy_and_light_again() {
+    for network in Network::both() {
+        let nodes = [ANN, BEN].map(|id| network.start(id));
+        nodes[0].reach(BEN, &nodes[1], "hello");
+        let payload = |number: usize, size| [&number.to_le_bytes()[..], &vec![number as u8; size]].concat();
+        let mut number = 0;
+        for sizes in [[0, 700_000, 9, 60_000, 2_000_000], [3; 5], [70_000; 5], [0; 5]] {
+            let began = Instant::now();
+            // That is several of the windows in which traffic is judged.
+            while began.elapsed() < Duration::from_millis(400) {
+                let round = (number..).zip(sizes);
+                for (node, to) in nodes.iter().zip([BEN, ANN]) {
+                    round.clone().for_each(|(number, size)| node.say(to, payload(number, size)));
+                }
+                for node in &nodes {
+                    let heard = std::iter::repeat_with(|| node.heard.recv_timeout(TIMEOUT).unwrap().1);
+                    let heard = heard.filter(|bytes| bytes != b"hello").take(sizes.len());
+                    assert!(heard.eq(round.clone().map(|(number, size)| payload(number, size))));
+                }
+                number += sizes.len();
+            }
+        }
+    }
+}
+
+#[test]
 fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
     for network in Network::both() {
         let (ann, ben) = (network.start(ANN), network.start(BEN));

@@ -2,17 +2,20 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, BufRead, ErrorKind, Read, Write},
+    io::{self, BufRead, ErrorKind, Read},
+    sync::Arc,
     time::Duration,
 };
 
 use keelhaul_protocol::{Hash, Message, NodeId, Time};
 use mio::{event::Event, net::TcpStream};
+use parking_lot::{Mutex, MutexGuard};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{
     handshake::{HELLO_BYTES_MAX, Hello, Membership},
     link::Link,
+    stream::{Stream, Writer},
 };
 use crate::{
     frame::{Frames, invalid, payload_bytes_max},
@@ -39,18 +42,14 @@ pub enum Stage {
 }
 
 pub struct Connection {
-    pub socket: TcpStream,
+    stream: Arc<Mutex<Stream>>,
     /// The link that this node dialed, or `None` if the peer dialed.
     pub dialed: Option<Link>,
     pub started: Time,
     pub stage: Stage,
-    pub outbox: Frames,
     inbox: Frames,
     /// What the peer said of itself, and the key that it showed, once it is open.
     introduction: Option<(Hello, Hash)>,
-    tls: rustls::Connection,
-    /// The socket took no more, and will say when it does again.
-    blocked: bool,
     /// The other end has closed, so even a short read does not mean that all was seen.
     closing: bool,
 }
@@ -76,17 +75,23 @@ impl Connection {
             outbox.push(&membership.hello.with(link.traffic), HELLO_BYTES_MAX);
         }
         Ok(Self {
-            socket,
+            stream: Arc::new(Mutex::new(Stream::new(
+                socket,
+                membership.sessions.start(dialed.is_some())?,
+                outbox,
+            ))),
             dialed,
             started: now,
             stage: if dialed.is_some() { Stage::Connecting } else { Stage::Handshake },
             introduction: None,
-            outbox,
             inbox: Frames::default(),
-            tls: membership.sessions.start(dialed.is_some())?,
-            blocked: true,
             closing: false,
         })
+    }
+
+    /// It may wait for the writer, for some tens of microseconds.
+    pub fn stream(&self) -> MutexGuard<'_, Stream> {
+        self.stream.lock()
     }
 
     /// Who is at the other end, as far as we know.
@@ -116,33 +121,31 @@ impl Connection {
     /// Takes note of what the kernel says. Returns whether there may be something to write now.
     pub fn handle_event(&mut self, event: &Event) -> bool {
         self.closing |= event.is_read_closed() || event.is_error();
-        let unblocked = self.blocked && event.is_writable() && !self.closing;
-        if unblocked {
-            self.blocked = false;
-            if self.stage == Stage::Connecting {
-                self.stage = Stage::Handshake;
-            }
+        let unblocked = event.is_writable() && !self.closing && std::mem::take(&mut self.stream().is_blocked);
+        if unblocked && self.stage == Stage::Connecting {
+            self.stage = Stage::Handshake;
         }
         unblocked
     }
 
     /// Reads once. Returns how many bytes came, and whether more may be waiting.
     pub fn read(&mut self, scratch: &mut [u8]) -> io::Result<(usize, bool)> {
-        let count = match self.socket.read(scratch) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+        let mut stream = self.stream.lock();
+        let count = match stream.socket.read(scratch) {
+            Ok(0) => return Err(stream.failure.take().unwrap_or(ErrorKind::UnexpectedEof.into())),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok((0, false)),
             result => result?,
         };
-        decrypt(&mut self.tls, &scratch[..count], &mut self.inbox)?;
+        decrypt(&mut stream.tls, &scratch[..count], &mut self.inbox)?;
         Ok((count, count == scratch.len() || self.closing))
     }
 
     /// Takes in the peer's hello, if that has come. Returns the link once the peer has proved who it is.
     pub fn greet(&mut self, membership: &Membership) -> io::Result<Option<Link>> {
         let Some(hello) = self.inbox.pop::<Hello>(HELLO_BYTES_MAX)? else { return Ok(None) };
-        let key = key_shown_in(&self.tls).ok_or_else(|| invalid("it showed no key"))?;
+        let key = key_shown_in(&self.stream().tls).ok_or_else(|| invalid("it showed no key"))?;
         if self.dialed.is_none() {
-            self.outbox.push(&membership.hello, HELLO_BYTES_MAX);
+            self.stream().outbox.push(&membership.hello, HELLO_BYTES_MAX);
         }
         membership.check(&hello, &key, self.dialed.map(|link| link.peer))?;
         self.stage = Stage::Open(self.dialed.unwrap_or(Link { peer: hello.from, traffic: hello.traffic }));
@@ -161,29 +164,17 @@ impl Connection {
         Ok(())
     }
 
-    /// Writes as much as the socket takes.
-    pub fn flush(&mut self) -> io::Result<()> {
-        while !self.blocked {
-            match self.write_once() {
-                Ok(0) => break,
-                Ok(_) => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.blocked = true,
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(())
+    /// Writes as much as the socket takes, or has the `writer` do that.
+    pub fn flush(&self, writer: Option<&Writer>) -> io::Result<()> {
+        Stream::flush(&self.stream, writer)
     }
 
     /// Sends our hello, or else the alert of a TLS session that has failed, so that the other end can log the refusal too.
     pub fn explain_refusal(&mut self) {
-        if self.flush().is_err() {
-            _ = self.tls.write_tls(&mut self.socket);
+        if self.flush(None).is_err() {
+            let Stream { tls, socket, .. } = &mut *self.stream();
+            _ = tls.write_tls(socket);
         }
-    }
-
-    fn write_once(&mut self) -> io::Result<usize> {
-        self.outbox.consume(self.tls.writer().write(self.outbox.bytes())?);
-        self.tls.write_tls(&mut self.socket)
     }
 }
 

@@ -13,6 +13,7 @@ pub mod handshake;
 mod link;
 mod peer;
 mod renewal;
+mod stream;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +36,7 @@ use self::{
     link::Link,
     peer::Peer,
     renewal::Renewal,
+    stream::Writer,
 };
 use crate::{
     config::{Identity, Listing},
@@ -83,6 +85,8 @@ pub struct Links {
     scratch: Box<[u8]>,
     next_timer: Time,
     renewal: Option<Renewal>,
+    /// It is dropped after the connections, and so has nothing left to write.
+    writer: Option<Writer>,
 }
 
 impl Links {
@@ -90,6 +94,7 @@ impl Links {
         membership: Membership,
         listener: std::net::TcpListener,
         registry: Registry,
+        has_writer: bool,
     ) -> io::Result<Self> {
         listener.set_nonblocking(true)?;
         let mut listener = TcpListener::from_std(listener);
@@ -114,6 +119,7 @@ impl Links {
             scratch: vec![0; READ_BYTES_MAX].into(),
             next_timer: Time::MAX,
             renewal: None,
+            writer: has_writer.then(Writer::start).transpose()?,
         })
     }
 
@@ -198,7 +204,7 @@ impl Links {
         let peer = self.peers.get_mut(&link)?;
         let bytes_max = payload_bytes_max(self.membership.identity.id.role);
         if let Some(token) = peer.current {
-            let outbox = &mut self.connections.get_mut(&token).expect("a peer's connection exists").outbox;
+            let outbox = &mut self.connections[&token].stream().outbox;
             self.unflushed.insert(token);
             (outbox.bytes().len() < QUEUED_BYTES_MAX).then(|| outbox.push(message, bytes_max))?
         } else {
@@ -212,7 +218,7 @@ impl Links {
 
     pub fn flush(&mut self) {
         while let Some(token) = self.unflushed.pop_first() {
-            if let Some(Err(error)) = self.connections.get_mut(&token).map(Connection::flush) {
+            if let Some(Err(error)) = self.connections.get(&token).map(|it| it.flush(self.writer.as_ref())) {
                 self.close(token, &error);
             }
         }
@@ -286,10 +292,10 @@ impl Links {
     }
 
     fn register(&mut self, socket: TcpStream, dialed: Option<Link>, now: Time) -> io::Result<Token> {
-        let mut connection = Connection::new(socket, dialed, &self.membership, now)?;
+        let connection = Connection::new(socket, dialed, &self.membership, now)?;
         self.last_token.0 += 1;
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.registry.register(&mut connection.socket, self.last_token, interest)?;
+        self.registry.register(&mut connection.stream().socket, self.last_token, interest)?;
         self.next_timer = self.next_timer.min(connection.deadline().unwrap_or(Time::MAX));
         self.connections.insert(self.last_token, connection);
         Ok(self.last_token)
@@ -326,7 +332,7 @@ impl Links {
             self.connections.remove(&left_over);
         }
         let connection = self.connections.get_mut(&token).expect("it was just read");
-        connection.outbox.extend(mem::take(&mut peer.waiting).frames.bytes());
+        connection.stream().outbox.extend(mem::take(&mut peer.waiting).frames.bytes());
     }
 
     /// Turns away a second process of one name, and dials that name's address. The caller may be an old machine that has
@@ -360,7 +366,8 @@ impl Links {
 
     fn note_refusal(&mut self, token: Token, reason: &io::Error) {
         self.traffic.connections_refused += 1;
-        let address = || self.connections[&token].socket.peer_addr().ok().map(|address| address.to_string());
+        let address =
+            || self.connections[&token].stream().socket.peer_addr().ok().map(|address| address.to_string());
         log_limited!(warn, address = address(), %reason, "refused a connection");
     }
 
