@@ -50,6 +50,8 @@ pub struct Budgets {
     /// The threads that serve them.
     #[default(1)]
     pub threads: usize,
+    /// Whether the routes' [resident](crate::Routes::resident) has one more thread to itself. If not, it shares the first.
+    pub is_resident_alone: bool,
     /// Connections that have shown no key. A growing pool's new ones show none until they are first used.
     #[default(12_288)]
     pub anonymous_connections: usize,

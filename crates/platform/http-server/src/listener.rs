@@ -40,7 +40,7 @@ use crate::{
     http2,
     metered::{MeteredSocket, OpenRequest, Socket},
     socket::GatedReader,
-    threads::start_thread,
+    threads::{start_serving, start_thread},
     turns::Turns,
 };
 
@@ -81,7 +81,7 @@ pub trait Routes: Send + Sync + 'static {
         async {}
     }
 
-    /// A task for the port's first thread, which takes no turns. Each of its steps must be quick.
+    /// A task that takes no turns. Each of its steps must be quick, as it may share the port's first thread.
     fn resident(&self) -> impl Future<Output = ()> + Send {
         async {}
     }
@@ -108,9 +108,10 @@ pub async fn serve<R: Routes>(
     let (listener, routes, connections) =
         (TcpListener::from_std(listener)?, Arc::new(routes), Connections::new(budgets));
     let threads =
-        (0..budgets.threads).map(|_| start_thread(routes.clone())).collect::<io::Result<Vec<_>>>()?;
+        (0..budgets.threads).map(|_| start_serving(routes.clone())).collect::<io::Result<Vec<_>>>()?;
     let own_routes = routes.clone();
-    threads[0].0.spawn(async move { own_routes.resident().await });
+    let home = if budgets.is_resident_alone { start_thread("resident")? } else { threads[0].0.clone() };
+    home.spawn(async move { own_routes.resident().await });
     // An evicted connection keeps its file until its task has ended.
     let files = Arc::new(Semaphore::new(budgets.files));
     let mut paced_count = 0;

@@ -5,6 +5,7 @@
 
 use std::{
     cell::Cell,
+    future::pending,
     io,
     sync::Arc,
     thread,
@@ -24,14 +25,20 @@ thread_local! {
 }
 
 /// Starts a thread that lasts as long as the process.
-pub(crate) fn start_thread(routes: Arc<impl Routes>) -> io::Result<(Handle, Arc<Turns>)> {
+pub(crate) fn start_thread(name: &str) -> io::Result<Handle> {
     let runtime =
         Builder::new_current_thread().on_thread_park(nap).on_thread_unpark(note_wake).enable_all().build()?;
-    let (handle, turns) = (runtime.handle().clone(), Arc::new(Turns::new()));
+    let handle = runtime.handle().clone();
+    thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(pending::<()>()))?;
+    Ok(handle)
+}
+
+/// Starts one that serves connections.
+pub(crate) fn start_serving(routes: Arc<impl Routes>) -> io::Result<(Handle, Arc<Turns>)> {
+    let (handle, turns) = (start_thread("port")?, Arc::new(Turns::new()));
     let own_turns = turns.clone();
     // As a task it queues behind the others, so that a lap is one pass through them all.
-    let laps = runtime.spawn(async move { own_turns.run(&*routes).await });
-    thread::Builder::new().name("port".into()).spawn(move || runtime.block_on(laps))?;
+    handle.spawn(async move { own_turns.run(&*routes).await });
     Ok((handle, turns))
 }
 

@@ -1,6 +1,6 @@
-//! The gateway, as a task on the first thread of its port.
+//! The gateway, as the resident task of its port.
 //!
-//! Waking a thread costs as much as a whole request does, so it has none of its own.
+//! Waking a thread costs as much as a whole request does, so on a few cores it has none of its own.
 
 use std::{sync::Arc, task::Context, time::Instant};
 

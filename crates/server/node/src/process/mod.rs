@@ -139,8 +139,14 @@ impl Process {
 
 fn budgets(role: Role) -> anyhow::Result<Budgets> {
     let usual = Budgets { files: crate::files::files_for_clients()?, ..Budgets::default() };
-    let (threads, anonymous_connections) = (cores().min(GATEWAY_THREADS_MAX), GATEWAY_ANONYMOUS_CONNECTIONS);
-    Ok(if role == Role::Gateway { Budgets { threads, anonymous_connections, ..usual } } else { usual })
+    let gateways = Budgets {
+        threads: cores().min(GATEWAY_THREADS_MAX),
+        // On fewer cores the hand-overs cost more than the state machine's thread would gain.
+        is_resident_alone: cores() > GATEWAY_THREADS_MAX,
+        anonymous_connections: GATEWAY_ANONYMOUS_CONNECTIONS,
+        ..usual
+    };
+    Ok(if role == Role::Gateway { gateways } else { usual })
 }
 
 pub(crate) fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
