@@ -5,6 +5,7 @@
 
 mod codec;
 mod failure;
+pub mod framing;
 mod json;
 mod reading;
 pub mod typed;

@@ -1,4 +1,4 @@
-//! The one task that owns a client's queues of requests, and decides which gateway each of them uses.
+//! What owns a client's queues of requests, and decides which gateway each of them uses.
 //!
 //! Each queue has a *home* among the gateways, so that the queues are spread evenly. When its oldest request is late and
 //! another gateway is far quicker, it *moves*: all that it has in flight is sent through that gateway too, in order, and
@@ -7,22 +7,18 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use keelhaul_api_types::{Submission, SubmitRequest};
+use keelhaul_api_types::{Submission, Submissions, SubmitRequest};
 use keelhaul_clearing::Noted;
 use keelhaul_timing::CLIENT_ATTEMPT_TIMEOUT;
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::{
-    sync::{mpsc, watch},
-    time::sleep,
-};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::{
-    Code, Failure, Options, Results, Shared,
+    Code, Failure, Options, Results,
     hedging::Hedging,
     link::{self, Event, Link},
     pipeline::Pipeline,
@@ -31,14 +27,14 @@ use crate::{
     unordered::Unordered,
 };
 
-/// How often timeouts and pauses are looked at, while anything is in flight.
+/// How often a queue is looked at while it has a request that is late, or is held back.
 const TICK: Duration = Duration::from_millis(10);
+/// Any other is looked at so many times within the timeout.
+const TICKS_PER_TIMEOUT: u32 = 100;
 /// A gateway that has made a request late is likely to do it again, so a queue that has moved stays away this long.
 const ABSENCE: Duration = Duration::from_secs(5);
 /// A gateway that lets a request wait this long does not serve the client, whatever it says of itself.
 const UNSERVED_WAIT: Duration = Duration::from_secs(1);
-const QUEUE_EVENTS_MAX: usize = 1024;
-const BURST_MAX: usize = 4096;
 
 /// Where a stream is opened.
 pub struct StreamStart {
@@ -60,7 +56,8 @@ pub enum Command {
 }
 
 struct RoutedQueue {
-    key: Arc<str>,
+    /// None stands for the session's own, which may have been replaced.
+    key: Option<Arc<str>>,
     stream: Option<String>,
     owner: Option<u32>,
     requests: Box<dyn Queue>,
@@ -76,6 +73,9 @@ struct RoutedQueue {
     /// The attempts that went by `link`, from the oldest that is unanswered, and when each did.
     sent: VecDeque<(u64, Instant)>,
     is_closed: bool,
+    /// Whether it is among the driver's `ready`, and among its `busy_count`.
+    is_ready: bool,
+    is_busy: bool,
 }
 
 struct Attempt {
@@ -84,14 +84,16 @@ struct Attempt {
     sent_at: Instant,
 }
 
-struct Driver {
+pub struct Driver {
     options: Options,
     links: Vec<Option<Link>>,
     /// Why each of those that are closed could last not be opened.
     unreachable: BTreeMap<usize, String>,
     queues: FxHashMap<usize, RoutedQueue>,
     /// The queues that may have something to send.
-    ready: FxHashSet<usize>,
+    ready: Ready,
+    /// How many need ticks.
+    busy_count: usize,
     /// By number, and so from the oldest.
     attempts: BTreeMap<u64, Attempt>,
     attempts_made: u64,
@@ -100,19 +102,19 @@ struct Driver {
     flush_at: Instant,
 }
 
-pub fn spawn(shared: &Arc<Shared>) -> mpsc::UnboundedSender<Command> {
-    let (command_sender, commands) = mpsc::unbounded_channel();
-    let (event_sender, events) = mpsc::channel(QUEUE_EVENTS_MAX);
-    let is_served = watch::Sender::new(false);
-    for link in 0..shared.gateways.len() {
-        tokio::spawn(link::maintain(link, shared.clone(), event_sender.clone(), is_served.subscribe()));
+#[derive(Default)]
+struct Ready(SmallVec<[usize; 2]>);
+
+impl Ready {
+    fn add(&mut self, queue: usize, routed: &mut RoutedQueue) {
+        if !std::mem::replace(&mut routed.is_ready, true) {
+            self.0.push(queue);
+        }
     }
-    tokio::spawn(Driver::new(shared.options.clone(), Instant::now()).run(commands, events, is_served));
-    command_sender
 }
 
 impl Driver {
-    fn new(options: Options, now: Instant) -> Self {
+    pub fn new(options: Options, now: Instant) -> Self {
         let links = options.gateways.iter().map(|_| None).collect();
         let (unreachable, queues, ready, attempts) = Default::default();
         Self {
@@ -121,6 +123,7 @@ impl Driver {
             unreachable,
             queues,
             ready,
+            busy_count: 0,
             attempts,
             attempts_made: 0,
             tick_at: None,
@@ -128,58 +131,43 @@ impl Driver {
         }
     }
 
-    async fn run(
-        mut self,
-        mut commands: mpsc::UnboundedReceiver<Command>,
-        mut events: mpsc::Receiver<(usize, Event)>,
-        is_served: watch::Sender<bool>,
-    ) {
-        let (mut new_commands, mut is_held, mut alarm) = (Vec::new(), true, pin!(sleep(Duration::ZERO)));
-        while is_held || self.tick_at.is_some() {
-            let wake_at = if self.ready.is_empty() { self.tick_at } else { Some(self.flush_at) };
-            if let Some(wake_at) = wake_at.filter(|&wake_at| alarm.deadline() != wake_at.into()) {
-                alarm.as_mut().reset(wake_at.into());
-            }
-            tokio::select! {
-                count = commands.recv_many(&mut new_commands, BURST_MAX), if is_held => is_held = count > 0,
-                Some((link, event)) = events.recv() => self.handle_event(link, event, Instant::now()),
-                () = &mut alarm, if wake_at.is_some() => {}
-            }
-            // All that has arrived is heard before any request is judged to be late.
-            let now = Instant::now();
-            for _ in 0..events.len() {
-                let Ok((link, event)) = events.try_recv() else { break };
-                self.handle_event(link, event, now);
-            }
-            new_commands.drain(..).for_each(|command| self.handle_command(command, now));
-            self.advance(now);
-            let is_served_now = self.is_served(now);
-            is_served.send_if_modified(|was| std::mem::replace(was, is_served_now) != is_served_now);
-        }
+    /// Whether all its queues are closed and done with. A new one needs one that is open.
+    pub fn is_finished(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// When it must next [advance](Self::advance), if nothing is heard before.
+    pub fn due(&self) -> Option<Instant> {
+        let flush_at = (!self.ready.0.is_empty()).then_some(self.flush_at);
+        self.tick_at.into_iter().chain(flush_at).min()
     }
 
     /// Whether it can do without the gateways that it has lost.
-    fn is_served(&self, now: Instant) -> bool {
+    pub fn is_served(&self, now: Instant) -> bool {
         self.links.iter().flatten().any(|link| !link.has_failed(now))
             && self.attempts.first_key_value().is_none_or(|(_, oldest)| now < oldest.sent_at + UNSERVED_WAIT)
     }
 
-    fn advance(&mut self, now: Instant) {
+    /// Does what is due, and has each message sent by its link.
+    pub fn advance(&mut self, now: Instant, send: impl FnMut(usize, Submissions)) {
         let is_tick = self.tick_at.is_some_and(|tick_at| tick_at <= now);
         if is_tick {
             self.tick(now);
         }
-        if is_tick || (self.flush_at <= now && !self.ready.is_empty()) {
-            self.flush_at = now + self.flush(now).max(self.options.linger);
+        if is_tick || (self.flush_at <= now && !self.ready.0.is_empty()) {
+            self.flush_at = now + self.flush(now, send).max(self.options.linger);
+        }
+        if self.busy_count == 0 {
+            self.tick_at = None;
         }
     }
 
-    fn handle_command(&mut self, command: Command, now: Instant) {
+    pub fn handle_command(&mut self, command: Command, now: Instant) {
         let options = &self.options;
         match command {
             Command::Open { queue, home, key, stream } => {
                 let routed = RoutedQueue {
-                    key,
+                    key: (*key != options.key).then_some(key),
                     requests: match &stream {
                         Some(start) => Box::new(
                             Pipeline::new(start.next, options.on_refusal)
@@ -198,38 +186,43 @@ impl Driver {
                     ask_at: now,
                     sent: VecDeque::new(),
                     is_closed: false,
+                    is_ready: false,
+                    is_busy: false,
                 };
                 self.queues.insert(queue, routed);
             }
             Command::Submit { queue, id, transactions, done } => {
                 let deadline = now + options.timeout;
-                self.routed(queue).requests.push(id, transactions, done, deadline);
-                self.ready.insert(queue);
+                self.stir(queue).requests.push(id, transactions, done, deadline);
             }
-            Command::Refuse { queue, failure, done } => self.routed(queue).requests.refuse(failure, done),
-            Command::Close { queue } => self.routed(queue).is_closed = true,
+            Command::Refuse { queue, failure, done } => self.stir(queue).requests.refuse(failure, done),
+            Command::Close { queue } => self.stir(queue).is_closed = true,
         }
-        self.tick_at.get_or_insert(now);
     }
 
-    fn routed(&mut self, queue: usize) -> &mut RoutedQueue {
-        self.queues.get_mut(&queue).expect("a queue gives commands only while it is open")
+    /// A queue that has a command, and so is ready and busy.
+    fn stir(&mut self, queue: usize) -> &mut RoutedQueue {
+        let routed = self.queues.get_mut(&queue).expect("a queue gives commands only while it is open");
+        self.ready.add(queue, routed);
+        self.busy_count += usize::from(!std::mem::replace(&mut routed.is_busy, true));
+        routed
     }
 
-    fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
+    pub fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
         match event {
             Event::Unreachable(cause) => _ = self.unreachable.insert(link, cause),
-            Event::Opened(sender) => {
+            Event::Opened => {
                 self.unreachable.remove(&link);
-                self.links[link] = Some(Link::new(sender));
-                self.ready.extend(self.queues.keys());
+                self.links[link] = Some(Link::default());
+                self.queues.iter_mut().for_each(|(&queue, routed)| self.ready.add(queue, routed));
             }
             Event::Heard { answers, pong } => {
                 let link = self.links[link].as_mut().expect("a link is opened before it is heard");
                 if let Some(pong) = pong {
                     link.hear(pong, now);
-                    self.ready
-                        .extend(self.queues.iter().filter(|(_, it)| it.is_late(now)).map(|(queue, _)| queue));
+                    for (&queue, routed) in self.queues.iter_mut().filter(|(_, it)| it.is_late(now)) {
+                        self.ready.add(queue, routed);
+                    }
                 }
                 answers.into_iter().for_each(|(attempt, result)| self.answer(attempt, result, now));
             }
@@ -241,7 +234,7 @@ impl Driver {
                 self.links[link] = None;
                 for (&queue, routed) in self.queues.iter_mut().filter(|(_, routed)| routed.link == link) {
                     routed.send_again(now);
-                    self.ready.insert(queue);
+                    self.ready.add(queue, routed);
                 }
             }
         }
@@ -262,8 +255,10 @@ impl Driver {
         let is_awaited =
             |attempt| self.attempts.get(&attempt).is_some_and(|it| routed.requests.awaits(it.key));
         while routed.sent.pop_front_if(|&mut (attempt, _)| !is_awaited(attempt)).is_some() {}
-        if routed.requests.is_holding_back() {
-            self.ready.insert(queue);
+        if routed.is_done() && !routed.is_closed {
+            self.busy_count -= usize::from(std::mem::take(&mut routed.is_busy));
+        } else if routed.requests.is_holding_back() {
+            self.ready.add(queue, routed);
         }
     }
 
@@ -278,24 +273,29 @@ impl Driver {
         let outage = is_cut_off.then(|| crate::transport::unanswered(self.unreachable.values()));
         self.queues.retain(|&queue, routed| {
             routed.requests.expire(now, outage.as_ref());
-            let is_awaited = routed.requests.is_awaited();
-            if is_awaited || !(routed.is_closed || routed.requests.is_drained()) {
-                self.ready.insert(queue);
-                self.tick_at = Some(now + TICK);
+            let is_gone = routed.is_closed && !routed.requests.is_awaited();
+            if is_gone || routed.is_done() {
+                self.busy_count -= usize::from(std::mem::take(&mut routed.is_busy));
+            } else {
+                self.ready.add(queue, routed);
             }
-            is_awaited || !routed.is_closed
+            !is_gone
         });
     }
 
     /// Sends what is ready, and says how long the next submissions should linger.
-    fn flush(&mut self, now: Instant) -> Duration {
+    fn flush(&mut self, now: Instant, mut send: impl FnMut(usize, Submissions)) -> Duration {
         let mut linger = None;
         let usable = link::usable(&self.links, now);
-        for queue in self.ready.drain() {
+        for queue in self.ready.0.drain(..) {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
+            routed.is_ready = false;
             linger = Some(routed.hedging.linger().min(linger.unwrap_or(Duration::MAX)));
             routed.choose_link(&usable, &mut self.links, now);
-            let Some(link) = &mut self.links[routed.link] else { continue };
+            let Some(link) = &mut self.links[routed.link] else {
+                advance_to(&mut self.tick_at, now + TICK);
+                continue;
+            };
             routed.requests.poll(now, &mut |key, label, transactions| {
                 let request = SubmitRequest {
                     id: label.map(|label| label.id.to_string()),
@@ -309,25 +309,39 @@ impl Driver {
                     ..Default::default()
                 };
                 self.attempts_made += 1;
-                // An empty one stands for the session's own, which may have been replaced.
-                let key_shown =
-                    if *routed.key == self.options.key { String::new() } else { routed.key.to_string() };
+                let key_shown = routed.key.as_deref().unwrap_or_default().to_owned();
                 let id = self.attempts_made;
                 self.attempts.insert(id, Attempt { queue, key, sent_at: now });
                 routed.sent.push_back((id, now));
                 link.outbox.push(Submission { id, key: key_shown, request: Some(request) });
                 id
             });
-            if let Some(ask_at) = routed.late_at().map(|late_at| late_at.max(routed.ask_at)) {
-                self.tick_at = Some(self.tick_at.map_or(ask_at, |tick_at| tick_at.min(ask_at)));
-            }
+            advance_to(&mut self.tick_at, routed.next_look(self.options.timeout, now));
         }
-        self.links.iter_mut().flatten().for_each(|link| link.flush(now));
+        for (place, link) in self.links.iter_mut().enumerate() {
+            link.iter_mut().for_each(|link| link.flush(now, |message| send(place, message)));
+        }
         linger.unwrap_or_default()
     }
 }
 
+fn advance_to(due: &mut Option<Instant>, time: Instant) {
+    *due = Some(due.map_or(time, |due| due.min(time)));
+}
+
 impl RoutedQueue {
+    fn is_done(&self) -> bool {
+        !self.requests.is_awaited() && self.requests.is_drained()
+    }
+
+    /// To wake costs a client nearly as much as a request does, so one whose requests are merely under way sleeps on.
+    fn next_look(&self, timeout: Duration, now: Instant) -> Instant {
+        let Some(late_at) = self.late_at() else { return now + TICK };
+        let is_calm = now < late_at && !self.requests.is_holding_back();
+        let pause = if is_calm { (timeout / TICKS_PER_TIMEOUT).clamp(TICK, 10 * TICK) } else { TICK };
+        late_at.max(self.ask_at).min(now + pause)
+    }
+
     fn late_at(&self) -> Option<Instant> {
         self.sent.front().map(|&(_, sent_at)| sent_at + self.hedging.patience())
     }

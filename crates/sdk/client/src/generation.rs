@@ -8,8 +8,9 @@ use tonic::{Request, Response, metadata::MetadataMap};
 
 use crate::{
     Client, Failure, Shared,
-    link::{Rpc, with_key},
+    link::Rpc,
     reads::{HEDGE_DELAY, SLOW_CALL_HEDGE_DELAY, call},
+    transport::with_key,
 };
 
 impl Client {
@@ -92,11 +93,10 @@ impl Shared {
 
     pub(crate) fn note_generation(&self, header: &MetadataMap) {
         let mut known = self.generation();
-        if let Some(name) = header.get(GENERATION_HEADER).and_then(|name| name.to_str().ok())
-            && known.as_deref() != Some(name)
-            && known.replace(name.to_owned()).is_some()
-            && self.has_new_key.swap(false, Ordering::AcqRel)
-        {
+        let name = header.get(GENERATION_HEADER).and_then(|name| name.to_str().ok());
+        let Some(name) = name.filter(|&name| known.as_deref() != Some(name)) else { return };
+        self.generation_changes.fetch_add(1, Ordering::Release);
+        if known.replace(name.to_owned()).is_some() && self.has_new_key.swap(false, Ordering::AcqRel) {
             // Only a recovery that voids the keys loses numbers, which the new generation may never reach.
             self.seen.store(0, Ordering::Release);
         }

@@ -14,17 +14,22 @@
 //! ```
 
 mod back_office;
+mod channel;
+mod dialer;
 mod driver;
+mod driver_task;
 mod feed;
 mod generation;
 mod hedging;
 mod link;
+mod mailbox;
 mod moments;
 mod open_items;
 mod pipeline;
 mod queue;
 mod reads;
 mod results;
+mod session;
 mod split_request;
 mod submission;
 mod transport;
@@ -134,6 +139,7 @@ struct Shared {
     seen: AtomicU64,
     /// The generation that answered last.
     generation: Mutex<Option<String>>,
+    generation_changes: AtomicU64,
     /// What stands for the key of the options.
     key: Mutex<Arc<str>>,
     /// Whether that was replaced since the generation last changed.
@@ -159,21 +165,23 @@ impl Client {
             return Err(Code::Malformed.because("no gateway is named"));
         }
         let dial = |url: &String| transport::dial(url, options.ca.as_deref());
-        let gateways = options.gateways.iter().map(dial).collect::<Result<Vec<_>, _>>()?;
-        let start = rand::random_range(0..gateways.len());
+        let channels = options.gateways.iter().map(dial).collect::<Result<Vec<_>, _>>()?;
+        let start = rand::random_range(0..channels.len());
         let key: Arc<str> = options.key.as_str().into();
         let shared = Arc::new(Shared {
             options,
-            gateways,
+            gateways: channels.iter().map(transport::rpc).collect(),
             preferred: start.into(),
             seen: 0.into(),
             generation: None.into(),
+            generation_changes: 0.into(),
             key: key.clone().into(),
             has_new_key: false.into(),
             outstanding: 0.into(),
             queues_opened: [start.into(), start.into()],
         });
-        let requests = QueueHandle::open(shared.clone(), driver::spawn(&shared), key.clone(), None);
+        let requests =
+            QueueHandle::open(shared.clone(), driver_task::spawn(&shared, channels), key.clone(), None);
         Ok(Self { shared, key, requests: requests.into(), saved_in: None, owner: None })
     }
 

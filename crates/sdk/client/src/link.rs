@@ -5,20 +5,14 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
-use keelhaul_api_types::{Answers, Submission, Submissions, answer, keelhaul_client::KeelhaulClient};
-use keelhaul_clearing::{Outcome, Seq};
-use tokio::sync::{mpsc, watch};
-use tokio_stream::wrappers::ReceiverStream;
-use tonic::Request;
+use keelhaul_api_types::{Submission, Submissions, keelhaul_client::KeelhaulClient};
+use keelhaul_clearing::Seq;
+use smallvec::SmallVec;
 
-use crate::{
-    Code, Failure, Results, Shared, hedging,
-    transport::{CallError, GrpcOnly, attempt},
-};
+use crate::{Failure, Results, channel::Channel, hedging};
 
 /// A gateway is pinged this often, once its distance is known and it is in touch with the cluster.
 const PING_PERIOD: Duration = Duration::from_secs(1);
@@ -28,18 +22,12 @@ const PING_TIMEOUT: Duration = Duration::from_millis(100);
 const DISTANCES_KEPT: usize = 5;
 /// One that is twice as far as the nearest, and this much more, is not used.
 const DISTANCE_MARGIN: Duration = Duration::from_millis(3);
-const REDIAL_PAUSE: Duration = Duration::from_millis(100);
-/// Thousands of clients lose a gateway together. So one that is served by another waits longer, by a random part of this.
-const REDIAL_SPREAD: Duration = Duration::from_secs(20);
-/// The id of the ping that opens a session. All others have 0.
-const OPENING_PING: u64 = 1;
-const QUEUE_MESSAGES_MAX: usize = 64;
 /// A message is closed at this size.
 const MESSAGE_BYTES: usize = 256 << 10;
 /// What a submission takes besides its transactions, at most.
 const ENVELOPE_BYTES: usize = 256;
 
-pub type Rpc = KeelhaulClient<GrpcOnly>;
+pub type Rpc = KeelhaulClient<Channel>;
 
 /// The answer to a ping.
 pub struct Pong {
@@ -48,9 +36,9 @@ pub struct Pong {
     pub oldest_wait: Duration,
 }
 
-/// What a link's task tells the driver.
+/// What the driver hears of a link.
 pub enum Event {
-    Opened(mpsc::Sender<Submissions>),
+    Opened,
     Heard {
         answers: Vec<(u64, Result<Results, Failure>)>,
         pong: Option<Pong>,
@@ -63,104 +51,15 @@ pub enum Event {
 }
 
 impl Event {
-    fn last_confirmed(&self) -> Option<Seq> {
+    pub fn last_confirmed(&self) -> Option<Seq> {
         let Self::Heard { answers, .. } = self else { return None };
         answers.iter().filter_map(|(_, results)| Some(results.as_ref().ok()?.last()?.0)).max()
     }
 }
 
-/// A request that shows a key.
-pub fn with_key<Message>(message: Message, key: &str) -> Request<Message> {
-    let mut request = Request::new(message);
-    // What cannot go in a header is no key, and the gateway will say so.
-    if let Ok(bearer) = format!("Bearer {key}").parse() {
-        request.metadata_mut().insert("authorization", bearer);
-    }
-    request
-}
-
-/// Keeps a session open to gateway number `link`, until the driver is gone.
-///
-/// Only a ping goes before the gateway has begun its answer. No proxy can retry a call after that, so each copy is the client's.
-pub async fn maintain(
-    link: usize,
-    shared: Arc<Shared>,
-    events: mpsc::Sender<(usize, Event)>,
-    mut is_served: watch::Receiver<bool>,
-) {
-    let (mut rpc, url) = (shared.gateways[link].clone(), &shared.options.gateways[link]);
-    let tell = async |event| drop(events.send((link, event)).await);
-    let sessions = async {
-        loop {
-            let (sender, queue) = mpsc::channel(QUEUE_MESSAGES_MAX);
-            // Under TLS, nginx holds back an answer's headers until it has a message to send with them.
-            _ = sender.try_send(Submissions { submissions: Vec::new(), ping: true, ping_id: OPENING_PING });
-            let opening = rpc.session(with_key(ReceiverStream::new(queue), &shared.key()));
-            match attempt(url, opening).await {
-                Ok(response) => {
-                    let (header, mut messages, _) = response.into_parts();
-                    shared.note_session(&header);
-                    tell(Event::Opened(sender)).await;
-                    while let Ok(Some(mut answers)) = messages.message().await {
-                        // The driver would take that ping's answer for that of its own.
-                        answers.connected.take_if(|_| answers.ping_id == OPENING_PING);
-                        let event = decode(answers);
-                        // A piece's results count even if the rest of its request fails.
-                        if let Some(Seq(seq)) = event.last_confirmed() {
-                            shared.note_generation(&header);
-                            shared.seen.fetch_max(seq, Ordering::Release);
-                        }
-                        tell(event).await;
-                    }
-                    tell(Event::Closed).await;
-                }
-                Err(CallError::Transport(cause)) => tell(Event::Unreachable(cause)).await,
-                Err(CallError::Gateway(failure)) if failure.code.is_retryable() => {
-                    tell(Event::Unreachable(format!("{url}: {failure}"))).await;
-                }
-                Err(CallError::Gateway(failure)) => tell(Event::Refused(failure)).await,
-            }
-            tokio::time::sleep(REDIAL_PAUSE).await;
-            let pause = REDIAL_SPREAD.mul_f64(rand::random());
-            _ = tokio::time::timeout(pause, is_served.wait_for(|is_served| !is_served)).await;
-        }
-    };
-    tokio::select! {
-        () = sessions => {}
-        () = events.closed() => {}
-    }
-}
-
-fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }: Answers) -> Event {
-    let garbled = || Code::OutcomeUnknown.because("the gateway's answer cannot be read");
-    let results_of = |result| match result {
-        Some(answer::Result::Reply(reply)) => {
-            let mut results =
-                Results { replayed: reply.replayed, warning: reply.warning, ..Results::default() };
-            for run in reply.packed {
-                results.reasons.extend(run.reasons.into_iter().map(|(seq, reason)| (Seq(seq), reason)));
-                let mut rest = &run.outcomes[..];
-                for seq in (run.first..).take(run.count as usize) {
-                    let (outcome, tail) =
-                        postcard::take_from_bytes::<Outcome>(rest).map_err(|_| garbled())?;
-                    results.outcomes.push((Seq(seq), outcome));
-                    rest = tail;
-                }
-            }
-            Ok(results)
-        }
-        Some(answer::Result::Error(error)) => Err(error.into()),
-        None => Err(garbled()),
-    };
-    let answers = answers.into_iter().map(|answer| (answer.id, results_of(answer.result))).collect();
-    let log_round_trip = Duration::from_micros(log_round_trip_us);
-    let oldest_wait = Duration::from_micros(oldest_wait_us.unwrap_or_default());
-    Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip, oldest_wait }) }
-}
-
 /// The driver's end of an open session.
+#[derive(Default)]
 pub struct Link {
-    sender: mpsc::Sender<Submissions>,
     pub outbox: Vec<Submission>,
     /// A late queue wants to know how this gateway is doing.
     pub is_asked: bool,
@@ -177,23 +76,17 @@ pub struct Link {
 }
 
 /// The gateways that answer, are in touch with the cluster and are near it. If there is none, any that is open will do.
-pub fn usable(links: &[Option<Link>], now: Instant) -> Vec<usize> {
+pub fn usable(links: &[Option<Link>], now: Instant) -> SmallVec<[usize; 8]> {
     let open = || links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
     let sound = || open().filter(|(_, link)| link.is_connected && !link.is_silent(PING_TIMEOUT, now));
     let distance_max =
         sound().filter_map(|(_, link)| link.distance).min().map(|nearest| 2 * nearest + DISTANCE_MARGIN);
-    let near: Vec<_> =
+    let near: SmallVec<_> =
         sound().filter(|(_, link)| link.distance <= distance_max).map(|(place, _)| place).collect();
     if near.is_empty() { open().map(|(place, _)| place).collect() } else { near }
 }
 
 impl Link {
-    pub fn new(sender: mpsc::Sender<Submissions>) -> Self {
-        let (outbox, is_asked, pinged_at, answer, is_connected, cut_off_since, distances, distance) =
-            Default::default();
-        Self { sender, outbox, is_asked, pinged_at, answer, is_connected, cut_off_since, distances, distance }
-    }
-
     pub fn hear(&mut self, Pong { connected, log_round_trip, oldest_wait }: Pong, now: Instant) {
         let Some(round_trip) = self.pinged_at.map(|pinged_at| now - pinged_at) else { return };
         self.cut_off_since = (!connected).then(|| self.cut_off_since.unwrap_or(now));
@@ -241,12 +134,15 @@ impl Link {
         self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + period)
     }
 
-    /// Sends the outbox, as far as there is room, and a ping if one is due.
-    pub fn flush(&mut self, now: Instant) {
+    /// Sends the outbox, and a ping if one is due.
+    pub fn flush(&mut self, now: Instant, mut send: impl FnMut(Submissions)) {
         let mut ping = self.is_ping_due(now);
         self.is_asked = false;
+        if ping {
+            self.is_connected &= self.answer.take().is_some();
+            self.pinged_at = Some(now);
+        }
         while ping || !self.outbox.is_empty() {
-            let Ok(permit) = self.sender.try_reserve() else { return };
             let mut bytes = 0;
             let fitting = self.outbox.iter().take_while(|submission| {
                 let has_room = bytes < MESSAGE_BYTES;
@@ -254,13 +150,9 @@ impl Link {
                     ENVELOPE_BYTES + submission.request.as_ref().map_or(0, |request| request.packed.len());
                 has_room
             });
-            let count = fitting.count();
-            let submissions = self.outbox.drain(..count).collect();
-            if ping {
-                self.is_connected &= self.answer.take().is_some();
-                self.pinged_at = Some(now);
-            }
-            permit.send(Submissions { submissions, ping: std::mem::take(&mut ping), ping_id: 0 });
+            let rest = self.outbox.split_off(fitting.count());
+            let submissions = std::mem::replace(&mut self.outbox, rest);
+            send(Submissions { submissions, ping: std::mem::take(&mut ping), ping_id: 0 });
         }
     }
 }
@@ -268,20 +160,19 @@ impl Link {
 #[test]
 fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another() {
     let (mut now, ms) = (Instant::now(), Duration::from_millis);
-    let (sender, _pings) = mpsc::channel(1_000);
-    let mut links = [(); 3].map(|()| Some(Link::new(sender.clone())));
+    let mut links = [(); 3].map(|()| Some(Link::default()));
     // For each gateway: whether it is connected, and its round trip to the leader, unless it is silent.
     let mut usable_after = |rounds, answers: [Option<(bool, u64)>; 3]| {
         for _ in 0..rounds {
             for (link, answer) in links.iter_mut().flatten().zip(answers) {
-                link.flush(now);
+                link.flush(now, drop);
                 answer.inspect(|&(connected, to_log)| {
                     link.hear(Pong { connected, log_round_trip: ms(to_log), oldest_wait: ms(0) }, now + ms(2))
                 });
             }
             now += PING_PERIOD;
         }
-        usable(&links, now)
+        usable(&links, now).to_vec()
     };
     let (near, far) = (Some((true, 2)), Some((true, 40)));
     assert_eq!(usable_after(6, [near; 3]), [0, 1, 2]);
@@ -296,10 +187,9 @@ fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another
 #[test]
 fn a_late_request_is_copied_only_to_a_gateway_that_has_just_shown_itself_far_quicker() {
     let (sent_at, ms) = (Instant::now(), Duration::from_millis);
-    let (sender, _pings) = mpsc::channel(1_000);
     let is_copied = |pinged_after, connected, oldest_wait| {
-        let mut link = Link::new(sender.clone());
-        link.flush(sent_at + ms(pinged_after));
+        let mut link = Link::default();
+        link.flush(sent_at + ms(pinged_after), drop);
         assert!(!link.has_outrun(sent_at, sent_at + ms(20)), "it has not answered");
         let pong = Pong { connected, log_round_trip: ms(2), oldest_wait: ms(oldest_wait) };
         link.hear(pong, sent_at + ms(pinged_after + 2));

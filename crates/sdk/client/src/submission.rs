@@ -4,11 +4,12 @@ use std::sync::{Arc, atomic::Ordering};
 
 use keelhaul_clearing::{Noted, Packed, Transaction};
 use keelhaul_public_types::api::{Progress, REQUEST_BYTES_MAX, REQUEST_TRANSACTIONS_MAX};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 
 use crate::{
     Client, Code, Failure, RequestId, Results, Shared,
     driver::{Command, StreamStart},
+    mailbox::Mailbox,
     queue::CallersId,
     split_request::Done,
 };
@@ -19,27 +20,22 @@ const OUTSTANDING_TRANSACTIONS_MAX: usize = 2_000_000;
 /// The way to one of the driver's queues, which holds the requests of one stream, or those of one key that have ids.
 pub(crate) struct QueueHandle {
     shared: Arc<Shared>,
-    commands: mpsc::UnboundedSender<Command>,
+    mailbox: Mailbox,
     queue: usize,
 }
 
 impl QueueHandle {
-    pub fn open(
-        shared: Arc<Shared>,
-        commands: mpsc::UnboundedSender<Command>,
-        key: Arc<str>,
-        stream: Option<StreamStart>,
-    ) -> Self {
+    pub fn open(shared: Arc<Shared>, mailbox: Mailbox, key: Arc<str>, stream: Option<StreamStart>) -> Self {
         let kind = usize::from(stream.is_some());
         let count = shared.queues_opened[kind].fetch_add(1, Ordering::Relaxed);
         let (queue, home) = (2 * count + kind, count % shared.gateways.len());
-        drop(commands.send(Command::Open { queue, home, key, stream }));
-        Self { shared, commands, queue }
+        mailbox.command(Command::Open { queue, home, key, stream });
+        Self { shared, mailbox, queue }
     }
 
     /// Opens another queue of the same driver.
     pub fn sibling(&self, key: Arc<str>, stream: Option<StreamStart>) -> Self {
-        Self::open(self.shared.clone(), self.commands.clone(), key, stream)
+        Self::open(self.shared.clone(), self.mailbox.clone(), key, stream)
     }
 
     fn submit(
@@ -86,13 +82,13 @@ impl QueueHandle {
         } else {
             Command::Submit { queue, id, transactions, done }
         };
-        drop(self.commands.send(command));
+        self.mailbox.command(command);
     }
 }
 
 impl Drop for QueueHandle {
     fn drop(&mut self) {
-        drop(self.commands.send(Command::Close { queue: self.queue }));
+        self.mailbox.command(Command::Close { queue: self.queue });
     }
 }
 

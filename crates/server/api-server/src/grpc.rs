@@ -1,6 +1,6 @@
 //! The gRPC transport, with reflection.
 //!
-//! A message is a prefix of five bytes and then protobuf, and the status follows the last one as trailers. The gRPC
+//! The status follows the last message as trailers. The gRPC
 //! library's own server would take two buffers of 8 KiB for each call, and encode an answer only when the client is ready
 //! to read it, so that nobody could count it.
 
@@ -27,7 +27,12 @@ use futures_util::{
 };
 use http_body::Frame;
 use http_body_util::{BodyExt, StreamBody};
-use keelhaul_api_types::{self as rpc, DESCRIPTORS, status_of};
+pub use keelhaul_api_types::framing::encode;
+use keelhaul_api_types::{
+    self as rpc, DESCRIPTORS,
+    framing::{HEAD_BYTES, head, length},
+    status_of,
+};
 use keelhaul_http_server::{Connection, Incoming};
 use keelhaul_protocol::{
     api::{Code, Failure},
@@ -56,8 +61,6 @@ pub const SESSION: &str = "Session";
 pub const OPEN_MESSAGE_BYTES_MAX: usize = 4 << 10;
 /// The largest packed request, and room for others beside it.
 const MESSAGE_BYTES_MAX: usize = 8 << 20;
-/// Whether the message is compressed, and its length.
-const HEAD_BYTES: usize = 5;
 /// A stream is read this far beyond the message that is next. It is a window's worth, so what waits unseen behind it
 /// waits no longer than what is seen.
 const AHEAD_BYTES_MAX: usize = 2 << 20;
@@ -160,7 +163,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
 async fn only_message(body: &mut Incoming, caller: &Caller) -> Result<Bytes, Failure> {
     let reading = body::read(body, HEAD_BYTES + MESSAGE_BYTES_MAX, &caller.memory);
     let mut bytes = Deadline::of_body(caller.arrived_at).keep(reading).await?;
-    if length(&bytes)? != Some(bytes.len()) {
+    if length(&bytes, MESSAGE_BYTES_MAX)? != Some(bytes.len()) {
         return Err(Code::Malformed.because("this call takes exactly one message"));
     }
     bytes.advance(HEAD_BYTES);
@@ -194,16 +197,6 @@ async fn request_entries(caller: &Arc<Caller>, bytes: Bytes) -> Result<Response,
     Ok(respond(data.map(|bytes| Frame::data(bytes.into())).chain(stream::iter([success()]))))
 }
 
-/// How many bytes the message takes that these begin with, if they are enough to say.
-fn length(bytes: &[u8]) -> Result<Option<usize>, Failure> {
-    let Some(&[is_compressed, length @ ..]) = bytes.first_chunk::<HEAD_BYTES>() else { return Ok(None) };
-    let length = u32::from_be_bytes(length) as usize;
-    if is_compressed != 0 {
-        return Err(Code::Malformed.because("a message must not be compressed"));
-    }
-    body::check_size(length, MESSAGE_BYTES_MAX).map(|()| Some(HEAD_BYTES + length))
-}
-
 /// The messages of a stream from the client.
 pub struct Messages {
     /// There is none once the client has ended or broken the stream.
@@ -224,7 +217,7 @@ impl Messages {
     /// keeps the most that it has held.
     pub async fn next(&mut self, memory: &Reservation) -> Result<Option<(Bytes, Instant)>, Failure> {
         let length = loop {
-            match length(&self.buffer)? {
+            match length(&self.buffer, MESSAGE_BYTES_MAX)? {
                 Some(length) if length <= self.buffer.len() => break length,
                 _ if self.body.is_none() => return Ok(None),
                 _ => self.read_piece(memory).await?,
@@ -287,20 +280,6 @@ impl Messages {
         }
         Ok(())
     }
-}
-
-fn head(length: usize) -> [u8; HEAD_BYTES] {
-    let mut head = [0; HEAD_BYTES];
-    head[1..].copy_from_slice(&(length as u32).to_be_bytes());
-    head
-}
-
-pub fn encode(message: &impl Message) -> Bytes {
-    let length = message.encoded_len();
-    let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
-    bytes.extend(head(length));
-    message.encode(&mut bytes).expect("encoding into memory cannot fail");
-    bytes.into()
 }
 
 pub fn respond_once(message: Bytes, memory: &Reservation) -> Response {

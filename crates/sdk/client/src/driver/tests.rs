@@ -2,7 +2,6 @@
 
 use std::sync::Mutex;
 
-use keelhaul_api_types::Submissions;
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, Price, Transaction};
 
 use super::*;
@@ -29,7 +28,7 @@ struct Scene {
     gateways: Vec<Gateway>,
     /// Nothing is committed before this, at any gateway.
     stall: std::ops::Range<u64>,
-    inboxes: Vec<mpsc::Receiver<Submissions>>,
+    inboxes: Vec<VecDeque<Submissions>>,
     answers: Vec<(u64, usize, Event)>,
 }
 
@@ -47,12 +46,8 @@ impl Scene {
         let (start, urls) = (Instant::now(), vec![String::new(); gateways.len()]);
         let mut driver = Driver::new(Options { linger: Duration::ZERO, ..Options::new(urls, "") }, start);
         driver.handle_command(Command::Open { queue: 0, home: 0, key: "".into(), stream: None }, start);
-        let open = |link| {
-            let (sender, inbox) = mpsc::channel(1_000);
-            driver.handle_event(link, Event::Opened(sender), start);
-            inbox
-        };
-        let (inboxes, gateways) = ((0..gateways.len()).map(open).collect(), gateways.to_vec());
+        (0..gateways.len()).for_each(|link| driver.handle_event(link, Event::Opened, start));
+        let (inboxes, gateways) = (vec![VecDeque::new(); gateways.len()], gateways.to_vec());
         let mut scene = Self { driver, start, now: 0, gateways, stall: 0..0, inboxes, answers: Vec::new() };
         scene.run_a_second();
         scene
@@ -73,7 +68,7 @@ impl Scene {
                     self.driver.handle_event(link, event, now);
                 }
             }
-            self.driver.advance(now);
+            self.driver.advance(now, |link, message| self.inboxes[link].push_back(message));
             (0..self.gateways.len()).for_each(|link| self.serve(link, &mut tally));
             for sent in answered.lock().unwrap().drain(..) {
                 tally.longest_wait = tally.longest_wait.max(self.now - sent.unwrap());
@@ -84,7 +79,7 @@ impl Scene {
 
     fn serve(&mut self, link: usize, tally: &mut Tally) {
         let Gateway { round_trip, wait, is_idle, .. } = self.gateways[link];
-        while let Ok(Submissions { submissions, ping, .. }) = self.inboxes[link].try_recv() {
+        while let Some(Submissions { submissions, ping, .. }) = self.inboxes[link].pop_front() {
             let stalled = if self.stall.contains(&self.now) { self.now - self.stall.start } else { 0 };
             let oldest_wait = Duration::from_millis(if is_idle { 0 } else { wait + stalled });
             let pong = ping.then_some(Pong { connected: true, log_round_trip: Duration::ZERO, oldest_wait });
