@@ -31,6 +31,16 @@ impl RequestId {
     /// An id that is further ahead of the venue's clock than this is `malformed`.
     pub const LEAD_MAX: Duration = Duration::from_secs(10);
 
+    /// How long its text is.
+    pub const TEXT_BYTES: usize = Hyphenated::LENGTH;
+
+    /// Its text, as it is displayed.
+    pub fn text(self) -> [u8; Self::TEXT_BYTES] {
+        let mut text = [0; _];
+        Uuid::from_bytes(self.0).hyphenated().encode_lower(&mut text);
+        text
+    }
+
     /// The id that was made at this time, in milliseconds since 1970. It keeps 74 of the random bits.
     pub fn new(made_at_ms: u64, random: u128) -> Self {
         let random = *random.to_be_bytes().last_chunk().expect("there are 16 bytes");

@@ -10,44 +10,27 @@
 
 use std::io;
 
-use bytes::Bytes;
-use keelhaul_clearing::{InstructionId, Seq, SettledLeg};
+use keelhaul_clearing::Seq;
 use keelhaul_protocol::Formats;
 use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore, if_intact, in_parallel};
 
 use crate::{
     annexes::Annexes,
+    draft::{Draft, encode},
     index::{
         Manifest, Span,
-        brokers::{Brokers, Gatherer, Opening},
+        brokers::Opening,
         catalog::{Catalog, commit},
         fingerprint,
-        holdings::{Holdings, UnsortedHoldings},
-        instructions::{Instructions, UnsortedSteps},
-        lines::{self, Lines, UnsortedLines},
-        listings::Listings,
-        marks::{self, Marks},
-        note_readers::{self, NoteReaders},
-        notes::{self, LineNotes, UnsortedNotes},
-        references::{self, References},
-        sorted::{Table, encode_table},
     },
     parquet_file::ParquetFiles,
     settings::Sizes,
-    tables::{legs, transactions},
-    tail::Tail,
+    tables::transactions,
+    tail::{self, Tail},
 };
 
 /// How many full files, or their worth of small ones, are encoded at once. Each takes a core, and about 50 MB.
 const FULL_FILES_MAX: u64 = 8;
-
-/// A range, encoded but not stored.
-struct Draft {
-    run: Manifest,
-    transactions: (String, Bytes),
-    /// Its file of legs, and the parts of its run.
-    others: Vec<(String, Bytes)>,
-}
 
 /// Whether the next range has its file of transactions already.
 pub(crate) fn is_begun(store: &dyn Store, catalog: &Catalog) -> io::Result<bool> {
@@ -114,106 +97,42 @@ pub(crate) fn finish(files: &ParquetFiles, catalog: &Catalog, formats: Formats) 
     complete(&files.store, vec![encode(&files.store, &planned, &tail, formats, |_| Vec::new())])
 }
 
-/// The catalog with one more run, which has no parts yet, and how many legs that has. It goes up to `end`, or to the end
-/// of the request with which it has `legs_max` legs.
-fn plan(catalog: &Catalog, tail: &Tail, mut end: Seq, legs_max: u64) -> (Catalog, u64) {
-    let (first, mut new, mut leg_count) = (Seq(catalog.stored().0 + 1), Listings::default(), 0);
+/// The catalog with one more run, which has no parts yet, and the weight of that. It goes up to `end`, or to the end of the
+/// request with which it weighs `weight_max`. Only the few bundles that can have a say are decoded.
+fn plan(catalog: &Catalog, tail: &Tail, end: Seq, weight_max: u64) -> (Catalog, u64) {
+    let (mut span, mut weight) = (Span { first: Seq(catalog.stored().0 + 1), last: end }, 0);
     let mut date = catalog.dates().next_back().map(|(_, date)| date).unwrap_or_default();
-    let mut run = Manifest { files: vec![first], ..Manifest::default() };
-    for entry in tail.entries(Span { first, last: end }) {
-        if let Some((asset, listed)) = entry.listed() {
-            new.insert(asset, listed);
-            run.listed.push((asset, listed));
+    let mut run = Manifest { files: vec![span.first], ..Manifest::default() };
+    for unstored in tail.bundles(span) {
+        let bundle = &unstored.bundle;
+        let is_within = span.first <= bundle.first && bundle.last() < span.last;
+        if is_within
+            && !unstored.is_administrative()
+            && bundle.particulars.date == date
+            && weight + unstored.weight() < weight_max
+        {
+            weight += unstored.weight();
+            continue;
         }
-        if std::mem::replace(&mut date, entry.date) != entry.date || entry.closes_day() {
-            run.dates.push((entry.seq, date));
-        }
-        run.opened.extend(Opening::of(&entry));
-        let had_room = leg_count < legs_max;
-        entry.for_each_leg(
-            |asset| catalog.listings.terms(asset).or_else(|| new.get(&asset).copied()),
-            |_| leg_count += 1,
-        );
-        if had_room && leg_count >= legs_max {
-            end = end.min(tail.request_end(entry.seq).expect("the tail holds the entry"));
-        }
-        if entry.seq == end {
-            (run.span, run.last_entry) = (Span { first, last: entry.seq }, fingerprint(&entry));
-            break;
-        }
-    }
-    (catalog.with([run]), leg_count)
-}
-
-/// Encodes the last run of a catalog.
-fn encode(
-    store: &VenueStore,
-    (catalog, leg_count): &(Catalog, u64),
-    tail: &Tail,
-    formats: Formats,
-    annexes: impl Fn(Span) -> Vec<Bytes>,
-) -> Draft {
-    let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
-    let (span, mut references, mut lines) = (run.span, Vec::new(), UnsortedLines::with_capacity(*leg_count));
-    let (mut transactions, mut legs) =
-        (transactions::Writer::new(store).with_annexes(annexes(span)), legs::Writer::new());
-    let mut brokers = Gatherer::new(&catalog.carriers);
-    let (mut marks, mut holdings) = (Vec::new(), UnsortedHoldings::default());
-    let (mut notes, mut readers) = (UnsortedNotes::default(), Vec::new());
-    let mut steps = UnsortedSteps::default();
-    for entry in tail.entries(span) {
-        steps.note_entry(&entry);
-        if transactions.push(&entry) {
-            references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
-        }
-        brokers.note_entry(&entry);
-        marks.extend(marks::row_of(&entry));
-        note_readers::add_rows(&entry, &catalog.carriers, &mut readers);
-        let take = |leg: SettledLeg, cause, id: Option<InstructionId>| {
-            if let Some(id) = id {
-                let sides =
-                    lines::sides(entry.seq, entry.time, leg).filter(|(_, line)| lines::is_of_side(line));
-                sides.for_each(|(account, _)| steps.note_line(entry.seq, account, id));
+        for entry in bundle.entries().skip_while(move |entry| entry.seq < span.first) {
+            run.listed.extend(entry.listed());
+            if std::mem::replace(&mut date, entry.date) != entry.date || entry.closes_day() {
+                run.dates.push((entry.seq, date));
             }
-            if notes::is_on_lines(&entry) {
-                leg.accounts().for_each(|account| notes.push(&entry, account));
+            run.opened.extend(Opening::of(&entry));
+            let had_room = weight < weight_max;
+            weight +=
+                tail::weight(&entry.transaction) + entry.detail.as_ref().map_or(0, tail::recorded_weight);
+            if had_room && weight >= weight_max {
+                span.last = span.last.min(tail.request_end(entry.seq).expect("the tail holds the entry"));
             }
-            legs.push(&entry, &leg);
-            brokers.note_leg(&entry, &leg);
-            holdings.push(&leg, |asset| catalog.listings.terms(asset).is_some());
-            lines.push(&entry, leg, cause);
-        };
-        entry.for_each_caused_leg(|asset| catalog.listings.terms(asset), take);
+            if entry.seq == span.last {
+                (run.span, run.last_entry) = (span, fingerprint(&entry));
+                return (catalog.with([run]), weight);
+            }
+        }
     }
-    let (transactions, mut others) = (transactions.finish(store, span, tail), vec![legs.finish(store, span)]);
-    references.sort_unstable();
-    run.parts = [
-        encode_table::<Lines, _>(store, span, lines.into_sorted(), &mut others),
-        encode_table::<References, _>(store, span, references, &mut others),
-        encode_table::<Brokers, _>(store, span, brokers.finish(), &mut others),
-    ];
-    if !formats.is_old() {
-        marks.sort_unstable();
-        run.set_parts(Marks::NUMBER, Some(encode_table::<Marks, _>(store, span, marks, &mut others)));
-        run.set_parts(
-            Holdings::NUMBER,
-            Some(encode_table::<Holdings, _>(store, span, holdings.into_sorted(), &mut others)),
-        );
-    }
-    readers.sort_unstable();
-    run.set_parts(
-        LineNotes::NUMBER,
-        Some(encode_table::<LineNotes, _>(store, span, notes.sorted(), &mut others)),
-    );
-    run.set_parts(
-        NoteReaders::NUMBER,
-        Some(encode_table::<NoteReaders, _>(store, span, readers, &mut others)),
-    );
-    run.set_parts(
-        Instructions::NUMBER,
-        Some(encode_table::<Instructions, _>(store, span, steps.into_sorted(), &mut others)),
-    );
-    Draft { run, transactions, others }
+    unreachable!("the tail holds the span")
 }
 
 /// Stores all that follows from the ranges' files of transactions.

@@ -32,7 +32,8 @@ pub(crate) fn find(view: &HistoryView, query: &ReferenceQuery) -> io::Result<Vec
     let unstored = view.unstored(may_have).filter(|entry| {
         (from..=to).contains(&entry.seq)
             && entry.note.reference() == Some(reference)
-            && note_readers::readers_of(entry, &carriers).any(|broker| broker == reader)
+            && note_readers::readers_of(entry, |account| carriers.of(account, entry.seq))
+                .any(|broker| broker == reader)
     });
     found.extend(unstored.map(|entry| entry.seq).take(limit - found.len()));
     Ok(found)

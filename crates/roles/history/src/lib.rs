@@ -6,7 +6,7 @@
 //! | module | does |
 //! |---|---|
 //! | `tail`, `tail_legs`, `annexes` | hold what is executed and not yet stored |
-//! | `writer`, `append` | decide when to store the next range, and store it |
+//! | `writer`, `append`, `draft` | decide when to store the next range, store it, and encode it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by asset, by reference and by broker, and its upkeep |
 //! | `checker` | finds what is damaged in the store, and makes it again |
@@ -23,6 +23,7 @@ mod annexes;
 mod append;
 mod by_reference;
 mod checker;
+mod draft;
 mod index;
 mod instructions;
 mod merger;

@@ -5,8 +5,8 @@ use keelhaul_store::{Store, VenueStore};
 /// The historian's sizes. Nodes that share a store must agree on them, so the store decides.
 #[derive(Clone, Copy)]
 pub(crate) struct Sizes {
-    /// A file ends with the request that gives it this many transactions, or [`Self::LEGS_PER_TRANSACTION`] times as
-    /// many legs.
+    /// A file ends with the request that gives it this many transactions, or [`Self::LEGS_PER_TRANSACTION`] times that
+    /// [weight](crate::tail::weight).
     pub file_transactions: u64,
     /// A row group of `transactions/` has about this many. To look up one transaction decodes them all, in about 3 ms.
     pub group_transactions: usize,

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use keelhaul_clearing::{AssetId, Operation, Seq, Terms};
+use keelhaul_clearing::{AssetId, Detail, Operation, Seq, Terms, Transaction};
 use keelhaul_protocol::{
     RequestId,
     history::{Entry, ExecutedBundle},
@@ -34,6 +34,20 @@ struct Digest {
     has_instructions: bool,
     /// When the oldest of its ids was made.
     oldest_id_ms: Option<u64>,
+    /// The [`weight`] of its entries.
+    weight: u64,
+}
+
+/// About how many legs a transaction has, if it records none. It needs no terms, and is at least half of the truth.
+pub(crate) fn weight(transaction: &Transaction) -> u64 {
+    match transaction.operation {
+        Operation::Issue { count, .. } => count.into(),
+        _ => 2 * transaction.movements().len() as u64,
+    }
+}
+
+pub(crate) fn recorded_weight(detail: &Detail) -> u64 {
+    if let Detail::Recorded(recorded) = detail { recorded.legs.len() as u64 } else { 0 }
 }
 
 impl Unstored {
@@ -51,7 +65,10 @@ impl Unstored {
                         | Operation::Settle { .. }
                 );
                 digest.sets_marks |= marks::set_by(&transaction, self.bundle.first).is_some();
+                digest.weight += weight(&transaction);
             }
+            let details = self.bundle.particulars.details.iter();
+            digest.weight += details.map(|(_, detail)| recorded_weight(&detail)).sum::<u64>();
             let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
             digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
             digest
@@ -61,6 +78,11 @@ impl Unstored {
     /// Whether it may list, issue or retire an asset, or move or close the date.
     pub fn is_administrative(&self) -> bool {
         self.digest().is_administrative
+    }
+
+    /// About how many legs it has.
+    pub fn weight(&self) -> u64 {
+        self.digest().weight
     }
 
     /// Whether it may give an asset a mark.
@@ -126,12 +148,17 @@ impl Tail {
         ends.find(|&end| end >= seq)
     }
 
-    /// The entries of a span that it holds.
-    pub fn entries(&self, Span { first, last }: Span) -> impl Iterator<Item = Entry<'_>> {
+    /// The bundles that have any transaction of a span that it holds.
+    pub fn bundles(&self, Span { first, last }: Span) -> impl Iterator<Item = &Unstored> {
         assert!(self.bundles[0].bundle.first <= first && last <= self.end, "the tail holds the span");
         let later = self.bundles.range(self.bundles.partition_point(|it| it.bundle.last() < first)..);
-        let entries = later.flat_map(|unstored| unstored.bundle.entries());
-        entries.skip_while(move |entry| entry.seq < first).take_while(move |entry| entry.seq <= last)
+        later.map(|unstored| &**unstored).take_while(move |unstored| unstored.bundle.first <= last)
+    }
+
+    /// The entries of a span that it holds.
+    pub fn entries(&self, span: Span) -> impl Iterator<Item = Entry<'_>> {
+        let entries = self.bundles(span).flat_map(|unstored| unstored.bundle.entries());
+        entries.filter(move |entry| (span.first..=span.last).contains(&entry.seq))
     }
 
     /// Adds a bundle if it holds the next transaction.

@@ -9,7 +9,10 @@ mod carriers;
 use std::io;
 
 use keelhaul_clearing::{AccountId, BrokerId, Seq, SettledLeg};
-use keelhaul_protocol::history::{Audience, Entry};
+use keelhaul_protocol::{
+    brokers,
+    history::{Audience, Entry},
+};
 
 pub(crate) use self::carriers::{Carriers, Opening};
 use super::{
@@ -23,6 +26,8 @@ pub(crate) const BLOCK_LENGTH: u64 = 4_096;
 
 const EVERYONE: BrokerId = BrokerId::VENUE;
 const NOTED_ACCOUNTS: usize = 256;
+/// A longer list would take longer to search than a lookup does.
+const NAMED_MAX: usize = 16;
 
 pub(crate) const WIDTH: usize = 2;
 pub(crate) type Row = [i64; WIDTH];
@@ -40,6 +45,8 @@ impl Table<WIDTH> for Brokers {
 pub(crate) struct Gatherer<'a> {
     /// Who has carried each account, up to the end of the range.
     carriers: &'a Carriers,
+    /// Those that the present entry's block names. To look one up in `carriers` misses the cache twice.
+    named: Vec<(AccountId, BrokerId)>,
     /// For each broker, the last block in which it has a row.
     last_blocks: Vec<u64>,
     /// Some accounts, with the last block in which each was noted. Most come up again at once, which this spares a search.
@@ -51,13 +58,27 @@ impl<'a> Gatherer<'a> {
     pub fn new(carriers: &'a Carriers) -> Self {
         Self {
             carriers,
+            named: Vec::new(),
             last_blocks: vec![0; usize::from(u16::MAX) + 1],
             noted: [(AccountId(0), 0); _],
             rows: Vec::new(),
         }
     }
 
-    pub fn note_entry(&mut self, entry: &Entry) {
+    /// Who carried an account after the entry that was noted last.
+    #[inline]
+    pub fn carrier(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
+        self.named_carrier(account).or_else(|| self.carriers.of(account, seq))
+    }
+
+    #[inline]
+    fn named_carrier(&self, account: AccountId) -> Option<BrokerId> {
+        self.named.iter().find(|&&(named, _)| named == account).map(|&(_, broker)| broker)
+    }
+
+    pub fn note_entry(&mut self, entry: &Entry, named: &brokers::Brokers) {
+        self.named.clear();
+        named.by_account(&entry.transaction).take(NAMED_MAX).for_each(|named| self.named.push(named));
         self.note(Some(entry.transaction.by), entry.seq);
         entry.other_parties().iter().for_each(|&account| self.note_account(account, entry.seq));
         // An account that is noted already stays so for the rest of its block, whose row this gives its new broker too.
@@ -78,6 +99,9 @@ impl<'a> Gatherer<'a> {
     }
 
     fn note_account(&mut self, account: AccountId, seq: Seq) {
+        if let Some(broker) = self.named_carrier(account) {
+            return self.note(Some(broker), seq);
+        }
         let noted = (account, seq.0.next_multiple_of(BLOCK_LENGTH));
         if std::mem::replace(&mut self.noted[account.0 as usize % NOTED_ACCOUNTS], noted) != noted {
             self.note(self.carriers.of(account, seq), seq);
@@ -99,7 +123,7 @@ impl<'a> Gatherer<'a> {
 
     /// The sorted rows.
     pub fn finish(mut self) -> Vec<Row> {
-        self.rows.sort_unstable();
+        radsort::sort_by_key(&mut self.rows, |&[broker, _]| broker as u16);
         self.rows
     }
 }

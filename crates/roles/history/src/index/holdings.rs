@@ -49,7 +49,7 @@ impl UnsortedHoldings {
     }
 
     pub fn into_sorted(mut self) -> impl Iterator<Item = [i64; 4]> {
-        self.0.sort_unstable_by_key(|&(key, count, _)| u128::from(key) << 32 | u128::from(count));
+        radsort::sort_by_key(&mut self.0, |&(key, count, _)| (key, count));
         self.0
             .into_iter()
             .map(|(key, count, amount)| [(key >> 32) as i64, (key as u32).into(), count.into(), amount])

@@ -31,12 +31,8 @@ pub(crate) const OVERDRAWN: &str = "an account gives more than it has received";
 /// For each asset, a sum of lines. The sum over any range of the sequence is a change of a balance, and so fits.
 pub(crate) type Sums = FxHashMap<AssetId, i64>;
 
-/// The sums of the account whose lines are being written.
 #[derive(Default)]
-pub(crate) struct Lines {
-    account: i64,
-    sums: Sums,
-}
+pub(crate) struct Lines;
 
 impl Table<WIDTH> for Lines {
     const NUMBER: usize = 0;
@@ -50,26 +46,18 @@ impl Table<WIDTH> for Lines {
         Column::nullable("counterparty", Kind::Scattered),
     ];
 
-    #[inline]
-    fn observe(&mut self, &[account, _, _, _, asset, amount, _]: &Row) {
-        if account != self.account {
-            self.account = account;
-            // Clearing costs as much as the table is large, and a busy account may have made it very large.
-            if self.sums.capacity() > 64 { self.sums = Sums::default() } else { self.sums.clear() }
+    /// The account's rows in the group before include what was brought forward to that.
+    fn preamble(before: &Rows<WIDTH, 0>, &[account, seq, time, ..]: &Row) -> Vec<Row> {
+        let ([accounts, _, _, _, assets, amounts, _], mut sums) = (&before.numbers, Sums::default());
+        let own = accounts.partition_point(|&other| other < account);
+        for (&asset, &amount) in assets[own..].iter().zip(&amounts[own..]) {
+            // Within a `settle` it may pass either end of the range, and come back.
+            let sum = sums.entry(AssetId(asset as u32)).or_default();
+            *sum = sum.wrapping_add(amount);
         }
-        // Within a `settle` it may pass either end of the range, and come back.
-        let sum = self.sums.entry(AssetId(asset as u32)).or_default();
-        *sum = sum.wrapping_add(amount);
-    }
-
-    fn preamble(&self, &[account, seq, time, ..]: &Row) -> Vec<Row> {
-        if account != self.account {
-            return Vec::new();
-        }
-        let row = |(asset, &sum): (&AssetId, &i64)| {
-            [account, seq, time, BROUGHT_FORWARD, asset.0.into(), sum, NULL]
-        };
-        let mut rows: Vec<_> = self.sums.iter().filter(|&(_, &sum)| sum != 0).map(row).collect();
+        let row =
+            |(asset, sum): (AssetId, i64)| [account, seq, time, BROUGHT_FORWARD, asset.0.into(), sum, NULL];
+        let mut rows: Vec<_> = sums.into_iter().filter(|&(_, sum)| sum != 0).map(row).collect();
         rows.sort_unstable();
         rows
     }
@@ -104,59 +92,68 @@ pub(crate) fn is_of_side(line: &Line) -> bool {
     line.amount < 0 || !matches!(line.kind, LegKind::Fee | LegKind::Charge)
 }
 
-/// The lines of one range, in the order of the sequence. They are kept as legs, which take a third of the room.
-pub(crate) struct UnsortedLines(Vec<(Seq, Timestamp, SettledLeg, Cause)>);
+/// What both lines of a leg have.
+#[derive(Clone, Copy)]
+struct Unsorted {
+    seq: Seq,
+    time: Timestamp,
+    kind: i64,
+    amount: i64,
+    asset: AssetId,
+    /// The giver's id and the receiver's, combined so that either gives the other.
+    accounts: Option<u32>,
+}
+
+/// The lines of one range, in the order of the sequence. They are kept as legs, which take under half of the room.
+pub(crate) struct UnsortedLines {
+    legs: Vec<Unsorted>,
+    /// For each line: its account, and its leg's place with whether the account receives.
+    order: Vec<(u32, u32)>,
+}
 
 impl UnsortedLines {
     /// Legs are copied this many at a time before they are used, so that their cache misses overlap.
     const GATHERED: usize = 256;
 
-    pub fn with_capacity(leg_count: u64) -> Self {
-        Self(Vec::with_capacity(leg_count as usize))
+    pub fn with_capacity(leg_count: usize) -> Self {
+        Self { legs: Vec::with_capacity(leg_count), order: Vec::with_capacity(2 * leg_count) }
     }
 
+    /// The column `kind` has the leg's kind in its lowest byte, its operation in the next, and above those its security
+    /// plus 1. So a cause takes no row of its own, and a row that has only a kind has the default one.
+    #[inline]
     pub fn push(&mut self, entry: &Entry, leg: SettledLeg, cause: Cause) {
-        self.0.push((entry.seq, entry.time, leg, cause));
+        let place = (self.legs.len() as u32) << 1;
+        self.order.extend(leg.from.map(|account| (account.0, place)));
+        self.order.extend(leg.to.map(|account| (account.0, place | 1)));
+        let security = cause.security.map_or(0, |asset| i64::from(asset.0) + 1);
+        self.legs.push(Unsorted {
+            seq: entry.seq,
+            time: entry.time,
+            kind: leg.kind as i64 | i64::from(cause.op) << 8 | security << 16,
+            amount: leg.amount.0.cast_signed(),
+            asset: leg.asset,
+            accounts: leg.from.zip(leg.to).map(|(from, to)| from.0 ^ to.0),
+        });
     }
 
-    pub fn into_sorted(self) -> impl Iterator<Item = Row> {
-        // For each line: its account, its leg's place, and which of the leg's lines it is, all in one number.
-        let mut order = Vec::with_capacity(2 * self.0.len());
-        for (place, (_, _, leg, _)) in (0_u64..).zip(&self.0) {
-            order.extend(
-                (0..)
-                    .zip(leg.accounts())
-                    .map(|(side, account)| u64::from(account.0) << 32 | place << 1 | side),
-            );
-        }
-        order.sort_unstable();
-        (0..order.len()).step_by(Self::GATHERED).flat_map(move |start| {
-            let keys = order[start..].iter().take(Self::GATHERED);
-            let gathered: Vec<_> =
-                keys.map(|&key| (self.0[(key as u32 >> 1) as usize], key as usize & 1)).collect();
-            gathered.into_iter().map(|((seq, time, leg, cause), side)| {
-                let (account, line) =
-                    sides(seq, time, leg).nth(side).expect("a leg has a line for each account");
-                row_of(account, &line, cause)
+    pub fn sorted(&mut self) -> impl Iterator<Item = Row> {
+        radsort::sort_by_key(&mut self.order, |&(account, _)| account);
+        self.order.chunks(Self::GATHERED).flat_map(|lines| {
+            let legs = Vec::from_iter(lines.iter().map(|&(_, place)| self.legs[place as usize >> 1]));
+            lines.iter().zip(legs).map(|(&(account, place), leg)| {
+                [
+                    account.into(),
+                    leg.seq.0.cast_signed(),
+                    leg.time.0.cast_signed(),
+                    leg.kind,
+                    leg.asset.0.into(),
+                    if place & 1 == 1 { leg.amount } else { -leg.amount },
+                    leg.accounts.map_or(NULL, |both| (both ^ account).into()),
+                ]
             })
         })
     }
-}
-
-/// The column `kind` has the leg's kind in its lowest byte, its operation in the next, and above those its security
-/// plus 1. So a cause takes no row of its own, and a row that has only a kind has the default one.
-#[inline]
-fn row_of(account: AccountId, line: &Line, cause: Cause) -> Row {
-    let security = cause.security.map_or(0, |asset| i64::from(asset.0) + 1);
-    [
-        account.0.into(),
-        line.seq.0.cast_signed(),
-        line.time.0.cast_signed(),
-        line.kind as i64 | i64::from(cause.op) << 8 | security << 16,
-        line.asset.0.into(),
-        line.amount,
-        line.counterparty.map_or(NULL, |account| account.0.into()),
-    ]
 }
 
 fn line_of([_, seq, time, kind, asset, amount, counterparty]: Row) -> (Line, Cause) {

@@ -3,13 +3,7 @@
 //! Which runs are merged follows from the catalog alone, and their rows decide every part. So two nodes that merge
 //! at once write the same objects, and one that crashes leaves only parts that the next attempt would write too.
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, binary_heap::PeekMut},
-    io,
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BinaryHeap, io, sync::Arc, time::Duration};
 
 use keelhaul_disk::pause;
 use keelhaul_protocol::history::moment::PositionKey;
@@ -138,24 +132,24 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
         |rows: &Rows<WIDTH, 0>| if rows.len() == 0 { KEY_MIN } else { key_of(&rows.numbers_at(0)) };
     let mut heads: BinaryHeap<_> =
         (0..runs.len()).map(|input| Reverse((first_key(&inputs[input].1), input))).collect();
-    while let Some(mut head) = heads.peek_mut() {
-        let Reverse((key, input)) = &mut *head;
-        let (scan, group, place) = &mut inputs[*input];
-        if *place < group.len() {
+    while let Some(Reverse((_, input))) = heads.pop() {
+        let (scan, group, place) = &mut inputs[input];
+        let rival = heads.peek().map(|&Reverse(head)| head);
+        let next = loop {
+            if *place == group.len() {
+                let Some(next) = scan.next_group()? else { break None };
+                (*group, *place) = (next, 0);
+            }
             let row = group.numbers_at(*place);
+            if rival.is_some_and(|rival| rival < (key_of(&row), input)) || !output.unstored.is_empty() {
+                break Some(key_of(&row));
+            }
             if !T::is_preamble(&row) {
                 output.push(row);
             }
             *place += 1;
-        }
-        if *place == group.len() {
-            let Some(next) = scan.next_group()? else {
-                PeekMut::pop(head);
-                continue;
-            };
-            (*group, *place) = (next, 0);
-        }
-        *key = key_of(&group.numbers_at(*place));
+        };
+        heads.extend(next.map(|key| Reverse((key, input))));
         if !output.unstored.is_empty() {
             store_parts(files, std::mem::take(&mut output.unstored))?;
             pause(Duration::ZERO).await;

@@ -113,9 +113,12 @@ impl Manifest {
             .map(Vec::as_slice)
     }
 
-    /// Records one of the tables that a run need not have.
+    /// Records a table, or that the run lacks one of those that it need not have.
     pub fn set_parts(&mut self, table: usize, parts: Option<Vec<Key>>) {
-        self.optional_parts[table - REQUIRED_TABLES] = parts;
+        match self.parts.get_mut(table) {
+            Some(required) => *required = parts.expect("every run has this table"),
+            None => self.optional_parts[table - REQUIRED_TABLES] = parts,
+        }
     }
 
     pub fn has(&self, table: usize) -> bool {

@@ -5,12 +5,11 @@
 
 use std::io;
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{AccountId, BrokerId, Seq};
 use keelhaul_protocol::history::Entry;
 
 use super::{
     Manifest, Span,
-    brokers::Carriers,
     sorted::{Cursor, Table},
 };
 use crate::parquet_file::{Column, Kind, ParquetFiles};
@@ -36,18 +35,21 @@ pub(crate) fn keys_of(reference: &str) -> impl Fn(BrokerId) -> i64 + use<> {
 }
 
 /// Who may see an entry's note, perhaps with repeats.
-pub(crate) fn readers_of(entry: &Entry, carriers: &Carriers) -> impl Iterator<Item = BrokerId> {
+pub(crate) fn readers_of(
+    entry: &Entry,
+    carrier: impl Fn(AccountId) -> Option<BrokerId>,
+) -> impl Iterator<Item = BrokerId> {
     let named = entry.accounts_sharing_note().flat_map(|(first, count)| first.range(count));
-    let brokers = named.filter_map(|account| carriers.of(account, entry.seq));
+    let brokers = named.filter_map(carrier);
     [BrokerId::VENUE, entry.transaction.by].into_iter().chain(brokers)
 }
 
 /// Adds an entry's rows, if it has a `reference`.
 #[inline]
-pub(crate) fn add_rows(entry: &Entry, carriers: &Carriers, rows: &mut Vec<Row>) {
+pub(crate) fn add_rows(entry: &Entry, carrier: impl Fn(AccountId) -> Option<BrokerId>, rows: &mut Vec<Row>) {
     let Some(key_of) = entry.note.reference().map(keys_of) else { return };
     let start = rows.len();
-    for reader in readers_of(entry, carriers) {
+    for reader in readers_of(entry, carrier) {
         let row = [key_of(reader), entry.seq.0.cast_signed()];
         if !rows[start..].contains(&row) {
             rows.push(row);

@@ -6,8 +6,8 @@
 
 use std::io;
 
-use keelhaul_clearing::Seq;
-use keelhaul_protocol::log::Reference;
+use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_protocol::{RequestId, log::Reference};
 
 use super::{
     Manifest,
@@ -34,7 +34,10 @@ pub(crate) fn key_for(reference: Reference<&str>) -> Key {
     match reference {
         Reference::Stream(stream, number) => (stream.short_hash(), number.min(i64::MAX as u64).cast_signed()),
         Reference::Id(broker, id) | Reference::Piece(broker, id, _) => {
-            let hash = blake3::Hasher::new().update(&broker.0.to_le_bytes()).update(&id.0).finalize();
+            let mut both = [0; size_of::<BrokerId>() + size_of::<RequestId>()];
+            both[..size_of::<BrokerId>()].copy_from_slice(&broker.0.to_le_bytes());
+            both[size_of::<BrokerId>()..].copy_from_slice(&id.0);
+            let hash = blake3::hash(&both);
             let hash = i64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
             (id.made_at_ms().cast_signed(), hash)
         }

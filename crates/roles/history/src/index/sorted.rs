@@ -1,6 +1,6 @@
 //! A run's table of rows in order of key: written as a stream, and read from any key on, in bounded memory.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, marker::PhantomData};
 
 use bytes::Bytes;
 use keelhaul_store::VenueStore;
@@ -11,7 +11,7 @@ use crate::{
     settings::Sizes,
 };
 
-/// One of the index's tables. A value of the type follows the rows as they are written.
+/// One of the index's tables.
 pub(crate) trait Table<const WIDTH: usize>: Default + Send {
     /// Its place among a run's tables.
     const NUMBER: usize;
@@ -20,11 +20,8 @@ pub(crate) trait Table<const WIDTH: usize>: Default + Send {
     /// Whether neighbours that differ only in the last column become one row, with the sum of that.
     const ADDS_UP: bool = false;
 
-    /// Takes note of a row that is written.
-    fn observe(&mut self, _row: &[i64; WIDTH]) {}
-
     /// The rows that a row group must begin with if `next` is its first, so that it can be read alone.
-    fn preamble(&self, _next: &[i64; WIDTH]) -> Vec<[i64; WIDTH]> {
+    fn preamble(_group_before: &Rows<WIDTH, 0>, _next: &[i64; WIDTH]) -> Vec<[i64; WIDTH]> {
         Vec::new()
     }
 
@@ -38,24 +35,27 @@ pub(crate) fn key_of<const WIDTH: usize>(row: &[i64; WIDTH]) -> Key {
     (row[0], row[1])
 }
 
-/// Adds a whole table's parts to the `objects` that the caller will store, and gives the first key of each.
+/// A whole table of one run, which is yet to be stored.
+pub(crate) struct EncodedTable {
+    pub number: usize,
+    pub first_keys: Vec<Key>,
+    pub parts: Vec<(String, Bytes)>,
+}
+
 pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
     store: &VenueStore,
     span: Span,
     rows: impl IntoIterator<Item = [i64; WIDTH]>,
-    objects: &mut Vec<(String, Bytes)>,
-) -> Vec<Key> {
+) -> EncodedTable {
     let mut writer = SortedWriter::<T, WIDTH>::new(store, span);
     rows.into_iter().for_each(|row| writer.push(row));
-    let parts = writer.finish();
-    objects.append(&mut writer.unstored);
-    parts
+    EncodedTable { number: T::NUMBER, first_keys: writer.finish(), parts: writer.unstored }
 }
 
 pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     store: VenueStore,
     span: Span,
-    table: T,
+    table: PhantomData<T>,
     file: FileWriter<WIDTH, 0>,
     /// How many rows the row group may have.
     rows_max: usize,
@@ -71,7 +71,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         Self {
             store: store.clone(),
             span,
-            table: T::default(),
+            table: PhantomData,
             file: FileWriter::new(T::COLUMNS),
 
             rows_max: 0,
@@ -99,12 +99,12 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
             self.begin_group(&row);
         }
         self.last_key = key;
-        self.table.observe(&row);
         self.file.rows.push(row, []);
     }
 
+    #[cold]
     fn begin_group(&mut self, next: &[i64; WIDTH]) {
-        let sizes = Sizes::of(&self.store);
+        let (sizes, preamble) = (Sizes::of(&self.store), T::preamble(&self.file.rows, next));
         self.file.end_group();
         if self.file.group_count() == sizes.part_groups {
             self.end_part();
@@ -112,7 +112,6 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         if self.file.group_count() == 0 {
             self.parts.push(key_of(next));
         }
-        let preamble = self.table.preamble(next);
         // However long the preamble, it is at most a quarter of the row group.
         self.rows_max = sizes.group_rows.max(4 * preamble.len());
         preamble.into_iter().for_each(|row| self.file.rows.push(row, []));

@@ -6,6 +6,8 @@
 //! The footer also holds a *proof*, made with the venue's key, of the file's name and of the whole footer. So a file that
 //! is damaged, forged, under another's name or of a history that a recovery gave up gives an error, never a wrong answer.
 
+mod columns;
+mod packing;
 mod reader;
 mod writer;
 
@@ -55,14 +57,14 @@ pub(crate) enum Kind {
     Time,
     /// Days since 1970.
     Date,
-    /// Text of which a row group has few different values.
+    /// Text from a short list, such as the names of operations.
+    Word,
+    /// Any other text.
     Text,
-    /// Text that hardly repeats.
-    UniqueText,
 }
 
 impl Kind {
-    /// Small differences are packed tightly already, and to compress a column has a high fixed cost.
+    /// Stored files have these codecs, and a reader takes them from here.
     fn compression(self) -> Compression {
         let is_packed = matches!(self, Self::Rising | Self::Time);
         if is_packed { Compression::UNCOMPRESSED } else { Compression::ZSTD(ZstdLevel::default()) }
@@ -110,11 +112,6 @@ impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {
     #[inline]
     pub fn numbers_at(&self, row: usize) -> [i64; NUMBERS] {
         std::array::from_fn(|column| self.numbers[column][row])
-    }
-
-    fn clear(&mut self) {
-        self.numbers.iter_mut().for_each(Vec::clear);
-        self.texts.iter_mut().for_each(Vec::clear);
     }
 }
 

@@ -7,20 +7,16 @@ use bytes::Bytes;
 use keelhaul_clearing::Seq;
 use keelhaul_store::VenueStore;
 use parquet::{
-    basic::Encoding,
-    column::writer::ColumnWriter,
     errors::Result,
-    file::{
-        metadata::KeyValue,
-        properties::{EnabledStatistics, WriterProperties},
-        writer::SerializedFileWriter,
-    },
+    file::{metadata::KeyValue, properties::WriterProperties, writer::SerializedFileWriter},
     schema::{parser::parse_message_type, types::TypePtr},
 };
 
 use super::{
-    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, Kind, NULL, PROOF_DIGITS, PROOF_KEY,
-    PROOF_PREFIX, Rows, encode, footer_bytes, proof_place,
+    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, Kind, PROOF_DIGITS, PROOF_KEY, PROOF_PREFIX,
+    Rows,
+    columns::{ColumnEncoder, Texts},
+    encode, footer_bytes, proof_place,
 };
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
@@ -30,7 +26,9 @@ pub(crate) struct FileWriter<const NUMBERS: usize, const TEXTS: usize> {
     writer: SerializedFileWriter<Vec<u8>>,
     groups: Vec<Group>,
     /// Those of the row group that is being filled.
-    pub rows: Rows<NUMBERS, TEXTS>,
+    pub rows: Rows<NUMBERS, 0>,
+    texts: [Texts; TEXTS],
+    encoder: ColumnEncoder,
     pub annexes: Vec<Bytes>,
     pub revocation_count: u64,
 }
@@ -42,7 +40,7 @@ pub(super) fn schema(columns: &[Column]) -> TypePtr {
             Kind::Rising | Kind::Repeating | Kind::Scattered => format!("{repetition} int64 {name};"),
             Kind::Time => format!("{repetition} int64 {name} (TIMESTAMP(MILLIS, true));"),
             Kind::Date => format!("{repetition} int32 {name} (DATE);"),
-            Kind::Text | Kind::UniqueText => format!("{repetition} binary {name} (STRING);"),
+            Kind::Word | Kind::Text => format!("{repetition} binary {name} (STRING);"),
         }
     };
     let fields: String = columns.iter().map(field).collect();
@@ -51,42 +49,28 @@ pub(super) fn schema(columns: &[Column]) -> TypePtr {
     )
 }
 
-fn properties(columns: &[Column]) -> WriterProperties {
-    let mut properties = WriterProperties::builder()
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_offset_index_disabled(true)
-        .set_write_batch_size(8192);
-    for column in columns {
-        properties = properties.set_column_compression(column.name.into(), column.kind.compression());
-        // Only a column that follows the order of the rows lets an SQL engine pass over a row group.
-        if matches!(column.kind, Kind::Rising | Kind::Time | Kind::Date) {
-            properties =
-                properties.set_column_statistics_enabled(column.name.into(), EnabledStatistics::Chunk);
-        }
-        let encoding = match column.kind {
-            Kind::Rising | Kind::Time => Encoding::DELTA_BINARY_PACKED,
-            Kind::Scattered | Kind::UniqueText => Encoding::PLAIN,
-            // These keep the default, which is a dictionary.
-            Kind::Repeating | Kind::Date | Kind::Text => continue,
-        };
-        properties = properties
-            .set_column_dictionary_enabled(column.name.into(), false)
-            .set_column_encoding(column.name.into(), encoding);
-    }
-    properties.build()
-}
-
 impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
     pub fn new(columns: &'static [Column]) -> Self {
         assert_eq!(columns.len(), NUMBERS + TEXTS, "the rows are of this table");
-        let writer = SerializedFileWriter::new(Vec::new(), schema(columns), Arc::new(properties(columns)));
+        let properties = WriterProperties::builder().set_offset_index_disabled(true).build();
+        let writer = SerializedFileWriter::new(Vec::new(), schema(columns), Arc::new(properties));
         Self {
             columns,
             writer: writer.expect(IN_MEMORY),
             groups: Vec::new(),
             rows: Rows::default(),
+            texts: std::array::from_fn(|_| Texts::default()),
+            encoder: ColumnEncoder::new(),
             annexes: Vec::new(),
             revocation_count: 0,
+        }
+    }
+
+    #[inline]
+    pub fn push(&mut self, numbers: [i64; NUMBERS], texts: [Option<&[u8]>; TEXTS]) {
+        self.rows.push(numbers, []);
+        for ((column, description), text) in self.texts.iter_mut().zip(&self.columns[NUMBERS..]).zip(texts) {
+            column.push(description.kind, text);
         }
     }
 
@@ -103,7 +87,6 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         let first_key: Key = (rows.numbers[0][0], rows.numbers[1][0]);
         let (row_count, offset) = (rows.len() as u32, self.writer.bytes_written());
         self.encode().expect(IN_MEMORY);
-        self.rows.clear();
 
         let written = self.writer.flushed_row_groups().last().expect("a row group was just written");
         let column_bytes: Vec<_> =
@@ -114,34 +97,19 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         self.groups.push(Group { first_key, rows: row_count, offset: offset as u64, column_bytes, hash });
     }
 
+    /// It leaves no rows.
     fn encode(&mut self) -> Result<()> {
-        let (rows, mut group) = (&mut self.rows, self.writer.next_row_group()?);
-        let mut is_present: Vec<i16> = Vec::new();
-        for (place, description) in self.columns.iter().enumerate() {
-            let mut column = group.next_column()?.expect("the schema has every column");
-            is_present.clear();
-            if let Some(numbers) = rows.numbers.get_mut(place).filter(|_| description.is_nullable) {
-                is_present.extend(numbers.iter().map(|&number| i16::from(number != NULL)));
-                numbers.retain(|&number| number != NULL);
-            } else if description.is_nullable {
-                is_present.extend(rows.texts[place - NUMBERS].iter().map(|text| i16::from(text.is_some())));
-            }
-            let levels = description.is_nullable.then_some(&is_present[..]);
-            match column.untyped() {
-                ColumnWriter::Int64ColumnWriter(writer) => {
-                    writer.write_batch(&rows.numbers[place], levels, None)?
-                }
-                ColumnWriter::Int32ColumnWriter(writer) => {
-                    let days: Vec<_> = rows.numbers[place].iter().map(|&day| day as i32).collect();
-                    writer.write_batch(&days, levels, None)?
-                }
-                ColumnWriter::ByteArrayColumnWriter(writer) => {
-                    let texts: Vec<_> = rows.texts[place - NUMBERS].drain(..).flatten().collect();
-                    writer.write_batch(&texts, levels, None)?
-                }
-                _ => unreachable!("the schema has no other type"),
-            };
-            column.close()?;
+        let places = self.writer.schema_descr().columns().to_vec();
+        let (mut columns, mut group) = (self.columns.iter().zip(places), self.writer.next_row_group()?);
+        for (numbers, (column, place)) in self.rows.numbers.iter_mut().zip(&mut columns) {
+            let (bytes, summary) = self.encoder.numbers(column, place, numbers)?;
+            group.append_column(&bytes, summary)?;
+            numbers.clear();
+        }
+        for (texts, (column, place)) in self.texts.iter_mut().zip(columns) {
+            let (bytes, summary) = self.encoder.texts(column, place, texts)?;
+            group.append_column(&bytes, summary)?;
+            texts.clear();
         }
         group.close()?;
         Ok(self.writer.flush()?)
@@ -166,5 +134,59 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         let (place, proof) = (proof_place(footer).expect("that has a proof"), store.prove(&key, footer));
         footer[place].copy_from_slice(blake3::Hash::from(proof).to_hex().as_bytes());
         (key, file.into())
+    }
+}
+
+#[test]
+fn the_library_reads_back_columns_of_every_kind_length_width_and_share_of_nulls() {
+    use keelhaul_store::{MemoryStore, Store};
+    use rand::prelude::*;
+
+    use super::{NULL, ParquetFiles};
+
+    const COLUMNS: &[Column] = &[
+        Column::new("rising", Kind::Rising),
+        Column::new("scattered", Kind::Scattered),
+        Column::nullable("repeating", Kind::Repeating),
+        Column::nullable("sparse", Kind::Scattered),
+        Column::new("date", Kind::Date),
+        Column::nullable("word", Kind::Word),
+        Column::nullable("text", Kind::Text),
+    ];
+    let (store, mut random) = (VenueStore::simulated(&MemoryStore::default()), StdRng::seed_from_u64(1));
+    let (mut writer, mut groups) = (FileWriter::<5, 2>::new(COLUMNS), Vec::new());
+    for length in (1..=300).chain([1_023, 1_024, 1_025, 9_000]) {
+        let (shift, present) =
+            (random.random_range(0..64), *[0.0, 0.02, 0.5, 0.99, 1.0].choose(&mut random).unwrap());
+        let (mut rows, mut repeated) = (Vec::new(), 0);
+        for row in 0..length {
+            let [wide, other] = [(); 2].map(|()| (random.random::<i64>() >> shift).max(NULL + 1));
+            repeated = if random.random_bool(0.03) { wide } else { repeated };
+            let mut is_present = || random.random_bool(present);
+            let [repeated, other] = [repeated, other].map(|number| if is_present() { number } else { NULL });
+            let texts = [wide % 5, wide].map(|it| is_present().then(|| it.to_string().repeat(row % 3)));
+            let numbers = [row as i64 / 7, wide, repeated, other, wide as i32 as i64];
+            writer.push(numbers, texts.each_ref().map(|text| text.as_deref().map(str::as_bytes)));
+            rows.push((numbers, texts));
+        }
+        writer.end_group();
+        groups.push(rows);
+    }
+    let (key, file) = writer.finish(&store, "file".to_owned(), Seq(1));
+    store.put(&key, file).unwrap();
+    let file = ParquetFiles::new(store).open(key, COLUMNS).unwrap();
+    for (number, written) in groups.iter().enumerate() {
+        let read: Rows<5, 2> = file.read_group(number).unwrap();
+        let texts =
+            |row: usize| read.texts.each_ref().map(|it| Some(it[row].as_ref()?.as_utf8().ok()?.to_owned()));
+        assert!((0..read.len()).map(|row| (read.numbers_at(row), texts(row))).eq(written.iter().cloned()));
+        let (last, ..) = written[written.len() - 1];
+        let only: Rows<5, 2> = file.read_rows(number, Some(last[0])).unwrap();
+        let own = written.iter().map(|row| row.0).filter(|row| row[0] == last[0]);
+        assert!(
+            (0..only.len())
+                .map(|row| only.numbers_at(row)[..4].to_vec())
+                .eq(own.map(|row| row[..4].to_vec()))
+        );
     }
 }

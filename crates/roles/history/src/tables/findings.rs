@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Detail, Recorded, SettledLeg, Transaction, Unopened,
 };
-use parquet::data_type::ByteArray;
 use serde::{Deserialize, Serialize};
 
 /// A leg, in the order of the legs file: its kind, who gave, who received, the asset and the amount.
@@ -35,8 +34,8 @@ impl Findings<'_> {
         Self::Recorded { legs: legs.collect(), parties: parties.clone() }
     }
 
-    pub fn to_text(&self) -> Option<ByteArray> {
-        Some(serde_json::to_vec(self).expect("encoding into memory cannot fail").into())
+    pub fn to_text(&self) -> Option<Vec<u8>> {
+        Some(serde_json::to_vec(self).expect("encoding into memory cannot fail"))
     }
 
     /// `in_columns` is what the other columns of the row say.

@@ -7,7 +7,7 @@ use keelhaul_clearing::{AccountId, Seq, SettledLeg};
 use keelhaul_protocol::history::Entry;
 use keelhaul_store::{VenueStore, if_intact};
 
-use super::{file_key, word};
+use super::file_key;
 use crate::{
     index::Span,
     parquet_file::{Column, FileWriter, Kind, NULL, ParquetFiles},
@@ -23,9 +23,9 @@ const COLUMNS: &[Column] = &[
     Column::nullable("to_account", Kind::Scattered),
     Column::new("asset", Kind::Repeating),
     Column::new("amount", Kind::Scattered),
-    Column::new("kind", Kind::Text),
+    Column::new("kind", Kind::Word),
 ];
-const GROUP_ROWS: usize = 128 << 10;
+const GROUP_ROWS: usize = 64 << 10;
 
 pub(crate) fn key(first: Seq) -> String {
     file_key("legs", first)
@@ -64,7 +64,7 @@ impl Writer {
             leg.asset.0.into(),
             leg.amount.0.cast_signed(),
         ];
-        self.file.rows.push(numbers, [word(leg.kind.name())]);
+        self.file.push(numbers, [Some(leg.kind.name().as_bytes())]);
         if self.file.rows.len() == GROUP_ROWS {
             self.file.end_group();
         }

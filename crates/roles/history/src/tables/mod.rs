@@ -8,9 +8,7 @@ pub(crate) mod legs;
 pub(crate) mod search;
 pub(crate) mod transactions;
 
-use bytes::Bytes;
 use keelhaul_clearing::Seq;
-use parquet::data_type::ByteArray;
 
 /// A folder takes the files of this many transactions, so that no listing grows without end.
 pub(crate) const FOLDER_TRANSACTIONS: u64 = 100_000_000;
@@ -32,8 +30,4 @@ pub(crate) fn folders(first: Seq) -> [String; 2] {
 pub(crate) fn first_of(key: &str) -> Option<Seq> {
     let first = Seq(key.rsplit_once('/')?.1.strip_suffix(".parquet")?.parse().ok()?);
     (key == transactions::key(first) || key == legs::key(first)).then_some(first)
-}
-
-fn word(text: &'static str) -> Option<ByteArray> {
-    Some(Bytes::from_static(text.as_bytes()).into())
 }

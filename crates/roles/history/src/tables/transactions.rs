@@ -3,7 +3,10 @@
 //! A single movement is spelled out in columns, so that SQL can select on it. Any other transaction is in the
 //! column `tx`, as JSON.
 
-use std::{collections::HashMap, io};
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+};
 
 use bytes::Bytes;
 use keelhaul_clearing::{
@@ -16,9 +19,8 @@ use keelhaul_protocol::{
     log::{Reference, StreamId},
 };
 use keelhaul_store::VenueStore;
-use parquet::data_type::ByteArray;
 
-use super::{file_key, findings::Findings, word};
+use super::{file_key, findings::Findings};
 use crate::{
     index::Span,
     parquet_file::{Column, FileReader, FileWriter, Kind, NULL, ParquetFiles, Rows, damaged},
@@ -44,19 +46,19 @@ const COLUMNS: &[Column] = &[
     Column::nullable("to_account", Kind::Scattered),
     Column::nullable("quantity", Kind::Scattered),
     Column::nullable("price", Kind::Scattered),
-    Column::new("op", Kind::Text),
-    Column::new("status", Kind::Text),
+    Column::new("op", Kind::Word),
+    Column::new("status", Kind::Word),
     Column::nullable("stream", Kind::Text),
     Column::nullable("tx", Kind::Text),
     // What else execution found: see `Findings`.
     Column::nullable("members", Kind::Text),
-    Column::nullable("id", Kind::UniqueText),
+    Column::nullable("id", Kind::Text),
     // Why a rule stopped it.
     Column::nullable("reason", Kind::Text),
     // Older files lack these three. The last is `ledger` if a recovery from there has lost the others.
-    Column::nullable("reference", Kind::UniqueText),
-    Column::nullable("memo", Kind::UniqueText),
-    Column::nullable("recovered_from", Kind::Text),
+    Column::nullable("reference", Kind::Text),
+    Column::nullable("memo", Kind::Text),
+    Column::nullable("recovered_from", Kind::Word),
 ];
 pub(super) type Table = Rows<15, 10>;
 
@@ -72,15 +74,23 @@ pub(crate) struct Writer {
     file: FileWriter<15, 10>,
     group_rows: usize,
     /// The streams that occur in the row group that is being filled.
-    streams: HashMap<BrokerId, HashMap<String, ByteArray>>,
+    streams: HashMap<BrokerId, HashSet<String>>,
     /// The last id in that row group, with its broker and its text.
-    id: Option<(BrokerId, RequestId, ByteArray)>,
+    id: Option<(BrokerId, RequestId, [u8; RequestId::TEXT_BYTES])>,
+    /// The present row's `tx`.
+    json: Vec<u8>,
 }
 
 impl Writer {
     pub fn new(store: &VenueStore) -> Self {
         let group_rows = Sizes::of(store).group_transactions;
-        Self { file: FileWriter::new(COLUMNS), group_rows, streams: HashMap::new(), id: None }
+        Self {
+            file: FileWriter::new(COLUMNS),
+            group_rows,
+            streams: HashMap::new(),
+            id: None,
+            json: Vec::new(),
+        }
     }
 
     pub fn with_annexes(mut self, annexes: Vec<Bytes>) -> Self {
@@ -103,28 +113,21 @@ impl Writer {
             None => {}
             Some(Reference::Stream(StreamId { broker, name }, _)) => {
                 let known = self.streams.entry(broker).or_default();
-                stream = Some(known.get(name).cloned().unwrap_or_else(|| {
-                    is_first = true;
-                    known.entry(name.to_owned()).or_insert(name.into()).clone()
-                }));
+                is_first = !known.contains(name) && known.insert(name.to_owned());
+                stream = Some(name.as_bytes());
             }
             Some(Reference::Id(broker, new) | Reference::Piece(broker, new, _)) => {
                 self.id.take_if(|last| (last.0, last.1) != (broker, new));
                 is_first = self.id.is_none();
-                id = Some(
-                    self.id
-                        .get_or_insert_with(|| (broker, new, new.to_string().into_bytes().into()))
-                        .2
-                        .clone(),
-                );
+                id = Some(&self.id.get_or_insert_with(|| (broker, new, new.text())).2[..]);
             }
         }
         let (movement, text) = match &entry.transaction.operation {
             Operation::Move(movement) => (spell_out(movement), None),
             _ => {
-                let mut text = Vec::new();
-                json::write(&entry.transaction, &mut text);
-                ([NULL; 5], Some(text.into()))
+                self.json.clear();
+                json::write(&entry.transaction, &mut self.json);
+                ([NULL; 5], Some(&self.json[..]))
             }
         };
         let member = entry.failed_member().map_or(NULL, i64::from);
@@ -161,13 +164,15 @@ impl Writer {
             price,
         ];
         let (op, status) = (entry.transaction.operation.name(), entry.outcome.status.name());
-        let reason = entry.reason().map(|reason| reason.to_string().into_bytes().into());
-        let [reference, memo] =
-            [entry.note.reference(), entry.note.memo()].map(|text| text.map(ByteArray::from));
-        let recovered_from = word("ledger").filter(|_| matches!(entry.note, Note::Lost));
+        let reason = entry.reason().map(|reason| reason.to_string());
+        let recovered_from = matches!(entry.note, Note::Lost).then_some("ledger");
+        let (reference, memo) = (entry.note.reference(), entry.note.memo());
+        let [op, status, reason, reference, memo, recovered_from] =
+            [Some(op), Some(status), reason.as_deref(), reference, memo, recovered_from]
+                .map(|it| it.map(str::as_bytes));
         let texts =
-            [word(op), word(status), stream, text, members, id, reason, reference, memo, recovered_from];
-        self.file.rows.push(numbers, texts);
+            [op, status, stream, text, members.as_deref(), id, reason, reference, memo, recovered_from];
+        self.file.push(numbers, texts);
         is_first
     }
 
