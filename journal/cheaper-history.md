@@ -1,0 +1,60 @@
+# Cheaper history
+
+## The problem
+
+In [the burst](the-first-shards-timed.md) `history-writer` was the venue's busiest thread, at 2.9 µs a transaction. It encoded a whole range by itself, and spread over more threads only once it was two ranges behind.
+
+## The least that it could cost
+
+A transaction of `national` has 2.5 legs, 5 lines and about 95 values in all tables, and leaves 150 bytes in the store. These are estimates, for a core that runs alone.
+
+| | µs |
+|---|--:|
+| decoding it once, and laying out its legs | 0.15 |
+| 95 values, gathered and packed at 3 ns | 0.3 |
+| sorting its lines, holdings and id | 0.1 |
+| the id's hash, and compressing 60 bytes of text | 0.25 |
+| hashing, writing and reading back 150 bytes | 0.15 |
+| **writing** | **0.95** |
+| **each level of merging:** 45 values unpacked and packed | **0.3** |
+
+## What changed
+
+[The example](../crates/roles/history/examples/writing.rs) stores 6,000,000 transactions of `national` on 30,000,000 accounts, each a request with an id, and merges them once. It ran on four cores of a machine whose others were compiling,
+which made everything about half again as dear as in a quiet burst. Runs of one program differ by a tenth.
+
+| | all, µs | the writer's thread | merging | stored a second | `transactions/`, bytes | `legs/` | the index, two levels |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| before, three runs | 6.7 to 7.8 | 0.9 to 1.1 | 1.6 to 1.7 | 470,000 to 580,000 | 37.9 | 23.2 | 152 |
+| after | 4.0 | 0.4 | 1.1 | 1,050,000 | 38.5 | 27.5 | 163 |
+| before, with references | 10.6 | 1.25 | 2.75 | 390,000 | 53.5 | 23.2 | |
+| after | 6.4 | 0.56 | 1.7 | 640,000 | 54.1 | 27.5 | |
+
+The changes were timed only together. Each one's part is its share of the profile before, less its share after.
+
+| change | about, µs |
+|---|--:|
+| Columns are encoded whole, by code of our own. The library took a value at a time, and made a context of Zstandard for each column. | 1.4 |
+| A range is planned from each bundle's digest. It used to be decoded twice, with its legs, and the first time on one thread. | 0.4 |
+| The brokers of named accounts come from the block. Looking one up missed the cache twice. | 0.35 |
+| Text is copied into its page, and not allocated for each row. | 0.3 |
+| What is brought forward is added up once for each row group, and only for the account that goes on. | 0.2 |
+| Lines take 40 bytes for each leg and a radix sort, in place of 64 and a quicksort. | 0.15 |
+| The index's tables are sorted and encoded on threads of their own. | none, but it halves the writer's thread |
+
+A file now ends by the *weight* of its transactions, which needs no terms, and not by their legs. Files that exist keep their ends. DuckDB gave the same hash of all rows for the old files and the new, and PyArrow read both.
+
+## How to encode integers
+
+| scattered integers as | all, µs | `legs/`, bytes | lines, two levels |
+|---|--:|--:|--:|
+| plain, in Zstandard, by the library | 7.0 | 23.2 | 114 |
+| packed differences | 4.5 | 37.9 | 149 |
+| a dictionary if half repeat, else differences | 4.1, 4.4 | 33.4 | 132 |
+| a dictionary if a quarter repeat | 4.7 | 33.4 | 136 |
+| **the third, with its places in Zstandard** | 4.8 | 25.8 | 120 |
+| the same, with places of whole bytes | 5.2 | 25.3 | 117 |
+
+The tables are kept for good, so we paid 0.4 µs for a fifth of the bytes. The store still grows by about 7%. Zstandard's level -1 saved 0.2 µs, and made `transactions/` a third larger, as it leaves the ids' hexadecimal digits alone.
+
+We expected Zstandard to be most of the cost. It was a fifth, and the rest was spread over forty functions.
