@@ -35,6 +35,8 @@ GATEWAY_SCRAPE_SECONDS = 5
 SLEEP_SAMPLES_PER_SECOND = 10
 # A thread that ran for less in one second is not asked what it sleeps on in the next.
 ACTIVE_MICROS_MIN = 20_000
+# Less than this is left to add up, which keeps a recording small.
+NOTED_MICROS_MIN = 10_000
 PROFILE_HERTZ = 49
 SYMBOLS_KEPT = 40
 # By the kernel's function in which a thread sleeps. Any other counts as a timer.
@@ -95,16 +97,17 @@ class Threads:
                 sleeps[next((kind for names, kind in SLEEPS.items() if re.search(names, place)), "timers")] += 1
 
     def take(self, names: dict[str, str]) -> list[list[Any]]:
-        """Each row has the process, the thread's id and name, the µs that it ran and waited for a core, and its sleeps."""
+        """A row has the process, the thread's id and name, the µs that it ran and waited for a core, and its sleeps."""
         rows, totals, active = [], {}, {}
         for pid, process in names.items():
             with suppress(OSError, ValueError):
                 for tid in os.listdir(f"/proc/{pid}/task"):
                     task = f"/proc/{pid}/task/{tid}"
                     ran, waited = (int(nanos) // 1000 for nanos in text(f"{task}/schedstat").split()[:2])
-                    totals[task] = (ran, waited)
-                    ran_before, waited_before = self.totals.get(task, (0, 0))
-                    if ran > ran_before and self.totals:
+                    ran_before, waited_before = self.totals.get(task, (0, 0) if self.totals else (ran, waited))
+                    totals[task] = (ran_before, waited_before)
+                    if ran - ran_before >= NOTED_MICROS_MIN:
+                        totals[task] = (ran, waited)
                         name = "main" if tid == pid else text(f"{task}/comm").strip()
                         spent = [ran - ran_before, waited - waited_before]
                         rows.append([process, tid, name, *spent, self.sleeps.get(task, {})])
@@ -117,10 +120,11 @@ class Threads:
 def scrape(cluster: Cluster, name: str, lines: list[Json], ended: Event) -> None:
     """Adds a line with those of a node's metrics that have changed."""
     period, known = GATEWAY_SCRAPE_SECONDS if name.startswith("gateway") else 1, {}
-    own = re.compile(rf'(?m)^keelhaul_(?!broker_)(\w+){{node="{name}",role="\w+",?(.*)}} (\S+)$')
+    own = re.compile(rf'(?m)^keelhaul_(?!broker_|leader_silence|commit_seconds)(\w+){{node="{name}",role="\w+",?(.*)}} (\S+)$')
     while not ended.wait(period - time.time() % period):
         at, page = time.time(), call(cluster.nodes[name]["url"], "/metrics", trust=cluster.trust)[1]
-        now = {f"{metric} {labels}".strip().replace('"', ""): float(value) for metric, labels, value in own.findall(page)}
+        found = own.findall(page)
+        now = {f"{metric} {labels}".strip().replace('"', ""): float(value) for metric, labels, value in found}
         lines.append({"at": at, "node": name, "metrics": dict(now.items() - known.items())})
         known |= now
 

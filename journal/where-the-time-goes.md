@@ -12,3 +12,68 @@ So we ask the reference cluster, at the full size of 200,000,000 accounts:
 3. What does the loss and the return of a node or a site cost there?
 
 The second question is defined on this cluster, and a resolver or a referee needs one of its largest machines for this book.
+
+## The machines
+
+They were shared virtual machines 2 ms apart, with 4 GiB for each core. **Their hosts stole up to half of the time of some,** and their network is a tunnel with one thread on each machine. So single figures are rough.
+
+| | load | gateways | sequencers | resolvers | executors | archives | referee | MinIO |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| machines × cores | 6 × 8 | 6 × 7 | 3 × 4 | 2 × 8 | 8 × 4 | 3 × 8 | 1 × 8 | 1 × 6 |
+
+**This is not quite the reference cluster, because aacc7161 cannot load the book on its 64 executors.** After 415 s the set-up was refused at 27 of its 30 million transactions, as the roots had fallen behind.
+An executor that lags by over 32 MiB misses the archive's cache of deltas. Each miss splits a range for all 32 shards in order to serve one, on the archive's own thread.
+All three of those threads were full, with six idle cores beside each. The executors had scattered between transactions 6 and 27 million, and the last gained 20,000 a second.
+
+[probe.py](../benchmarks/probe.py) recorded each machine, and [where.py](../benchmarks/where.py) made the table. [The raw results](../benchmarks/results/where/aacc7161.txt) have every run's.
+Serial execution of the first 48,582,956 transactions gave the same root, and the same 18,976,756 answers that the load of the burst had been told.
+
+## The table, for aacc7161
+
+**The burst was not carried.** 300,000 a second were offered for a minute, from three machines. None was refused, but 23,580 got no answer in 10 s.
+
+The limit of a request is 3.5 round trips and one sync of the log, which took 0.44 ms. That is one trip between the broker and the gateway, half to the leader, one to a follower, half to the resolver and half back.
+Rules can run during the commit, and one transaction executes in microseconds, so those stages count as nothing. For a request, a gateway has *finished* when 99% of its transactions have.
+
+| phase | limit | typical | slowest 1% | half of the machines had finished | 90% | the last | why it was last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| **a request,** ms | 7.4 | 83 | 5,964 | | | | the load's machines, below |
+| from the gateway and back to it | 5.4 | 39 | 183 | 149 | 265 | 265 | waiting for others: it had 0.9 of the median gateway's work |
+| `queue` | 0 | 1.0 | 88 | 72 | 128 | 128 | more work: 1.1 times, on a thread that ran 62% of the time |
+| `commit` | 4.4 | 9.7 | 45 | 45 | 46 | 46 | all alike: the leader's machine lost 11% to its host |
+| `executors` | 0 | 3.1 | 32 | 32 | 41 | 41 | waiting for others |
+| `resolver` | 0 | 15 | 95 | 94 | 99 | 99 | all alike: the resolver's one thread |
+| `delivery` | 1.0 | 3.6 | 34 | 30 | 49 | 49 | more work: 1.1 times |
+| **draining,** s from the burst's end | | | | | | | |
+| executed, applied, and on the archives' disks | 0.01 | | | 2 | 2 | 2 | a slower machine: 16 to 22% stolen |
+| backed up; hashed | 2, for the seal | | | 3 | 3 | 3 | the same |
+| in the store's history | | | | 31 | 31 | 31 | all wait for the one archive that writes it |
+| **loading the book,** s | about 10 | | | | | | 500,000,000 balances at 20 ns each, an estimate |
+| executed, applied, and on the archives' disks | | | | 168 | 168 | 168 | all wait for the resolver's thread, which ran for 124 s |
+| backed up; hashed | | | | 169 | 170 | 170 | the same |
+| in the store's history | | | | 191 | 191 | 191 | all wait for one archive |
+
+What the machines did in the burst, from samples of every core and the scheduler's counts for every thread. *Sending* includes the tunnel.
+
+| role | cores each: computing | sending | on disk | idle or stolen | µs a transaction | its busiest thread ran | waited for a core | slept for |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| gateway | 1.9 | 0.7 | 0 | 4.4 | 51 | 65% | 7% | messages 13%, timers 13% |
+| sequencer | 0.2 | 0.2 | 0.1 | 3.5 | 4.8 | 47% | 7% | messages 46% |
+| resolver | 2.1 | 0.4 | 0 | 5.5 | 17 | **79%** | 6% | its other threads 9%, messages 6% |
+| executor | 0.5 | 0.1 | 0 | 3.4 | 16 | 36% | 2% | messages 60% |
+| archive | 2.0 | 0.5 | 0.1 | 5.4 | 26 | 65% | 5% | messages 29% |
+| referee | 1.2 | 0 | 0 | 6.8 | 4.0 | 46% | 0 | messages 36%, threads 18% |
+| MinIO | 2.8 | 0.5 | 0.4 | 2.3 | 13 | 34% | 13% | threads 48% |
+| the load | 2.5 | 1.0 | 0 | 4.5 | 36 | 68% | 16% | messages 17% |
+
+While loading, no role but the resolvers and the archives used a whole core. While draining, only the archives, MinIO and the referee did.
+
+### What it says
+
+1. **The machines mostly wait, for one thread.** The resolver's thread takes 2.7 µs a transaction beside five idle cores. The venue confirmed 361,000 a second of 500,000, and 336,000 of 900,000, with that thread 95 to 98% full.
+2. **The tail of seconds is in front of the gateways.** A broker's own connections make over one TCP packet for each transaction. The load's machines dropped 590,000 packets before their tunnels, most while a third or more of their time was stolen.
+   From five machines the same rate had a median of 48 ms and a p99 of 737, with none missed, and 30 and 69 inside the gateways. On shared connections, without statements or listings, it had 32 and 109, and the gateways took 25 µs and not 54.
+3. **Reads cost more than they seem, and turn trouble into collapse.** A hundred statements a second took 2.7 cores of the archives, 3 of MinIO and 200 MB a second, and over half were refused. Feeds were up to 70 s late.
+
+At 200,000 a second, a paused leader, a killed gateway and a killed executor left each second's p99 within 225 ms. **A killed resolver got 977,000 transactions refused, over 20 s.**
+The other one's thread was then 93% busy at 130,000 a second, while a gateway sent 22,000 messages a second in place of 1,700. We take those for reads that were sent again because their answers were slow.
