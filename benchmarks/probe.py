@@ -32,6 +32,7 @@ from launcher import Cluster, call  # noqa: E402
 Json = dict[str, Any]
 # A gateway's page holds every node's metrics, so to ask for it more often would show in the latency.
 GATEWAY_SCRAPE_SECONDS = 5
+METRICS_LEFT_OUT = "broker_|leader_silence|commit_seconds"
 SLEEP_SAMPLES_PER_SECOND = 10
 # A thread that ran for less in one second is not asked what it sleeps on in the next.
 ACTIVE_MICROS_MIN = 20_000
@@ -120,7 +121,7 @@ class Threads:
 def scrape(cluster: Cluster, name: str, lines: list[Json], ended: Event) -> None:
     """Adds a line with those of a node's metrics that have changed."""
     period, known = GATEWAY_SCRAPE_SECONDS if name.startswith("gateway") else 1, {}
-    own = re.compile(rf'(?m)^keelhaul_(?!broker_|leader_silence|commit_seconds)(\w+){{node="{name}",role="\w+",?(.*)}} (\S+)$')
+    own = re.compile(rf'(?m)^keelhaul_(?!{METRICS_LEFT_OUT})(\w+){{node="{name}",role="\w+",?(.*)}} (\S+)$')
     while not ended.wait(period - time.time() % period):
         at, page = time.time(), call(cluster.nodes[name]["url"], "/metrics", trust=cluster.trust)[1]
         found = own.findall(page)
