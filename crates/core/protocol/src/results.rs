@@ -18,10 +18,12 @@ use crate::{
     streams::NextNumber,
 };
 
+pub mod assets;
 pub mod balances;
 pub mod open_items;
 pub mod rule_list;
 
+use assets::AssetPage;
 use balances::{AccountPage, BalanceQuery};
 use open_items::{ItemPage, ItemScan};
 use rule_list::{RuleCursor, RulePage};
@@ -287,8 +289,9 @@ pub enum ReadResult {
     Account(Option<Box<AccountDetails>>),
     /// One for each transaction, or fewer if there was too much work.
     DryRun(Vec<Rehearsed>),
-    /// Those that are listed, the business date and the feature level. A bond is given the `decimals` of its cash.
-    Assets(Vec<(AssetId, Asset, Lifecycle)>, Date, FeatureLevel),
+    /// Those that are listed.
+    #[unwrap(ignore)]
+    Assets(AssetPage),
     /// The reader does not carry this one of the accounts that it asked for, so none was read.
     NotCarried(AccountId),
     /// The accounts that were asked for hold more balances than one answer may.
@@ -303,6 +306,17 @@ pub enum ReadResult {
     KeyChanges(u64, Vec<(Hash, Option<KeyGrant>)>),
     /// What the clerk asked for.
     Extract(Box<Extract>),
+}
+
+impl ReadResult {
+    /// Decodes the assets, and gives the business date and the feature level too.
+    ///
+    /// # Panics
+    /// If it is another kind of answer.
+    pub fn unwrap_assets(self) -> (Vec<(AssetId, Asset, Lifecycle)>, Date, FeatureLevel) {
+        let Self::Assets(page) = self else { panic!("it is not of assets") };
+        (page.assets(), page.date, page.level)
+    }
 }
 
 /// What is reserved of some balances.

@@ -122,8 +122,8 @@ impl StandIn for Gateway {
         match message {
             ResultMessage::Results(results) => results.iter().for_each(|result| self.on_result(result)),
             ResultMessage::Progress(_) => self.hears_progress = true,
-            ResultMessage::ReadResult { found: ReadResult::Assets(assets, ..), .. } => {
-                let last = assets.get(READ_RECORDS_MAX - 1).map_or(AssetId(0), |asset| asset.0);
+            ResultMessage::ReadResult { found: ReadResult::Assets(page), .. } => {
+                let last = page.records.iter().nth(READ_RECORDS_MAX - 1).map_or(AssetId(0), |asset| asset.0);
                 self.listing = self.listing.and(Some((last, io.now() + ASSET_PAGE_GAP)));
             }
             ResultMessage::ReadResult { id, found, .. } => {

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Asset, AssetId, BrokerId, Lifecycle, View};
+use keelhaul_clearing::{AccountId, Asset, AssetId, BrokerId, Packed, Packer, View};
 use keelhaul_protocol::{
     Io,
     keys::Keyring,
-    results::{AccountDetails, Holdings, Read, ReadResult},
+    results::{AccountDetails, Holdings, Read, ReadResult, assets::AssetPage},
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_sequencing::Registry;
-use keelhaul_state::{Catalog, PREFETCH_BATCH};
+use keelhaul_state::{Catalog, PREFETCH_BATCH, prefetch};
 
 use super::{balances::Copying, extracts, item_scan};
 use crate::{
@@ -35,19 +35,30 @@ pub(super) struct Means {
     pub initial_keys: Keyring,
 }
 
-/// Answers a read in one go, but for the lifecycles of assets, and says how long that took.
+/// What the node's thread has made of a read.
+pub(super) enum Answer {
+    Whole(ReadResult),
+    /// A page that lacks the lifecycles of these assets, which lie in the shards.
+    Assets(AssetPage, Vec<AssetId>),
+    /// The shards must find these accounts' brokers.
+    Brokers(Vec<AccountId>),
+}
+
+fn cost(records: usize, balances: usize) -> Duration {
+    RECORD_TIME * records as u32 + BALANCE_TIME * balances as u32
+}
+
+/// Answers a read in one go, but for what the shards can add, and says how long all of that takes.
 pub(super) fn find(
     reader: BrokerId,
     read: Read,
     pipeline: &Pipeline,
     Means { runner, initial_keys, .. }: &mut Means,
     io: &dyn Io,
-) -> (ReadResult, Duration) {
+) -> (Answer, Duration) {
     let Pipeline { book, rule_list, .. } = pipeline;
     let catalog = book.catalog();
-    let costing = |records: usize, balances: usize, found| {
-        (found, RECORD_TIME * records as u32 + BALANCE_TIME * balances as u32)
-    };
+    let costing = |records: usize, balances: usize, found| (found, cost(records, balances));
     // What rules take cannot be estimated, nor can a search from its answer.
     let timed = |find: &mut dyn FnMut() -> ReadResult| {
         let began = io.now();
@@ -61,12 +72,12 @@ pub(super) fn find(
             ReadResult::Keys(registry.keys_version(), registry.keys_for_gateways(initial_keys)),
         )
     };
-    match read {
+    let (found, time) = match read {
         Read::Balances(query) => Copying::at_once(reader, query, pipeline),
         Read::Account(account) => {
             let state = book.whole();
             let Some((record, balances)) = state.holdings(account) else {
-                return costing(1, 0, ReadResult::Account(None));
+                return (Answer::Whole(ReadResult::Account(None)), cost(1, 0));
             };
             let (holdings, authorities) =
                 (Holdings { record, balances }, state.authorities(account).collect());
@@ -78,34 +89,22 @@ pub(super) fn find(
             )
         }
         Read::Brokers(ranges) => {
-            let state = book.whole();
-            let mut brokers = Vec::with_capacity(ranges.len());
-            for batch in ranges.chunks(PREFETCH_BATCH) {
-                state.prefetch_accounts(batch.iter().map(|&(first, _)| first));
-                let accounts = batch.iter().flat_map(|&(first, count)| first.range(count));
-                brokers.extend(accounts.map(|account| state.account(account).map(|it| it.broker)));
-            }
+            let accounts = Vec::from_iter(ranges.iter().flat_map(|&(first, count)| first.range(count)));
             // Neighbouring accounts share their cache lines.
-            costing(brokers.len() / 8, ranges.len(), ReadResult::Brokers(brokers))
+            let time = cost(accounts.len() / 8, ranges.len());
+            return (Answer::Brokers(accounts), time);
         }
         Read::Assets(assets) => {
-            let mut found = Vec::with_capacity(assets.len());
-            for batch in assets.chunks(PREFETCH_BATCH) {
-                catalog.prefetch_assets(batch.iter().copied());
-                found.extend(batch.iter().filter_map(|&asset| Some((asset, catalog.asset(asset)?.clone()))));
-            }
-            costing(2 * found.len(), assets.len(), listed(found, catalog))
+            let batches =
+                assets.chunks(PREFETCH_BATCH).inspect(|it| catalog.prefetch_assets(it.iter().copied()));
+            let found = batches.flatten().filter_map(|&asset| Some((asset, catalog.asset(asset)?)));
+            return listed(found, catalog, cost(0, assets.len()));
         }
         Read::AssetsFrom { first, limit } => {
-            let later = catalog.assets_from(first).take(limit as usize);
-            let mut found = Vec::with_capacity(catalog.asset_count().min(limit as usize));
-            found.extend(later.map(|(asset, record)| (asset, record.clone())));
-            costing(2 * found.len(), 0, listed(found, catalog))
+            return listed(catalog.assets_from(first).take(limit as usize), catalog, Duration::ZERO);
         }
         Read::AssetsNamed { symbol, first, limit } => {
-            let named = catalog.assets_named(&symbol, first).take(limit as usize);
-            let found = Vec::from_iter(named.map(|(asset, record)| (asset, record.clone())));
-            costing(4 + 2 * found.len(), 0, listed(found, catalog))
+            return listed(catalog.assets_named(&symbol, first).take(limit as usize), catalog, cost(4, 0));
         }
         Read::RulePage(cursor) => {
             let page = rule_list.page(cursor, PAGE_RULES, pipeline.executed(), catalog);
@@ -141,18 +140,42 @@ pub(super) fn find(
                 |changes| costing(changes.len(), 0, ReadResult::KeyChanges(registry.keys_version(), changes)),
             )
         }
-    }
+    };
+    (Answer::Whole(found), time)
 }
 
-/// Some assets, still without their lifecycles, which lie in the shards.
-fn listed(assets: Vec<(AssetId, Asset)>, catalog: &Catalog) -> ReadResult {
-    let complete = |(asset, mut record): (AssetId, Asset)| {
-        if let Some(bond) = record.listing.security.filter(|it| it.coupon.is_some()) {
-            record.decimals = catalog.asset(bond.cash).and_then(|cash| cash.decimals);
+/// Packs some assets, which took this long to find.
+fn listed<'a>(
+    mut assets: impl Iterator<Item = (AssetId, &'a Asset)>,
+    catalog: &Catalog,
+    time: Duration,
+) -> (Answer, Duration) {
+    let (mut records, mut ids, mut batch) = (Packer::default(), Vec::new(), Vec::new());
+    loop {
+        batch.extend(assets.by_ref().take(PREFETCH_BATCH));
+        if batch.is_empty() {
+            break;
         }
-        (asset, record, Lifecycle::default())
-    };
-    ReadResult::Assets(assets.into_iter().map(complete).collect(), catalog.date(), catalog.feature_level())
+        batch.iter().for_each(|(_, record)| prefetch(record.listing.symbol.0.as_ptr()));
+        for (asset, record) in batch.drain(..) {
+            let bond = record.listing.security.filter(|it| it.coupon.is_some());
+            match bond.map(|bond| catalog.asset(bond.cash).and_then(|cash| cash.decimals)) {
+                Some(decimals) if decimals != record.decimals => {
+                    records.push(&(asset, Asset { decimals, ..record.clone() }));
+                }
+                _ => records.push_alike(&(asset, record)),
+            }
+            ids.push(asset);
+        }
+    }
+    let (date, level, time) = (catalog.date(), catalog.feature_level(), time + cost(2 * ids.len(), 0));
+    (
+        Answer::Assets(
+            AssetPage { records: records.take(), lifecycles: Packed::default(), date, level },
+            ids,
+        ),
+        time,
+    )
 }
 
 /// Whether [`find`] needs the state in one piece for a read, and not just the catalog or the registry.
@@ -164,6 +187,7 @@ pub(super) fn needs_whole(read: &Read) -> bool {
             | Read::Keys
             | Read::KeyChanges(_)
             | Read::RulePage(_)
+            | Read::Brokers(_)
             | Read::Assets(_)
             | Read::AssetsFrom { .. }
             | Read::AssetsNamed { .. }

@@ -1,7 +1,7 @@
 //! Reads that the shards serve, all just after one transaction, while execution goes on.
 //!
-//! What a query of balances will cost is not known until it is done. So it gets only a small `room` here, for which its
-//! reader pays in advance, and one that needs more is served from the whole state instead.
+//! What a query of balances will cost is not known until it is done. So it first gets only a small `room`, for which its
+//! reader pays in advance. One that needs more waits its turn again, and pays for the most that it could find.
 
 use std::{
     collections::VecDeque,
@@ -12,12 +12,13 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, FeatureLevel, Lifecycle, Record, Seq};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, FeatureLevel, Lifecycle, Record, Seq, View};
 use keelhaul_engine::{Book, Scheduler, Ticket};
 use keelhaul_protocol::{
     NodeId, Time,
     results::{
         ReadResult,
+        assets::AssetPage,
         balances::{AccountPage, BalanceQuery, balances_max},
     },
 };
@@ -25,12 +26,12 @@ use keelhaul_protocol::{
 use keelhaul_state::{PREFETCH_BATCH, State};
 
 use super::{
-    answers::{BALANCE_TIME, RECORD_TIME},
+    answers::{Answer, BALANCE_TIME, RECORD_TIME},
     balances::{page, page_time},
 };
 use crate::shard_lookups::look_up;
 
-/// A query may find so many balances, and so many more for each account.
+/// At first a query may find so many balances, and so many more for each account.
 const ROOM_MIN: usize = 512;
 const ROOM_PER_ACCOUNT: usize = 32;
 
@@ -48,7 +49,7 @@ pub(super) struct Asked {
 
 pub(super) struct Served {
     pub asked: Asked,
-    /// The error is a query that had too little room.
+    /// The error is a query that must have its full room.
     pub found: Result<ReadResult, BalanceQuery>,
     pub time: Duration,
 }
@@ -56,6 +57,7 @@ pub(super) struct Served {
 struct Query {
     asked: Asked,
     query: BalanceQuery,
+    room: usize,
     /// The balances that the shards have copied for it so far.
     copied: AtomicUsize,
 }
@@ -67,19 +69,21 @@ pub(super) struct OnShards {
     under_way: VecDeque<Ticket<Vec<Served>>>,
 }
 
-fn room(reader: BrokerId, query: &BalanceQuery) -> usize {
-    (ROOM_MIN + ROOM_PER_ACCOUNT * query.accounts.len()).min(balances_max(reader))
+/// How many balances a query is given room for.
+pub(super) fn room(reader: BrokerId, query: &BalanceQuery, is_full: bool) -> usize {
+    let most = query.accounts.len().saturating_mul(query.limit as usize).min(balances_max(reader));
+    if is_full { most } else { most.min(ROOM_MIN + ROOM_PER_ACCOUNT * query.accounts.len()) }
 }
 
 /// About the most that the shards will spend on a query.
-pub(super) fn deposit(reader: BrokerId, query: &BalanceQuery) -> Duration {
-    let balances = room(reader, query) + query.accounts.len() * query.assets.len();
+pub(super) fn deposit(query: &BalanceQuery, room: usize) -> Duration {
+    let balances = room + query.accounts.len() * query.assets.len();
     RECORD_TIME * query.accounts.len() as u32 + BALANCE_TIME * balances as u32
 }
 
 impl Query {
     fn page(&self, account: AccountId, state: &State) -> Result<AccountPage, ReadResult> {
-        let left = room(self.asked.reader, &self.query).saturating_sub(self.copied.load(Relaxed));
+        let left = self.room.saturating_sub(self.copied.load(Relaxed));
         let page = page(self.asked.reader, &self.query, account, left, state)?;
         self.copied.fetch_add(page.balances.count(), Relaxed);
         Ok(page)
@@ -91,7 +95,7 @@ impl Query {
         all: impl Iterator<Item = Result<AccountPage, ReadResult>>,
         has_reservations: bool,
     ) -> Served {
-        let Self { asked, query, copied } = self;
+        let Self { asked, query, room, copied } = self;
         let (mut pages, mut refusal, mut time) =
             (Vec::with_capacity(query.accounts.len()), None, Duration::ZERO);
         for page in all.take(query.accounts.len()) {
@@ -103,8 +107,9 @@ impl Query {
             }
         }
         // A page that was cut short for want of room has one balance too many.
-        let fits = pages.len() == query.accounts.len() && copied.load(Relaxed) <= room(asked.reader, query);
+        let fits = pages.len() == query.accounts.len() && copied.load(Relaxed) <= *room;
         let found = refusal.or(fits.then_some(ReadResult::Balances(pages, has_reservations)));
+        let found = found.or((*room == balances_max(asked.reader)).then_some(ReadResult::TooLarge));
         Served { asked: *asked, found: found.ok_or_else(|| query.clone()), time }
     }
 }
@@ -115,8 +120,8 @@ impl OnShards {
     }
 
     /// Adds a query to those of the next [`Self::begin_queries`], before which nothing may be executed.
-    pub fn push_query(&mut self, asked: Asked, query: BalanceQuery) {
-        self.queries.push(Query { asked, query, copied: AtomicUsize::new(0) });
+    pub fn push_query(&mut self, asked: Asked, query: BalanceQuery, room: usize) {
+        self.queries.push(Query { asked, query, room, copied: AtomicUsize::new(0) });
     }
 
     pub fn begin_queries(&mut self, book: &Book) {
@@ -151,18 +156,46 @@ impl OnShards {
         ));
     }
 
-    /// Gives an answer back, unless it is of assets, whose lifecycles the shards must fill in.
-    pub fn complete(&mut self, asked: Asked, found: ReadResult, book: &Book) -> Option<ReadResult> {
-        let ReadResult::Assets(mut assets, date, level) = found else { return Some(found) };
-        let ids = assets.iter().map(|&(asset, ..)| asset).collect();
-        let home = |&asset: &AssetId| Lifecycle::key(asset).home();
-        let find =
-            |state: &State, assets: &[AssetId]| assets.iter().map(|&it| Lifecycle::of(state, it)).collect();
-        let answer = move |_: &[_], lifecycles: Vec<_>| {
-            assets.iter_mut().zip(lifecycles).for_each(|(asset, lifecycle)| asset.2 = lifecycle);
-            vec![Served { asked, found: Ok(ReadResult::Assets(assets, date, level)), time: Duration::ZERO }]
-        };
-        self.under_way.push_back(look_up(book, &self.scheduler, ids, home, find, answer));
+    /// Gives an answer back if it is whole, and otherwise has the shards complete it.
+    pub fn complete(&mut self, asked: Asked, answer: Answer, book: &Book) -> Option<ReadResult> {
+        let served = move |found| vec![Served { asked, found: Ok(found), time: Duration::ZERO }];
+        self.under_way.push_back(match answer {
+            Answer::Whole(found) => return Some(found),
+            Answer::Assets(page, assets) => {
+                let home = |&asset: &AssetId| Lifecycle::key(asset).home();
+                let find = |state: &State, assets: &[AssetId]| {
+                    assets.iter().map(|&it| Lifecycle::read(state, it).map(Box::new)).collect()
+                };
+                look_up(
+                    book,
+                    &self.scheduler,
+                    assets,
+                    home,
+                    find,
+                    move |_, all: Vec<Option<Box<Lifecycle>>>| {
+                        let lifecycles =
+                            (0..).zip(all).filter_map(|(place, it)| Some((place, *it?))).collect();
+                        served(ReadResult::Assets(AssetPage { lifecycles, ..page }))
+                    },
+                )
+            }
+            Answer::Brokers(accounts) => {
+                let find = |state: &State, accounts: &[AccountId]| {
+                    let batches = accounts
+                        .chunks(PREFETCH_BATCH)
+                        .inspect(|it| state.prefetch_accounts(it.iter().copied()));
+                    batches.flatten().map(|&account| state.account(account).map(|it| it.broker)).collect()
+                };
+                look_up(
+                    book,
+                    &self.scheduler,
+                    accounts,
+                    |&it| it,
+                    find,
+                    move |_, brokers| served(ReadResult::Brokers(brokers)),
+                )
+            }
+        });
         None
     }
 

@@ -394,3 +394,20 @@ fn a_gateway_is_told_which_reads_are_queued_until_the_last_is_answered() {
     assert!(told_at > 10 * QUEUED_READS_PERIOD);
     assert_eq!(wake, Time::MAX);
 }
+
+#[test]
+fn the_shards_refuse_a_query_only_once_it_has_had_its_full_room() {
+    let (pipeline, mut service) = (many_balances(), ReadService::default());
+    let mut serve = |end: u32, is_full| {
+        let query = keelhaul_protocol::results::balances::BalanceQuery::of((1..end).map(AccountId));
+        let (reader, asker) = (BrokerId(1), (NodeId { role: Role::Gateway, index: 0 }, 0));
+        let asked = Asked { reader, asker, asked_at: Time::ZERO, seq: Seq(0), deposit: Duration::ZERO };
+        let room = on_shards::room(reader, &query, is_full);
+        service.on_shards.push_query(asked, query, room);
+        service.on_shards.begin_queries(&pipeline.book);
+        service.on_shards.take_served().unwrap().remove(0).found
+    };
+    assert!(serve(501, false).is_err() && serve(502, false).is_err());
+    assert!(matches!(serve(501, true), Ok(ReadResult::Balances(pages, _)) if pages.len() == 500));
+    assert!(matches!(serve(502, true), Ok(ReadResult::TooLarge)));
+}

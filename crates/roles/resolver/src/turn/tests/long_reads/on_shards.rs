@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// It holds more assets than the shards give a query room for.
+/// It holds more assets than the shards at first give a query room for.
 const WIDE: AccountId = AccountId(5);
 
 impl Venue {
@@ -104,15 +104,42 @@ fn the_shards_are_not_drained_for_assets() {
 }
 
 #[test]
-fn queries_that_are_too_large_for_the_shards_are_whole_and_share_their_drains() {
+fn the_shards_answer_a_query_of_a_wide_account_in_whole_and_are_not_drained() {
+    let mut venue = Venue::busy();
+    venue.read_often(1, |turn| query([WIDE.0, 10 + turn]), assert_balances);
+    assert_eq!(venue.resolver.read_service.drained_at(), None);
+}
+
+#[test]
+fn the_shards_name_the_brokers_of_accounts_and_are_not_drained() {
+    let mut venue = Venue::busy();
+    venue.read_often(
+        1,
+        |turn| Read::Brokers(vec![(AccountId(0), 2), (AccountId(ACCOUNTS - turn), 40)]),
+        |read, found, (_, serial)| {
+            let Read::Brokers(ranges) = read else { panic!() };
+            let accounts = ranges.iter().flat_map(|&(first, count)| first.range(count));
+            let brokers = accounts.map(|account| Some(serial.state().holdings(account)?.0.broker));
+            assert_eq!(found.unwrap_brokers(), Vec::from_iter(brokers));
+        },
+    );
+    assert_eq!(venue.resolver.read_service.drained_at(), None);
+}
+
+#[test]
+fn reads_of_the_whole_state_share_their_drains() {
     let (mut venue, mut states) = (Venue::busy(), std::collections::BTreeSet::new());
     let began = venue.gateway.now.get();
     venue.read_often(
         1,
-        |turn| query([WIDE.0, 10 + turn]),
+        |turn| Read::Account(AccountId(10 + turn)),
         |read, found, (seq, serial)| {
+            let (Read::Account(account), Some(details)) = (read, found.unwrap_account()) else { panic!() };
+            assert_eq!(
+                Some((details.holdings.record, details.holdings.balances)),
+                serial.state().holdings(account)
+            );
             states.insert(seq);
-            assert_balances(read, found, (seq, serial));
         },
     );
     let elapsed = venue.resolver.read_service.drained_at().unwrap() - began;
