@@ -61,13 +61,13 @@ pub(crate) struct PendingRead {
     pub min_index: LogIndex,
     pub read: Read,
     pub asked_at: Time,
-    /// It is a query that found more than the shards at first give room for.
-    is_oversized: bool,
+    /// For a query that has had too little room on the shards, how many balances it needs. Otherwise 0.
+    needed: usize,
 }
 
 impl PendingRead {
     pub fn new(read: Read, min_seq: Seq, min_index: LogIndex, asked_at: Time) -> Self {
-        Self { min_seq, min_index, read, asked_at, is_oversized: false }
+        Self { min_seq, min_index, read, asked_at, needed: 0 }
     }
 
     fn is_for_shards(&self, reader: BrokerId) -> bool {
@@ -156,9 +156,9 @@ impl ReadService {
         let is_waiting = !reads.pending.is_empty() || found.is_err();
         match found {
             Ok(found) => io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into()),
-            Err(query) => {
+            Err((query, needed)) => {
                 let again = PendingRead::new(Read::Balances(query), seq, LogIndex(0), asked_at);
-                self.push(reader, gateway, id, PendingRead { is_oversized: true, ..again });
+                self.push(reader, gateway, id, PendingRead { needed, ..again });
             }
         }
         if is_waiting && !deposit.is_zero() { io.now() } else { Time::MAX }

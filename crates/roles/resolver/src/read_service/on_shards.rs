@@ -1,7 +1,7 @@
 //! Reads that the shards serve, all just after one transaction, while execution goes on.
 //!
 //! What a query of balances will cost is not known until it is done. So it first gets only a small `room`, for which its
-//! reader pays in advance. One that needs more waits its turn again, and pays for the most that it could find.
+//! reader pays in advance. One that needs more waits its turn again, and pays for what its accounts were seen to hold.
 
 use std::{
     collections::VecDeque,
@@ -49,8 +49,8 @@ pub(super) struct Asked {
 
 pub(super) struct Served {
     pub asked: Asked,
-    /// The error is a query that must have its full room.
-    pub found: Result<ReadResult, BalanceQuery>,
+    /// The error is a query that had too little room, with the most that it could have found.
+    pub found: Result<ReadResult, (BalanceQuery, usize)>,
     pub time: Duration,
 }
 
@@ -60,6 +60,8 @@ struct Query {
     room: usize,
     /// The balances that the shards have copied for it so far.
     copied: AtomicUsize,
+    /// And the most that they could have.
+    needed: AtomicUsize,
 }
 
 pub(super) struct OnShards {
@@ -69,10 +71,9 @@ pub(super) struct OnShards {
     under_way: VecDeque<Ticket<Vec<Served>>>,
 }
 
-/// How many balances a query is given room for.
-pub(super) fn room(reader: BrokerId, query: &BalanceQuery, is_full: bool) -> usize {
-    let most = query.accounts.len().saturating_mul(query.limit as usize).min(balances_max(reader));
-    if is_full { most } else { most.min(ROOM_MIN + ROOM_PER_ACCOUNT * query.accounts.len()) }
+/// How many balances a query is given room for, beyond those that it is known to need.
+pub(super) fn room(reader: BrokerId, query: &BalanceQuery, needed: usize) -> usize {
+    (needed + ROOM_MIN + ROOM_PER_ACCOUNT * query.accounts.len()).min(balances_max(reader))
 }
 
 /// About the most that the shards will spend on a query.
@@ -83,6 +84,9 @@ pub(super) fn deposit(query: &BalanceQuery, room: usize) -> Duration {
 
 impl Query {
     fn page(&self, account: AccountId, state: &State) -> Result<AccountPage, ReadResult> {
+        let named = if self.query.assets.is_empty() { usize::MAX } else { self.query.assets.len() };
+        let width = state.holder(account).map_or(0, |holder| holder.width());
+        self.needed.fetch_add(width.min(named).min(self.query.limit as usize), Relaxed);
         let left = self.room.saturating_sub(self.copied.load(Relaxed));
         let page = page(self.asked.reader, &self.query, account, left, state)?;
         self.copied.fetch_add(page.balances.count(), Relaxed);
@@ -95,7 +99,7 @@ impl Query {
         all: impl Iterator<Item = Result<AccountPage, ReadResult>>,
         has_reservations: bool,
     ) -> Served {
-        let Self { asked, query, room, copied } = self;
+        let Self { asked, query, room, copied, needed } = self;
         let (mut pages, mut refusal, mut time) =
             (Vec::with_capacity(query.accounts.len()), None, Duration::ZERO);
         for page in all.take(query.accounts.len()) {
@@ -110,7 +114,7 @@ impl Query {
         let fits = pages.len() == query.accounts.len() && copied.load(Relaxed) <= *room;
         let found = refusal.or(fits.then_some(ReadResult::Balances(pages, has_reservations)));
         let found = found.or((*room == balances_max(asked.reader)).then_some(ReadResult::TooLarge));
-        Served { asked: *asked, found: found.ok_or_else(|| query.clone()), time }
+        Served { asked: *asked, found: found.ok_or_else(|| (query.clone(), needed.load(Relaxed))), time }
     }
 }
 
@@ -121,7 +125,7 @@ impl OnShards {
 
     /// Adds a query to those of the next [`Self::begin_queries`], before which nothing may be executed.
     pub fn push_query(&mut self, asked: Asked, query: BalanceQuery, room: usize) {
-        self.queries.push(Query { asked, query, room, copied: AtomicUsize::new(0) });
+        self.queries.push(Query { asked, query, room, copied: 0.into(), needed: 0.into() });
     }
 
     pub fn begin_queries(&mut self, book: &Book) {

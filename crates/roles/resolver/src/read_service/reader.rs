@@ -221,10 +221,10 @@ impl BrokerReads {
             let (lane, is_for_shards) = (lane_of(broker, &pending.read), is_for_shards(&pending));
             let read = match (lane.is_some(), pending.read) {
                 (_, Read::Balances(query)) if is_for_shards => {
-                    let room = on_shards::room(broker, &query, pending.is_oversized);
+                    let room = on_shards::room(broker, &query, pending.needed);
                     let deposit = on_shards::deposit(&query, room);
                     // All of a wide account is in one shard, which execution may have to wait for.
-                    if pending.is_oversized {
+                    if pending.needed > 0 {
                         slice.time_left = slice.time_left.saturating_sub(deposit);
                     }
                     self.charge(broker, gateway, READ_TIME + deposit / SHARD_TIME_DIVISOR, slice);

@@ -398,16 +398,16 @@ fn a_gateway_is_told_which_reads_are_queued_until_the_last_is_answered() {
 #[test]
 fn the_shards_refuse_a_query_only_once_it_has_had_its_full_room() {
     let (pipeline, mut service) = (many_balances(), ReadService::default());
-    let mut serve = |end: u32, is_full| {
+    let mut serve = |end: u32, needed| {
         let query = keelhaul_protocol::results::balances::BalanceQuery::of((1..end).map(AccountId));
         let (reader, asker) = (BrokerId(1), (NodeId { role: Role::Gateway, index: 0 }, 0));
         let asked = Asked { reader, asker, asked_at: Time::ZERO, seq: Seq(0), deposit: Duration::ZERO };
-        let room = on_shards::room(reader, &query, is_full);
+        let room = on_shards::room(reader, &query, needed);
         service.on_shards.push_query(asked, query, room);
         service.on_shards.begin_queries(&pipeline.book);
         service.on_shards.take_served().unwrap().remove(0).found
     };
-    assert!(serve(501, false).is_err() && serve(502, false).is_err());
-    assert!(matches!(serve(501, true), Ok(ReadResult::Balances(pages, _)) if pages.len() == 500));
-    assert!(matches!(serve(502, true), Ok(ReadResult::TooLarge)));
+    assert!(matches!((serve(501, 0), serve(502, 0)), (Err((_, 100_000)), Err((_, 100_200)))));
+    assert!(matches!(serve(501, 100_000), Ok(ReadResult::Balances(pages, _)) if pages.len() == 500));
+    assert!(matches!(serve(502, 100_200), Ok(ReadResult::TooLarge)));
 }
