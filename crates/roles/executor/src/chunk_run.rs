@@ -12,7 +12,7 @@ use keelhaul_speculation::AccessPatterns;
 use rustc_hash::FxHashSet;
 
 use super::{
-    pass::{Found, Helpers, Missed, Pass, Work, Worker},
+    pass::{Found, Missed, Pass, Work, Worker},
     speculative_view::KnownState,
     versioned_shard::VersionedShard,
 };
@@ -32,7 +32,6 @@ const OVERRUN_UNIT_NS: u64 = 2;
 #[derive(Default)]
 pub(crate) struct RunContext {
     pub worker: Worker,
-    pub helpers: Helpers,
     /// Whether calls are timed. A simulation's are not.
     pub has_clock: bool,
     pub access_patterns: AccessPatterns,
@@ -130,9 +129,11 @@ impl ChunkRun {
     /// Reads the wanted keys: at once from this executor's own shard, and in one message from each other.
     fn fetch_wanted(&mut self, held: &VersionedShard, context: &mut RunContext, io: &mut dyn Io) {
         let mut remote: BTreeMap<NodeId, Vec<Key>> = BTreeMap::new();
+        let mut own = None;
         for key in self.wanted.drain() {
             if held.shard().contains(key.0) {
-                Arc::make_mut(&mut self.known).insert(key, held.read(key, self.header.first));
+                let read = own.get_or_insert_with(|| held.reader(self.header.first));
+                Arc::make_mut(&mut self.known).insert(key, read(key));
                 context.counts.local_reads += 1;
             } else {
                 let shard = Shard::of(key.0, self.sources.len() as u16);
@@ -241,7 +242,7 @@ impl ChunkRun {
             is_timed: context.has_clock,
         });
         let cost = self.header.cost / u64::from(self.header.count.max(1)) * count;
-        self.helped_since = context.helpers.call(&pass, cost, || io.waker()).then_some(now);
+        self.helped_since = held.helpers.call(&pass, cost, || io.waker()).then_some(now);
         self.pass.insert(pass).clone()
     }
 

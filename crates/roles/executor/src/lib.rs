@@ -37,7 +37,7 @@ use self::{
 
 /// Other executors' reads wait this long at most, or for one rule.
 const SPECULATION_SLICE: Duration = Duration::from_millis(1);
-/// Folding and hashing give way to chunks until they are this late. Then the two take turns.
+/// On one core, folding and hashing give way to chunks until they are this late. Then the two take turns.
 const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A chunk that starts at once and costs no more is done within some 2 ms, so its traces will do for a claim.
 const UNCLAIMED_COST_MAX: u64 = 8_000_000;
@@ -84,11 +84,11 @@ impl Executor {
         self
     }
 
-    /// Has large chunks run on all the cores that this process may use, up to 8, and has their calls timed.
+    /// Has large chunks run and deltas folded on all the cores that this process may use, up to 8, and has their calls timed.
     pub fn with_rule_threads(mut self) -> std::io::Result<Self> {
         const CORES_MAX: NonZero<usize> = NonZero::new(8).unwrap();
         let cores = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-        self.context.helpers = Helpers::for_cores(cores.min(CORES_MAX))?;
+        self.shard_follower.helpers = Helpers::for_cores(cores.min(CORES_MAX))?.into();
         self.context.has_clock = true;
         Ok(self)
     }
@@ -124,7 +124,7 @@ impl Executor {
                 self.runs.push_back(run);
             }
             (SpeculationMessage::Fetch { id, before, keys }, Some(held)) => {
-                let cells = keys.iter().map(|key| held.read(key, before)).collect();
+                let cells = keys.iter().map(held.reader(before)).collect();
                 io.send(from, SpeculationMessage::Fetched { id, cells }.into());
             }
             (SpeculationMessage::Fetched { id, cells }, _) => {
@@ -206,8 +206,8 @@ impl Executor {
         let Some(held) = self.shard_follower.loaded_mut() else { return Time::MAX };
         self.root_publisher.prove(held, io);
         let mut roots = None;
-        let delay =
-            if self.runs.iter().any(ChunkRun::is_runnable) { UPKEEP_DELAY_MAX } else { Duration::ZERO };
+        let competes = !held.helpers.are_any() && self.runs.iter().any(ChunkRun::is_runnable);
+        let delay = if competes { UPKEEP_DELAY_MAX } else { Duration::ZERO };
         if held.next_work().is_some_and(|due| due + delay <= io.now()) {
             io.flush();
             roots = held.work(io.now());
@@ -232,7 +232,7 @@ impl Node for Executor {
             }) => {
                 let held = self.shard_follower.loaded().filter(|held| held.shard() == shard);
                 let findings =
-                    held.and_then(|held| Some(survey(accounts, &sought, held.base_after(min_seq)?)));
+                    held.and_then(|held| Some(survey(accounts, &sought, &*held.base_after(min_seq)?)));
                 io.send(from, ClerkMessage::Findings { id, findings }.into());
             }
             Message::Log(LogMessage::AskWitness) => {

@@ -17,7 +17,7 @@ use std::{
 use keelhaul_clearing::{RuleId, Seq, Transaction, call_rules};
 use keelhaul_protocol::speculation::{CallTime, Trace};
 use keelhaul_rule_engine::Runner;
-use keelhaul_scheduler::Pool;
+use keelhaul_scheduler::{Pool, Ticket};
 use keelhaul_state::Catalog;
 use parking_lot::{Mutex, RwLock};
 
@@ -30,7 +30,7 @@ const REPORTED_TIME_MIN: Duration = Duration::from_micros(50);
 
 /// The threads beside the node's own. They sleep as soon as they have no work.
 pub(crate) struct Helpers {
-    pub pool: Pool,
+    pool: Pool,
     count: usize,
 }
 
@@ -44,6 +44,17 @@ impl Helpers {
     pub fn for_cores(cores: NonZero<usize>) -> std::io::Result<Self> {
         let count = cores.get() - 1;
         Ok(Self { pool: Pool::threads(count, || ())?, count })
+    }
+
+    pub fn are_any(&self) -> bool {
+        self.count > 0
+    }
+
+    /// Has one of them do a job. If there is none, it is done before this returns.
+    pub fn begin<R: Send + 'static>(&self, job: impl FnOnce() -> R + Send + 'static) -> Ticket<R> {
+        let ticket = self.pool.spawn(job);
+        self.pool.share();
+        ticket
     }
 
     /// Calls as many to a pass as its cost is worth, and says whether that was any.

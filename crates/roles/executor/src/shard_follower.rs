@@ -1,6 +1,6 @@
 //! Keeping a shard current: a checkpoint, then deltas, from any archive.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Io, NodeId, ReplicaClient, Report, Shard, Time,
@@ -12,7 +12,7 @@ use keelhaul_protocol::{
 use keelhaul_speculation::{CheckpointLoader, Loaded};
 use keelhaul_state::State;
 
-use super::versioned_shard::VersionedShard;
+use super::{pass::Helpers, versioned_shard::VersionedShard};
 
 /// Speculation bears stale state well, and messages are expensive.
 const DELTA_PERIOD: Duration = Duration::from_millis(30);
@@ -37,6 +37,8 @@ pub(crate) struct ShardFollower {
     pub fed_at: Time,
     /// Whether its shards are hashed without a thread.
     pub is_simulated: bool,
+    /// They serve each shard that it loads.
+    pub helpers: Arc<Helpers>,
 }
 
 impl ShardFollower {
@@ -52,6 +54,7 @@ impl ShardFollower {
             rooted: BatchNumber(0),
             fed_at: Time::ZERO,
             is_simulated: true,
+            helpers: Arc::default(),
         }
     }
 
@@ -61,6 +64,7 @@ impl ShardFollower {
             preferred: self.preferred,
             fed_at: self.fed_at,
             is_simulated: self.is_simulated,
+            helpers: self.helpers.clone(),
             ..Self::new(shard, self.archives.clone())
         };
     }
@@ -90,6 +94,7 @@ impl ShardFollower {
         if let Some(Loaded { state, position, .. }) = loaded {
             tracing::info!(shard = state.shard().index, seq = position.seq.0, "loaded a checkpoint");
             self.shard = VersionedShard::new(state, position, self.rooted, self.is_simulated);
+            self.shard.helpers = self.helpers.clone();
             (self.loader, self.pin) = (None, Some((from, now)));
             self.archives.choose(from);
         }

@@ -334,7 +334,7 @@ fn the_resolvers_are_told_what_slow_calls_took() {
 fn helpers_change_no_trace_and_the_last_of_them_wakes_the_node() {
     let traces_with = |cores: usize| {
         let (mut executor, mut io) = (executor(), TestIo::default());
-        executor.context.helpers = Helpers::for_cores(cores.try_into().unwrap()).unwrap();
+        executor.shard_follower.helpers = Helpers::for_cores(cores.try_into().unwrap()).unwrap().into();
         load(&mut executor, Shard::WHOLE, venue(), &mut io);
         let [set_rule, call] = calls_to_a_rule();
         for first in (1..20_000).step_by(100) {

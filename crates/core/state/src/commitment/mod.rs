@@ -39,6 +39,8 @@ pub type Hash = [u8; 32];
 
 /// So many accounts, balances or rows take some 10 ms, which is worth starting a thread for.
 const WORK_PER_THREAD: usize = 1 << 15;
+/// So many take a few tenths of a second.
+const GENTLE_WORK_PER_THREAD: usize = 1 << 20;
 const THREADS_MAX: usize = 8;
 
 /// The hashes of one shard. Its first [`update`](Self::update) hashes a whole state. From then on, tell it of every write
@@ -87,7 +89,16 @@ impl Commitment {
 
     /// Rehashes what is stale. If that is much, it starts threads, which have the caller's priority.
     pub fn update(&mut self, state: &State) {
-        let (is_new, threads) = (self.is_new(), self.threads(state));
+        self.update_on(self.threads(state, WORK_PER_THREAD), state);
+    }
+
+    /// The same on fewer threads, so that it takes longer and crowds out nothing.
+    pub fn update_gently(&mut self, state: &State) {
+        self.update_on(self.threads(state, GENTLE_WORK_PER_THREAD), state);
+    }
+
+    fn update_on(&mut self, threads: usize, state: &State) {
+        let is_new = self.is_new();
         if is_new {
             self.partitions = vec![None; PARTITIONS.into()];
             for number in self.shard.partitions() {
@@ -114,15 +125,15 @@ impl Commitment {
         });
     }
 
-    fn threads(&self, state: &State) -> usize {
+    fn threads(&self, state: &State, work_per_thread: usize) -> usize {
         let work = if self.is_new() {
             let accounts =
                 self.shard.partitions().flat_map(|number| state.partition_accounts(number, AccountId(0)));
-            accounts.take(THREADS_MAX * WORK_PER_THREAD).count() + state.catalog().asset_count()
+            accounts.take(THREADS_MAX * work_per_thread).count() + state.catalog().asset_count()
         } else {
             self.partitions.iter().flatten().map(PartitionTree::work).sum::<usize>() + self.catalog.work()
         };
-        match (work / WORK_PER_THREAD).min(THREADS_MAX) {
+        match (work / work_per_thread).min(THREADS_MAX) {
             0 | 1 => 1,
             wanted => wanted.min(thread::available_parallelism().map_or(1, usize::from)),
         }
