@@ -18,10 +18,12 @@ use crate::{
     streams::NextNumber,
 };
 
+mod encoded;
 pub mod receipts;
 pub mod rulings;
 mod stored;
 
+pub use encoded::EncodedEntry;
 use receipts::{Attestation, Testimony};
 use rulings::{Objection, Ruling};
 
@@ -527,7 +529,7 @@ pub enum LogMessage {
         /// The index of the first.
         first: LogIndex,
         /// The entries.
-        entries: Vec<LogEntry>,
+        entries: Vec<EncodedEntry>,
     },
     /// From the leader to a subscriber: entries that are being replicated, and may never be committed.
     Tentative {
@@ -536,7 +538,7 @@ pub enum LogMessage {
         /// The index of the first.
         first: LogIndex,
         /// The entries.
-        entries: Vec<LogEntry>,
+        entries: Vec<EncodedEntry>,
     },
     /// From the leader to a subscriber: tentative entries are committed now.
     Confirm {

@@ -129,7 +129,7 @@ impl Rig {
         let channel = Channel { gateway: node(Role::Gateway), nonce: 1, opened: LogIndex(0) };
         let bundle = Bundle { time: Timestamp(now), ..Bundle::new(channel, self.entry_count - 2, requests) };
         self.entry_count += 1;
-        LogEntry { link: None, command: Command::Bundle(bundle) }
+        LogEntry { link: None, command: Command::Bundle(bundle) }.into()
     }
 
     fn measure(
@@ -145,7 +145,7 @@ impl Rig {
                 VecDeque::from_iter(next.chunks(entry).map(|transactions| LogMessage::Entries {
                     epoch: Default::default(),
                     first: LogIndex(self.entry_count + 1),
-                    entries: vec![self.entry(transactions)],
+                    entries: vec![self.entry(transactions).into()],
                 }));
             let arrived = self.outside.now();
             loop {
@@ -210,7 +210,7 @@ fn main() {
         registry: Vec::new(),
     };
     rig.tell(Role::Archive, ArchiveMessage::Page(Shard::WHOLE, Box::new(empty)));
-    let switch = LogEntry { link: None, command: Command::SwitchBlocks };
+    let switch = LogEntry { link: None, command: Command::SwitchBlocks }.into();
     rig.tell(
         Role::Sequencer,
         LogMessage::Entries { epoch: Default::default(), first: LogIndex(1), entries: vec![switch] },
@@ -218,7 +218,8 @@ fn main() {
     while rig.outside.1.is_none() {
         rig.resolver.advance(&mut rig.outside).expect("there is one history");
     }
-    let roster = rig.outside.1.take().map(|roster| LogEntry { link: None, command: Command::Ruling(roster) });
+    let roster =
+        rig.outside.1.take().map(|roster| LogEntry { link: None, command: Command::Ruling(roster) }.into());
     rig.tell(
         Role::Sequencer,
         LogMessage::Entries {

@@ -4,29 +4,37 @@
 //! the batches in the log's order, which checks each request against its API key and its stream. Both run ahead of the
 //! node's thread, which only collects what comes out. While little waits, it does both itself, and wakes nobody.
 
+mod copies;
+
 use std::{collections::VecDeque, sync::Arc};
 
 use keelhaul_clearing::{FeatureLevel, Transaction};
 use keelhaul_engine::{Guard, Lane, Scheduler, Ticket, Workers};
 use keelhaul_protocol::{
+    Fatal, NodeId,
     api::REQUEST_TRANSACTIONS_MAX,
-    chain::{Fork, Link},
+    archive::EncodedBlock,
+    chain::Link,
+    epochs::Epoch,
     keys::Keyring,
-    log::{Command, LogEntry, LogIndex, Request},
+    log::{EncodedEntry, LogEntry, LogIndex, Request},
 };
 use keelhaul_sequencing::{Admission, Authorizer, Credentials, Examined, Registry};
 use parking_lot::{Mutex, MutexGuard};
 
+use self::copies::{Copied, Copies};
 use crate::{entry::NumberedEntry, pipeline::Pipeline};
 
 /// A batch ends with the entry that brings it to this weight. It takes several times as long as waking a worker does.
 const BATCH_WEIGHT: usize = 2048;
+/// A block has its results too.
+const COPIES_WEIGHT: usize = 4 * BATCH_WEIGHT;
 /// Enough for the workers while the node's thread is in a long step. A strike waits for all of them.
 const UNDER_WAY_MAX: usize = 32;
 /// The node's thread does so many itself between two steps, which is more than a step executes.
 const OWN_BATCHES_MAX: usize = 8;
-/// Admitting a request takes about as long as the serial pass does over so many transactions.
-const REQUEST_WEIGHT: usize = 8;
+/// So many bytes of an entry take about as long as executing a transaction does.
+const WEIGHT_BYTES: usize = 8;
 
 /// What the entries that are admitted so far have come to.
 pub(crate) struct Numbering {
@@ -42,38 +50,38 @@ impl Numbering {
 }
 
 pub(crate) struct Intake {
-    received: VecDeque<Waiting>,
+    received: VecDeque<(LogIndex, EncodedEntry)>,
     /// The batches that the workers have, each with its weight. They come before the received entries.
     under_way: VecDeque<(Ticket<Taken>, usize)>,
     /// The total weight of both lists.
     weight: usize,
     last: LogIndex,
     lane: Lane<Authorizer>,
-    /// Where the log turned out not to continue this resolver's history. Nothing beyond that is admitted.
-    pub fork: Option<Fork>,
-}
-
-struct Waiting {
-    index: LogIndex,
-    entry: LogEntry,
-    /// How much work it is: 1 for each transaction, and [`REQUEST_WEIGHT`] for each request.
-    weight: usize,
+    /// How many of the batches under way are of blocks.
+    copies_count: usize,
+    /// It must be dealt with before the next step.
+    copied: VecDeque<Copied>,
+    /// Why the resolver must stop, as when what came does not continue its history. Nothing beyond that is admitted.
+    pub failure: Option<Fatal>,
 }
 
 /// A batch that is examined.
 struct Decoded {
-    entries: Vec<Waiting>,
+    entries: Vec<(LogIndex, LogEntry)>,
     transactions: Vec<Transaction>,
     /// How many of those each request has, and what it needs.
     requests: Vec<(usize, Examined)>,
+    failure: Option<Fatal>,
 }
 
 /// A batch that is admitted.
+#[derive(Default)]
 struct Taken {
     entries: Vec<NumberedEntry>,
     /// Their transactions that were given sequence numbers.
     transactions: Vec<Transaction>,
-    fork: Option<Fork>,
+    copied: Option<Copied>,
+    failure: Option<Fatal>,
 }
 
 impl Intake {
@@ -84,17 +92,52 @@ impl Intake {
             weight: 0,
             last: LogIndex(0),
             lane: scheduler.lane(Authorizer::new(initial_keys)),
-            fork: None,
+            copies_count: 0,
+            copied: VecDeque::new(),
+            failure: None,
         }
     }
 
     /// Takes entries that follow [`Self::last`].
-    pub fn push(&mut self, entries: Vec<(LogIndex, LogEntry)>) {
+    pub fn push(&mut self, entries: Vec<(LogIndex, EncodedEntry)>) {
         for (index, entry) in entries {
-            let weight = weight(&entry.command);
-            (self.weight, self.last) = (self.weight + weight, index);
-            self.received.push_back(Waiting { index, entry, weight });
+            (self.weight, self.last) = (self.weight + weight(entry.size_bytes()), index);
+            self.received.push_back((index, entry));
         }
+    }
+
+    /// Takes blocks that another node has made. They go ahead of the entries that are not yet under way.
+    pub fn push_blocks(
+        &mut self,
+        (source, epoch): (NodeId, Epoch),
+        blocks: Vec<EncodedBlock>,
+        pipeline: &mut Pipeline,
+        workers: &Workers,
+    ) {
+        // Only one reply is asked for at a time.
+        if self.copies_count > UNDER_WAY_MAX {
+            return;
+        }
+        let weight_of = |block: &EncodedBlock| weight(block.bytes().len());
+        let is_direct = self.under_way.is_empty() && !workers.pay_for(blocks.iter().map(weight_of).sum());
+        let (mut blocks, taken) = (VecDeque::from(blocks), pipeline.taken());
+        while let Some((batch, weight)) = next_batch(&mut blocks, weight_of, COPIES_WEIGHT) {
+            let numbering = Arc::clone(&pipeline.numbering);
+            let decode = move || Copies::of(&batch, taken);
+            let admit = move |keys: &mut Authorizer, it: Copies| it.admit(source, epoch, keys, &numbering);
+            (self.weight, self.copies_count) = (self.weight + weight, self.copies_count + 1);
+            if is_direct {
+                let taken = admit(&mut self.lane.lock(), decode());
+                self.hand_on(taken, weight, pipeline);
+            } else {
+                self.under_way.push_back((self.lane.ask_after(decode, admit), weight));
+            }
+        }
+    }
+
+    /// Whether any blocks have yet to come out.
+    pub fn has_copies(&self) -> bool {
+        self.copies_count > 0
     }
 
     /// The last entry that it was given.
@@ -111,7 +154,8 @@ impl Intake {
     pub fn clear(&mut self) {
         self.received.clear();
         self.under_way.clear();
-        (self.weight, self.last) = (0, LogIndex(0));
+        self.copied.clear();
+        (self.weight, self.copies_count, self.last) = (0, 0, LogIndex(0));
     }
 
     /// Gives the pipeline the batches that are admitted, and begins more. True if there were any for the pipeline.
@@ -155,37 +199,58 @@ impl Intake {
         }
     }
 
-    fn hand_on(&mut self, Taken { entries, transactions, fork }: Taken, weight: usize, to: &mut Pipeline) {
-        (self.weight, self.fork) = (self.weight - weight, self.fork.or(fork));
+    fn hand_on(&mut self, taken: Taken, weight: usize, to: &mut Pipeline) {
+        let Taken { entries, transactions, copied, failure } = taken;
+        self.weight -= weight;
+        self.copies_count -= usize::from(copied.is_some());
+        self.copied.extend(copied);
+        self.fail(failure);
         to.append(entries, transactions);
     }
 
-    fn next_batch(&mut self) -> Option<(Vec<Waiting>, usize)> {
-        let (mut batch, mut weight) = (Vec::new(), 0);
-        while let Some(entry) = self.received.pop_front_if(|_| weight < BATCH_WEIGHT) {
-            weight += entry.weight;
-            batch.push(entry);
-        }
-        (weight > 0).then_some((batch, weight))
+    fn fail(&mut self, failure: Option<Fatal>) {
+        self.failure = self.failure.take().or(failure);
+    }
+
+    fn next_batch(&mut self) -> Option<(Vec<(LogIndex, EncodedEntry)>, usize)> {
+        next_batch(&mut self.received, |(_, entry)| weight(entry.size_bytes()), BATCH_WEIGHT)
     }
 }
 
+/// The first items, up to the one that brings them to the `wanted` weight, and their weight.
+fn next_batch<T>(
+    items: &mut VecDeque<T>,
+    weight_of: impl Fn(&T) -> usize,
+    wanted: usize,
+) -> Option<(Vec<T>, usize)> {
+    let (mut batch, mut weight) = (Vec::new(), 0);
+    while let Some(item) = items.pop_front_if(|_| weight < wanted) {
+        weight += weight_of(&item);
+        batch.push(item);
+    }
+    (weight > 0).then_some((batch, weight))
+}
+
 impl Decoded {
-    fn of(entries: Vec<Waiting>) -> Self {
-        let requests = entries.iter().flat_map(|waiting| waiting.entry.command.requests());
+    fn of(batch: Vec<(LogIndex, EncodedEntry)>) -> Self {
+        let mut entries = Vec::with_capacity(batch.len());
+        let decode =
+            |(index, entry): (_, EncodedEntry)| entry.decode().map(|entry| entries.push((index, entry)));
+        let failure = batch.into_iter().try_for_each(decode).err();
+        let requests = entries.iter().flat_map(|(_, entry)| entry.command.requests());
         let mut transactions = Vec::with_capacity(requests.clone().map(length_of).sum());
         let requests = Vec::from_iter(requests.map(|request| {
             let before = transactions.len();
             let examined = Examined::of(request, |it| transactions.push(it));
             (transactions.len() - before, examined)
         }));
-        Self { entries, transactions, requests }
+        Self { entries, transactions, requests, failure }
     }
 
     fn admit(self, keys: &Authorizer, numbering: &Mutex<Numbering>) -> Taken {
-        let mut taken = Taken { entries: Vec::new(), transactions: self.transactions, fork: None };
+        let mut taken = Taken { transactions: self.transactions, failure: self.failure, ..Taken::default() };
         let (mut requests, mut read, mut kept) = (&self.requests[..], 0, 0);
-        for Waiting { index, entry: LogEntry { link, mut command }, .. } in self.entries {
+        for (index, LogEntry { link, mut command }) in self.entries {
             let own = requests.split_off(..command.requests().len()).expect("each request is examined");
             let credentials = Credentials::take(&mut command, own.iter().map(|request| request.1).collect());
             // The node's thread answers reads of the registry between two entries.
@@ -197,7 +262,9 @@ impl Decoded {
                 NumberedEntry::admit(&mut numbering.admission(keys), index, link, command, Some(credentials))
             });
             MutexGuard::unlock_fair(numbering);
-            let entry = admitted.and_then(|it| it.map_err(|fork| taken.fork = Some(fork)).ok());
+            let entry = admitted.and_then(|it| {
+                it.map_err(|fork| taken.failure = Some(fork.met_in("the sequencers' log"))).ok()
+            });
             let mut are_sequenced = entry.iter().flat_map(|entry| entry.admitted.are_sequenced());
             for &(length, _) in own {
                 if are_sequenced.next() == Some(true) {
@@ -216,8 +283,9 @@ impl Decoded {
     }
 }
 
-fn weight(command: &Command) -> usize {
-    1 + command.requests().iter().map(|request| REQUEST_WEIGHT + length_of(request)).sum::<usize>()
+/// Roughly how much work an entry or a block is, in transactions.
+fn weight(size_bytes: usize) -> usize {
+    1 + size_bytes / WEIGHT_BYTES
 }
 
 /// The most transactions that a request can turn out to have.

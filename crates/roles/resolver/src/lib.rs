@@ -56,10 +56,10 @@ use keelhaul_engine::Engine;
 pub use keelhaul_engine::Workers;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology, VenueClock,
-    archive::{ArchiveMessage, EncodedBlock},
-    chain::{Link, another_history},
+    archive::ArchiveMessage,
+    chain::another_history,
     keys::Keyring,
-    log::{LogIndex, LogMessage, Request, rulings::Place},
+    log::{LogIndex, LogMessage},
     results::ResultMessage,
     speculation::SpeculationMessage,
     timing::CatchUp,
@@ -249,26 +249,10 @@ impl Resolver {
                 }
             }
             ArchiveMessage::Blocks(blocks, epoch) if epoch >= self.fence.epoch() => {
-                let blocks = blocks.iter().map(EncodedBlock::decode).collect::<Result<Vec<_>, _>>()?;
-                drop(self.intake.drain(&mut self.pipeline));
-                let mut linked =
-                    blocks.iter().filter(|it| it.link != Link::unchanged(it.link.hash)).map(|it| it.index);
-                self.fence.note(epoch, linked.find(|&index| index > self.pipeline.taken()));
+                self.fence.note(epoch, None);
                 self.block_fetcher.on_blocks(from, now);
-                // A block may come before the ruling that struck some of its requests.
-                let struck = Vec::from_iter(blocks.iter().flat_map(|block| {
-                    let places = (0..)
-                        .map(|request| Place { index: block.index, request })
-                        .zip(block.command.requests());
-                    places.filter_map(|(place, request)| matches!(request, Request::Struck).then_some(place))
-                }));
-                if !struck.is_empty() {
-                    self.strike(struck);
-                }
-                let keys = self.intake.drain(&mut self.pipeline);
-                for block in blocks {
-                    self.pipeline.push_block(block, &keys).map_err(|fork| fork.met_in(from))?;
-                }
+                let workers = &self.validator.engine.workers;
+                self.intake.push_blocks((from, epoch), blocks, &mut self.pipeline, workers);
             }
             _ => {}
         }
@@ -370,9 +354,6 @@ impl Node for Resolver {
     }
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
-        if let Some(fork) = self.intake.fork {
-            return Err(fork.met_in("the sequencers' log"));
-        }
         self.clock.ask(self.topology.of(Role::Sequencer), io);
         let wake = match &mut self.readiness {
             Readiness::Loading(loader)
@@ -385,6 +366,7 @@ impl Node for Resolver {
             Readiness::Loading(loader) => loader.poll(io).min(self.announce_loading(io)),
             _ => self.turn(io)?,
         };
+        self.intake.failure.take().map_or(Ok(()), Err)?;
         Ok(wake.min(self.validator.engine.workers.scheduler().rest(io.now(), io.waker())))
     }
 

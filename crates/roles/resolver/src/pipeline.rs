@@ -16,11 +16,10 @@ use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction, View};
 use keelhaul_engine::{Book, Engine, Executed, Runs, Slice, Waiting};
 use keelhaul_protocol::{
     Io,
-    archive::Block,
-    chain::Fork,
+    chain::{Fork, Link},
     log::{Command, LogIndex, rulings::Ruling},
 };
-use keelhaul_sequencing::{Authorizer, Registry};
+use keelhaul_sequencing::Registry;
 use keelhaul_state::State;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
@@ -154,29 +153,12 @@ impl Pipeline {
         self.entries.push_back(entry);
     }
 
-    /// Takes a block that another node has made. It may bring its entry with it, if that comes next.
-    /// The `keys` are those of the drained intake.
-    pub fn push_block(&mut self, block: Block, keys: &Authorizer) -> Result<(), Fork> {
-        if block.index == self.taken().next() {
-            let Block { index, link, command, .. } = block;
-            let entry =
-                NumberedEntry::admit(&mut self.numbering.lock().admission(keys), index, link, command, None)?;
-            let sequenced = entry.admitted.sequenced(&entry.command).flat_map(|(_, it)| it.iter());
-            self.transactions.push(sequenced.collect());
-            self.push_entry(entry);
-        }
-        let place = block.index.0.checked_sub(self.released.next().0);
+    /// Takes what another node's block says of an entry, if that is in the queue.
+    pub fn give_block(&mut self, index: LogIndex, link: Link, fetched: Executed) -> Result<(), Fork> {
+        let place = index.0.checked_sub(self.released.next().0);
         if let Some(entry) = place.and_then(|place| self.entries.get_mut(place as usize)) {
-            entry.link.hash.ensure_same(block.link.hash, block.index)?;
-            let Block { outcomes, particulars, writes, runs, brokers, .. } = block;
-            entry.fetched = Some(Executed {
-                outcomes,
-                details: particulars.details,
-                writes,
-                runs,
-                brokers,
-                ..Executed::default()
-            });
+            entry.link.hash.ensure_same(link.hash, index)?;
+            entry.fetched = Some(fetched);
         }
         Ok(())
     }

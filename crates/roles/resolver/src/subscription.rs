@@ -13,7 +13,7 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
     epochs::Epoch,
-    log::{Command, LogEntry, LogIndex, LogMessage, SequencerStatus},
+    log::{Command, EncodedEntry, LogIndex, LogMessage, SequencerStatus},
     timing::{
         FAILOVER_MAX, LOG_HEDGE_DELAY, LOG_SUBSCRIPTION_PERIOD, LOG_SUBSCRIPTION_TIMEOUT, SEQUENCER_TIMEOUT,
     },
@@ -60,7 +60,7 @@ impl Source {
 #[derive(Default)]
 struct Tentative {
     term: u64,
-    entries: VecDeque<(LogIndex, LogEntry)>,
+    entries: VecDeque<(LogIndex, EncodedEntry)>,
 }
 
 #[derive(Default)]
@@ -99,7 +99,10 @@ impl Subscription {
     /// The entries after `have` that are likely to be committed next. Nothing may be decided by them.
     pub fn tentative(&self, have: LogIndex) -> impl Iterator<Item = (LogIndex, &Command)> + Clone {
         let taken = self.tentative.entries.partition_point(|&(index, _)| index <= have);
-        self.tentative.entries.range(taken..).map(|(index, entry)| (*index, &entry.command))
+        self.tentative
+            .entries
+            .range(taken..)
+            .map_while(|(index, entry)| Some((*index, &entry.peek()?.command)))
     }
 
     pub fn on_status(&mut self, from: NodeId, status: &SequencerStatus, now: Time) {
@@ -131,7 +134,7 @@ impl Subscription {
         have: LogIndex,
         fence: &mut Fence,
         now: Time,
-    ) -> Vec<(LogIndex, LogEntry)> {
+    ) -> Vec<(LogIndex, EncodedEntry)> {
         let epoch = match push {
             LogMessage::Entries { epoch, .. } => epoch,
             LogMessage::Tentative { term, .. } | LogMessage::Confirm { term, .. } => Epoch::of(term),
@@ -159,8 +162,7 @@ impl Subscription {
         };
         if let Some(&(first, _)) = entries.first() {
             assert_eq!(first, have.next(), "entries are taken without a gap");
-            fence
-                .note(epoch, entries.iter().find(|(_, entry)| entry.link.is_some()).map(|&(index, _)| index));
+            fence.note(epoch, entries.iter().find(|(_, entry)| entry.is_linked()).map(|&(index, _)| index));
             self.up_to_date_at = now;
             if let Some((backup, expires_at)) = &mut self.backup
                 && backup.sequencer == from
@@ -209,7 +211,7 @@ impl Subscription {
     }
 
     /// `None` if there is a gap before them.
-    fn hold(&mut self, term: u64, first: LogIndex, entries: Vec<LogEntry>, have: LogIndex) -> Option<()> {
+    fn hold(&mut self, term: u64, first: LogIndex, entries: Vec<EncodedEntry>, have: LogIndex) -> Option<()> {
         if term != self.tentative.term {
             self.tentative = Tentative { term, entries: VecDeque::new() };
         }
@@ -220,7 +222,12 @@ impl Subscription {
     }
 
     /// `None` if not all of the confirmed entries are here.
-    fn confirm(&mut self, term: u64, through: LogIndex, have: LogIndex) -> Option<Vec<(LogIndex, LogEntry)>> {
+    fn confirm(
+        &mut self,
+        term: u64,
+        through: LogIndex,
+        have: LogIndex,
+    ) -> Option<Vec<(LogIndex, EncodedEntry)>> {
         if through <= have {
             return Some(Vec::new());
         }
@@ -244,13 +251,19 @@ impl Subscription {
 }
 
 /// Those of the entries that come after `have`, with their indexes, or `None` if there is a gap before them.
-fn following(first: LogIndex, entries: Vec<LogEntry>, have: LogIndex) -> Option<Vec<(LogIndex, LogEntry)>> {
+fn following(
+    first: LogIndex,
+    entries: Vec<EncodedEntry>,
+    have: LogIndex,
+) -> Option<Vec<(LogIndex, EncodedEntry)>> {
     let numbered = (first.0..).map(LogIndex).zip(entries);
     (first <= have.next()).then(|| numbered.filter(|&(index, _)| index > have).collect())
 }
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_protocol::log::LogEntry;
+
     use super::*;
 
     const LEADER: NodeId = NodeId { role: Role::Sequencer, index: 0 };
@@ -259,7 +272,7 @@ mod tests {
         LogMessage::Tentative {
             term,
             first: LogIndex(first),
-            entries: vec![LogEntry { link: None, command }],
+            entries: vec![LogEntry { link: None, command }.into()],
         }
     }
 
@@ -273,7 +286,7 @@ mod tests {
         let taken = pushes.into_iter().flat_map(|push| {
             subscription.on_push(LEADER, push, LogIndex(0), &mut Fence::default(), Time::ZERO)
         });
-        taken.map(|(_, entry)| entry.command).collect()
+        taken.map(|(_, entry)| entry.decode().unwrap().command).collect()
     }
 
     #[test]

@@ -79,9 +79,17 @@ impl Resolver {
         self.object_if_due(now, io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         let is_stuck = now >= self.timers.listening_until && self.dispatcher.is_stuck(now);
-        self.block_fetcher.poll(&self.pipeline, is_stuck, io);
+        if !self.intake.has_copies() {
+            self.block_fetcher.poll(&self.pipeline, is_stuck, io);
+        }
         self.subscription.poll(self.received(), self.wants_entries(now), io);
-        self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
+        // An early start would have this thread decode every entry, which a busy one cannot afford.
+        let early_count = if self.validator.engine.workers.is_busy { 0 } else { usize::MAX };
+        self.dispatcher.look_ahead(
+            self.subscription.tentative(self.pipeline.taken()).take(early_count),
+            &self.pipeline,
+            now,
+        );
         let mut wake = Time::MAX;
         if now < self.timers.listening_until {
             wake = self.timers.listening_until;

@@ -5,7 +5,7 @@ use keelhaul_clearing::Packer;
 use keelhaul_protocol::{
     Fatal,
     chain::{ChainHash, ChainKey, Link, Stretch},
-    log::{Command, LogEntry, LogIndex},
+    log::{Command, EncodedEntry, LogEntry, LogIndex},
 };
 use keelhaul_replicated_log::Replica;
 
@@ -41,13 +41,7 @@ fn encode_with(command: &Command, link_of: impl FnOnce(&[u8]) -> Link) -> (Link,
 
 /// Reads an entry. Those that consensus makes for itself are empty.
 pub fn decode(payload: &[u8]) -> Result<LogEntry, Fatal> {
-    if payload.is_empty() {
-        return Ok(LogEntry { link: None, command: Command::Nothing });
-    }
-    let (link, command) = postcard::from_bytes(payload).map_err(|error| {
-        Fatal::other(format!("the log was written by another version of Keelhaul: {error}"))
-    })?;
-    Ok(LogEntry { link: Some(link), command })
+    EncodedEntry::of_payload(Bytes::copy_from_slice(payload)).decode()
 }
 
 /// The hash of a replica's log up to an entry, committed or not. It is unknown if the entry that says is pruned or damaged.

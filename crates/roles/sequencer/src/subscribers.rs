@@ -12,12 +12,10 @@ use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal, Io, NodeId, Time,
     epochs::Epoch,
-    log::{LogEntry, LogIndex, LogMessage},
+    log::{EncodedEntry, LogIndex, LogMessage},
     timing::LOG_SUBSCRIPTION_TIMEOUT,
 };
 use keelhaul_replicated_log::Replica;
-
-use crate::payload::decode;
 
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 const PUSH_BYTES_MAX: usize = 512 << 10;
@@ -113,7 +111,7 @@ impl Subscriber {
                 self.confirmed, self.pushed,
                 "tentative entries are confirmed before later ones are pushed"
             );
-            let entries = self.take(&replica.read(first, PUSH_BYTES_MAX)?)?;
+            let entries = self.take(replica.read(first, PUSH_BYTES_MAX)?);
             self.confirmed = self.pushed;
             // There are none while the entry is damaged and being repaired.
             if !entries.is_empty() {
@@ -124,7 +122,7 @@ impl Subscriber {
                 return Ok(true);
             }
         } else if let Some(term) = replica.leading() {
-            let entries = self.take(&replica.read_proposed(first, PUSH_BYTES_MAX))?;
+            let entries = self.take(replica.read_proposed(first, PUSH_BYTES_MAX));
             if !entries.is_empty() {
                 self.term = term;
                 io.send(id, LogMessage::Tentative { term, first, entries }.into());
@@ -133,12 +131,11 @@ impl Subscriber {
         Ok(false)
     }
 
-    /// Decodes as many of the next entries as the window allows, and counts them as pushed.
-    fn take(&mut self, payloads: &[Bytes]) -> Result<Vec<LogEntry>, Fatal> {
+    /// Takes as many of the next entries as the window allows, and counts them as pushed.
+    fn take(&mut self, payloads: Vec<Bytes>) -> Vec<EncodedEntry> {
         let room = usize::try_from(self.limit.0 - self.pushed.0).unwrap_or(usize::MAX);
-        let entries =
-            payloads.iter().take(room).map(|payload| decode(payload)).collect::<Result<Vec<_>, _>>()?;
+        let entries = Vec::from_iter(payloads.into_iter().take(room).map(EncodedEntry::of_payload));
         self.pushed.0 += entries.len() as u64;
-        Ok(entries)
+        entries
     }
 }

@@ -145,7 +145,7 @@ fn linked_entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<LogEntry> {
         LogMessage::Entries { entries, .. } | LogMessage::Tentative { entries, .. } => entries,
         _ => Vec::new(),
     };
-    heard.into_iter().flat_map(pushed).collect()
+    heard.into_iter().flat_map(pushed).map(|entry| entry.decode().unwrap()).collect()
 }
 
 fn entries(heard: Vec<(NodeId, LogMessage)>) -> Vec<Command> {

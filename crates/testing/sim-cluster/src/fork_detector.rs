@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Block},
     clerical::ClerkMessage,
     ledger::{Height, LedgerMessage},
-    log::{LogEntry, LogIndex, LogMessage},
+    log::{EncodedEntry, LogEntry, LogIndex, LogMessage},
     results::{Disposition, ResultMessage},
     settlement::BatchNumber,
 };
@@ -59,17 +59,19 @@ impl ForkDetector {
     }
 
     fn hear(&mut self, from: NodeId, message: &Message) -> Result<(), Violation> {
+        let decoded = |entry: &EncodedEntry| entry.clone().decode().expect("a sequencer made it");
         match message {
             Message::Log(LogMessage::Entries { first, entries, .. }) => {
-                let mut entries = (first.0..).map(LogIndex).zip(entries);
+                let mut entries = (first.0..).map(LogIndex).zip(entries.iter().map(decoded));
                 entries.try_for_each(|(index, entry)| {
-                    agree(&mut self.entries, from, index, entry, Check::Durable)
+                    agree(&mut self.entries, from, index, &entry, Check::Durable)
                 })
             }
             Message::Log(LogMessage::Tentative { term, first, entries }) => {
-                let mut entries = (first.0..).map(|index| (*term, LogIndex(index))).zip(entries);
+                let mut entries =
+                    (first.0..).map(|index| (*term, LogIndex(index))).zip(entries.iter().map(decoded));
                 entries.try_for_each(|(place, entry)| {
-                    agree(&mut self.tentative, from, place, entry, Check::Durable)
+                    agree(&mut self.tentative, from, place, &entry, Check::Durable)
                 })
             }
             &Message::Log(LogMessage::Confirm { term, through }) => {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_protocol::{
     Io, Message, NodeId, Time, Timestamp,
-    log::{Bundle, Command, LogEntry, LogIndex, LogMessage, SequencerStatus},
+    log::{Bundle, Command, EncodedEntry, LogEntry, LogIndex, LogMessage, SequencerStatus},
     timing::Periodic,
 };
 
@@ -18,7 +18,7 @@ const PUSH_ENTRIES_MAX: u64 = 16;
 pub struct Sequencer {
     id: NodeId,
     /// Those that the resolver has not said it has, which follow `pruned`.
-    entries: VecDeque<LogEntry>,
+    entries: VecDeque<EncodedEntry>,
     pruned: u64,
     pushed: u64,
     limit: u64,
@@ -28,7 +28,7 @@ pub struct Sequencer {
 
 impl Sequencer {
     pub fn new(id: NodeId) -> Self {
-        let entries = [LogEntry { link: None, command: Command::SwitchBlocks }].into();
+        let entries = [LogEntry { link: None, command: Command::SwitchBlocks }.into()].into();
         Self {
             id,
             entries,
@@ -42,7 +42,7 @@ impl Sequencer {
 
     pub fn append(&mut self, bundle: Bundle) {
         let command = Command::Bundle(Bundle { time: Timestamp::now(), ..bundle });
-        self.entries.push_back(LogEntry { link: None, command });
+        self.entries.push_back(LogEntry { link: None, command }.into());
     }
 
     pub fn end(&self) -> u64 {
@@ -60,7 +60,7 @@ impl StandIn for Sequencer {
                 self.pushed = if rewind { have.0 } else { self.pushed.max(have.0) };
             }
             Message::Log(LogMessage::ProposeRuling(seen, ruling)) if seen.0 >= self.last_ruling => {
-                self.entries.push_back(LogEntry { link: None, command: Command::Ruling(ruling) });
+                self.entries.push_back(LogEntry { link: None, command: Command::Ruling(ruling) }.into());
                 self.last_ruling = self.end();
             }
             _ => {}

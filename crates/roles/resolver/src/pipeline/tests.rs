@@ -5,15 +5,14 @@ use std::{collections::BTreeSet, num::NonZero};
 use keelhaul_clearing::{FeatureLevel, Notes};
 use keelhaul_protocol::{
     Message, Node, NodeId, Role, Time, Topology,
-    archive::ArchiveMessage,
-    chain::Link,
+    archive::{ArchiveMessage, Block},
     keys::{KeyGrant, KeyProof, Keyring},
     log::{
         Bundle, Channel, KeyChange, LogEntry, LogMessage, Reference, Request, SequencerStatus, StreamId,
         rulings::Place,
     },
 };
-use keelhaul_sequencing::{Admission, Credentials, Examined};
+use keelhaul_sequencing::{Admission, Authorizer, Credentials, Examined};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
@@ -172,7 +171,8 @@ fn read(
                     .into(),
             );
         } else {
-            let entries = log[round].iter().map(|it| LogEntry { link: None, command: it.clone() }).collect();
+            let entries =
+                log[round].iter().map(|it| LogEntry { link: None, command: it.clone() }.into()).collect();
             tell(SEQUENCER, LogMessage::Entries { epoch: Default::default(), first, entries }.into());
         }
     }
@@ -211,7 +211,7 @@ fn a_strike_renumbers_the_batches_that_are_under_way_behind_it() {
         let random = &mut StdRng::seed_from_u64(seed);
         let log = draw_log(random, 2_000);
         let (_, mut resolver) = read(&[], &[], 1, 4, random);
-        let entries = log.iter().map(|it| LogEntry { link: None, command: it.clone() });
+        let entries = log.iter().map(|it| LogEntry { link: None, command: it.clone() }.into());
         resolver.intake.push((1..).map(LogIndex).zip(entries).collect());
         let workers = &resolver.validator.engine.workers;
         resolver.intake.feed(&mut resolver.pipeline, workers);

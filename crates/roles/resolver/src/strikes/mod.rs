@@ -183,10 +183,12 @@ impl Strikes {
 }
 
 impl Resolver {
-    /// Obeys the rulings that the pipeline has taken in.
+    /// Obeys the rulings that the pipeline has taken in, and the strikes that blocks have shown.
     pub(crate) fn obey_rulings(&mut self, io: &mut dyn Io) {
         // A strike drains the intake, which may bring more.
-        while let Some((index, ruling)) = self.pipeline.rulings.pop_front() {
+        loop {
+            self.take_copied();
+            let Some((index, ruling)) = self.pipeline.rulings.pop_front() else { return };
             let strikes = &mut self.strikes;
             let now = io.now();
             if let Ruling::Roster(lives) = &ruling {

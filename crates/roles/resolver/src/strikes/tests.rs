@@ -121,7 +121,7 @@ impl Venue {
             LogMessage::Entries {
                 epoch: Default::default(),
                 first,
-                entries: vec![LogEntry { link: None, command }],
+                entries: vec![LogEntry { link: None, command }.into()],
             },
         );
         Place::first_in(first)
@@ -311,7 +311,7 @@ fn a_resolver_rejoins_only_once_the_other_has_had_time_to_strike_what_waits() {
         let roster =
             Ruling::Roster([PEER].into_iter().chain(is_earlier_life_seated.then_some(earlier)).collect());
         let commands = [Command::Ruling(roster), venue.bundle(1, 1, &[SLOW_CALL; 5])];
-        let entries = commands.map(|command| LogEntry { link: None, command }).into();
+        let entries = commands.map(|command| LogEntry { link: None, command }.into()).into();
         venue.tell(
             SEQUENCER,
             LogMessage::Entries {

@@ -55,10 +55,10 @@ impl Io for Gateway {
 }
 
 /// The entry with this index, which holds one request of the venue's.
-fn entry(index: u64, request: Request) -> Vec<(LogIndex, LogEntry)> {
+fn entry(index: u64, request: Request) -> Vec<(LogIndex, keelhaul_protocol::log::EncodedEntry)> {
     let channel = Channel { gateway: GATEWAY, nonce: 1, opened: LogIndex(0) };
     let bundle = Bundle::new(channel, index - 1, [(request, KeyProof::of("venue"))]);
-    vec![(LogIndex(index), LogEntry { link: None, command: Command::Bundle(bundle) })]
+    vec![(LogIndex(index), LogEntry { link: None, command: Command::Bundle(bundle) }.into())]
 }
 
 /// One that is current, and knows the keys "venue" and "broker".

@@ -43,7 +43,7 @@ fn last_words(rig: &mut Rig) -> String {
 #[test]
 fn an_entry_that_follows_another_history_stops_it() {
     let (mut rig, first) = idle_venue();
-    let entries = vec![LogEntry { link: Some(FOREIGN), command: Command::Seal }];
+    let entries = vec![LogEntry { link: Some(FOREIGN), command: Command::Seal }.into()];
     rig.world.send(
         node(Role::Sequencer, 0),
         RESOLVER,
