@@ -129,7 +129,7 @@ impl Rig {
         let channel = Channel { gateway: node(Role::Gateway), nonce: 1, opened: LogIndex(0) };
         let bundle = Bundle { time: Timestamp(now), ..Bundle::new(channel, self.entry_count - 2, requests) };
         self.entry_count += 1;
-        LogEntry { link: None, command: Command::Bundle(bundle) }.into()
+        LogEntry { link: None, command: Command::Bundle(bundle) }
     }
 
     fn measure(

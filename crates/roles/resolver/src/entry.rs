@@ -1,6 +1,6 @@
 //! A committed entry of the log, from when its transactions are numbered until it is finished.
 
-use keelhaul_clearing::{FeatureLevel, Seq};
+use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
 use keelhaul_engine::Executed;
 use keelhaul_protocol::{
     archive::Position,
@@ -30,6 +30,13 @@ impl Milestone {
     }
 }
 
+/// Who answers for a request, and how far into its entry its transactions reach.
+#[derive(Clone, Copy)]
+pub(crate) struct Sender {
+    pub broker: Option<BrokerId>,
+    pub end: u32,
+}
+
 pub(crate) struct NumberedEntry {
     pub index: LogIndex,
     pub link: Link,
@@ -38,6 +45,8 @@ pub(crate) struct NumberedEntry {
     pub credentials: Option<Credentials>,
     pub level_before: FeatureLevel,
     pub admitted: Admitted,
+    /// Its requests that were given numbers. The requests themselves are large, and in another core's cache.
+    pub senders: Vec<Sender>,
     pub after: Milestone,
     /// The last sequence number given out, this entry's included.
     pub last: Seq,
@@ -63,19 +72,28 @@ impl NumberedEntry {
         let level_before = *admission.level;
         let admitted = admission.admit(index, link, &mut command, credentials.as_mut())?;
         let last = admission.registry.position().seq;
-        Ok(Self {
+        let mut entry = Self {
             index,
             link,
             command,
             credentials,
             level_before,
             admitted,
+            senders: Vec::new(),
             after: Milestone::of(admission.registry),
             last,
             length: (last.0 - before.0) as usize,
             is_before_switch,
             fetched: None,
-        })
+        };
+        let mut senders = Vec::with_capacity(entry.command.requests().len());
+        let sender = |(_, request, _, last): (_, &Request, _, Seq)| Sender {
+            broker: request.sender(),
+            end: (last.0 - before.0) as u32,
+        };
+        senders.extend(entry.numbered().map(sender));
+        entry.senders = senders;
+        Ok(entry)
     }
 
     pub fn requests(&self) -> impl Iterator<Item = (Place, &Request)> {

@@ -118,6 +118,10 @@ impl Intake {
         if self.copies_count > UNDER_WAY_MAX {
             return;
         }
+        let next = self.received.front().map_or(self.last.max(pipeline.taken()).next(), |&(index, _)| index);
+        let brought =
+            blocks.iter().fold(next, |next, block| if block.index == next { next.next() } else { next });
+        self.last = self.last.max(LogIndex(brought.0 - 1));
         let weight_of = |block: &EncodedBlock| weight(block.bytes().len());
         let is_direct = self.under_way.is_empty() && !workers.pay_for(blocks.iter().map(weight_of).sum());
         let (mut blocks, taken) = (VecDeque::from(blocks), pipeline.taken());
@@ -140,7 +144,7 @@ impl Intake {
         self.copies_count > 0
     }
 
-    /// The last entry that it was given.
+    /// The last entry that it was given, by itself or in a block.
     pub fn last(&self) -> LogIndex {
         self.last
     }

@@ -13,7 +13,7 @@ use std::{
 use keelhaul_protocol::{
     Io, NodeId, Role, Time, Topology,
     epochs::Epoch,
-    log::{Command, EncodedEntry, LogIndex, LogMessage, SequencerStatus},
+    log::{EncodedEntry, LogIndex, LogMessage, SequencerStatus},
     timing::{
         FAILOVER_MAX, LOG_HEDGE_DELAY, LOG_SUBSCRIPTION_PERIOD, LOG_SUBSCRIPTION_TIMEOUT, SEQUENCER_TIMEOUT,
     },
@@ -97,12 +97,9 @@ impl Subscription {
     }
 
     /// The entries after `have` that are likely to be committed next. Nothing may be decided by them.
-    pub fn tentative(&self, have: LogIndex) -> impl Iterator<Item = (LogIndex, &Command)> + Clone {
+    pub fn tentative(&self, have: LogIndex) -> impl Iterator<Item = (LogIndex, &EncodedEntry)> + Clone {
         let taken = self.tentative.entries.partition_point(|&(index, _)| index <= have);
-        self.tentative
-            .entries
-            .range(taken..)
-            .map_while(|(index, entry)| Some((*index, &entry.peek()?.command)))
+        self.tentative.entries.range(taken..).map(|(index, entry)| (*index, entry))
     }
 
     pub fn on_status(&mut self, from: NodeId, status: &SequencerStatus, now: Time) {
@@ -262,7 +259,7 @@ fn following(
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_protocol::log::LogEntry;
+    use keelhaul_protocol::log::{Command, LogEntry};
 
     use super::*;
 

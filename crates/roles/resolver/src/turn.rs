@@ -83,13 +83,7 @@ impl Resolver {
             self.block_fetcher.poll(&self.pipeline, is_stuck, io);
         }
         self.subscription.poll(self.received(), self.wants_entries(now), io);
-        // An early start would have this thread decode every entry, which a busy one cannot afford.
-        let early_count = if self.validator.engine.workers.is_busy { 0 } else { usize::MAX };
-        self.dispatcher.look_ahead(
-            self.subscription.tentative(self.pipeline.taken()).take(early_count),
-            &self.pipeline,
-            now,
-        );
+        self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);
         let mut wake = Time::MAX;
         if now < self.timers.listening_until {
             wake = self.timers.listening_until;

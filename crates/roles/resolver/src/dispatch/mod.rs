@@ -28,7 +28,7 @@ use keelhaul_clearing::Seq;
 use keelhaul_engine::Ticket;
 use keelhaul_protocol::{
     Io, NodeId, Report, Time, Topology,
-    log::{Command, LogIndex},
+    log::{EncodedEntry, LogIndex},
     speculation::{ChunkHeader, Key, SpeculationMessage, Traces},
     timing::log_limited,
 };
@@ -152,7 +152,7 @@ impl Dispatcher {
     /// Takes in the entries that the leader has appended and not yet committed.
     pub fn look_ahead<'a>(
         &mut self,
-        entries: impl Iterator<Item = (LogIndex, &'a Command)>,
+        entries: impl Iterator<Item = (LogIndex, &'a EncodedEntry)>,
         pipeline: &Pipeline,
         now: Time,
     ) {

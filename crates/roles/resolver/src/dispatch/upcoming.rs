@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 use keelhaul_clearing::{Seq, Transaction};
 use keelhaul_protocol::{
     Time,
-    log::{Command, LogIndex, Reference, Request},
+    log::{EncodedEntry, LogIndex, Reference, Request},
 };
 use rustc_hash::FxHashMap;
 
@@ -58,18 +58,20 @@ impl Uncommitted {
     /// Takes in those of the leader's latest entries that come next.
     pub fn extend<'a>(
         &mut self,
-        entries: impl Iterator<Item = (LogIndex, &'a Command)>,
+        entries: impl Iterator<Item = (LogIndex, &'a EncodedEntry)>,
         pipeline: &Pipeline,
         now: Time,
     ) {
         if now < self.paused_until || pipeline.book.catalog().rules_digest() == 0 {
             return;
         }
-        for (index, command) in entries {
+        for (index, entry) in entries {
             if index != self.entries.back().map_or(pipeline.taken(), |&(index, _)| index).next() {
                 continue;
             }
 
+            let has_room = self.last().0 < pipeline.executed().0 + WAITING_TRANSACTIONS_MAX;
+            let Some(command) = has_room.then(|| Some(&entry.peek()?.command)).flatten() else { return };
             // A bundle that does not fit now is looked at again in each turn, so that is decided without a search.
             let submitted = command.requests().iter().filter_map(Request::submission);
             let count: u64 = submitted.clone().map(|(_, packed)| packed.len() as u64).sum();

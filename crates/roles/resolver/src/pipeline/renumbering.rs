@@ -2,13 +2,13 @@
 //!
 //! Of the state, only the request that is under way ever needs to be undone.
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_engine::{Engine, Waiting};
 use keelhaul_protocol::log::{LogIndex, Request, rulings::Place};
 use keelhaul_sequencing::{Admitted, Authorizer, Registry};
 
 use super::Pipeline;
-use crate::entry::NumberedEntry;
+use crate::entry::{NumberedEntry, Sender};
 
 /// A request of which some transactions are executed, and some are not.
 pub(crate) struct Begun {
@@ -22,6 +22,16 @@ impl Pipeline {
     pub fn numbered_from(&self, seq: Seq) -> impl Iterator<Item = (Place, &Request, Seq, Seq)> {
         let entries = self.entries.range(self.entries.partition_point(|entry| entry.last < seq)..);
         entries.flat_map(NumberedEntry::numbered).skip_while(move |&(.., last)| last < seq)
+    }
+
+    /// The same requests' senders, each with its entry and its last transaction.
+    pub fn senders_from(&self, seq: Seq) -> impl Iterator<Item = (Option<BrokerId>, LogIndex, Seq)> {
+        let entries = self.entries.range(self.entries.partition_point(|entry| entry.last < seq)..);
+        entries.flat_map(move |entry| {
+            let last = |sender: &Sender| Seq(entry.last.0 - entry.length as u64 + u64::from(sender.end));
+            let senders = &entry.senders[entry.senders.partition_point(|it| last(it) < seq)..];
+            senders.iter().map(move |sender| (sender.broker, entry.index, last(sender)))
+        })
     }
 
     /// The requests from a place on, with or without numbers, but for those of repeated bundles.

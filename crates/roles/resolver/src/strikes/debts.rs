@@ -330,12 +330,12 @@ fn by_request<'a, T>(
     seq: impl Fn(&T) -> Seq,
     pipeline: &Pipeline,
 ) -> impl Iterator<Item = (BrokerId, LogIndex, &'a [T])> {
-    let mut requests = pipeline.numbered_from(calls.first().map_or(Seq(u64::MAX), &seq));
+    let mut requests = pipeline.senders_from(calls.first().map_or(Seq(u64::MAX), &seq));
     std::iter::from_fn(move || {
         let next = seq(calls.first()?);
-        let (place, request, _, last) = requests.find(|&(.., last)| last >= next)?;
+        let (sender, index, last) = requests.find(|&(.., last)| last >= next)?;
         let own = calls.split_off(..calls.iter().take_while(|call| seq(call) <= last).count())?;
-        Some((request.sender()?, place.index, own))
+        Some((sender?, index, own))
     })
 }
 
