@@ -30,7 +30,7 @@ which made everything about half again as dear as in a quiet burst. Runs of one 
 | before, with references | 10.6 | 1.25 | 2.75 | 390,000 | 53.5 | 23.2 | |
 | after | 6.4 | 0.56 | 1.7 | 640,000 | 54.1 | 27.5 | |
 
-The changes were timed only together. Each one's part is its share of the profile before, less its share after.
+The changes were timed only together. Their parts are rough estimates, from the profiles before and after.
 
 | change | about, µs |
 |---|--:|

@@ -49,7 +49,7 @@ pub use reason::Reason;
 pub use records::{Account, Accrual, Authority, Coupon, DayCount, Listing, Security, Write};
 pub use row::{Row, RowKey, RowValue, Table};
 pub use schedule::{Rate, Schedule};
-pub use shard::{GROUPS, PARTITIONS, Shard, WriteRun};
+pub use shard::{GROUPS, PARTITION_RUN, PARTITIONS, Shard, WriteRun};
 pub use tables::{
     Cycle, Entitlement, Event, Instruction, Lifecycle, OpenItems, Order, Record, Reservation, Reserved,
     Sides, Strike,

@@ -10,6 +10,9 @@ use crate::AccountId;
 /// How many partitions there are, and so the most shards that there can be.
 pub const PARTITIONS: u16 = 256;
 
+/// So many consecutive accounts go to each partition in turn.
+pub const PARTITION_RUN: u32 = 16;
+
 /// Partitions fall into so many *groups*, which are the shards of that count. Blocks sort their balances by group.
 pub const GROUPS: u16 = 16;
 
@@ -24,9 +27,9 @@ pub enum WriteRun {
 }
 
 impl AccountId {
-    /// Its partition. Runs of 16 accounts go to the partitions in turn.
+    /// Its partition.
     pub fn partition(self) -> u16 {
-        (self.0 >> 4) as u16 % PARTITIONS
+        (self.0 / PARTITION_RUN) as u16 % PARTITIONS
     }
 }
 

@@ -21,7 +21,7 @@ pub use builder::Builder;
 pub use keelhaul_protocol::checkpoint::{Census, Piece, Section};
 pub use memory::memory_shortage;
 pub use merge::{in_pieces, merge, pieces_of};
-pub use split::Split;
+pub use split::{Split, writes_for};
 pub use spool::Spool;
 pub use threads::{core_count, side_by_side};
 pub use whole::{Image, images_of};

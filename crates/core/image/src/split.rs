@@ -1,6 +1,6 @@
-//! Sorting writes by shard, in one pass for all shards. Both the executors' deltas and checkpoints need it.
+//! Sorting writes by shard: for all shards in one pass, as checkpoints need, or for one executor's.
 
-use keelhaul_clearing::{AccountId, AssetId, GROUPS, Packed, Packer, Shard, Write, WriteRun};
+use keelhaul_clearing::{AccountId, AssetId, GROUPS, PARTITION_RUN, Packed, Packer, Shard, Write, WriteRun};
 
 use crate::Section;
 
@@ -25,22 +25,8 @@ impl Split {
         blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>,
         count: u16,
     ) -> Self {
-        let mut splitter = Splitter::new(count);
-        for (writes, runs) in blocks {
-            let mut rest = &writes.bytes()[..];
-            let mut next = |bytes: u32| rest.split_off(..bytes as usize).expect("runs lie within their list");
-            for run in runs.iter().take_while(|_| GROUPS.is_multiple_of(count)) {
-                match run {
-                    WriteRun::Mixed { bytes } => splitter.split_all(next(bytes)),
-                    WriteRun::Balances { group, count: balances, bytes } => {
-                        splitter.flush_balances();
-                        splitter.shards[usize::from(group % count)].append_encoded(balances, next(bytes));
-                    }
-                }
-            }
-            splitter.split_all(rest);
-        }
-        splitter.flush_balances();
+        let mut splitter = Splitter::new(count, Shard::WHOLE);
+        splitter.split_blocks(blocks);
         Self {
             catalog: splitter.catalog.take(),
             shards: splitter.shards.iter_mut().map(Packer::take).collect(),
@@ -54,14 +40,27 @@ impl Split {
             Section::Partition(number) => &self.shards[usize::from(number)],
         }
     }
+}
 
-    /// The size of them all.
-    pub fn size_bytes(&self) -> usize {
-        self.shards.iter().chain([&self.catalog]).map(|writes| writes.bytes().len()).sum()
+/// The writes of consecutive blocks that one shard needs: the catalog's, and then its own. They are as in a [`Split`], but the
+/// runs of other shards' groups are not read.
+pub fn writes_for<'a>(
+    shard: Shard,
+    blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>,
+) -> Packed<Write> {
+    let mut splitter = Splitter::new(1, shard);
+    splitter.split_blocks(blocks);
+    let Splitter { mut catalog, mut shards, .. } = splitter;
+    if catalog.count() == 0 {
+        return shards[0].take();
     }
+    catalog.drain_from(&mut shards[0]);
+    catalog.take()
 }
 
 struct Splitter<'a> {
+    /// Writes to other accounts are dropped. Either this is the whole, or there is only one of `shards`.
+    kept: Shard,
     catalog: Packer<Write>,
     shards: Vec<Packer<Write>>,
     /// Balances that are held back in case a later one replaces them, still encoded.
@@ -71,9 +70,38 @@ struct Splitter<'a> {
 }
 
 impl<'a> Splitter<'a> {
-    fn new(count: u16) -> Self {
-        let shards = (0..count).map(|_| Packer::default()).collect();
-        Self { catalog: Packer::default(), shards, balances: Vec::new(), recent: vec![0; 1 << RECENT_BITS] }
+    fn new(count: u16, kept: Shard) -> Self {
+        let (shards, recent) = ((0..count).map(|_| Packer::default()).collect(), vec![0; 1 << RECENT_BITS]);
+        Self { kept, catalog: Packer::default(), shards, balances: Vec::new(), recent }
+    }
+
+    fn split_blocks(&mut self, blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>) {
+        let count = self.shards.len() as u16;
+        let are_groups_whole = GROUPS.is_multiple_of(count * self.kept.count);
+        // A group has accounts of the kept shard only if their numbers agree in so many bits.
+        let shared_bits = (1 << (self.kept.count | GROUPS).trailing_zeros()) - 1;
+        for (writes, runs) in blocks {
+            let mut rest = &writes.bytes()[..];
+            let mut next = |bytes: u32| rest.split_off(..bytes as usize).expect("runs lie within their list");
+            for run in runs.iter() {
+                match run {
+                    WriteRun::Balances { group, bytes, .. }
+                        if (group ^ self.kept.index) & shared_bits != 0 =>
+                    {
+                        next(bytes);
+                    }
+                    WriteRun::Balances { group, count: balances, bytes } if are_groups_whole => {
+                        self.flush_balances();
+                        self.shards[usize::from(group % count)].append_encoded(balances, next(bytes));
+                    }
+                    WriteRun::Balances { bytes, .. } | WriteRun::Mixed { bytes } => {
+                        self.split_all(next(bytes))
+                    }
+                }
+            }
+            self.split_all(rest);
+        }
+        self.flush_balances();
     }
 
     fn split_all(&mut self, mut bytes: &'a [u8]) {
@@ -88,14 +116,17 @@ impl<'a> Splitter<'a> {
         if let [BALANCE_TAG, fields @ ..] = bytes {
             let (account, asset, fields_bytes) = skim_balance(fields);
             let (encoded, rest) = bytes.split_at(1 + fields_bytes);
-            self.hold(account, asset, encoded);
+            if self.kept.contains(account) {
+                self.hold(account, asset, encoded);
+            }
             return Ok(rest);
         }
         let (write, rest) = postcard::take_from_bytes(bytes)?;
+        let encoded = &bytes[..bytes.len() - rest.len()];
         match write {
             Write::Balance { .. } => unreachable!("a balance begins with its tag"),
-            Write::Authority { account, .. } => self.shard(account).push(&write),
-            Write::Row(ref row) => self.shard(row.key.home()).push(&write),
+            Write::Authority { account, .. } => self.deal(account, |shard| shard.push_encoded(encoded)),
+            Write::Row(ref row) => self.deal(row.key.home(), |shard| shard.push_encoded(encoded)),
             Write::Credit { first, count, asset, amount } => {
                 self.flush_balances();
                 self.split_range(first, count, |first, count| Write::Credit { first, count, asset, amount });
@@ -108,7 +139,7 @@ impl<'a> Splitter<'a> {
             | Write::Date(_)
             | Write::DayClosed(_)
             | Write::DateLimit(_)
-            | Write::FeatureLevel(_) => self.catalog.push(&write),
+            | Write::FeatureLevel(_) => self.catalog.push_encoded(encoded),
         }
         Ok(rest)
     }
@@ -136,17 +167,24 @@ impl<'a> Splitter<'a> {
 
     /// Cuts a range wherever it passes from one shard to another.
     fn split_range(&mut self, first: AccountId, count: u32, write: impl Fn(AccountId, u32) -> Write) {
-        let (shards, mut accounts) = (self.shards.len() as u16, first.range(count).peekable());
-        while let Some(start) = accounts.next() {
-            let shard = Shard::of(start, shards);
-            let others = std::iter::from_fn(|| accounts.next_if(|&next| shard.contains(next))).count();
-            self.shard(start).push(&write(start, 1 + others as u32));
+        let shards = self.shards.len() as u16 * self.kept.count;
+        let (mut start, end) = (u64::from(first.0), (u64::from(first.0) + u64::from(count)).min(1 << 32));
+        while start < end {
+            let (account, mut next) = (AccountId(start as u32), start);
+            let shard = Shard::of(account, shards);
+            while next < end && shard.contains(AccountId(next as u32)) {
+                next = (next + 1).next_multiple_of(PARTITION_RUN.into()).min(end);
+            }
+            self.deal(account, |shard| shard.push(&write(account, (next - start) as u32)));
+            start = next;
         }
     }
 
-    fn shard(&mut self, account: AccountId) -> &mut Packer<Write> {
-        let index = Shard::of(account, self.shards.len() as u16).index;
-        &mut self.shards[usize::from(index)]
+    fn deal(&mut self, account: AccountId, push: impl FnOnce(&mut Packer<Write>)) {
+        if self.kept.contains(account) {
+            let index = Shard::of(account, self.shards.len() as u16).index;
+            push(&mut self.shards[usize::from(index)]);
+        }
     }
 }
 

@@ -14,7 +14,7 @@ use keelhaul_protocol::{
 };
 use keelhaul_state::{Commitment, State};
 
-use crate::{files::Files, records::ReadError, scrub::PAUSE, server::DeltaCache, storage::Storage};
+use crate::{files::Files, records::ReadError, scrub::PAUSE, server::Range, storage::Storage};
 
 /// A slice has at most about this much of a checkpoint's weight.
 const SLICE_WEIGHT: u64 = 256 << 20;
@@ -77,11 +77,10 @@ impl RootChecker {
         &mut self,
         storage: &Storage,
         files: &mut Files,
-        cache: &mut DeltaCache,
         shard_count: u16,
         now: Time,
     ) -> Result<Vec<ShardRoots>, ReadError> {
-        self.step(storage, files, cache, shard_count, now).inspect_err(|_| self.retry_at = now + PAUSE)
+        self.step(storage, files, shard_count, now).inspect_err(|_| self.retry_at = now + PAUSE)
     }
 
     /// When it should next be advanced.
@@ -93,7 +92,6 @@ impl RootChecker {
         &mut self,
         storage: &Storage,
         files: &mut Files,
-        cache: &mut DeltaCache,
         shard_count: u16,
         now: Time,
     ) -> Result<Vec<ShardRoots>, ReadError> {
@@ -114,7 +112,7 @@ impl RootChecker {
             self.task.set_late(storage.position().batch.0 > batch.0 + 1);
             let shard = slice_of(part, shard_count, storage.checkpoints.weight);
             match self.take_slice(shard, batch, storage.position().batch) {
-                Some(slice) => self.hash(slice, storage, files, cache)?,
+                Some(slice) => self.hash(slice, storage, files)?,
                 None => self.load(shard, storage, files),
             }
         }
@@ -146,22 +144,18 @@ impl RootChecker {
         });
     }
 
-    fn hash(
-        &mut self,
-        mut slice: Slice,
-        storage: &Storage,
-        files: &mut Files,
-        cache: &mut DeltaCache,
-    ) -> Result<(), ReadError> {
-        let (mut deltas, mut end, limit) = (Vec::new(), slice.position, files.read_bytes + JOB_BYTES);
+    fn hash(&mut self, mut slice: Slice, storage: &Storage, files: &mut Files) -> Result<(), ReadError> {
+        let (mut ranges, mut end, limit) = (Vec::new(), slice.position, files.read_bytes + JOB_BYTES);
         while end.batch < self.goal && files.read_bytes < limit {
-            let next = cache.deltas(storage, files, slice.state.shard(), end.index)?;
-            end = next.last().expect("the goal is sealed").end;
-            deltas.extend(next);
+            let next = Range::after(storage, files, end.index)?.expect("the goal is sealed");
+            end = next.end();
+            ranges.push(next);
         }
         let rooted = storage.batches.rooted();
         self.task.start(async move {
-            let roots = slice.apply(deltas, rooted);
+            let shard = slice.state.shard();
+            let roots =
+                slice.apply(ranges.into_iter().flat_map(|it| it.into_deltas(shard)).collect(), rooted);
             Ok((slice, roots))
         });
         Ok(())

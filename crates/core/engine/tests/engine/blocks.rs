@@ -2,7 +2,7 @@
 
 use keelhaul_clearing::{Seq, Shard, Status, Transaction, View, WriteRun};
 use keelhaul_engine::{Book, Engine, Executed, Workers};
-use keelhaul_image::Split;
+use keelhaul_image::{Split, writes_for};
 use keelhaul_state::{Serial, State};
 use keelhaul_workload::{Params, Workload, conflict};
 
@@ -51,13 +51,20 @@ fn the_runs_give_each_of_any_number_of_shards_its_own_writes() {
         log.iter().for_each(|transaction| _ = serial.execute(transaction));
         let runs = blocks.iter().flat_map(|block| block.runs.iter());
         sorted_runs += runs.filter(|run| matches!(run, WriteRun::Balances { .. })).count();
-        for count in [1, 2, 3, 16, 32] {
+        for count in [1, 2, 3, 6, 16, 32] {
             let split = Split::new(blocks.iter().map(|it| (&it.writes, &it.runs)), count);
             for (index, writes) in (0..).zip(&split.shards) {
                 let [mut copy, mut expected] = [(); 2].map(|()| State::genesis(Shard { index, count }));
                 copy.apply_all(split.catalog.iter().chain(writes.iter()));
                 expected.apply_all(serial.state().writes());
                 assert!(copy.writes().eq(expected.writes()), "shard {index} of {count}");
+                let (shard, blocks) =
+                    (Shard { index, count }, blocks.iter().map(|it| (&it.writes, &it.runs)));
+                let mut alone = State::genesis(shard);
+                let own = writes_for(shard, blocks);
+                alone.apply_all(own.iter());
+                assert!(alone.writes().eq(expected.writes()), "shard {index} of {count}, cut alone");
+                assert!(own.len() <= split.catalog.len() + writes.len(), "it gets no other shard's writes");
             }
         }
     }

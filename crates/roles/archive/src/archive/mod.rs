@@ -33,7 +33,7 @@ use crate::{
     root_checker::RootChecker,
     root_collector::RootCollector,
     scrub::Scrub,
-    server::{DeltaCache, Responder, Server},
+    server::{DeltaCutter, Responder, Server},
     settings::Settings,
     site_watch::SiteWatch,
     stages::Stages,
@@ -66,7 +66,7 @@ pub struct Archive {
     root_checker: RootChecker,
     site_watch: SiteWatch,
     server: Server,
-    delta_cache: DeltaCache,
+    delta_cutter: DeltaCutter,
     compactor: Compactor,
     backup: Backup,
     floors: FloorKeeper,
@@ -117,6 +117,7 @@ impl Archive {
             id,
             topology: topology.clone(),
             compactor: Compactor::new(&files),
+            delta_cutter: DeltaCutter::new(&files),
             root_checker: RootChecker::new(&files),
             files,
             disk_watch,
@@ -127,7 +128,6 @@ impl Archive {
             root_collector: RootCollector::new(topology),
             site_watch: SiteWatch::default(),
             server: Server::default(),
-            delta_cache: DeltaCache::default(),
             backup: Backup::new(id, &store, topology.slot),
             floors,
             scrub: Scrub::default(),
@@ -379,8 +379,7 @@ impl Archive {
 
     /// Hashes what only one executor has voted on, and says when to look again.
     fn check_roots(&mut self, now: Time) -> Result<Time, Fatal> {
-        let (files, cache) = (&mut self.files, &mut self.delta_cache);
-        let found = self.root_checker.advance(&self.storage, files, cache, self.topology.shards, now);
+        let found = self.root_checker.advance(&self.storage, &mut self.files, self.topology.shards, now);
         let found = self.tolerate(found)?.unwrap_or_default();
         let due = if found.is_empty() { self.root_checker.due(now) } else { now };
         found.into_iter().for_each(|roots| self.storage.batches.hear_own(roots));
@@ -396,7 +395,7 @@ impl Archive {
         let mut responder = Responder {
             storage: &mut self.storage,
             files: &mut self.files,
-            delta_cache: &mut self.delta_cache,
+            delta_cutter: &mut self.delta_cutter,
             root_collector: &mut self.root_collector,
             historian: &mut self.historian,
             anchorable: self.backup.confirmed.headers,
@@ -407,7 +406,8 @@ impl Archive {
             is_current: self.catch_up.is_current(),
         };
         let has_more = self.server.advance(&mut responder, io);
-        Ok(if self.tolerate(has_more)? == Some(false) { Time::MAX } else { io.now() })
+        let cutting_due = self.delta_cutter.advance(io);
+        Ok(if self.tolerate(has_more)? == Some(false) { cutting_due } else { io.now() })
     }
 
     /// Works towards the backup's holding all that this archive does, and says when to look again.

@@ -3,7 +3,7 @@
 //! Requests are taken from their queues in turn, and worked on a bounded amount at a time. One that runs into
 //! damage is dropped: the sender turns to another archive, while this one is refilled.
 
-mod delta_cache;
+mod deltas;
 mod request_queue;
 mod responder;
 
@@ -13,7 +13,10 @@ use keelhaul_protocol::{
 };
 
 use self::request_queue::{Priority, RequestQueues};
-pub(crate) use self::{delta_cache::DeltaCache, responder::Responder};
+pub(crate) use self::{
+    deltas::{DeltaCutter, Range},
+    responder::Responder,
+};
 use crate::records::ReadError;
 
 /// The most answers that are given before other work has its turn, even if they all come from memory.
@@ -64,8 +67,10 @@ impl Server {
             *turns_left -= 1;
             let Some(mut pending) = self.queues.next(priority, now) else { break };
             let Some(answer) = responder.answer(&mut pending, io)? else {
-                has_unfinished |= !pending.deltas.is_empty();
-                self.queues.line_up(pending, now);
+                has_unfinished |= !pending.ranges.is_empty();
+                if !pending.is_passed_on {
+                    self.queues.line_up(pending, now);
+                }
                 continue;
             };
             self.answered_count += 1;

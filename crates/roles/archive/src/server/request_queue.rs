@@ -17,8 +17,10 @@ use std::{
 use keelhaul_clearing::{BrokerId, PARTITIONS};
 use keelhaul_protocol::{
     NodeId, Role, Time,
-    archive::{ArchiveMessage, Delta, Lookup},
+    archive::{ArchiveMessage, Lookup},
 };
+
+use super::Range;
 
 /// How long a request may wait, for its turn or for what it asks about.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -42,7 +44,9 @@ pub(crate) struct PendingRequest {
     /// Its queue is in the order of these.
     turn: u64,
     /// The part of a long answer that earlier turns gathered.
-    pub deltas: Vec<Delta>,
+    pub ranges: Vec<Range>,
+    /// Whether a worker will answer it.
+    pub is_passed_on: bool,
 }
 
 impl PendingRequest {
@@ -108,7 +112,10 @@ impl RequestQueues {
                 .retain(|old| (old.from, kind(&old.request)) != (from, kind(&request))),
         }
         let until = now + REQUEST_TIMEOUT;
-        self.line_up(PendingRequest { from, request, until, turn: 0, deltas: Vec::new() }, now);
+        self.line_up(
+            PendingRequest { from, request, until, turn: 0, ranges: Vec::new(), is_passed_on: false },
+            now,
+        );
     }
 
     pub fn len(&self, priority: Priority) -> usize {

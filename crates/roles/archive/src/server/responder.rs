@@ -4,7 +4,7 @@ use keelhaul_clearing::{Seq, Shard};
 use keelhaul_history::Historian;
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
-    archive::{ArchiveMessage, Delta, Lookup, LookupResult},
+    archive::{ArchiveMessage, Lookup, LookupResult},
     checkpoint::{CheckpointId, Page},
     epochs::Epoch,
     log::{LogIndex, Reference},
@@ -12,7 +12,10 @@ use keelhaul_protocol::{
     settlement::BatchNumber,
 };
 
-use super::{delta_cache::DeltaCache, request_queue::PendingRequest};
+use super::{
+    deltas::{DeltaCutter, Order, Range, are_enough},
+    request_queue::PendingRequest,
+};
 use crate::{
     files::Files,
     reader,
@@ -23,9 +26,6 @@ use crate::{
 
 /// How much is read for requests before other work has its turn.
 pub(super) const SLICE_BYTES: u64 = 256 << 10;
-/// A message of deltas is full at this size, or at [`DELTAS_MAX`] of them.
-const DELTAS_BYTES: usize = 1 << 20;
-const DELTAS_MAX: usize = 128;
 
 /// An answer, or `None` for not yet.
 type Answer<T> = Result<Option<T>, ReadError>;
@@ -34,7 +34,7 @@ type Answer<T> = Result<Option<T>, ReadError>;
 pub(crate) struct Responder<'a> {
     pub storage: &'a mut Storage,
     pub files: &'a mut Files,
-    pub delta_cache: &'a mut DeltaCache,
+    pub delta_cutter: &'a mut DeltaCutter,
     pub root_collector: &'a mut RootCollector,
     pub historian: &'a mut Historian,
     /// The latest epoch of the sequencers.
@@ -63,12 +63,12 @@ impl Responder<'_> {
                 Some(ArchiveMessage::Blocks(blocks.into_iter().map(Into::into).collect(), self.epoch))
             }
             ArchiveMessage::GetDeltas { shard, after } => {
-                let done = self.gather_deltas(shard, after, &mut pending.deltas, now)?;
-                done.then(|| ArchiveMessage::Deltas {
-                    shard,
-                    after,
-                    deltas: std::mem::take(&mut pending.deltas),
-                })
+                if !self.gather_ranges(shard, after, &mut pending.ranges, now)? {
+                    return Ok(None);
+                }
+                let ranges = std::mem::take(&mut pending.ranges);
+                pending.is_passed_on = true;
+                self.delta_cutter.take(Order { executor: pending.from, shard, after, ranges })
             }
             ArchiveMessage::GetCheckpoint(shard) => self.page(pending.from, shard, None, now)?,
             ArchiveMessage::GetPage { shard, checkpoint, number } => {
@@ -81,30 +81,27 @@ impl Responder<'_> {
         })
     }
 
-    /// Adds to a message of deltas, and says whether it is ready to go.
-    fn gather_deltas(
+    /// Adds to the ranges for a message of deltas, and says whether that is ready to be made.
+    fn gather_ranges(
         &mut self,
         shard: Shard,
         after: LogIndex,
-        deltas: &mut Vec<Delta>,
+        ranges: &mut Vec<Range>,
         now: Time,
     ) -> Result<bool, ReadError> {
         let began = self.files.read_bytes;
-        let mut size_bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
-        while size_bytes < DELTAS_BYTES && deltas.len() < DELTAS_MAX {
-            let reached = deltas.last().map_or(after, |last| last.end.index);
+        while !are_enough(ranges, shard) {
+            let reached = ranges.last().map_or(after, |last| last.end().index);
             if !self.storage.admit_follower(reached, now) {
                 break;
             }
             if self.files.read_bytes >= began + SLICE_BYTES {
                 return Ok(false);
             }
-            let next = self.delta_cache.deltas(self.storage, self.files, shard, reached)?;
-            if next.is_empty() {
-                return Ok(!deltas.is_empty());
-            }
-            size_bytes += next.iter().map(|delta| delta.writes.bytes().len()).sum::<usize>();
-            deltas.extend(next);
+            let Some(next) = Range::after(self.storage, self.files, reached)? else {
+                return Ok(!ranges.is_empty());
+            };
+            ranges.push(next);
         }
         Ok(true)
     }
