@@ -2,7 +2,8 @@
 //!
 //! A query goes to the node of its role that answered last, and soon after to the next, without waiting
 //! to learn whether the first is dead. The first answer counts. A resolver that is only busy says which reads it has
-//! queued, and those are not sent again while it keeps saying so: copies would add to the load that delays them.
+//! queued, and those are not sent again while it keeps saying so: copies would add to the load that delays them. Likewise
+//! a question that an archive must search its store for is left with it for longer while its heartbeats come.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +16,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, Lookup},
     log::LogIndex,
     results::{QueuedReads, Read, ResultMessage},
-    timing::QUERY_SILENCE_MAX,
+    timing::{ARCHIVE_HEARTBEAT_PERIOD, QUERY_SILENCE_MAX},
 };
 
 use crate::state_export::{StateCursor, state_request};
@@ -24,6 +25,9 @@ use crate::state_export::{StateCursor, state_request};
 const HEDGE_QUEUED: Duration = Duration::from_millis(500);
 /// A page comes from a disk, and is expensive to send twice.
 const HEDGE_PAGE: Duration = Duration::from_millis(150);
+/// An archive that is heard may still be unable to read its store.
+const HEDGE_SEARCH: Duration = Duration::from_secs(1);
+const ARCHIVE_SILENCE_MAX: Duration = ARCHIVE_HEARTBEAT_PERIOD.saturating_mul(3);
 /// The timers are looked through no more often than this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
 const PENDING_MAX: usize = 65_536;
@@ -78,6 +82,10 @@ impl Query {
         }
     }
 
+    fn is_search(&self) -> bool {
+        matches!(self, Self::Lookup(Lookup::Statement(_) | Lookup::ByReference(_) | Lookup::Steps(_)))
+    }
+
     /// Whether a resolver that says this has the query, and lacks only the time for it.
     fn is_among(&self, id: u64, queued: &QueuedReads) -> bool {
         let Self::Read { reader, min_seq, min_index, .. } = self else { return false };
@@ -113,6 +121,7 @@ struct Pending<Continuation> {
     /// The index of the node that was asked first.
     start: u16,
     tries: usize,
+    asked_last: Option<NodeId>,
     /// The archives that no longer have the answer.
     lacking: BTreeSet<NodeId>,
 }
@@ -127,6 +136,8 @@ pub(crate) struct HedgedRequests<Continuation> {
     answered_last: BTreeMap<Role, u16>,
     /// What each resolver last said of its queue, and when.
     queued: BTreeMap<NodeId, (QueuedReads, Time)>,
+    /// When each archive last said that it keeps up.
+    current_at: BTreeMap<NodeId, Time>,
     #[default(Time::MAX)]
     due: Time,
 }
@@ -139,6 +150,7 @@ impl<Continuation> Pending<Continuation> {
         let at_once = if matches!(self.query, Query::Proof(..)) { count } else { 1 };
         for node in nodes.cycle().skip((usize::from(self.start) + self.tries) % count).take(at_once) {
             io.send(node, self.query.message(id));
+            self.asked_last = Some(node);
         }
         self.tries += at_once;
         self.sent_at = io.now();
@@ -183,9 +195,18 @@ impl<Continuation> HedgedRequests<Continuation> {
         if let Some((reader, size)) = query.charge() {
             *self.charges.entry(reader).or_default() += size;
         }
-        let (lacking, sent_at, again_at) = Default::default();
-        let mut pending =
-            Pending { query, continuation, deadline, sent_at, again_at, start, tries: 0, lacking };
+        let (lacking, sent_at, again_at, asked_last) = Default::default();
+        let mut pending = Pending {
+            query,
+            continuation,
+            deadline,
+            sent_at,
+            again_at,
+            start,
+            tries: 0,
+            asked_last,
+            lacking,
+        };
         pending.send(id, topology, io);
         self.due = self.due.min(pending.again_at).min(deadline);
         self.open.insert(id, pending);
@@ -203,6 +224,10 @@ impl<Continuation> HedgedRequests<Continuation> {
 
     pub fn on_queued(&mut self, resolver: NodeId, queued: QueuedReads, now: Time) {
         self.queued.insert(resolver, (queued, now));
+    }
+
+    pub fn on_archive_current(&mut self, archive: NodeId, now: Time) {
+        self.current_at.insert(archive, now);
     }
 
     /// Closes a query that `from` has answered.
@@ -245,7 +270,11 @@ impl<Continuation> HedgedRequests<Continuation> {
         let expired = expired.into_iter().map(|(_, pending)| self.end(pending)).collect();
         self.due = Time::MAX;
         for (&id, pending) in &mut self.open {
-            if pending.again_at <= now {
+            if pending.again_at <= now && pending.query.is_search() {
+                let heard_at = pending.asked_last.and_then(|archive| self.current_at.get(&archive));
+                let silent_at = heard_at.map_or(now, |&heard_at| heard_at + ARCHIVE_SILENCE_MAX);
+                pending.again_at = silent_at.min(pending.sent_at + HEDGE_SEARCH);
+            } else if pending.again_at <= now {
                 let holders = self.queued.values().filter(|(queued, _)| pending.query.is_among(id, queued));
                 let silent_at = holders.map(|&(_, heard_at)| heard_at + QUERY_SILENCE_MAX).max();
                 pending.again_at = silent_at.unwrap_or(now).min(pending.sent_at + HEDGE_QUEUED);

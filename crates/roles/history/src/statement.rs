@@ -206,6 +206,9 @@ fn first_page(view: &HistoryView, query: StatementQuery) -> io::Result<Page> {
         if unstored.bundle.first.max(Seq(stored.0 + 1)) > page.to {
             break;
         }
+        if !unstored.may_touch(query.account, terms) {
+            continue;
+        }
         let mut take = |(seq, leg)| {
             let sides = lines::sides(seq, unstored.bundle.time, leg);
             for (_, line) in

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use keelhaul_clearing::{AssetId, Detail, Operation, Seq, Terms, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, Detail, Operation, Seq, Terms, Transaction};
 use keelhaul_protocol::{
     RequestId,
     history::{Entry, ExecutedBundle},
@@ -13,7 +13,7 @@ use keelhaul_protocol::{
 
 use crate::{
     index::{Span, marks},
-    tail_legs::LegsByAccount,
+    tail_legs::{LegsByAccount, Touched},
 };
 
 /// A bundle of the tail. Workers share it.
@@ -24,6 +24,7 @@ pub(crate) struct Unstored {
     offset: usize,
     /// The first question that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
+    touched: OnceLock<Touched>,
     legs: OnceLock<LegsByAccount>,
 }
 
@@ -100,6 +101,12 @@ impl Unstored {
         self.digest().oldest_id_ms.is_some_and(|oldest| oldest <= time_ms)
     }
 
+    /// Whether it may have a leg of an account.
+    pub fn may_touch(&self, account: AccountId, terms: impl Fn(AssetId) -> Option<Terms>) -> bool {
+        self.is_administrative()
+            || self.touched.get_or_init(|| Touched::new(&self.bundle, terms)).has(account)
+    }
+
     /// Its legs, unless it is administrative: one `issue` can have thousands, which would be too many to keep.
     pub fn legs(&self, terms: impl Fn(AssetId) -> Option<Terms>) -> Option<&LegsByAccount> {
         (!self.is_administrative()).then(|| self.legs.get_or_init(|| LegsByAccount::new(&self.bundle, terms)))
@@ -171,6 +178,7 @@ impl Tail {
                 bundle,
                 offset,
                 digest: OnceLock::new(),
+                touched: OnceLock::new(),
                 legs: OnceLock::new(),
             }));
         }

@@ -1,30 +1,53 @@
 //! The legs of one bundle of the tail, by account.
 //!
-//! Every statement goes through the whole tail, and the busiest accounts are in every bundle. With this, a bundle is
-//! decoded for the first statement alone.
+//! Every statement goes through the whole tail. Most accounts are in few bundles, and a plain list of each bundle's accounts
+//! finds those. The busiest are in all, so a bundle's legs are sorted once, for the first statement that needs any.
 
-use keelhaul_clearing::{AccountId, AssetId, Seq, SettledLeg, Terms};
+use keelhaul_clearing::{AccountId, AssetId, Seq, SettledLeg, Terms, for_each_leg};
 use keelhaul_protocol::history::ExecutedBundle;
 
-const FILTER_WORDS: usize = 32;
+/// The accounts of a bundle's legs, in no order and with some repeats.
+#[derive(Debug)]
+pub(crate) struct Touched(Box<[AccountId]>);
+
+impl Touched {
+    /// A trade's legs name each of its accounts again.
+    const REPEATS_WITHIN: usize = 3;
+
+    pub fn new(bundle: &ExecutedBundle, terms: impl Fn(AssetId) -> Option<Terms>) -> Self {
+        let mut accounts = Vec::with_capacity(3 * bundle.outcomes.len());
+        let mut details = bundle.particulars.details.iter().peekable();
+        for (place, (transaction, outcome)) in
+            (0..).zip(bundle.transactions.iter().zip(bundle.outcomes.iter()))
+        {
+            let detail = details.next_if(|&(of, _)| of == place).map(|(_, detail)| detail);
+            for_each_leg(&transaction, outcome, detail.as_ref(), &terms, |leg| {
+                for account in [leg.from, leg.to].into_iter().flatten() {
+                    if !accounts[accounts.len().saturating_sub(Self::REPEATS_WITHIN)..].contains(&account) {
+                        accounts.push(account);
+                    }
+                }
+            });
+        }
+        Self(accounts.into())
+    }
+
+    /// It never stops early, so that the compiler compares many at once.
+    pub fn has(&self, account: AccountId) -> bool {
+        self.0.iter().fold(false, |is_found, &it| is_found | (it == account))
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct LegsByAccount {
-    /// A bit for each account's hash. It spares most statements the search, in which every step would miss the cache.
-    filter: [u64; FILTER_WORDS],
     legs: Vec<(Seq, SettledLeg)>,
     /// Each account with the place of each of its legs, in order.
     places: Vec<(AccountId, u32)>,
 }
 
-fn locate(account: AccountId) -> (usize, u64) {
-    let hash = account.0.wrapping_mul(0x9e37_79b9) as usize >> 21;
-    (hash / 64 % FILTER_WORDS, 1 << (hash % 64))
-}
-
 impl LegsByAccount {
     pub fn new(bundle: &ExecutedBundle, terms: impl Fn(AssetId) -> Option<Terms>) -> Self {
-        let (mut filter, mut legs, mut places) = ([0; FILTER_WORDS], Vec::new(), Vec::new());
+        let (mut legs, mut places) = (Vec::new(), Vec::new());
         for entry in bundle.entries() {
             entry.for_each_leg(&terms, |leg| {
                 places.extend(leg.accounts().map(|account| (account, legs.len() as u32)));
@@ -34,15 +57,12 @@ impl LegsByAccount {
         places.sort_unstable();
         places.dedup();
         legs.shrink_to_fit();
-        places.iter().map(|&(account, _)| locate(account)).for_each(|(word, bit)| filter[word] |= bit);
-        Self { filter, legs, places }
+        Self { legs, places }
     }
 
     /// In order.
     pub fn of(&self, account: AccountId) -> impl Iterator<Item = (Seq, SettledLeg)> {
-        let (word, bit) = locate(account);
-        let legs = (self.filter[word] & bit != 0).then(|| self.between(account, account));
-        legs.into_iter().flatten().map(|(_, leg)| leg)
+        self.between(account, account).map(|(_, leg)| leg)
     }
 
     /// Each account from `first` to `last` with each of its legs, in order.

@@ -3,6 +3,8 @@
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Node,
+    archive::ArchiveStatus,
+    history::StatementQuery,
     results::{QueuedReads, Read, ResultMessage},
 };
 
@@ -62,4 +64,45 @@ fn a_busy_resolver_delays_no_copy_of_a_read_that_it_lacks_or_is_too_far_behind_f
     for times in [sendings(0, 1, u64::MAX), sendings(1, 0, u64::MAX)] {
         assert!(matches!(times[..], [0, 35..45, 115..125, ..]), "{times:?}");
     }
+}
+
+/// The milliseconds at which a statement that nobody answers is sent in 1,200 ms. Archives are heard for the first `heard_ms`.
+fn sendings_of_a_statement(heard_ms: u64) -> Vec<u64> {
+    let mut scene = Scene::new(1, 100_000, Settings::default());
+    scene.ask(0, submission(1, None, [1])).unwrap();
+    let sent = Rc::new(RefCell::new(0));
+    let noted = sent.clone();
+    scene.world.set_filter(move |_, _, message| match message {
+        Message::Archive(ArchiveMessage::Lookup { lookup: Lookup::Statement(_), .. }) => {
+            *noted.borrow_mut() += 1;
+            Delivery::Drop
+        }
+        Message::Archive(ArchiveMessage::Status(_)) => Delivery::Drop,
+        _ => Delivery::Pass,
+    });
+    let (account, from, to) = (Default::default(), Seq(1), Seq(1));
+    let query = StatementQuery { account, from, to, limit: 1, is_from_end: false, reader: READER };
+    let (began, mut times) = (scene.world.now(), Vec::new());
+    scene.call(0, 0, Call::Lookup(Lookup::Statement(query)));
+    for step in 0..1_200 {
+        let now = (scene.world.now() - began).as_millis() as u64;
+        for index in (0..3).filter(|_| step % 100 == 0 && now < heard_ms) {
+            let status =
+                ArchiveStatus { is_current: true, backup: Some(Default::default()), ..Default::default() };
+            let (archive, status) =
+                (NodeId { role: Role::Archive, index }, ArchiveMessage::Status(status.into()));
+            scene
+                .world
+                .call(gateway(0), |node: &mut Gateway, io| node.receive(archive, status.into(), io).unwrap());
+        }
+        scene.step();
+        times.extend((0..sent.take()).map(|_| now));
+    }
+    times
+}
+
+#[test]
+fn a_statement_goes_to_a_second_archive_only_once_the_first_is_silent_or_has_taken_a_second() {
+    let times = [u64::MAX, 250].map(sendings_of_a_statement);
+    assert!(matches!([&times[0][..], &times[1][..]], [[0, 960..1_040], [0, 470..530, ..]]), "{times:?}");
 }

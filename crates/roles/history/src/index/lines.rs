@@ -45,6 +45,8 @@ impl Table<WIDTH> for Lines {
         Column::new("amount", Kind::Scattered),
         Column::nullable("counterparty", Kind::Scattered),
     ];
+    /// Larger runs have most of the accounts that anybody asks about, and their filters would not fit in memory.
+    const FILTERED_LEVELS: u8 = 2;
 
     /// The account's rows in the group before include what was brought forward to that.
     fn preamble(before: &Rows<WIDTH, 0>, &[account, seq, time, ..]: &Row) -> Vec<Row> {

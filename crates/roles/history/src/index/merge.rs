@@ -101,7 +101,7 @@ fn sorted<const WIDTH: usize>(
 /// Stores the totals of a run whose lines are stored, and gives the first key of each part.
 async fn write_totals(files: &ParquetFiles, run: &Manifest) -> io::Result<Vec<Key>> {
     let (mut output, mut next) =
-        (SortedWriter::<Totals, _>::new(&files.store, run.span), Some(PositionKey(0)));
+        (SortedWriter::<Totals, _>::new(&files.store, run.span, run.level), Some(PositionKey(0)));
     while let Some(from) = next {
         let sums;
         (sums, next) = moment::sums_in(files, run, from)?;
@@ -122,7 +122,7 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
     runs: &[Arc<Manifest>],
     at_hand: Vec<Rows<WIDTH, 0>>,
 ) -> io::Result<Vec<Key>> {
-    let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs));
+    let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs), runs[0].level + 1);
     // Each input has its present row group, and the place of its next row in that.
     let mut at_hand = at_hand.into_iter();
     let open = |run: &Arc<_>| Ok((Scan::of::<T>(files, run)?, at_hand.next().unwrap_or_default(), 0));

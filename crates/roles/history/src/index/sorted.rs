@@ -19,6 +19,8 @@ pub(crate) trait Table<const WIDTH: usize>: Default + Send {
     const COLUMNS: &[Column];
     /// Whether neighbours that differ only in the last column become one row, with the sum of that.
     const ADDS_UP: bool = false;
+    /// Runs below this level have filters of the first column.
+    const FILTERED_LEVELS: u8 = 0;
 
     /// The rows that a row group must begin with if `next` is its first, so that it can be read alone.
     fn preamble(_group_before: &Rows<WIDTH, 0>, _next: &[i64; WIDTH]) -> Vec<[i64; WIDTH]> {
@@ -47,7 +49,7 @@ pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
     span: Span,
     rows: impl IntoIterator<Item = [i64; WIDTH]>,
 ) -> EncodedTable {
-    let mut writer = SortedWriter::<T, WIDTH>::new(store, span);
+    let mut writer = SortedWriter::<T, WIDTH>::new(store, span, 0);
     rows.into_iter().for_each(|row| writer.push(row));
     EncodedTable { number: T::NUMBER, first_keys: writer.finish(), parts: writer.unstored }
 }
@@ -55,6 +57,7 @@ pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
 pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     store: VenueStore,
     span: Span,
+    level: u8,
     table: PhantomData<T>,
     file: FileWriter<WIDTH, 0>,
     /// How many rows the row group may have.
@@ -67,10 +70,11 @@ pub(crate) struct SortedWriter<T, const WIDTH: usize> {
 }
 
 impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
-    pub fn new(store: &VenueStore, span: Span) -> Self {
+    pub fn new(store: &VenueStore, span: Span, level: u8) -> Self {
         Self {
             store: store.clone(),
             span,
+            level,
             table: PhantomData,
             file: FileWriter::new(T::COLUMNS),
 
@@ -111,6 +115,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         }
         if self.file.group_count() == 0 {
             self.parts.push(key_of(next));
+            self.file.has_filters = self.level < T::FILTERED_LEVELS;
         }
         // However long the preamble, it is at most a quarter of the row group.
         self.rows_max = sizes.group_rows.max(4 * preamble.len());

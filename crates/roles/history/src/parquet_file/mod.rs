@@ -7,6 +7,7 @@
 //! is damaged, forged, under another's name or of a history that a recovery gave up gives an error, never a wrong answer.
 
 mod columns;
+mod filter;
 mod packing;
 mod reader;
 mod writer;
@@ -29,6 +30,8 @@ pub(crate) use writer::FileWriter;
 const DIRECTORY_KEY: &str = "keelhaul.directory";
 /// The one that holds the annexes of a file of transactions, if it has any.
 const ANNEXES_KEY: &str = "keelhaul.annexes";
+/// The one that holds a filter for each row group, if the file has those.
+const FILTERS_KEY: &str = "keelhaul.filters";
 /// The footer's entry that holds the proof: this word, and then hexadecimal digits, which are zeros while it is made.
 const PROOF_KEY: &str = "keelhaul.proof";
 const PROOF_PREFIX: &str = "keyed-blake3:";
@@ -116,7 +119,7 @@ impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {
 }
 
 /// What a file's footer says for Keelhaul's own use.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 struct Directory {
     /// The generation of the venue that wrote it, and the last transaction that it was made from.
     generation: u32,
@@ -124,6 +127,12 @@ struct Directory {
     /// For a file of transactions, how many API keys had been revoked by then.
     revocation_count: u64,
     groups: Vec<Group>,
+    /// One for each of those, or else none.
+    #[serde(skip)]
+    filters: Vec<filter::Filter>,
+    /// The memory that it takes, once it has been read.
+    #[serde(skip)]
+    size_bytes: usize,
 }
 
 /// The directory's entry for one row group.

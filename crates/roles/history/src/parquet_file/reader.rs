@@ -27,16 +27,17 @@ use parquet::{
 };
 
 use super::{
-    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, NULL, Rows, TRAILER_BYTES, damaged, decode,
-    footer_bytes, proof_place, writer::schema,
+    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, FILTERS_KEY, Group, Key, NULL, Rows, TRAILER_BYTES,
+    damaged, decode, filter::Filter, footer_bytes, proof_place, writer::schema,
 };
 use crate::tables::search::Searches;
 
 /// How a file begins.
 const MAGIC: &[u8] = b"PAR1";
-/// One read of a file's end nearly always brings its whole footer.
+/// One read of a file's end nearly always brings its whole footer, unless that has filters.
 const FOOTER_GUESS_BYTES: u64 = 128 << 10;
-/// A directory takes up to 16 KB, so these take up to 32 MB.
+/// A directory takes up to 16 KB, and its filters usually 300 KB. These hold all that a busy venue's statements need.
+const DIRECTORY_BYTES_KEPT: usize = 128 << 20;
 const DIRECTORIES_KEPT: NonZero<usize> = NonZero::new(2048).unwrap();
 /// A broker that asks for its accounts' statements one after another needs the same row group of each run again and
 /// again. One takes about 70 KB.
@@ -124,8 +125,17 @@ impl ParquetFiles {
     }
 
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
-        let directory =
-            cached(&self.directories, key.clone(), || self.directory_in(&key, &self.read_end(&key)?));
+        let directory = cached(&self.directories, key.clone(), || {
+            let directory = self.directory_in(&key, &self.read_end(&key)?)?;
+            let mut kept = self.directories.lock();
+            let mut bytes = directory.size_bytes + kept.iter().map(|(_, it)| it.size_bytes).sum::<usize>();
+            while bytes > DIRECTORY_BYTES_KEPT
+                && let Some((_, oldest)) = kept.pop_lru()
+            {
+                bytes -= oldest.size_bytes;
+            }
+            Ok(directory)
+        });
         let directory = directory.inspect_err(|error| self.note_failure(&key, error))?;
         Ok(FileReader { files: self.clone(), key, columns, directory })
     }
@@ -171,14 +181,22 @@ impl ParquetFiles {
 
     /// The directory of a file that ends with these bytes.
     fn directory_in(&self, key: &str, end: &[u8]) -> io::Result<Arc<Directory>> {
-        let directory = self.footer_entry(key, end, DIRECTORY_KEY)?;
-        let directory: Directory =
+        let [directory, filters] = self.footer_entries(key, end, [DIRECTORY_KEY, FILTERS_KEY])?;
+        let mut directory: Directory =
             decode(key, &directory.ok_or_else(|| damaged(key, "its footer has no directory"))?)?;
+        directory.filters = filters.map_or(Ok(Vec::new()), |filters| decode(key, &filters))?;
+        let groups = directory.groups.iter().map(|it| size_of::<Group>() + size_of_val(&it.column_bytes[..]));
+        directory.size_bytes = groups.chain(directory.filters.iter().map(Filter::size_bytes)).sum();
         self.store.ensure_kept(key, directory.generation, directory.last.0).map(|()| Arc::new(directory))
     }
 
     /// Nothing is parsed before the proof has been checked.
-    fn footer_entry(&self, key: &str, end: &[u8], name: &str) -> io::Result<Option<Vec<u8>>> {
+    fn footer_entries<const N: usize>(
+        &self,
+        key: &str,
+        end: &[u8],
+        names: [&str; N],
+    ) -> io::Result<[Option<Vec<u8>>; N]> {
         let take_proof = || {
             let mut footer = end[end.len().checked_sub(footer_bytes(end)?)?..].to_vec();
             let place = proof_place(&footer)?;
@@ -192,10 +210,9 @@ impl ParquetFiles {
         }
         let footer = ParquetMetaDataReader::decode_metadata(&footer[..footer.len() - TRAILER_BYTES])
             .map_err(|error| damaged(key, error))?;
-        let mut entries = footer.file_metadata().key_value_metadata().into_iter().flatten();
-        Ok(entries
-            .find(|entry| entry.key == name)
-            .and_then(|entry| BASE64_STANDARD.decode(entry.value.as_ref()?).ok()))
+        let entries = footer.file_metadata().key_value_metadata().map_or(&[][..], Vec::as_slice);
+        let value_of = |name| entries.iter().find(|entry| entry.key == name)?.value.as_ref();
+        Ok(names.map(|name| BASE64_STANDARD.decode(value_of(name)?).ok()))
     }
 }
 
@@ -228,7 +245,8 @@ impl Group {
 impl FileReader {
     /// Only a recovery needs them, so they are not kept with the directory.
     pub fn annexes(&self) -> io::Result<Vec<Bytes>> {
-        let entry = self.files.footer_entry(&self.key, &self.files.read_end(&self.key)?, ANNEXES_KEY)?;
+        let [entry] =
+            self.files.footer_entries(&self.key, &self.files.read_end(&self.key)?, [ANNEXES_KEY])?;
         entry.map_or(Ok(Vec::new()), |entry| decode(&self.key, &entry))
     }
 
@@ -262,6 +280,9 @@ impl FileReader {
         number: usize,
         only: Option<i64>,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
+        if only.zip(self.directory.filters.get(number)).is_some_and(|(only, filter)| !filter.may_hold(only)) {
+            return Ok(Rows::default());
+        }
         self.read(number, only, |_| true)
     }
 

@@ -13,10 +13,12 @@ use parquet::{
 };
 
 use super::{
-    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, Group, Key, Kind, PROOF_DIGITS, PROOF_KEY, PROOF_PREFIX,
-    Rows,
+    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, FILTERS_KEY, Group, Key, Kind, PROOF_DIGITS, PROOF_KEY,
+    PROOF_PREFIX, Rows,
     columns::{ColumnEncoder, Texts},
-    encode, footer_bytes, proof_place,
+    encode,
+    filter::Filter,
+    footer_bytes, proof_place,
 };
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
@@ -29,6 +31,9 @@ pub(crate) struct FileWriter<const NUMBERS: usize, const TEXTS: usize> {
     pub rows: Rows<NUMBERS, 0>,
     texts: [Texts; TEXTS],
     encoder: ColumnEncoder,
+    /// Whether each row group gets a filter. The first column must be sorted for that.
+    pub has_filters: bool,
+    filters: Vec<Filter>,
     pub annexes: Vec<Bytes>,
     pub revocation_count: u64,
 }
@@ -61,6 +66,8 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
             rows: Rows::default(),
             texts: std::array::from_fn(|_| Texts::default()),
             encoder: ColumnEncoder::new(),
+            has_filters: false,
+            filters: Vec::new(),
             annexes: Vec::new(),
             revocation_count: 0,
         }
@@ -86,6 +93,7 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         }
         let first_key: Key = (rows.numbers[0][0], rows.numbers[1][0]);
         let (row_count, offset) = (rows.len() as u32, self.writer.bytes_written());
+        self.filters.extend(self.has_filters.then(|| Filter::of_sorted(&rows.numbers[0])));
         self.encode().expect(IN_MEMORY);
 
         let written = self.writer.flushed_row_groups().last().expect("a row group was just written");
@@ -119,10 +127,20 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
     pub fn finish(mut self, store: &VenueStore, key: String, last: Seq) -> (String, Bytes) {
         self.end_group();
         let Self { groups, revocation_count, .. } = self;
-        let directory = Directory { generation: store.generation(), last, revocation_count, groups };
+        let directory = Directory {
+            generation: store.generation(),
+            last,
+            revocation_count,
+            groups,
+            ..Directory::default()
+        };
         let directory = BASE64_STANDARD.encode(encode(&directory));
         let blank_proof = format!("{PROOF_PREFIX}{}", "0".repeat(PROOF_DIGITS));
         self.writer.append_key_value_metadata(KeyValue::new(DIRECTORY_KEY.to_owned(), directory));
+        if self.has_filters {
+            let filters = BASE64_STANDARD.encode(encode(&self.filters));
+            self.writer.append_key_value_metadata(KeyValue::new(FILTERS_KEY.to_owned(), filters));
+        }
         if !self.annexes.is_empty() {
             let annexes = BASE64_STANDARD.encode(encode(&self.annexes));
             self.writer.append_key_value_metadata(KeyValue::new(ANNEXES_KEY.to_owned(), annexes));

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use keelhaul_clearing::{AccountId, Seq};
+use keelhaul_protocol::{archive::Lookup, history::StatementQuery};
 use keelhaul_store::{Call, Fault, Store};
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -53,4 +55,21 @@ fn merges_that_were_held_up_give_the_same_index_as_those_made_in_time() {
     held_up.store.fail_when(|_, _| None);
     held_up.run_for(30 * SLOT);
     assert_eq!(index(&held_up), index(&in_time));
+}
+
+#[test]
+fn a_statement_reads_only_the_footer_of_a_small_run_that_lacks_its_account() {
+    let (mut rig, reads) = (rig(), Arc::new(Mutex::new(0)));
+    rig.execute(2_500);
+    // By then the checker rests.
+    rig.run_for(300 * SLOT);
+    let counted = reads.clone();
+    rig.store.fail_when(move |call, key| {
+        *counted.lock() += u64::from(call == Call::Read && key.starts_with("index/lines/"));
+        None
+    });
+    let (account, from, to, reader) = (AccountId(u32::MAX), Seq(1), rig.executed, Default::default());
+    let query = StatementQuery { account, from, to, limit: 100, is_from_end: false, reader };
+    assert_eq!(rig.ask(0, &Lookup::Statement(query)).unwrap().unwrap_statement().lines, []);
+    assert_eq!(*reads.lock(), rig.metric(0, "history_index_runs"));
 }
