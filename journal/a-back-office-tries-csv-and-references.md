@@ -23,9 +23,9 @@ One gap is left. Between the check and the row, the item could be closed and ano
 The first idea was to refuse rows that are shorter than the header. That is not enough: a row that spills one cell and omits one has just the header's length.
 
 So a row is read a second time without the cell after a whole amount. If that is valid too, it has two readings, and is refused. `100,100` as a quantity and a price passes, since the other reading has no price.
-In a whole row, as spreadsheets save them, `500,17` and `500,498` are common. There it also takes the shape of thousands, and a digit at the start of a later cell of text.
 
-That has a price on both sides. A saved row with the amount 500 before the reference 417 is refused until it says `500.00`. And a typed `12,50` that happens to fill the row exactly is still read as 12, with the reference 50.
+At first a row with all the header's cells was let through unless it looked like thousands, since spreadsheets save `500,17`. So a typed `12,50` that filled its row still paid 12, and so did `1 234,50` in any row.
+Those guesses are gone: the second reading joins the two cells, and the parser of amounts says whether that is a number of the asset. The price is that a saved 500 before the reference 17 is refused until it says `500.00`. Before 2027 it passes, as euros have no such decimals.
 
 ## `EUR ` was exported as `EUR`
 

@@ -1,10 +1,8 @@
-//! An amount such as `1,234` that was typed without quotes is two cells. If its row also leaves out a last cell, it is no
-//! longer than the header, and only its looks give it away.
-
-use keelhaul_clearing::json::FieldKind;
+//! An amount such as `12,50` that was typed without quotes is two cells. If its row also leaves out a last cell, it is no
+//! longer than the header. So each row is read a second time with the two as one number, and must not be valid both ways.
 
 use super::{
-    fields::{Fields, Spelling, kind_of},
+    fields::{Fields, Spelling},
     rows::Rows,
 };
 
@@ -16,28 +14,23 @@ pub fn find<'a>(
 ) -> Option<&'a str> {
     let (header, cells) = rows.split_at_commas()?;
     let could_spill = |&place: &usize| {
-        let (first, rest) = (cells[place].trim_start(), &cells[place + 1]);
-        if !is_digits(first) {
+        let (column, first, rest) = (&*header[place], cells[place].trim_start(), cells[place + 1].trim_end());
+        let is_digit = |it: char| it.is_ascii_digit();
+        if !first.ends_with(is_digit)
+            || !rest.starts_with(is_digit)
+            || !matches!(fields.spelling(column), Some(Spelling::Measured(_)))
+        {
             return false;
         }
-        let number = rest.trim_end().split([' ', '%']).next().unwrap_or("");
-        let (whole, fraction) = number.split_once('.').unwrap_or((number, "0"));
-        let is_grouped = first.len() <= 3 && whole.len() == 3 && is_digits(whole) && is_digits(fraction);
-        // A spreadsheet saves whole rows, in which `500,498` is common. There it takes a number in a column of text.
-        let is_misplaced = |(name, cell): (&String, &str)| {
-            kind_of(name) == Some(FieldKind::Text) && cell.starts_with(|it: char| it.is_ascii_digit())
-        };
-        let is_suspect = match cells.len() < header.len() {
-            true => is_grouped || is_digits(number),
-            false => is_grouped && header.iter().zip(cells).skip(place + 1).any(is_misplaced),
-        };
-        is_suspect
-            && matches!(fields.spelling(&header[place]), Some(Spelling::Measured(_)))
-            && is_valid(Fields(&Vec::from_iter(rows.cells_without(place + 1))))
+        let (digits, tail) = rest.split_at(rest.find(|it| !is_digit(it)).unwrap_or(rest.len()));
+        // Another 0 leaves decimals as they are, and keeps them from looking like thousands.
+        let as_decimals = format!("{first},{digits}0{tail}");
+        let could_group = digits.len() == 3 && first.len() <= 3 && first.chars().all(is_digit);
+        let mut readings = std::iter::once(as_decimals).chain(could_group.then(|| format!("{first}{rest}")));
+        readings.any(|joined| {
+            let joining = |(name, cell)| (name, if name == column { &*joined } else { cell });
+            is_valid(Fields(&Vec::from_iter(rows.cells_without(place + 1).map(joining))))
+        })
     };
     (0..cells.len().saturating_sub(1)).find(could_spill).map(|place| &*header[place])
-}
-
-fn is_digits(text: &str) -> bool {
-    !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit())
 }

@@ -139,7 +139,9 @@ async fn a_number_that_spills_into_the_next_column_is_named() {
     let sheet = |row| format!("op,from,to,buyer,seller,asset,amount,quantity,price,reference,memo\n{row}");
     let short = |cells| format!("op,from,to,asset,amount,reference,memo\ntransfer,10,20,EUR,{cells}");
     let spills = ["1,234", "1,234.50", "1,234,", "1,234,INV-1", "1,234,567", "1,234 EUR", "12,50", "1234,5"];
-    for cells in spills {
+    // These have as many cells as the header.
+    let full = ["12,50,INV-1", "12,5,", "1 234,50,INV-1", "12,50 EUR,INV-1", "1,234,rent"];
+    for cells in spills.into_iter().chain(full) {
         let error = venue.submit_sheet(&short(cells), "--as|1").unwrap_err();
         assert!(error.contains("cell E2 (`amount`)") && error.contains("one number"), "{cells}: {error}");
     }
@@ -147,7 +149,7 @@ async fn a_number_that_spills_into_the_next_column_is_named() {
     assert!(error.contains("cell H2 (`quantity`)"), "{error}");
     assert_eq!(venue.broker(1, 0).get("/v1/streams/day").await.unwrap()["next"], json!(1));
 
-    let clear = short("1.00,234\ntransfer,10,20,EUR,1,17,\ntransfer,10,20,EUR,1,INV-234");
+    let clear = short("1.00,234\ntransfer,10,20,EUR,1,2027,\ntransfer,10,20,EUR,1,INV-234");
     venue.submit_sheet(&clear, "--as|1|--strict").unwrap();
     venue.put("trade.csv", &sheet("trade,,,11,10,BUND31,,100,100"));
     venue.answer("submit|trade.csv|--stream|trade|--as|1|--strict").unwrap();
