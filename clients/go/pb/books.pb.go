@@ -804,7 +804,9 @@ type AssetRecord struct {
 	// For a bond: whether the venue knows which of its payments are settled.
 	Tracked *bool `protobuf:"varint,29,opt,name=tracked,proto3,oneof" json:"tracked,omitempty"`
 	// For a tracked bond that is not redeemed: its first payment date that is not settled.
-	Due           *string `protobuf:"bytes,30,opt,name=due,proto3,oneof" json:"due,omitempty"`
+	Due *string `protobuf:"bytes,30,opt,name=due,proto3,oneof" json:"due,omitempty"`
+	// Only for its agent and the venue, if it takes orders or has any: the earlier cycle until that ends, and then the open one.
+	Cycles        []*CycleTotals `protobuf:"bytes,31,rep,name=cycles,proto3" json:"cycles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1051,85 @@ func (x *AssetRecord) GetDue() string {
 	return ""
 }
 
+func (x *AssetRecord) GetCycles() []*CycleTotals {
+	if x != nil {
+		return x.Cycles
+	}
+	return nil
+}
+
+// The sums of the orders that a cycle has now.
+type CycleTotals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `open`, `closed` or `struck`.
+	Cycle  string `protobuf:"bytes,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	Orders uint64 `protobuf:"varint,2,opt,name=orders,proto3" json:"orders,omitempty"`
+	// The cash to invest.
+	CashAmount uint64 `protobuf:"varint,3,opt,name=cash_amount,json=cashAmount,proto3" json:"cash_amount,omitempty"`
+	// The units to redeem.
+	Units         uint64 `protobuf:"varint,4,opt,name=units,proto3" json:"units,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CycleTotals) Reset() {
+	*x = CycleTotals{}
+	mi := &file_books_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CycleTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CycleTotals) ProtoMessage() {}
+
+func (x *CycleTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_books_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CycleTotals.ProtoReflect.Descriptor instead.
+func (*CycleTotals) Descriptor() ([]byte, []int) {
+	return file_books_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CycleTotals) GetCycle() string {
+	if x != nil {
+		return x.Cycle
+	}
+	return ""
+}
+
+func (x *CycleTotals) GetOrders() uint64 {
+	if x != nil {
+		return x.Orders
+	}
+	return 0
+}
+
+func (x *CycleTotals) GetCashAmount() uint64 {
+	if x != nil {
+		return x.CashAmount
+	}
+	return 0
+}
+
+func (x *CycleTotals) GetUnits() uint64 {
+	if x != nil {
+		return x.Units
+	}
+	return 0
+}
+
 type AssetsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The lowest asset to list.
@@ -1061,7 +1142,7 @@ type AssetsRequest struct {
 
 func (x *AssetsRequest) Reset() {
 	*x = AssetsRequest{}
-	mi := &file_books_proto_msgTypes[10]
+	mi := &file_books_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1154,7 @@ func (x *AssetsRequest) String() string {
 func (*AssetsRequest) ProtoMessage() {}
 
 func (x *AssetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_books_proto_msgTypes[10]
+	mi := &file_books_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1167,7 @@ func (x *AssetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetsRequest.ProtoReflect.Descriptor instead.
 func (*AssetsRequest) Descriptor() ([]byte, []int) {
-	return file_books_proto_rawDescGZIP(), []int{10}
+	return file_books_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AssetsRequest) GetFrom() uint32 {
@@ -1118,7 +1199,7 @@ type AssetsReply struct {
 
 func (x *AssetsReply) Reset() {
 	*x = AssetsReply{}
-	mi := &file_books_proto_msgTypes[11]
+	mi := &file_books_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1211,7 @@ func (x *AssetsReply) String() string {
 func (*AssetsReply) ProtoMessage() {}
 
 func (x *AssetsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_books_proto_msgTypes[11]
+	mi := &file_books_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1224,7 @@ func (x *AssetsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetsReply.ProtoReflect.Descriptor instead.
 func (*AssetsReply) Descriptor() ([]byte, []int) {
-	return file_books_proto_rawDescGZIP(), []int{11}
+	return file_books_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AssetsReply) GetSeq() uint64 {
@@ -1268,7 +1349,7 @@ const file_books_proto_rawDesc = "" +
 	"\x04used\x18\x04 \x01(\x04B\x020\x01R\x04usedB\b\n" +
 	"\x06_limit\"$\n" +
 	"\fAssetRequest\x12\x14\n" +
-	"\x05asset\x18\x01 \x01(\rR\x05asset\"\x90\n" +
+	"\x05asset\x18\x01 \x01(\rR\x05asset\"\xc2\n" +
 	"\n" +
 	"\vAssetRecord\x12\x14\n" +
 	"\x05asset\x18\x01 \x01(\rR\x05asset\x12\x16\n" +
@@ -1306,7 +1387,8 @@ const file_books_proto_rawDesc = "" +
 	"\bdecimals\x18\x1b \x01(\rH\x16R\bdecimals\x88\x01\x01\x12%\n" +
 	"\ttolerance\x18\x1c \x01(\x04B\x020\x01H\x17R\ttolerance\x88\x01\x01\x12\x1d\n" +
 	"\atracked\x18\x1d \x01(\bH\x18R\atracked\x88\x01\x01\x12\x15\n" +
-	"\x03due\x18\x1e \x01(\tH\x19R\x03due\x88\x01\x01B\a\n" +
+	"\x03due\x18\x1e \x01(\tH\x19R\x03due\x88\x01\x01\x120\n" +
+	"\x06cycles\x18\x1f \x03(\v2\x18.keelhaul.v1.CycleTotalsR\x06cyclesB\a\n" +
 	"\x05_cashB\t\n" +
 	"\a_issuerB\b\n" +
 	"\x06_priceB\v\n" +
@@ -1339,7 +1421,13 @@ const file_books_proto_rawDesc = "" +
 	"_toleranceB\n" +
 	"\n" +
 	"\b_trackedB\x06\n" +
-	"\x04_due\"K\n" +
+	"\x04_due\"~\n" +
+	"\vCycleTotals\x12\x14\n" +
+	"\x05cycle\x18\x01 \x01(\tR\x05cycle\x12\x1a\n" +
+	"\x06orders\x18\x02 \x01(\x04B\x020\x01R\x06orders\x12#\n" +
+	"\vcash_amount\x18\x03 \x01(\x04B\x020\x01R\n" +
+	"cashAmount\x12\x18\n" +
+	"\x05units\x18\x04 \x01(\x04B\x020\x01R\x05units\"K\n" +
 	"\rAssetsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x1b\n" +
 	"\x06symbol\x18\x02 \x01(\tH\x00R\x06symbol\x88\x01\x01B\t\n" +
@@ -1363,7 +1451,7 @@ func file_books_proto_rawDescGZIP() []byte {
 	return file_books_proto_rawDescData
 }
 
-var file_books_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_books_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_books_proto_goTypes = []any{
 	(*Leg)(nil),              // 0: keelhaul.v1.Leg
 	(*Legs)(nil),             // 1: keelhaul.v1.Legs
@@ -1375,25 +1463,27 @@ var file_books_proto_goTypes = []any{
 	(*AuthorityRecord)(nil),  // 7: keelhaul.v1.AuthorityRecord
 	(*AssetRequest)(nil),     // 8: keelhaul.v1.AssetRequest
 	(*AssetRecord)(nil),      // 9: keelhaul.v1.AssetRecord
-	(*AssetsRequest)(nil),    // 10: keelhaul.v1.AssetsRequest
-	(*AssetsReply)(nil),      // 11: keelhaul.v1.AssetsReply
-	nil,                      // 12: keelhaul.v1.Statement.OpeningEntry
-	nil,                      // 13: keelhaul.v1.Statement.ClosingEntry
-	nil,                      // 14: keelhaul.v1.AccountRecord.BalancesEntry
+	(*CycleTotals)(nil),      // 10: keelhaul.v1.CycleTotals
+	(*AssetsRequest)(nil),    // 11: keelhaul.v1.AssetsRequest
+	(*AssetsReply)(nil),      // 12: keelhaul.v1.AssetsReply
+	nil,                      // 13: keelhaul.v1.Statement.OpeningEntry
+	nil,                      // 14: keelhaul.v1.Statement.ClosingEntry
+	nil,                      // 15: keelhaul.v1.AccountRecord.BalancesEntry
 }
 var file_books_proto_depIdxs = []int32{
 	0,  // 0: keelhaul.v1.Legs.legs:type_name -> keelhaul.v1.Leg
-	12, // 1: keelhaul.v1.Statement.opening:type_name -> keelhaul.v1.Statement.OpeningEntry
+	13, // 1: keelhaul.v1.Statement.opening:type_name -> keelhaul.v1.Statement.OpeningEntry
 	4,  // 2: keelhaul.v1.Statement.lines:type_name -> keelhaul.v1.StatementLine
-	13, // 3: keelhaul.v1.Statement.closing:type_name -> keelhaul.v1.Statement.ClosingEntry
+	14, // 3: keelhaul.v1.Statement.closing:type_name -> keelhaul.v1.Statement.ClosingEntry
 	7,  // 4: keelhaul.v1.AccountRecord.authorities:type_name -> keelhaul.v1.AuthorityRecord
-	14, // 5: keelhaul.v1.AccountRecord.balances:type_name -> keelhaul.v1.AccountRecord.BalancesEntry
-	9,  // 6: keelhaul.v1.AssetsReply.assets:type_name -> keelhaul.v1.AssetRecord
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	15, // 5: keelhaul.v1.AccountRecord.balances:type_name -> keelhaul.v1.AccountRecord.BalancesEntry
+	10, // 6: keelhaul.v1.AssetRecord.cycles:type_name -> keelhaul.v1.CycleTotals
+	9,  // 7: keelhaul.v1.AssetsReply.assets:type_name -> keelhaul.v1.AssetRecord
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_books_proto_init() }
@@ -1407,15 +1497,15 @@ func file_books_proto_init() {
 	file_books_proto_msgTypes[4].OneofWrappers = []any{}
 	file_books_proto_msgTypes[7].OneofWrappers = []any{}
 	file_books_proto_msgTypes[9].OneofWrappers = []any{}
-	file_books_proto_msgTypes[10].OneofWrappers = []any{}
 	file_books_proto_msgTypes[11].OneofWrappers = []any{}
+	file_books_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_books_proto_rawDesc), len(file_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

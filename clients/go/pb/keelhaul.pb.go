@@ -2147,7 +2147,11 @@ type StatusReply struct {
 	// Which behaviour is in force. Only the operation `set_feature_level` changes it.
 	FeatureLevel uint32 `protobuf:"varint,31,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	// The name of the generation, which each recovery changes. Every answer has it in a header too.
-	Generation    *string `protobuf:"bytes,50,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *string `protobuf:"bytes,50,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// How many shards the executors divide the accounts into. Settlement needs an executor for each.
+	Shards uint32 `protobuf:"varint,63,opt,name=shards,proto3" json:"shards,omitempty"`
+	// Which bodies go to the base ledger: `always`, `overflow` or `never`. With the last, settlement needs the mirrors.
+	Publish       string `protobuf:"bytes,64,opt,name=publish,proto3" json:"publish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2339,6 +2343,20 @@ func (x *StatusReply) GetFeatureLevel() uint32 {
 func (x *StatusReply) GetGeneration() string {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
+	}
+	return ""
+}
+
+func (x *StatusReply) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *StatusReply) GetPublish() string {
+	if x != nil {
+		return x.Publish
 	}
 	return ""
 }
@@ -3822,7 +3840,7 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\a_memberB\t\n" +
 	"\a_reasonB\x05\n" +
 	"\x03_id\"\x0f\n" +
-	"\rStatusRequest\"\x98\b\n" +
+	"\rStatusRequest\"\xca\b\n" +
 	"\vStatusReply\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.keelhaul.v1.NodeStatusR\x05nodes\x12 \n" +
 	"\tsequenced\x18\x02 \x01(\x04B\x020\x01R\tsequenced\x12\x1e\n" +
@@ -3850,7 +3868,9 @@ const file_keelhaul_proto_rawDesc = "" +
 	"\rfeature_level\x18\x1f \x01(\rR\ffeatureLevel\x12#\n" +
 	"\n" +
 	"generation\x182 \x01(\tH\vR\n" +
-	"generation\x88\x01\x01B\x14\n" +
+	"generation\x88\x01\x01\x12\x16\n" +
+	"\x06shards\x18? \x01(\rR\x06shards\x12\x18\n" +
+	"\apublish\x18@ \x01(\tR\apublishB\x14\n" +
 	"\x12_executed_at_leastB\v\n" +
 	"\t_anchoredB\f\n" +
 	"\n" +

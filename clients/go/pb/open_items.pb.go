@@ -84,12 +84,14 @@ func (x *InstructionRequest) GetRef() uint64 {
 
 type InstructionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only those that are `matched`, `unmatched` or `ready`, or that have this as `waiting_for`.
+	// Only those that are `matched`, `unmatched`, `ready` or `overdue`, or that have this as `waiting_for`.
 	State *string `protobuf:"bytes,1,opt,name=state,proto3,oneof" json:"state,omitempty"`
 	// The `next` of the page before.
 	After *string `protobuf:"bytes,2,opt,name=after,proto3,oneof" json:"after,omitempty"`
 	// The most to give. 1,000 unless given, and at most 10,000.
-	Limit         *uint64 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Limit *uint64 `protobuf:"varint,3,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// Those that were open at the close of this business date, as they stood then, in order of the caller's own account.
+	Date          *string `protobuf:"bytes,4,opt,name=date,proto3,oneof" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *InstructionsRequest) GetLimit() uint64 {
 		return *x.Limit
 	}
 	return 0
+}
+
+func (x *InstructionsRequest) GetDate() string {
+	if x != nil && x.Date != nil {
+		return *x.Date
+	}
+	return ""
 }
 
 // The caller's open instructions, in order of seller, `ref` and buyer.
@@ -225,7 +234,13 @@ type InstructionRecord struct {
 	SellerSide *InstructionSide `protobuf:"bytes,10,opt,name=seller_side,json=sellerSide,proto3" json:"seller_side,omitempty"`
 	BuyerSide  *InstructionSide `protobuf:"bytes,11,opt,name=buyer_side,json=buyerSide,proto3" json:"buyer_side,omitempty"`
 	// Unless all of it could settle by itself now: `match`, `date`, `hold`, `securities`, `cash`, or another status.
-	WaitingFor    *string `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3,oneof" json:"waiting_for,omitempty"`
+	WaitingFor *string `protobuf:"bytes,12,opt,name=waiting_for,json=waitingFor,proto3,oneof" json:"waiting_for,omitempty"`
+	// If it waits for securities or cash, and the caller carries the side that is short: how much more that must have available.
+	Shortfall        *uint64 `protobuf:"varint,13,opt,name=shortfall,proto3,oneof" json:"shortfall,omitempty"`
+	ShortfallAsset   *uint32 `protobuf:"varint,14,opt,name=shortfall_asset,json=shortfallAsset,proto3,oneof" json:"shortfall_asset,omitempty"`
+	ShortfallAccount *uint32 `protobuf:"varint,15,opt,name=shortfall_account,json=shortfallAccount,proto3,oneof" json:"shortfall_account,omitempty"`
+	// Only at a close: that of the caller's own `instruct`.
+	Reference     *string `protobuf:"bytes,16,opt,name=reference,proto3,oneof" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +359,34 @@ func (x *InstructionRecord) GetWaitingFor() string {
 	return ""
 }
 
+func (x *InstructionRecord) GetShortfall() uint64 {
+	if x != nil && x.Shortfall != nil {
+		return *x.Shortfall
+	}
+	return 0
+}
+
+func (x *InstructionRecord) GetShortfallAsset() uint32 {
+	if x != nil && x.ShortfallAsset != nil {
+		return *x.ShortfallAsset
+	}
+	return 0
+}
+
+func (x *InstructionRecord) GetShortfallAccount() uint32 {
+	if x != nil && x.ShortfallAccount != nil {
+		return *x.ShortfallAccount
+	}
+	return 0
+}
+
+func (x *InstructionRecord) GetReference() string {
+	if x != nil && x.Reference != nil {
+		return *x.Reference
+	}
+	return ""
+}
+
 type InstructionSummaryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The `next` of the page before.
@@ -398,7 +441,9 @@ type InstructionSummary struct {
 	// Only for the venue. An instruction between two brokers counts for each.
 	ByBroker []*InstructionTotal `protobuf:"bytes,3,rep,name=by_broker,json=byBroker,proto3" json:"by_broker,omitempty"`
 	// Unless all have been counted: the `after` to go on with.
-	Next          *string `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Next *string `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// The business date.
+	Date          string `protobuf:"bytes,5,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +506,13 @@ func (x *InstructionSummary) GetNext() string {
 	return ""
 }
 
+func (x *InstructionSummary) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
 type InstructionTotal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Broker *uint32                `protobuf:"varint,1,opt,name=broker,proto3,oneof" json:"broker,omitempty"`
@@ -470,9 +522,12 @@ type InstructionTotal struct {
 	Cash  uint32 `protobuf:"varint,3,opt,name=cash,proto3" json:"cash,omitempty"`
 	Count uint64 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// What is left to pay, in decimal digits. It may not fit in 64 bits.
-	CashAmount    string `protobuf:"bytes,5,opt,name=cash_amount,json=cashAmount,proto3" json:"cash_amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CashAmount string `protobuf:"bytes,5,opt,name=cash_amount,json=cashAmount,proto3" json:"cash_amount,omitempty"`
+	// The same for those of them whose `settle_date` is before the business date, if there are any.
+	OverdueCount      *uint64 `protobuf:"varint,6,opt,name=overdue_count,json=overdueCount,proto3,oneof" json:"overdue_count,omitempty"`
+	OverdueCashAmount *string `protobuf:"bytes,7,opt,name=overdue_cash_amount,json=overdueCashAmount,proto3,oneof" json:"overdue_cash_amount,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InstructionTotal) Reset() {
@@ -536,6 +591,20 @@ func (x *InstructionTotal) GetCount() uint64 {
 func (x *InstructionTotal) GetCashAmount() string {
 	if x != nil {
 		return x.CashAmount
+	}
+	return ""
+}
+
+func (x *InstructionTotal) GetOverdueCount() uint64 {
+	if x != nil && x.OverdueCount != nil {
+		return *x.OverdueCount
+	}
+	return 0
+}
+
+func (x *InstructionTotal) GetOverdueCashAmount() string {
+	if x != nil && x.OverdueCashAmount != nil {
+		return *x.OverdueCashAmount
 	}
 	return ""
 }
@@ -945,19 +1014,21 @@ const file_open_items_proto_rawDesc = "" +
 	"\x12InstructionRequest\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
 	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
-	"\x03ref\x18\x03 \x01(\x04R\x03ref\"\x84\x01\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\"\xa6\x01\n" +
 	"\x13InstructionsRequest\x12\x19\n" +
 	"\x05state\x18\x01 \x01(\tH\x00R\x05state\x88\x01\x01\x12\x19\n" +
 	"\x05after\x18\x02 \x01(\tH\x01R\x05after\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x03 \x01(\x04H\x02R\x05limit\x88\x01\x01B\b\n" +
+	"\x05limit\x18\x03 \x01(\x04H\x02R\x05limit\x88\x01\x01\x12\x17\n" +
+	"\x04date\x18\x04 \x01(\tH\x03R\x04date\x88\x01\x01B\b\n" +
 	"\x06_stateB\b\n" +
 	"\x06_afterB\b\n" +
-	"\x06_limit\"\x8f\x01\n" +
+	"\x06_limitB\a\n" +
+	"\x05_date\"\x8f\x01\n" +
 	"\x11InstructionsReply\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x12B\n" +
 	"\finstructions\x18\x02 \x03(\v2\x1e.keelhaul.v1.InstructionRecordR\finstructions\x12\x17\n" +
 	"\x04next\x18\x03 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"\xb5\x03\n" +
+	"\x05_next\"\xa5\x05\n" +
 	"\x11InstructionRecord\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
 	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x14\n" +
@@ -976,17 +1047,28 @@ const file_open_items_proto_rawDesc = "" +
 	"\n" +
 	"buyer_side\x18\v \x01(\v2\x1c.keelhaul.v1.InstructionSideR\tbuyerSide\x12$\n" +
 	"\vwaiting_for\x18\f \x01(\tH\x00R\n" +
-	"waitingFor\x88\x01\x01B\x0e\n" +
-	"\f_waiting_for\"@\n" +
+	"waitingFor\x88\x01\x01\x12%\n" +
+	"\tshortfall\x18\r \x01(\x04B\x020\x01H\x01R\tshortfall\x88\x01\x01\x12,\n" +
+	"\x0fshortfall_asset\x18\x0e \x01(\rH\x02R\x0eshortfallAsset\x88\x01\x01\x120\n" +
+	"\x11shortfall_account\x18\x0f \x01(\rH\x03R\x10shortfallAccount\x88\x01\x01\x12!\n" +
+	"\treference\x18\x10 \x01(\tH\x04R\treference\x88\x01\x01B\x0e\n" +
+	"\f_waiting_forB\f\n" +
+	"\n" +
+	"_shortfallB\x12\n" +
+	"\x10_shortfall_assetB\x14\n" +
+	"\x12_shortfall_accountB\f\n" +
+	"\n" +
+	"_reference\"@\n" +
 	"\x19InstructionSummaryRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\tH\x00R\x05after\x88\x01\x01B\b\n" +
-	"\x06_after\"\xbf\x01\n" +
+	"\x06_after\"\xd3\x01\n" +
 	"\x12InstructionSummary\x12\x14\n" +
 	"\x03seq\x18\x01 \x01(\x04B\x020\x01R\x03seq\x125\n" +
 	"\x06totals\x18\x02 \x03(\v2\x1d.keelhaul.v1.InstructionTotalR\x06totals\x12:\n" +
 	"\tby_broker\x18\x03 \x03(\v2\x1d.keelhaul.v1.InstructionTotalR\bbyBroker\x12\x17\n" +
-	"\x04next\x18\x04 \x01(\tH\x00R\x04next\x88\x01\x01B\a\n" +
-	"\x05_next\"\xaa\x01\n" +
+	"\x04next\x18\x04 \x01(\tH\x00R\x04next\x88\x01\x01\x12\x12\n" +
+	"\x04date\x18\x05 \x01(\tR\x04dateB\a\n" +
+	"\x05_next\"\xb7\x02\n" +
 	"\x10InstructionTotal\x12\x1b\n" +
 	"\x06broker\x18\x01 \x01(\rH\x00R\x06broker\x88\x01\x01\x12\x1f\n" +
 	"\vwaiting_for\x18\x02 \x01(\tR\n" +
@@ -994,8 +1076,12 @@ const file_open_items_proto_rawDesc = "" +
 	"\x04cash\x18\x03 \x01(\rR\x04cash\x12\x18\n" +
 	"\x05count\x18\x04 \x01(\x04B\x020\x01R\x05count\x12\x1f\n" +
 	"\vcash_amount\x18\x05 \x01(\tR\n" +
-	"cashAmountB\t\n" +
-	"\a_broker\"]\n" +
+	"cashAmount\x12,\n" +
+	"\roverdue_count\x18\x06 \x01(\x04B\x020\x01H\x01R\foverdueCount\x88\x01\x01\x123\n" +
+	"\x13overdue_cash_amount\x18\a \x01(\tH\x02R\x11overdueCashAmount\x88\x01\x01B\t\n" +
+	"\a_brokerB\x10\n" +
+	"\x0e_overdue_countB\x16\n" +
+	"\x14_overdue_cash_amount\"]\n" +
 	"\x0fInstructionSide\x12\x16\n" +
 	"\x06agreed\x18\x01 \x01(\bR\x06agreed\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\bR\x04held\x12\x1e\n" +

@@ -14,7 +14,7 @@ use protox::prost_reflect::prost_types::{
 const IF_PRESENT: &str = r#"#[serde(skip_serializing_if = "Option::is_none")]"#;
 
 /// Fields, and the attributes that they have in place of the usual ones.
-const EXCEPTIONS: [(&str, &str); 9] = [
+const EXCEPTIONS: [(&str, &str); 10] = [
     // Only gRPC carries these.
     (
         "SubmitRequest.packed SubmitReply.packed SubmitReply.timing LogEntry.packed LogEntry.transaction
@@ -50,6 +50,7 @@ const EXCEPTIONS: [(&str, &str); 9] = [
         r#"#[serde(serialize_with = "crate::json::decimal", skip_serializing_if = "crate::json::is_zero")]
            #[schema(value_type = String, required = false)]"#,
     ),
+    ("AssetRecord.cycles", r#"#[serde(skip_serializing_if = "Vec::is_empty")] #[schema(required = false)]"#),
     ("QueryRequest.assets", "#[schema(required = false)]"),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
 ];

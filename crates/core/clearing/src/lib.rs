@@ -34,8 +34,8 @@ mod view;
 pub use asset::{Asset, Tracking};
 pub use demands::{Demands, REQUEST_STEPS_MAX};
 pub use execute::{
-    AllRules, Claim, Netting, SETTLE_COST_MAX, answer, call_rules, execute, execute_in_detail,
-    execute_movements, settlement_legs,
+    AllRules, Claim, Netting, SETTLE_COST_MAX, Shortfall, answer, call_rules, execute, execute_in_detail,
+    execute_movements, settlement_legs, try_settlement,
 };
 pub use feature_level::{FeatureLevel, TooOld};
 pub use footprint::{Ranges, Reach, Touch};

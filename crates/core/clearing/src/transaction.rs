@@ -143,6 +143,11 @@ impl Packed<Transaction> {
             0
         }
     }
+
+    /// Whether the venue's `set_date` or `close_day` may be among them. It decodes none.
+    pub fn may_end_day(&self) -> bool {
+        self.contains_pair([0, 0x08]) || self.contains_pair([0, 0x24])
+    }
 }
 
 impl Transaction {

@@ -3,7 +3,7 @@
 use keelhaul_clearing::{
     Account, AccountId, Amount, AssetId, Authority, BrokerId, Packed, Shard, Write, execute,
 };
-use keelhaul_image::{Builder, Piece, Section, Split, Spool, merge, pieces_of, writes_in};
+use keelhaul_image::{Builder, Piece, Section, Split, Spool, merge, pieces_of, sift_accounts, writes_in};
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Recording, State};
 use keelhaul_workload::conflict;
@@ -62,6 +62,31 @@ fn layered(writes: &[Write], merged_rounds: usize) -> Vec<(Section, Vec<Piece>)>
         }
     }
     sections
+}
+
+#[test]
+fn sifting_gives_just_the_accounts_that_are_wanted() {
+    for (merged_rounds, writes) in each_case().enumerate() {
+        let (whole, mut sifted) = (state_after(&writes, Shard::WHOLE), State::genesis(Shard::WHOLE));
+        let is_wanted = |account: &AccountId| account.0 % 3 != 1;
+        let opened = whole.writes().filter_map(|write| match write {
+            Write::Accounts { first, .. } => Some(first),
+            _ => None,
+        });
+        let mut wanted = Vec::from_iter(opened.chain([AccountId(777_777)]).filter(is_wanted));
+        wanted.sort_unstable();
+        for (section, pieces) in layered(&writes, merged_rounds % 5) {
+            let own = wanted.iter().copied().filter(|it| section == Section::Partition(it.partition()));
+            sift_accounts(&mut sifted, &pieces, &Vec::from_iter(own)).unwrap();
+        }
+        let kept = whole.writes().filter(|write| match write {
+            Write::Accounts { first: account, .. }
+            | Write::Balance { account, .. }
+            | Write::Authority { account, .. } => is_wanted(account),
+            _ => false,
+        });
+        assert!(sifted.writes().skip(sifted.catalog_writes().count()).eq(kept));
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@
 //! | `records`, `files`, `block_writer` | put those on the disk |
 //! | `reader`, `server` | read them back, and answer other nodes |
 //! | `compaction` | makes the next checkpoint |
+//! | `closes` | records why each instruction was open at a day's close |
 //! | `retention` | says what may be pruned, here and in the log |
 //! | `floors` | promises epochs to both logs, and keeps the base ledger's floor |
 //! | `scrub` | finds damage |
@@ -28,6 +29,7 @@ mod archive;
 mod backup;
 mod block_fetcher;
 mod block_writer;
+mod closes;
 mod compaction;
 mod files;
 mod floors;

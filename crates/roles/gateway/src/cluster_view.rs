@@ -380,6 +380,8 @@ impl ClusterView {
         };
         Overview {
             nodes: self.topology.nodes.iter().map(view).collect(),
+            shards: self.topology.shards,
+            publish: self.topology.publish,
             has_heard_all_reports: now > REPORT_TIMEOUT,
             is_connected: self.is_connected(now),
             outage: self.outage(now),

@@ -4,6 +4,7 @@ use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_protocol::{
     NodeId, Report, Role,
     api::{Code, Failure},
+    mirror::Publish,
     results::Progress,
     settlement::{BatchNumber, SettlementProgress},
 };
@@ -13,6 +14,10 @@ use keelhaul_protocol::{
 pub struct Overview {
     /// Every node.
     pub nodes: Vec<NodeView>,
+    /// How many shards the executors divide the accounts into.
+    pub shards: u16,
+    /// Which bodies go to the base ledger.
+    pub publish: Publish,
     /// Whether the gateway has run for so long that every node which is up must have reported.
     pub has_heard_all_reports: bool,
     /// Whether the gateway is in touch with a leader and a resolver.

@@ -20,21 +20,24 @@ use crate::{
 /// Each instruction's steps, in order.
 pub(crate) type Lives = BTreeMap<InstructionId, Vec<(Seq, Step)>>;
 
-/// The steps up to a transaction of some instructions, of all of which the account is a side.
+/// The steps up to a transaction of some instructions, each of which comes after the one side under which it is looked for.
 pub(crate) fn lives(
     view: &HistoryView,
-    account: AccountId,
-    ids: impl IntoIterator<Item = InstructionId>,
+    ids: impl IntoIterator<Item = (AccountId, InstructionId)>,
     to: Seq,
 ) -> io::Result<Lives> {
-    let mut lives = Lives::from_iter(ids.into_iter().map(|id| (id, Vec::new())));
+    let (mut keys, mut lives): (Vec<_>, Lives) = ids
+        .into_iter()
+        .map(|(account, id)| (instructions::key_of_steps(account, id), (id, Vec::new())))
+        .unzip();
     if lives.is_empty() {
         return Ok(lives);
     }
-    let mut keys = Vec::from_iter(lives.keys().map(|&id| instructions::key_of_steps(account, id)));
     keys.sort_unstable();
     let mut add = |seq, id, step| {
-        if let Some(life) = lives.get_mut(&id).filter(|_| seq <= to) {
+        // Its other side's key may be another instruction's, and then its steps are found twice.
+        if let Some(life) = lives.get_mut(&id).filter(|it| seq <= to && it.last().is_none_or(|it| it.0 < seq))
+        {
             life.push((seq, step));
         }
     };
@@ -66,7 +69,8 @@ pub(crate) fn own_reference(life: &[(Seq, Step)], at: Seq, reader: BrokerId) -> 
 
 /// The view must reach the query's `to`.
 pub(crate) fn history(view: &HistoryView, query: &StepsQuery) -> io::Result<Steps> {
-    let mut life = lives(view, query.id.seller, [query.id], query.to)?.remove(&query.id).unwrap_or_default();
+    let mut life =
+        lives(view, [(query.id.seller, query.id)], query.to)?.remove(&query.id).unwrap_or_default();
     let mut unindexed = None;
     for last in view.files.read_each(&view.catalog.runs, |run| instructions::last_unindexed(&view.files, run))
     {

@@ -12,6 +12,7 @@
 //! | `checker` | finds what is damaged in the store, and makes it again |
 //! | `readers`, `view`, `statement` | answer questions from the store and the tail together |
 //! | `moment` | the same for the whole book as of one transaction |
+//! | `closes` | the instructions that were open at each close |
 //! | `salvage` | reads the table of transactions back for a recovery |
 //!
 //! The historian has no state but what is in the store, and all slow work is done by its workers. It neither adds to
@@ -23,6 +24,7 @@ mod annexes;
 mod append;
 mod by_reference;
 mod checker;
+mod closes;
 mod draft;
 mod index;
 mod instructions;
@@ -45,6 +47,7 @@ use std::{io, ops::Range, time::Duration};
 
 pub use annexes::{FileAnnexes, annex_keys};
 use bytes::Bytes;
+pub use closes::CloseRecord;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Formats, Hash, Report, Time,

@@ -68,7 +68,8 @@ pub(crate) fn find(
     }
 
     let to = page.last().map_or(Seq(0), |line| line.seq);
-    let lives = instructions::lives(view, account, subjects.iter().filter_map(|it| it.instruction), to)?;
+    let lives =
+        instructions::lives(view, subjects.iter().filter_map(|it| Some((account, it.instruction?))), to)?;
     for (line, subject) in page.iter().zip(&mut subjects) {
         match subject.instruction {
             Some(id) => subject.reference = instructions::own_reference(&lives[&id], line.seq, reader),

@@ -14,8 +14,8 @@ mod sideline;
 use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{
-    BrokerId, Operation, Packed, RuleId, Rules, Status, Transaction, View, answer, execute_in_detail,
-    for_each_leg,
+    BrokerId, InstructionId, Operation, Packed, RuleId, Rules, Shortfall, Status, Transaction, View, answer,
+    execute_in_detail, for_each_leg, try_settlement,
 };
 use keelhaul_protocol::{Io, api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
 use keelhaul_rule_engine::Runner;
@@ -140,16 +140,14 @@ impl<'a> MeteredRules<'a> {
         Self { exact, runner, sideline, done, io, end, next_call: (0, 0), is_cut_short: false }
     }
 
-    /// The status that a transaction would have if it were next, unless this pass has no time left for its rule.
+    /// What would come of an instruction if it were settled next, unless this pass has no time left for its rule.
     /// A closed day counts last here, since brokers need to see overnight what else stops their instructions.
-    pub fn try_alone(&mut self, transaction: &Transaction) -> Option<Status> {
-        let mut view = Overlay { exact: self.exact, changes: Changes::default() };
-        view.reopen_day();
-        let status = match execute_in_detail(transaction, &mut view, self).0.status {
-            Status::Ok if self.exact.is_day_closed() => Status::DayClosed,
-            status => status,
+    pub fn try_alone(&mut self, id: InstructionId) -> Option<(Status, Option<Shortfall>)> {
+        let tried = match try_settlement(self.exact, id, self) {
+            (Status::Ok, _) if self.exact.is_day_closed() => (Status::DayClosed, None),
+            tried => tried,
         };
-        (!self.is_cut_short).then_some(status)
+        (!self.is_cut_short).then_some(tried)
     }
 
     /// Makes a call, or goes on with it. `None` leaves it to a later pass.

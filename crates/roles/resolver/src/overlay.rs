@@ -41,11 +41,6 @@ pub(crate) struct Overlay<'a> {
 }
 
 impl Overlay<'_> {
-    /// Hides that the day is closed.
-    pub fn reopen_day(&mut self) {
-        self.changes.closed_day = Some(Date(u32::MAX));
-    }
-
     fn held(&mut self, account: AccountId, asset: AssetId) -> &mut u64 {
         let exact = || self.exact.balance(account, asset);
         &mut self.changes.balances.entry((account, asset)).or_insert_with(exact).0

@@ -62,5 +62,6 @@ pub fn asset_record(
         tolerance: (has_level_4 && security.is_none()).then_some(record.tolerance.0),
         tracked: (has_level_4 && coupon.is_some()).then_some(record.tracking.is_some()),
         due: record.due().map(|date| date.to_string()),
+        cycles: Vec::new(),
     }
 }

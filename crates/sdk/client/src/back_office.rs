@@ -20,6 +20,13 @@ impl Client {
         )
     }
 
+    /// The same with each transaction packed, for [`Entry::unpack`](crate::Entry::unpack), which is far quicker.
+    pub async fn packed_entries(&self, from: Seq, limit: u64) -> Result<rpc::LogReply, Failure> {
+        let request =
+            rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, ..Default::default() };
+        call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)
+    }
+
     /// The legs of each of these results, which must be this key's own.
     pub async fn legs(&self, results: &Results) -> Result<Vec<Vec<rpc::Leg>>, Failure> {
         let mut legs = Vec::with_capacity(results.len());

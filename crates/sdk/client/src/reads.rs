@@ -46,6 +46,19 @@ pub struct Entry {
     pub outcome: Outcome,
 }
 
+impl Entry {
+    /// Reads one whose transaction came packed, unless it is from a later release.
+    pub fn unpack(entry: &rpc::LogEntry) -> Option<Self> {
+        let outcome = Outcome { status: entry.status.parse::<Status>().ok()?, amount: Amount(entry.amount) };
+        Some(Self {
+            seq: Seq(entry.seq),
+            transaction: postcard::from_bytes(&entry.packed).ok()?,
+            note: Notes::from_bytes(entry.packed_note.clone()).pop_front(),
+            outcome,
+        })
+    }
+}
+
 /// A stretch of the log, as far as the caller may see it.
 #[derive(Clone, Debug)]
 pub struct LogPage {
@@ -151,17 +164,7 @@ impl Client {
         let request =
             rpc::LogRequest { from: from.0, limit: Some(limit), packed: true, brief: true, generation: None };
         let reply = call!(self, SLOW_CALL_HEDGE_DELAY, get_log, request)?;
-        let decode = |entry: &rpc::LogEntry| {
-            let outcome =
-                Outcome { status: entry.status.parse::<Status>().ok()?, amount: Amount(entry.amount) };
-            Some(Entry {
-                seq: Seq(entry.seq),
-                transaction: postcard::from_bytes(&entry.packed).ok()?,
-                note: Notes::from_bytes(entry.packed_note.clone()).pop_front(),
-                outcome,
-            })
-        };
-        let entries = reply.entries.iter().map(decode).collect::<Option<_>>();
+        let entries = reply.entries.iter().map(Entry::unpack).collect::<Option<_>>();
         let entries =
             entries.ok_or_else(|| Code::Malformed.because("the cluster is newer than this client"))?;
         Ok(LogPage { entries, next: Seq(reply.next) })

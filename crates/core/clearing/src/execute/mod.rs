@@ -25,7 +25,7 @@ pub use events::Claim;
 pub use foresight::{call_rules, execute_movements};
 pub use imports::answer;
 pub use netting::Netting;
-pub use settlement::{SETTLE_COST_MAX, settlement_legs};
+pub use settlement::{SETTLE_COST_MAX, Shortfall, settlement_legs, try_settlement};
 
 use crate::{
     Account, Amount, Authority, BrokerId, Detail, Operation, Order, Outcome, Reason, Rules, SettledLeg,

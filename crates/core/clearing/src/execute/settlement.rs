@@ -1,5 +1,7 @@
 //! `settle`: instructions settle together, and only the net of their legs must be covered.
 
+use serde::{Deserialize, Serialize};
+
 use super::{
     Done, Netting, Stop,
     books::{count_open, ensure_movable, security},
@@ -9,8 +11,8 @@ use super::{
     rule_call::{self, Op},
 };
 use crate::{
-    AccountId, Amount, BrokerId, Instruction, Item, Leg, LegKind, Lifecycle, Record, Reserved, RuleId, Rules,
-    SettledLeg, Sides, Status, View, Write, pricing, transaction::ensure,
+    AccountId, Amount, AssetId, BrokerId, Instruction, InstructionId, Item, Leg, LegKind, Lifecycle, Record,
+    Reserved, RuleId, Rules, SettledLeg, Sides, Status, View, Write, pricing, transaction::ensure,
 };
 
 /// The most that `cost_max` may add up to, over the items of one `settle` whose assets have rules.
@@ -36,7 +38,7 @@ pub(super) fn settle(
     let Settlement { netting, legs, left, has_event, .. } = plan(view, by, items, rules)?;
     let nets = netting.into_nets();
     let balances = Vec::from_iter(nets.keys().map(|&(asset, account)| view.balance(account, asset)));
-    ensure_covered(view, &nets, &balances)?;
+    ensure_covered(view, &nets, &balances).map_err(|(status, _)| status)?;
 
     for ((&(asset, account), &net), before) in nets.iter().zip(balances).filter(|&((_, &net), _)| net != 0) {
         if has_event {
@@ -63,6 +65,29 @@ pub fn settlement_legs<'a>(
 ) -> Result<Vec<SettledLeg>, (Status, usize)> {
     let planned = plan(view, BrokerId::VENUE, items, rules);
     planned.map(|settlement| settlement.legs).map_err(|stop| (stop.status, stop.member.unwrap_or(0).into()))
+}
+
+/// How much more of an asset an account must have available.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub struct Shortfall {
+    pub account: AccountId,
+    pub asset: AssetId,
+    pub amount: Amount,
+}
+
+/// The status of the venue's `settle` of all of one instruction, were the day open, and what that lacks if it is not covered.
+pub fn try_settlement<'a>(
+    view: &'a impl View,
+    id: InstructionId,
+    rules: &mut impl Rules<Netting<'a>>,
+) -> (Status, Option<Shortfall>) {
+    let nets = match plan(view, BrokerId::VENUE, &[Item { id, quantity: None }], rules) {
+        Ok(settlement) => settlement.netting.into_nets(),
+        Err(stop) => return (stop.status, None),
+    };
+    let balances = Vec::from_iter(nets.keys().map(|&(asset, account)| view.balance(account, asset)));
+    ensure_covered(view, &nets, &balances).err().map_or((Status::Ok, None), |(status, it)| (status, Some(it)))
 }
 
 /// Steps 1 to 5 of every item, which only read.
@@ -144,13 +169,18 @@ impl<'a> Settlement<'a> {
 }
 
 /// Checks that what each account gives on balance is available. A lack of securities is named before one of cash.
-fn ensure_covered(view: &impl View, nets: &Nets, balances: &[Amount]) -> Result<(), Status> {
-    let mut has_cash = true;
-    for ((&(asset, account), &net), balance) in nets.iter().zip(balances) {
-        if net < 0 && -net > balance.0.saturating_sub(Reserved::of(view, account, asset).0).into() {
-            ensure(security(view, asset).is_err(), Status::ShortOfSecurities)?;
-            has_cash = false;
+fn ensure_covered(view: &impl View, nets: &Nets, balances: &[Amount]) -> Result<(), (Status, Shortfall)> {
+    let mut of_cash = Ok(());
+    for ((&(asset, account), &net), balance) in nets.iter().zip(balances).filter(|((_, net), _)| **net < 0) {
+        let lacking = -net - i128::from(balance.0.saturating_sub(Reserved::of(view, account, asset).0));
+        if lacking > 0 {
+            let amount = Amount(lacking.min(u64::MAX.into()) as u64);
+            let shortfall = Shortfall { account, asset, amount };
+            if security(view, asset).is_ok() {
+                return Err((Status::ShortOfSecurities, shortfall));
+            }
+            of_cash = of_cash.and(Err((Status::InsufficientFunds, shortfall)));
         }
     }
-    ensure(has_cash, Status::InsufficientFunds)
+    of_cash
 }

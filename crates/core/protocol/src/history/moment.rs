@@ -1,6 +1,9 @@
 //! Questions about the whole book as it stood after one transaction, which an archive answers from its history.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Date, Packed, Price, Seq};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, BrokerId, Date, Instruction, InstructionId, Packed, Price, Seq, Shortfall,
+    Status,
+};
 use serde::{Deserialize, Serialize};
 
 /// The most items in an archive's answer. They take about 3 MB.
@@ -74,6 +77,8 @@ pub enum MomentQuery {
     Accounts(PageQuery),
     /// The balances above 0, of one `asset` or of all, and perhaps the marks of the page's assets.
     Positions { page: PageQuery, asset: Option<AssetId>, with_marks: bool },
+    /// The instructions that were open at a day's close. Here `from` counts rows.
+    Instructions(PageQuery),
 }
 
 impl MomentQuery {
@@ -81,7 +86,7 @@ impl MomentQuery {
     pub fn reach(&self) -> Seq {
         match *self {
             Self::Day { through, .. } => through,
-            Self::Accounts(page) | Self::Positions { page, .. } => page.at,
+            Self::Accounts(page) | Self::Instructions(page) | Self::Positions { page, .. } => page.at,
         }
     }
 }
@@ -102,4 +107,30 @@ pub enum MomentResult {
     Day(Day),
     Accounts(Packed<(AccountId, BrokerId)>, Option<NextPage>),
     Positions(Packed<(AccountId, AssetId, Amount)>, Packed<(AssetId, Price)>, Option<NextPage>),
+    /// There is no page if the store has no record of that close.
+    Instructions(Option<InstructionPage>),
+}
+
+/// An instruction that was open at a close, as one reader sees it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// Its name.
+    pub id: InstructionId,
+    /// Its terms and flags then.
+    pub instruction: Instruction,
+    /// What a `settle` of it would have given, had the day been open.
+    pub status: Status,
+    /// What was lacking, if the reader carried the account that lacked it.
+    pub shortfall: Option<Shortfall>,
+    /// A side that the reader carried.
+    pub account: AccountId,
+}
+
+/// Some of a reader's instructions at a close.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InstructionPage {
+    /// Each with the `reference` of the reader's own `instruct`.
+    pub rows: Vec<(Unsettled, Option<String>)>,
+    /// The row to go on from.
+    pub next: Option<u64>,
 }

@@ -1,7 +1,7 @@
 //! Reading instructions, reservations and orders from a resolver.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, Instruction, InstructionId, Order, Ref, Reservation, Status, Table,
+    AccountId, AssetId, Instruction, InstructionId, Order, Ref, Reservation, Shortfall, Status, Table,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,8 +30,8 @@ pub struct ItemPage {
 /// Something that is agreed and not yet settled.
 #[derive(Clone, Debug, Serialize, Deserialize, derive_more::Unwrap)]
 pub enum OpenItem {
-    /// With the status that the venue's `settle` of all of it, and nothing else, would have now.
-    Instruction(InstructionId, Instruction, Status),
+    /// With the status that the venue's `settle` of all of it, and nothing else, would have now, and what the reader lacks for that.
+    Instruction(InstructionId, Instruction, Option<Shortfall>, Status),
     /// With its owner.
     Reservation(AccountId, Ref, Reservation),
     /// With its asset.

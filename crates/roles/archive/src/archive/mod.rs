@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Block, Limits, Lookup, LookupResult},
     epochs::EpochMessage,
+    history::moment::MomentQuery,
     ledger::Head,
     log::{LogIndex, LogMessage, SequencerStatus},
     results::ResultMessage,
@@ -25,6 +26,7 @@ use keelhaul_store::VenueStore;
 use crate::{
     backup::{Backup, Refill},
     block_fetcher::BlockFetcher,
+    closes::CloseRecorder,
     compaction::Compactor,
     files::Files,
     floors::FloorKeeper,
@@ -68,6 +70,7 @@ pub struct Archive {
     server: Server,
     delta_cutter: DeltaCutter,
     compactor: Compactor,
+    closes: CloseRecorder,
     backup: Backup,
     floors: FloorKeeper,
     scrub: Scrub,
@@ -118,6 +121,7 @@ impl Archive {
             topology: topology.clone(),
             compactor: Compactor::new(&files),
             delta_cutter: DeltaCutter::new(&files),
+            closes: CloseRecorder::new(&files, store.clone()),
             root_checker: RootChecker::new(&files),
             files,
             disk_watch,
@@ -237,6 +241,11 @@ impl Archive {
                 let lacking = Lookup::Moves { after, through: through.min(self.storage.moves.after) };
                 self.historian.ask((from, id), lacking, io.now());
             }
+            // To answer now would say that it has no record. The gateway asks again.
+            ArchiveMessage::Lookup {
+                lookup: Lookup::Moment { query: MomentQuery::Instructions(page), .. },
+                ..
+            } if self.closes.is_pending(&self.storage, page.at) => {}
             ArchiveMessage::Lookup { id, lookup } if self.is_for_historian(&lookup) => {
                 self.historian.ask((from, id), lookup, io.now());
             }
@@ -495,7 +504,8 @@ impl Archive {
     fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
         // One that filled the disk would keep the archive from ever pruning.
         let has_room = self.disk_watch.has_room_for(self.storage.checkpoints.newest.state().end);
-        if !has_room && !self.compactor.task.is_busy() {
+        let is_held = self.closes.holds_checkpoint(&self.storage, now) && !self.is_pressed(now);
+        if (!has_room || is_held) && !self.compactor.task.is_busy() {
             return Ok(Time::MAX);
         }
         let is_urgent = self.needs_snapshot(now);
@@ -567,6 +577,7 @@ impl Node for Archive {
             self.serve(io)?,
             self.fetch_blocks(io),
             self.run_timers(io)?,
+            self.closes.advance(&mut self.storage, &self.files, now),
             self.compact(now)?,
             self.keep_history(io)?,
             self.back_up(now, io)?,

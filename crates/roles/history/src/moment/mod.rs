@@ -26,6 +26,7 @@ use crate::{index::brokers::Carriers, parquet_file::ParquetFiles, view::HistoryV
 pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<MomentResult> {
     Ok(match query {
         MomentQuery::Day { date, through } => MomentResult::Day(day::find(view, date, through)),
+        MomentQuery::Instructions(page) => MomentResult::Instructions(crate::closes::page(view, page)?),
         MomentQuery::Accounts(page) => {
             let carriers = view.carriers(page.at);
             let (accounts, from) = accounts::page(view, &carriers, page)?;
@@ -50,7 +51,7 @@ fn next_page(carriers: &Carriers, from: Option<PositionKey>) -> Option<NextPage>
 }
 
 /// How much of the store one question may read, so that its answer comes before a gateway asks another archive too.
-struct Budget {
+pub(crate) struct Budget {
     /// A simulation has no clock, and counts row groups instead.
     deadline: Option<Instant>,
     group_count: usize,
@@ -60,11 +61,11 @@ impl Budget {
     const TIME: Duration = Duration::from_millis(300);
     const SIMULATED_GROUPS: usize = 48;
 
-    fn new(files: &ParquetFiles) -> Self {
+    pub fn new(files: &ParquetFiles) -> Self {
         Self { deadline: (!files.store.is_simulated()).then(|| Instant::now() + Self::TIME), group_count: 0 }
     }
 
-    fn is_spent(&self) -> bool {
+    pub fn is_spent(&self) -> bool {
         self.deadline
             .map_or(self.group_count >= Self::SIMULATED_GROUPS, |deadline| Instant::now() >= deadline)
     }

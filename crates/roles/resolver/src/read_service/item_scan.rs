@@ -4,8 +4,7 @@
 //! others, and stops after a fixed number of rows.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, BrokerId, InstructionId, Item, Lifecycle, Operation, Record, Ref, Reservation,
-    RowKey, Table, Transaction, View,
+    AccountId, AssetId, BrokerId, InstructionId, Lifecycle, Record, Ref, Reservation, RowKey, Table, View,
 };
 use keelhaul_protocol::{
     Io,
@@ -81,11 +80,15 @@ fn scan(
         let item = match key.table {
             Table::Instruction if carries(owner) || carries(other) => {
                 let id = InstructionId { seller: owner, buyer: other, reference: Ref(key.major) };
-                let operation = Operation::Settle { items: vec![Item { id, quantity: None }] };
-                let Some(status) = rules.try_alone(&Transaction { by: BrokerId::VENUE, operation }) else {
+                let Some((status, shortfall)) = rules.try_alone(id) else {
                     return Err(ItemPage { items, resume });
                 };
-                OpenItem::Instruction(id, Record::decode(value), status)
+                OpenItem::Instruction(
+                    id,
+                    Record::decode(value),
+                    shortfall.filter(|it| carries(it.account)),
+                    status,
+                )
             }
             Table::Reservation if carries(owner) || carries(Reservation::decode(value).pledge.to) => {
                 OpenItem::Reservation(owner, Ref(key.major), Record::decode(value))

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
 };
 
+use super::cycles::Cycles;
 use super::{moments::day, reads::not_carried, status::executed_with_doubt};
 use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
@@ -265,9 +266,10 @@ pub async fn asset(
     rpc::AssetRequest { asset }: rpc::AssetRequest,
 ) -> Result<rpc::AssetRecord, Failure> {
     let service = &caller.with_permit(Work::ReadingLatest(1)).await?;
-    let (found, date, level) =
-        service.read(Read::Assets(vec![AssetId(asset)]), None).await?.1.unwrap_assets();
-    let record = found.first().map(|it| typed::asset_record(it, date, level));
+    let (seq, found) = service.read(Read::Assets(vec![AssetId(asset)]), None).await?;
+    let (found, date, level) = found.unwrap_assets();
+    let cycles = Cycles::read(caller, service, &found, seq).await?;
+    let record = found.first().map(|it| cycles.add_to(typed::asset_record(it, date, level)));
     record.ok_or_else(|| Code::NotFound.because(format_args!("there is no asset {asset}")))
 }
 
@@ -285,8 +287,9 @@ pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc:
     caller.expect_items(PAGE_ASSETS as usize)?;
     let (seq, found) = service.read(read, None).await?;
     let (found, date, level) = found.unwrap_assets();
+    let cycles = Cycles::read(caller, service, &found, seq).await?;
     build(caller, found.len(), move || {
-        let mut assets = found.iter().map(|it| typed::asset_record(it, date, level));
+        let mut assets = found.iter().map(|it| cycles.add_to(typed::asset_record(it, date, level)));
         Ok(rpc::AssetsReply {
             seq: seq.0,
             assets: assets.by_ref().take(PAGE_ASSETS as usize).collect(),

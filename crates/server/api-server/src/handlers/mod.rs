@@ -1,6 +1,7 @@
 //! What each call means, and what a broker may see, whichever transport carried it.
 
 pub mod books;
+mod cycles;
 pub mod dry_run;
 pub mod feed;
 pub mod instruction_history;

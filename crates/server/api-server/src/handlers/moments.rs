@@ -8,10 +8,10 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
     history::moment::{Day, MomentQuery, MomentResult, NextPage, PAGE_ITEMS_MAX, PageQuery, PositionKey},
-    results::{Read, ReadResult, balances::BalanceQuery},
+    results::{Read, ReadResult, balances::BalanceQuery, open_items::OpenItem},
 };
 
-use super::{books::build, status::executed_with_doubt};
+use super::{books::build, open_items::show_instruction, status::executed_with_doubt};
 use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
 const LIMIT_DEFAULT: u64 = 10_000;
@@ -245,6 +245,35 @@ pub async fn accounts(caller: &Caller, request: rpc::AccountsRequest) -> Result<
             .iter()
             .map(|(account, broker)| rpc::CarriedAccount { account: account.0, broker: broker.0.into() });
         Ok(rpc::AccountsReply { at, accounts: shown.collect(), next, done_bps })
+    })
+    .await
+}
+
+/// A page of the instructions that were open at a date's close.
+pub(super) async fn instructions(
+    caller: &Caller,
+    date: String,
+    after: Option<String>,
+    limit: u64,
+) -> Result<rpc::InstructionsReply, Failure> {
+    let row = after.map_or(Ok(0), |it| it.parse());
+    let row = row.map_err(|_| Code::Malformed.because("`after` must be the `next` of an earlier page"))?;
+    let paging = Paging { at: None, date: Some(date), after: None, limit: Some(limit), generation: None };
+    let reading = Reading::begin(caller, paging, LIMIT_MAX).await?;
+    caller.expect_items(reading.limit as usize)?;
+    let query = PageQuery { from: PositionKey(row), ..reading.page(false)? };
+    let page = reading.ask(MomentQuery::Instructions(query)).await?.unwrap_instructions().ok_or_else(|| {
+        Code::NotFound.because(
+            "the store has no record of the instructions at that close: an earlier release closed it, or the record was lost",
+        )
+    })?;
+    build(caller, page.rows.len(), move || {
+        let shown = page.rows.into_iter().map(|(it, reference)| rpc::InstructionRecord {
+            reference,
+            ..show_instruction(OpenItem::Instruction(it.id, it.instruction, it.shortfall, it.status))
+        });
+        let next = page.next.map(|row| row.to_string());
+        Ok(rpc::InstructionsReply { seq: query.at.0, instructions: shown.collect(), next })
     })
     .await
 }

@@ -15,8 +15,8 @@ use keelhaul_protocol::{
     },
 };
 
-use super::books::check_carrier;
-use crate::{broker_quota::Work, caller::Caller, level};
+use super::{books::check_carrier, moments};
+use crate::{broker_quota::Work, caller::Caller, level, service::Service};
 
 const LIMIT_DEFAULT: u64 = 1_000;
 pub(super) const LIMIT_MAX: u64 = 10_000;
@@ -84,8 +84,8 @@ async fn page<T>(
     }
 }
 
-fn show_instruction(item: OpenItem) -> rpc::InstructionRecord {
-    let (id, instruction @ Instruction { deal, .. }, status) = item.unwrap_instruction();
+pub(super) fn show_instruction(item: OpenItem) -> rpc::InstructionRecord {
+    let (id, instruction @ Instruction { deal, .. }, shortfall, status) = item.unwrap_instruction();
     let side = |side| {
         let [agreed, held, cancelling] =
             [instruction.agreed, instruction.held, instruction.cancelling].map(|it| it.contains(side));
@@ -105,7 +105,16 @@ fn show_instruction(item: OpenItem) -> rpc::InstructionRecord {
         seller_side: side(Sides::SELLER),
         buyer_side: side(Sides::BUYER),
         waiting_for: (status != Status::Ok).then(|| wait.to_owned()),
+        shortfall: shortfall.map(|it| it.amount.0),
+        shortfall_asset: shortfall.map(|it| it.asset.0),
+        shortfall_account: shortfall.map(|it| it.account.0),
+        reference: None,
     }
+}
+
+/// As an instruction's `settle_date` is written, so that the two compare as text.
+pub(super) async fn business_date(service: &Service, min_seq: Option<Seq>) -> Result<String, Failure> {
+    Ok(service.read(Read::Assets(Vec::new()), min_seq).await?.1.unwrap_assets().1.to_string())
 }
 
 pub async fn instructions(
@@ -113,7 +122,7 @@ pub async fn instructions(
     request: rpc::InstructionsRequest,
 ) -> Result<rpc::InstructionsReply, Failure> {
     let is_known = |state: &str| {
-        ["matched", "ready"].contains(&state)
+        ["matched", "ready", "overdue"].contains(&state)
             || WAITS.iter().any(|&(_, word)| word == state)
             || state.parse().is_ok_and(|status| {
                 status == Status::Unmatched
@@ -121,15 +130,26 @@ pub async fn instructions(
             })
     };
     if !request.state.as_deref().is_none_or(is_known) {
-        return Err(
-            Code::Malformed.because("`state` must be matched, unmatched, ready, or a value of `waiting_for`")
-        );
+        return Err(Code::Malformed
+            .because("`state` must be matched, unmatched, ready, overdue, or a value of `waiting_for`"));
     }
+    let today = match (request.state.as_deref(), &request.date) {
+        (Some("overdue"), None) => Some(business_date(&caller.with_permit(WORK).await?, None).await?),
+        (Some("overdue"), date) => date.clone(),
+        _ => None,
+    };
     let is_wanted = |shown: &rpc::InstructionRecord| {
         request.state.as_deref().is_none_or(|state| {
             [&*shown.state, shown.waiting_for.as_deref().unwrap_or("ready")].contains(&state)
+                || today.as_ref().is_some_and(|today| shown.settle_date < *today)
         })
     };
+    if let Some(date) = request.date {
+        let limit = request.limit.unwrap_or(LIMIT_DEFAULT).clamp(1, LIMIT_MAX);
+        let mut page = moments::instructions(caller, date, request.after, limit).await?;
+        page.instructions.retain(is_wanted);
+        return Ok(page);
+    }
     let all = [RowKey::first(Table::Instruction, 0), RowKey::first(Table::Instruction, u32::MAX).last()];
     let show = |item| Some(show_instruction(item)).filter(is_wanted);
     let Page { seq, items, next } = page(caller, all, request.after, request.limit, show).await?;

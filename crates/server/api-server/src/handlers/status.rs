@@ -92,6 +92,8 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         backlog_seconds,
         outage: overview.outage,
         broker: broker.0.into(),
+        shards: overview.shards.into(),
+        publish: overview.publish.to_string(),
         rewrites: settled.map_or(0, |it| it.rewrites),
         generation: Some(caller.service.generation().recoveries.generation().to_string()),
         feature_level: progress.feature_level.max(level.unwrap_or(FeatureLevel::FIRST)).0.into(),

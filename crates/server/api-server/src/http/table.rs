@@ -206,13 +206,15 @@ table! {
 
     /// The caller's open instructions, with what each is waiting for.
     instructions: get "/v1/instructions" () (
-        /// Only those that are `matched`, `unmatched` or `ready`, or that have this as `waiting_for`.
+        /// Only those that are `matched`, `unmatched`, `ready` or `overdue`, or that have this as `waiting_for`.
         state: Option<String>,
         /// The `next` of the page before.
         after: Option<String>,
         /// The most to give. 1,000 unless given, and at most 10,000 are given.
-        limit: Option<u64>
-    ) => open_items::instructions(InstructionsRequest { state, after, limit }) -> InstructionsReply;
+        limit: Option<u64>,
+        /// Those that were open at the close of this business date, as they stood then.
+        date: Option<String>
+    ) => open_items::instructions(InstructionsRequest { state, after, limit, date }) -> InstructionsReply;
 
     /// The count and the cash of the caller's open instructions, by what they are waiting for.
     instruction_summary: get "/v1/instructions/summary" () (

@@ -19,8 +19,8 @@ const DEPTH_MAX: usize = 8;
 /// The roles whose folders a recovery reads.
 const ROLES: [Role; 3] = [Role::Archive, Role::Sequencer, Role::Ledger];
 /// Where a store keeps its objects, of which there may be millions.
-const STORE_FOLDERS: [&str; 8] =
-    ["backup", "drafts", "index", "leases", "legs", "set-aside", "snapshots", "transactions"];
+const STORE_FOLDERS: [&str; 9] =
+    ["backup", "closes", "drafts", "index", "leases", "legs", "set-aside", "snapshots", "transactions"];
 
 #[derive(Default)]
 pub struct Survivors {

@@ -1,0 +1,127 @@
+//! The instructions that were open at each day's close, and why, under `closes/` in the store.
+//!
+//! That depends on the whole state, so unlike the index it cannot be made again from the tables. A close has a list for
+//! each broker and one for the venue. They lie end to end in *parts*, and the *directory*, which is written last, says where.
+
+use std::{collections::BTreeMap, io, ops::Range};
+
+use bytes::Bytes;
+use keelhaul_clearing::{BrokerId, Packed, Seq};
+use keelhaul_protocol::history::moment::{InstructionPage, PageQuery, Unsettled};
+use keelhaul_store::{Store, VenueStore, if_intact};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    instructions,
+    moment::Budget,
+    parquet_file::{decode, encode},
+    view::HistoryView,
+};
+
+/// About 200 KB.
+const PART_ROWS: usize = 8_192;
+/// So many references are looked for at first, and then twice as many each time, while there is time.
+const FIRST_LOOKUPS: usize = 128;
+
+type Directory = BTreeMap<BrokerId, Range<u64>>;
+
+/// A close's objects, ready for the store.
+pub struct CloseRecord {
+    parts: Vec<(String, Bytes)>,
+    directory: (String, Bytes),
+}
+
+impl CloseRecord {
+    /// `open` has each instruction as the venue sees it after the transaction `at`, with its seller's and its buyer's broker.
+    pub fn new(store: &VenueStore, at: Seq, open: &[(Unsettled, [BrokerId; 2])]) -> Self {
+        // Each list is in order of the reader's own account, as the index is.
+        let mut listed = Vec::with_capacity(3 * open.len());
+        for (place, &(Unsettled { id, .. }, [seller, buyer])) in open.iter().enumerate() {
+            let readers = [(BrokerId::VENUE, id.seller), (seller, id.seller), (buyer, id.buyer)];
+            let is_new = |&nth: &usize| readers[..nth].iter().all(|it| it.0 != readers[nth].0);
+            listed.extend((0..3).filter(is_new).map(|nth| (readers[nth].0, readers[nth].1, place as u32)));
+        }
+        listed.sort_unstable();
+        let mut directory = Directory::new();
+        for (row, &(reader, ..)) in (0..).zip(&listed) {
+            directory.entry(reader).or_insert(row..row).end += 1;
+        }
+        let as_seen = |&(reader, account, place): &(BrokerId, _, u32)| {
+            let (it, [seller, buyer]) = open[place as usize];
+            let carrier = |account| if account == it.id.seller { seller } else { buyer };
+            let shortfall =
+                it.shortfall.filter(|it| [BrokerId::VENUE, carrier(it.account)].contains(&reader));
+            Unsettled { account, shortfall, ..it }
+        };
+        let parts = (0..).zip(listed.chunks(PART_ROWS)).map(|(part, rows)| {
+            object(store, part_key(at, part), &Packed::from_iter(rows.iter().map(as_seen)))
+        });
+        Self { parts: parts.collect(), directory: object(store, directory_key(at), &directory) }
+    }
+
+    /// Every archive stores the same bytes, so any number may do so at once.
+    pub fn store(&self, store: &VenueStore) -> io::Result<()> {
+        if !self.parts.is_empty() {
+            store.put_all(self.parts.clone())?;
+        }
+        store.put(&self.directory.0, self.directory.1.clone())
+    }
+}
+
+fn directory_key(at: Seq) -> String {
+    format!("closes/{:016}", at.0)
+}
+
+fn part_key(at: Seq, part: u64) -> String {
+    format!("{}-{part:06}", directory_key(at))
+}
+
+fn object(store: &VenueStore, key: String, value: &impl Serialize) -> (String, Bytes) {
+    let bytes = store.with_proof(&key, &encode(&(store.generation(), value)));
+    (key, bytes)
+}
+
+fn read<T: DeserializeOwned>(store: &VenueStore, key: &str, at: Seq) -> io::Result<Option<T>> {
+    if_intact(store.private().get(key).and_then(|bytes| {
+        let (generation, value) = decode(key, &bytes)?;
+        store.ensure_kept(key, generation, at.0).map(|()| value)
+    }))
+}
+
+/// A page of a carrier's list, from the row that the query's `from` counts. There is none if the store lacks it.
+pub(crate) fn page(view: &HistoryView, query: PageQuery) -> io::Result<Option<InstructionPage>> {
+    let (store, PageQuery { at, carrier, .. }) = (&view.files.store, query);
+    let budget = Budget::new(&view.files);
+    let directory = if at == Seq(0) { Some(Directory::new()) } else { read(store, &directory_key(at), at)? };
+    let Some(list) = directory.map(|it| it.get(&carrier).cloned().unwrap_or_default()) else {
+        return Ok(None);
+    };
+    let (first, mut page) = (list.start.saturating_add(query.from.0), InstructionPage::default());
+    if first >= list.end {
+        return Ok(Some(page));
+    }
+    let (part, skipped) = (first / PART_ROWS as u64, first as usize % PART_ROWS);
+    let Some(rows) = read::<Packed<Unsettled>>(store, &part_key(at, part), at)? else { return Ok(None) };
+    let rows =
+        Vec::from_iter(rows.iter().skip(skipped).take((list.end - first).min(query.limit.into()) as usize));
+
+    while page.rows.len() < rows.len() && (page.rows.is_empty() || !budget.is_spent()) {
+        let rest = &rows[page.rows.len()..];
+        let some = &rest[..rest.len().min(page.rows.len().max(FIRST_LOOKUPS))];
+        // The venue has a reference of its own only where it made the instruction.
+        let own = some.iter().filter(|it| carrier != BrokerId::VENUE || it.instruction.maker == carrier);
+        let lives = instructions::lives(view, own.map(|it| (it.account, it.id)), at)?;
+        let reference =
+            |it: &Unsettled| instructions::own_reference(lives.get(&it.id)?, Seq(at.0 + 1), carrier);
+        page.rows.extend(some.iter().map(|it| (*it, reference(it))));
+    }
+    let end = first + page.rows.len() as u64;
+    page.next = (end < list.end).then(|| end - list.start);
+    Ok(Some(page))
+}
+
+#[test]
+fn the_format_is_pinned() {
+    let schema = keelhaul_golden::Schema::default().with::<Directory>("a close's directory");
+    schema.with::<Unsettled>("a row of its parts").assert_pinned("history-close");
+}
