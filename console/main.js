@@ -3,12 +3,12 @@
 import { call, session } from "./api.js";
 import { Span, events } from "./figures.js";
 import { showNodes, showProcesses } from "./nodes.js";
-import { showInstructions } from "./open-items.js";
 import { brief, byId, duration, searchAddress, whole, write } from "./page.js";
 import { health, showHealth, showHottest, showReruns, showStages } from "./panels.js";
 import { WINDOW_MS, plot } from "./plot.js";
 import { showRecent } from "./recent.js";
 import { currentQuery, showFound } from "./search.js";
+import { showUnsettled } from "./unsettled.js";
 import { showUsage } from "./usage.js";
 
 const REFRESH_MS = 1000;
@@ -88,7 +88,7 @@ async function refresh() {
     show(samples.at(-1));
     showFound();
     byId("unsettled").hidden = status.feature_level < 2;
-    if (status.feature_level >= 2) showInstructions();
+    if (status.feature_level >= 2) showUnsettled();
     recent ??= showRecent(status).finally(() => (recent = null));
   }
   return null;
@@ -128,7 +128,7 @@ function followAddress() {
   if (linkedKey()) return useKey(linkedKey());
   byId("query").value = currentQuery();
   const before = subject;
-  subject = currentQuery().replace(/ (from|after) \S+$/, "");
+  subject = currentQuery().replace(/ (from|to|after) \S+$/, "");
   if (subject !== before) scrollTo({ top: 0 });
   if (session.key) showFound();
 }

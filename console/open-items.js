@@ -2,13 +2,12 @@
 
 import { call, page, session } from "./api.js";
 import { assetLink, cashOf, figure, inWords, learnSymbols } from "./assets.js";
-import { accountLink, byId, grid, html, link, note, paced, pager, table, update } from "./page.js";
+import { accountLink, grid, html, link, note, pager, table, whole } from "./page.js";
 import { hasClerk } from "./panels.js";
 
 const PAGE_ROWS = 20;
-const PANEL_ROWS = 8;
 
-const WAITS = {
+export const WAITS = {
   match: "agreement",
   date: "its date",
   hold: "a hold to be lifted",
@@ -18,43 +17,67 @@ const WAITS = {
 
 export const instructionLink = ({ seller, buyer, ref }) => link(`instruction ${seller}/${buyer}/${ref}`, `${seller}/${buyer}/${ref}`);
 
-function wait({ waiting_for: cause, seller_side }) {
+export function wait({ waiting_for: cause = "ready", seller_side }) {
   const key = (tone, text) => html("span", { class: `key ${tone}` }, text);
-  if (cause === undefined) return session.status && !hasClerk(session.status) ? key("amber", "a settle: no clerk is ready") : key("teal", "its turn");
+  if (cause === "ready") return session.status && !hasClerk(session.status) ? key("amber", "a settle: no clerk is ready") : key("teal", "its turn");
   if (cause === "day_closed") return key("blue", "the next business day");
-  if (cause === "match") return key("blue", `the ${seller_side.agreed ? "buyer" : "seller"}'s ${WAITS.match}`);
-  return key(["date", "hold"].includes(cause) ? "blue" : "amber", WAITS[cause] ?? cause);
+  if (cause === "match" && seller_side) return key("blue", `the ${seller_side.agreed ? "buyer" : "seller"}'s ${WAITS.match}`);
+  return key(["match", "date", "hold"].includes(cause) ? "blue" : "amber", WAITS[cause] ?? cause);
 }
 
-export async function instructions(state, after, limit = PAGE_ROWS) {
-  const { instructions, next } = await page("v1/instructions", { state: state?.toLowerCase(), after, limit }).catch((error) => {
-    const advice = `No instruction can wait for “${state}”. Try ${Object.keys(WAITS).join(", ")}.`;
+export async function instructionGrid(instructions) {
+  await learnSymbols(instructions.map(({ asset }) => asset));
+  const date = ({ settle_date }) => (settle_date < session.date ? html("span", { class: "bad" }, settle_date) : settle_date);
+  const row = (it) => [instructionLink(it), assetLink(it.asset), date(it), wait(it), figure(it.asset, it.quantity), inWords(cashOf(it.asset), it.cash_amount)];
+  return grid(["seller/buyer/ref", "asset", "settles on", "waiting for", "quantity", "cash"], instructions.map(row), 2);
+}
+
+export function filters() {
+  const ways = ["overdue", ...Object.keys(WAITS)].flatMap((cause) => [" · ", link(`instructions ${cause}`, cause)]);
+  return html("p", { class: "quiet" }, "List: ", link("instructions", "all"), ...ways);
+}
+
+export async function instructions(state, after) {
+  const { instructions, next } = await page("v1/instructions", { state: state?.toLowerCase(), after, limit: PAGE_ROWS }).catch((error) => {
+    const advice = `No instruction can wait for “${state}”. Try ${Object.keys(WAITS).join(", ")}, or overdue.`;
     throw error.code === "malformed" && !after ? { message: advice } : error;
   });
-  await learnSymbols(instructions.map(({ asset }) => asset));
-  const row = (it) => [instructionLink(it), assetLink(it.asset), it.settle_date, wait(it), figure(it.asset, it.quantity), inWords(cashOf(it.asset), it.cash_amount)];
-  const headings = ["seller/buyer/ref", "asset", "settles on", "waiting for", "quantity", "cash"];
-  const filters = Object.keys(WAITS).flatMap((cause) => [" · ", link(`instructions ${cause}`, cause)]);
   return [
-    instructions.length ? grid(headings, instructions.map(row), 2) : note(next ? "None so far." : "None."),
+    instructions.length ? await instructionGrid(instructions) : note(next ? "None so far." : "None."),
     ...pager(state ? `instructions ${state}` : "instructions", after, next),
-    html("p", { class: "quiet" }, "Show those waiting for: ", link("instructions", "anything"), ...filters),
+    filters(),
   ];
 }
 
-// The venue keeps no record of an instruction that is over, but for its transactions.
-function closedInstruction(name) {
-  const [seller, buyer] = name.split("/");
-  const never = session.broker === 0 ? "it was never given" : "it was never given for an account of yours";
+// Resolves to null if it is not open.
+export const openInstruction = (name) => call(`v1/instructions/${name}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
+
+function stepRow({ seq, date, tx, amount }) {
+  const step = {
+    instruct: amount === "0" ? "instructed" : "instructed, which matched",
+    set_hold: tx.held ? "put it on hold" : "lifted its hold",
+    cancel: amount === "0" ? "asked to cancel" : "cancelled",
+    settle: "settled",
+  }[tx.op];
+  return [link(`transaction ${seq}`, whole(seq)), date, Number(tx.by) === 0 ? "the venue" : `broker ${tx.by}`, step];
+}
+
+export async function instruction(name, from) {
+  const [it, life] = await Promise.all([openInstruction(name), page(`v1/instructions/${name}/history`, { from, limit: PAGE_ROWS }).catch((error) => error)]);
+  const terms = it ? await openTerms(it) : [];
+  // The history needs an archive, and the terms do not.
+  if (life.code && it) return [...terms, note(`No history: ${life.message}`)];
+  if (life.code) throw life.code === "not_found" ? { message: `It was never given${session.broker === 0 ? "" : " for an account of yours"}.` } : life;
+  const state = { settled: ["teal", "settled"], cancelled: ["red", "cancelled"], unknown: ["red", "not open, and not indexed"] }[life.state];
   return [
-    note(`It is not open. Either it has settled, or it was cancelled, or ${never}.`),
-    html("p", { class: "quiet" }, "A settlement is in the statements of ", link(`account ${seller}`), " and ", link(`account ${buyer}`), "."),
+    ...(state ? [table([["state", html("b", { class: state[0] }, state[1])]])] : terms),
+    html("div", { class: "life" }, grid(["seq", "business day", "by", "step"], life.entries.map(stepRow), 0)),
+    ...pager(`instruction ${name}`, from, life.next),
+    ...(life.known_from ? [note(`What happened before transaction ${whole(life.known_from)} is not indexed.`)] : []),
   ];
 }
 
-export async function instruction(name) {
-  const it = await call(`v1/instructions/${name}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
-  if (it === null) return closedInstruction(name);
+async function openTerms(it) {
   await learnSymbols([it.asset]);
   const side = (account, { agreed, held, cancelling }) => {
     const facts = [agreed ? "has agreed" : "has not agreed", ...(held ? ["holds it"] : []), ...(cancelling ? ["asks to cancel"] : [])];
@@ -62,6 +85,7 @@ export async function instruction(name) {
   };
   const rows = [
     ["waiting for", wait(it)],
+    ...(it.shortfall ? [["shortfall", `${inWords(it.shortfall_asset, it.shortfall)} in account ${it.shortfall_account}`]] : []),
     ["seller", side(it.seller, it.seller_side)],
     ["buyer", side(it.buyer, it.buyer_side)],
     ["asset", assetLink(it.asset)],
@@ -89,8 +113,3 @@ export async function orders(account, after, limit = PAGE_ROWS) {
   const headings = ["asset", "cycle", "cash to invest", "units to redeem"];
   return [...(rows.length ? [grid(headings, rows, 2)] : []), ...pager(`orders ${account}`, after, next)];
 }
-
-export const showInstructions = paced(async () => {
-  const excuse = (error) => [note(`Cannot be shown: ${error.message}`)];
-  update(byId("instructions"), await instructions(undefined, undefined, PANEL_ROWS).catch(excuse));
-});

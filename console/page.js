@@ -65,14 +65,14 @@ export function pager(query, after, next) {
 
 const REST_MS_MAX = 20_000;
 
-// Makes a refresh skip its turn while the last is under way, and then for twice as long as that took.
-export function paced(refresh) {
+// Makes a refresh skip its turn while the last is under way, and then for some times as long as that took.
+export function paced(refresh, times = 2) {
   let notBefore = 0;
   return () => {
     const began = performance.now();
     if (began < notBefore) return;
     notBefore = Infinity;
-    refresh().finally(() => (notBefore = performance.now() + Math.min(2 * (performance.now() - began), REST_MS_MAX)));
+    refresh().finally(() => (notBefore = performance.now() + Math.min(times * (performance.now() - began), REST_MS_MAX)));
   };
 }
 

@@ -38,17 +38,43 @@ export function showHealth(tone, text) {
 
 const hasLedger = (count) => 2 * count("ledger", (node) => node.ready) > count("ledger", () => true);
 
+const names = (nodes) => new Intl.ListFormat("en").format(nodes.map((node) => node.name));
+const areDown = (nodes) => `${names(nodes)} ${nodes.length === 1 ? "is" : "are"} down`;
+
+// A batch needs a root from every shard. An executor begins with the shard of its number, and may take another over.
+function lostShard({ nodes, shards }) {
+  const executors = nodes.filter((node) => node.role === "executor");
+  const shardOf = ({ name, metrics }) => metrics.shard ?? Number(name.split("-").at(-1)) % shards;
+  const held = new Set(executors.filter((node) => node.up && (node.ready || node.metrics.head_seq > 0)).map(shardOf));
+  const lost = Array.from({ length: shards }, (_, shard) => shard).filter((shard) => !held.has(shard));
+  const down = executors.filter((node) => !node.up && lost.includes(shardOf(node)));
+  if (down.length === 0) return null;
+  return `${areDown(down)}, and no other executor has ${lost.length === 1 ? `shard ${lost[0]}` : `${lost.length} of the shards`}`;
+}
+
+// A certificate needs all mirrors but one, and at least two.
+function lostMirrors({ nodes, publish }) {
+  const mirrors = nodes.filter((node) => node.role === "mirror");
+  const down = mirrors.filter((node) => !node.up);
+  const isShort = publish === "never" && down.length > 0 && mirrors.length - down.length < Math.max(mirrors.length - 1, 2);
+  return isShort ? `${areDown(down)}, and the other mirrors are too few for a certificate` : null;
+}
+
 // Why nothing more can become final, if that is so. The nodes keep the timers, so a reload clears no alarm.
-function settlementStop({ nodes }) {
-  const count = counter(nodes);
+function settlementStop(status) {
+  const count = counter(status.nodes);
   if (!hasLedger(count)) return "most of the base ledger is down or not ready";
   const stopped = ["executor", "poster"].find((role) => count(role, (node) => node.up) === 0);
   if (stopped) return `no ${stopped} is running`;
+  const lost = lostShard(status) ?? lostMirrors(status);
+  if (lost) return lost;
   if (count("poster", (node) => node.ready) === 0) return "no poster is ready";
-  const archives = nodes.filter((node) => node.role === "archive" && node.up);
-  const isStalled = archives.length > 0 && archives.every((node) => node.metrics.anchoring_stalled > 0);
-  return isStalled ? "no new batch reaches the base ledger" : null;
+  const archives = status.nodes.filter((node) => node.role === "archive" && node.up);
+  return archives.length > 0 && archives.every(reportsStall) ? archives[0].not_ready.replaceAll("`", "") : null;
 }
+
+// An archive that is not ready for this cause only reports the fault of another role.
+const reportsStall = (node) => node.up && node.metrics.anchoring_stalled > 0;
 
 export const hasClerk = ({ nodes }) => nodes.some((node) => node.role === "clerk" && node.ready);
 
@@ -69,7 +95,7 @@ export function health(status) {
   }
   const stopped = VITAL_ROLES.find((role) => count(role, (node) => node.up) === 0);
   if (stopped) return ["red", `No ${stopped} is running`];
-  const missing = VITAL_ROLES.find((role) => count(role, (node) => node.ready) === 0);
+  const missing = VITAL_ROLES.find((role) => count(role, (node) => node.ready || reportsStall(node)) === 0);
   if (missing) return ["red", `No ${missing} is ready`];
   if (outage) return ["red", `Transactions are refused: ${outage}`];
   if (stop) return ["red", `Settlement has stopped: ${stop}`];

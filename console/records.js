@@ -2,7 +2,7 @@
 
 import { call, session } from "./api.js";
 import { assetLink, cashOf, figure, inWords, learnSymbols, priceInWords } from "./assets.js";
-import { instructionLink } from "./open-items.js";
+import { instructionLink, openInstruction } from "./open-items.js";
 import { accountLink, decimal, grid, html, link, moment, table, whole } from "./page.js";
 import { stagesOf } from "./panels.js";
 
@@ -71,6 +71,14 @@ function field(name, value, asset, record) {
   return [name, name === "wasm" ? `a module of ${whole(atob(value).length)} bytes` : String(value)];
 }
 
+// The fields in which an `instruct` differs from the instruction that is open now.
+async function differences(tx) {
+  const open = await openInstruction(`${tx.seller}/${tx.buyer}/${tx.ref}`).catch(() => null);
+  await learnSymbols([open?.asset]);
+  const names = ["asset", "quantity", "cash_amount", "settle_date"].filter((name) => open && String(tx[name] ?? 0) !== String(open[name]));
+  return names.map((name) => ["differs", html("span", {}, `${name}: the other side has `, field(name, open[name], open.asset, open)[1])]);
+}
+
 export async function transaction(seq, from = 1) {
   const { entry, stage, batch } = await call(`v1/transactions/${seq}`);
   const place = batch === null ? "not sealed yet" : link(`batch ${batch}`);
@@ -85,11 +93,12 @@ export async function transaction(seq, from = 1) {
   const rows = [
     ["result", result],
     ...(entry.reason === undefined ? [] : [["reason", entry.reason]]),
+    ...(entry.tx.op === "instruct" && entry.status === "mismatch" ? await differences(entry.tx) : []),
     ...(entry.member === undefined ? [] : [["failed at", `member ${entry.member}, counted from 0`]]),
     ["sequenced", `${moment(entry.time)} UTC`],
     ["business day", entry.date],
     ...(entry.id === undefined ? [] : [["id", reference(entry.id, hash(entry.id))]]),
-    ...(entry.stream === undefined ? [] : [["reference", reference(`${entry.stream}/${entry.number}`)]]),
+    ...(entry.stream === undefined ? [] : [["stream", reference(`${entry.stream}/${entry.number}`)]]),
     ...fieldRows(entry.tx).filter((it) => !isWithheld(it)),
     ...("seller" in entry.tx && "ref" in entry.tx ? [["instruction", instructionLink(entry.tx)]] : []),
     ["in", place],
@@ -109,7 +118,7 @@ export async function transaction(seq, from = 1) {
 }
 
 export async function asset(number) {
-  const { asset, suspended, paying, forward, cycle, record_date, tracked, due, ...record } = await call(`v1/assets/${number}`);
+  const { asset, suspended, paying, forward, cycle, record_date, tracked, due, cycles = [], ...record } = await call(`v1/assets/${number}`);
   await learnSymbols([asset, record.cash]);
   const hasMatured = record.maturity <= session.date;
   const isUnmatured = record.maturity === undefined || record.maturity > session.date;
@@ -126,9 +135,11 @@ export async function asset(number) {
     [cycle === "closed", "blue", "A cycle of orders is closed, and waits for its price."],
     [cycle === "struck", "teal", "A cycle of orders has its price, and is being filled."],
   ];
+  const cycleRow = ({ cycle, orders, cash_amount, units }) => [cycle, whole(orders), inWords(record.cash, cash_amount), inWords(asset, units)];
   return [
     table(fieldRows(record, asset)),
     ...states.filter(([holds]) => holds).map(([, tone, text]) => html("p", { class: `key ${tone}` }, text)),
+    ...(cycles.length ? [grid(["cycle", "orders", "to invest", "to redeem"], cycles.map(cycleRow), 3)] : []),
     html("p", { class: "quiet" }, link(`holders ${asset}`, "its holders")),
   ];
 }

@@ -1,5 +1,5 @@
 // The search box. A bare number may be a transaction, an account or a batch, so it is looked up as all
-// three. A UUID is a request's id, `desk-7/1041` a reference on a stream, and anything else may be an asset's symbol.
+// three. A UUID is a request's id, `desk-7/1041` a reference on a stream, and anything else may be an asset's symbol, or else a transaction's `reference`.
 //
 // What is found is looked up again at every refresh, so a transaction can be watched becoming final.
 
@@ -10,9 +10,11 @@ import { instruction, instructions, orders, reservations } from "./open-items.js
 import { byId, html, note, paced, update, whole } from "./page.js";
 import { asset, batch, transaction } from "./records.js";
 import { account } from "./statement.js";
+import { unsettled } from "./unsettled.js";
 
 const REQUEST_SHOWN_MAX = 3;
 const ASSETS_SHOWN_MAX = 6;
+const REFERENCE_CHARACTERS_MAX = 35;
 
 // These may be abbreviated.
 const KINDS = { transaction, account, batch, asset };
@@ -25,6 +27,7 @@ const LISTS = {
   orders: [orders, " (?<of>\\d[\\d,]*)", (of) => `orders of account ${whole(of)}`],
   holders: [holders, " (?<of>\\d[\\d,]*)", (of) => `holders of asset ${whole(of)}`],
   instructions: [instructions, "(?: (?<of>[a-z_]+))?", (of) => `open instructions${of ? `: ${of}` : ""}`],
+  unsettled: [unsettled, "", () => "all that is unsettled"],
   instruction: [instruction, " (?<of>\\d+/\\d+/\\d+)", (of) => `instruction ${of}`],
 };
 
@@ -42,11 +45,11 @@ async function listCards(query) {
   return [];
 }
 
-async function card(kind, number, from) {
+async function card(kind, number, from, to) {
   const excuse = (error) => [
     note(error.code === "malformed" ? "That number is out of range." : error.message),
   ];
-  const parts = await KINDS[kind](number, from).catch(excuse);
+  const parts = await KINDS[kind](number, from, to).catch(excuse);
   return html("section", { class: `card ${kind}` }, html("h2", {}, `${kind} ${whole(number)}`), ...parts);
 }
 
@@ -70,6 +73,14 @@ async function sent(path, hasOtherMeaning = false) {
   }
 }
 
+// The transactions whose senders gave them this `reference`.
+async function referenceCards(reference) {
+  if ([...reference].length > REFERENCE_CHARACTERS_MAX || /^\.+$/.test(reference)) return [];
+  const { entries, next } = await call(`v1/references/${encodeURIComponent(reference)}?limit=${REQUEST_SHOWN_MAX}`);
+  const shown = await Promise.all(entries.map(({ seq }) => card("transaction", seq)));
+  return [...shown, ...(next ? [noteCard("There may be more with this reference, which `keelhaul show reference` lists.")] : [])];
+}
+
 async function symbolCards(query, show = (number) => card("asset", number)) {
   const { found, differsInCase } = await assetsCalled(query);
   const shown = await Promise.all(found.slice(0, ASSETS_SHOWN_MAX).map((number) => show(number)));
@@ -82,8 +93,13 @@ async function symbolCards(query, show = (number) => card("asset", number)) {
 
 async function cards(query) {
   if (query === "") return [];
+  const [, reference] = /^reference (.+)$/i.exec(query) ?? [];
+  if (reference) {
+    const found = await referenceCards(reference).catch((error) => [noteCard(error.message)]);
+    return found.length ? found : [noteCard(`No transaction that you may see has the reference “${reference}”.`)];
+  }
   if (/^[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}$/i.test(query)) return sent(`v1/requests/${query.toLowerCase()}`);
-  const [, word, digits, from] = /^([a-z]*)[\s#]*(\d[\d,]*)(?: from (\d+))?$/.exec(query.toLowerCase()) ?? [];
+  const [, word, digits, from, to] = /^([a-z]*)[\s#]*(\d[\d,]*)(?: from (\d+)| to (\d+))?$/.exec(query.toLowerCase()) ?? [];
   const isMeant = (kind) => (word ? kind.startsWith(word) || OTHER_WORDS[word] === kind : kind !== "asset");
   const kinds = digits ? Object.keys(KINDS).filter(isMeant) : [];
   const lists = await listCards(query);
@@ -99,12 +115,14 @@ async function cards(query) {
     isInstruction ? listCard("instruction", query) : [],
     symbol ? symbolCards(symbol, showAbout).catch(unsearchable) : [],
     isSpelledOut ? [] : symbolCards(query).catch(unsearchable),
-    ...kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from)),
+    ...kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from, to)),
     stream ? sent(`v1/streams/${encodeURIComponent(stream)}/${number}`, isInstruction) : [],
   ];
   const found = (await Promise.all(readings)).flat();
   if (found.length > 0) return found;
-  const examples = "“tx 88”, “account 7”, “accounts”, “instructions”, “batch 3”, a symbol, a request's id, or a reference such as “desk-7/1041”";
+  const referenced = await referenceCards(query).catch((error) => [noteCard(`The references cannot be searched: ${error.message}`)]);
+  if (referenced.length > 0) return referenced;
+  const examples = "“tx 88”, “account 7”, “accounts”, “instructions”, “batch 3”, a symbol, a request's id, a reference, or a stream's number such as “desk-7/1041”";
   return [noteCard(`Nothing is called “${query}”. Try ${examples}.`)];
 }
 

@@ -1,66 +1,58 @@
 // An account: its record, its balances, its open items and a page of its statement.
 
 import { balances } from "./accounts.js";
-import { call, session } from "./api.js";
+import { call, page, session } from "./api.js";
 import { assetLink, figure, learnSymbols } from "./assets.js";
 import { orders, reservations } from "./open-items.js";
 import { accountLink, grid, html, link, moment, note, whole } from "./page.js";
 
 const ITEMS_SHOWN_MAX = 8;
 const LINES_SHOWN_MAX = 12;
-const PAGE_LINES = 300;
+const PAGES_MAX = 8;
 
-// For each account, the first transaction of the lines that were last shown. No later search need look before it.
-const starts = new Map();
-
-// A statement cannot span a time in which another broker carried the account. Then this gives a page from before that
-// time, and `returns` says where the account came back.
-async function pageOf(account, from, to, limit) {
-  const ask = (last) => call(`v1/accounts/${account}/statement?from=${from}&to=${last}&limit=${limit}`);
-  return ask(to).catch(async (error) => {
+// A statement cannot span a time in which another broker carried the account. Then this gives a page from the near side
+// of that time, whose `next` leads to the other.
+async function pageOf(account, order, from, to, limit) {
+  const ask = (from, to) => page(`v1/accounts/${account}/statement`, { order, from, to, limit });
+  return ask(from, to).catch(async (error) => {
     if (error.code !== "forbidden" || !error.next) throw error;
-    return { ...(await ask(error.next - 1)), returns: Number(error.next) };
+    const near = await (order === "newest" ? pageOf(account, order, error.next, to, limit) : ask(from, error.next - 1));
+    return { ...near, next: near.next ?? (order === "newest" ? error.next - 1 : error.next) };
   });
 }
 
-// The API pages forwards only, so the latest lines are found by bisection. `before` holds the last lines before `low`,
-// and `after` all those after `high`.
-async function latestPage(account, end) {
-  let [low, high, before, after] = [starts.get(account) ?? 1, end, [], []];
-  for (let from = low; low <= high && after.length < LINES_SHOWN_MAX; from = Math.ceil((low + high) / 2)) {
-    const { lines, next, returns } = await pageOf(account, from, high, PAGE_LINES);
-    if (returns) {
-      starts.set(account, returns);
-      return latestPage(account, end);
-    }
-    if (!next) [high, after] = [from - 1, [...lines, ...after]];
-    else if (Number(next) > from && lines.length > 0) [low, before] = [Number(next), lines];
-    else throw { code: "unavailable", message: "the archives are behind" };
+// Going backwards, a page may be short and yet not the last.
+async function linesUpTo(account, to) {
+  let [lines, next] = [[], to];
+  for (let count = 0; count < PAGES_MAX && next !== undefined && lines.length < LINES_SHOWN_MAX; count++) {
+    const earlier = await pageOf(account, "newest", undefined, next, LINES_SHOWN_MAX - lines.length);
+    [lines, next] = [[...earlier.lines.toReversed(), ...lines], earlier.next];
   }
-  // A page ends with a whole transaction, so it may be short. Then nothing is known of the lines before it.
-  const lines = [...before, ...after].slice(-LINES_SHOWN_MAX);
-  if (lines.length === LINES_SHOWN_MAX) starts.set(account, Number(lines[0].seq));
-  return { lines };
+  return { lines, next };
 }
 
-function lineRow({ seq, time, kind, asset, amount, counterparty }) {
+function lineRow({ seq, time, kind, asset, amount, counterparty, reference = "" }) {
   const signed = html("span", { class: amount < 0 ? "" : "good" }, (amount < 0 ? "" : "+") + figure(asset, amount));
-  return [link(`transaction ${seq}`, whole(seq)), moment(time), kind, accountLink(counterparty), assetLink(asset), signed];
+  return [link(`transaction ${seq}`, whole(seq)), moment(time), kind, accountLink(counterparty), reference, assetLink(asset), signed];
 }
 
-async function statement(account, end, from) {
-  const page = await (from === undefined ? latestPage(account, end) : pageOf(account, from, end, LINES_SHOWN_MAX));
-  await learnSymbols(page.lines.map((line) => line.asset));
+// It goes forwards `from` a transaction, or else backwards from `to` or from the end.
+async function statement(account, end, from, to) {
+  const isForwards = from !== undefined;
+  const last = Math.min(to ?? end, end);
+  const { lines, next } = await (isForwards ? pageOf(account, "oldest", from, end, LINES_SHOWN_MAX) : linesUpTo(account, last));
+  await learnSymbols(lines.map((line) => line.asset));
+  const [earlier, later] = isForwards ? [from > 1 && from - 1, next] : [next, last < end && last + 1];
   const ways = [
-    link(`account ${account} from 1`, "← first lines"),
-    ...(page.next ? [" · ", link(`account ${account} from ${page.next}`, "next lines")] : []),
-    ...(page.returns && !page.next ? [" · ", link(`account ${account} from ${page.returns}`, "since it came back from another broker")] : []),
-    ...(from === undefined ? [] : [" · ", link(`account ${account}`, "latest")]),
+    link(`account ${account} from 1`, "first lines"),
+    ...(earlier ? [" · ", link(`account ${account} to ${earlier}`, "← earlier")] : []),
+    ...(later ? [" · ", link(`account ${account} from ${later}`, "later →")] : []),
+    ...(isForwards || to !== undefined ? [" · ", link(`account ${account}`, "latest")] : []),
   ];
-  const headings = ["seq", "time (UTC)", "kind", "counterparty", "asset", "amount"];
-  const lines = page.lines.length ? grid(headings, page.lines.map(lineRow)) : note("No lines.");
-  const part = from === undefined ? "the latest lines" : `from transaction ${whole(from)}`;
-  return [html("h3", {}, `statement: ${part} `, html("small", {}, ...ways)), html("div", { class: "statement" }, lines)];
+  const headings = ["seq", "time (UTC)", "kind", "counterparty", "reference", "asset", "amount"];
+  const part = isForwards ? `from transaction ${whole(from)}` : to === undefined ? "the latest lines" : `up to transaction ${whole(to)}`;
+  const shown = lines.length ? grid(headings, lines.map(lineRow)) : note("No lines.");
+  return [html("h3", {}, `statement: ${part} `, html("small", {}, ...ways)), html("div", { class: "statement" }, shown)];
 }
 
 async function record(number) {
@@ -69,7 +61,7 @@ async function record(number) {
   return [note(`Carried by ${broker === 0 ? "the venue" : `broker ${broker}`}${frozen ? ", and frozen" : ""}.${others}`)];
 }
 
-export async function account(number, from) {
+export async function account(number, from, to) {
   const { seq } = await call("v1/query", { accounts: [] });
   const section = async (name, list) => {
     const parts = session.status?.feature_level < 2 ? [] : await list(number, undefined, ITEMS_SHOWN_MAX).catch((error) => [note(error.message)]);
@@ -81,6 +73,6 @@ export async function account(number, from) {
     ...(await balances(number, undefined, ITEMS_SHOWN_MAX)),
     ...(await section("reservations", reservations)),
     ...(await section("orders", orders)),
-    ...(await statement(number, Number(seq), from).catch((error) => [note(`No statement: ${error.message}`)])),
+    ...(await statement(number, Number(seq), from, to).catch((error) => [note(`No statement: ${error.message}`)])),
   ];
 }

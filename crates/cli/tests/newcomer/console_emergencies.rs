@@ -5,7 +5,8 @@ use std::{fs, process::Command};
 use keelhaul_audit::LedgerSource;
 use keelhaul_base_ledger::http;
 use keelhaul_ledger_format::{Kind, Payload, Signed, SigningKey};
-use keelhaul_protocol::{Role, ledger::Request};
+use keelhaul_node::Options;
+use keelhaul_protocol::{Role, ledger::Request, mirror::Publish};
 use serde_json::Value;
 
 use crate::{
@@ -128,4 +129,48 @@ fn without_archives_the_recent_lists_are_marked_as_old() {
     desk.submit(payments(10, 1));
     desk.browser.see_text("#recent-problem", "Out of date");
     desk.browser.see_text("#batches-problem", "Out of date");
+}
+
+#[test]
+fn a_shard_whose_copies_are_all_down_stops_settlement_at_once_and_the_executors_are_named() {
+    let counts = [(Role::Executor, 3)].into();
+    let Some(mut desk) = Desk::open_on(Options { counts, shards: Some(2), ..Options::default() }) else {
+        return;
+    };
+    desk.browser.see_text("#health", "nodes healthy");
+    for name in ["executor-0", "executor-2"] {
+        desk.cluster.kill(name.parse().unwrap()).unwrap();
+        desk.browser.see_text(&format!("#{name} .work"), "down");
+        assert_eq!(desk.is_emergency(), name == "executor-2");
+    }
+    let alarm =
+        "Settlement has stopped: executor-0 and executor-2 are down and no other executor has shard 0";
+    assert_eq!(desk.texts("#health"), [alarm]);
+    // The archives notice much later, and are not blamed then either.
+    desk.submit(payments(10, 1));
+    (0..3).for_each(|it| _ = desk.browser.see_text(&format!("#archive-{it} .work"), "not ready"));
+    assert_eq!(desk.texts("#health"), [alarm]);
+    desk.cluster.restart("executor-2".parse().unwrap()).unwrap();
+    desk.browser.see_text("#health", "Serving, with executor-0 down");
+    assert_eq!(desk.browser.complaints, Vec::<Value>::new());
+}
+
+#[test]
+fn too_few_mirrors_stop_settlement_only_where_nothing_is_published() {
+    for publish in [Publish::Never, Publish::Overflow] {
+        let options = Options { mirrors: Some(3), publish: publish.into(), ..Options::default() };
+        let Some(mut desk) = Desk::open_on(options) else { return };
+        desk.browser.see_text("#health", "nodes healthy");
+        for name in ["mirror-0", "mirror-2"] {
+            assert!(!desk.is_emergency());
+            desk.cluster.kill(name.parse().unwrap()).unwrap();
+            desk.browser.see_text(&format!("#{name} .work"), "down");
+        }
+        let said = desk.texts("#health").remove(0);
+        assert_eq!(
+            said.starts_with("Settlement has stopped: mirror-0 and mirror-2 are down"),
+            publish == Publish::Never,
+            "{said}"
+        );
+    }
 }

@@ -36,7 +36,7 @@ fn an_instruction_names_whom_it_waits_for_and_missing_clerks_are_an_emergency() 
     desk.browser.see_text("#found .amber", "no clerk is ready");
     desk.browser.see_text(".emergency #health", "No clerk is ready");
     desk.cluster.restart("clerk-0".parse().unwrap()).unwrap();
-    desk.browser.see_text("#found", "Either it has settled, or it was cancelled");
+    desk.browser.see_text("#found", "state\nsettled");
     desk.browser.see_text("#health", "Serving");
     assert_eq!(desk.browser.complaints, Vec::<Value>::new());
 }

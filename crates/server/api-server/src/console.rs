@@ -27,6 +27,7 @@ const FILES: &[(&str, &str)] = &files![
     "page.js",
     "panels.js",
     "plot.js",
+    "unsettled.js",
     "usage.js",
     "search.js"
 ];
