@@ -16,7 +16,10 @@ use keelhaul_client::{
 use keelhaul_manifest::{DEFAULT_PATH, Manifest};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::amounts::{AssetArg, Lookup, Measure};
+use crate::{
+    amounts::{AssetArg, Lookup, Measure},
+    unsettled::explain_mismatch,
+};
 
 /// A cluster that does not answer the first call in this time is taken to be down.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -206,7 +209,15 @@ impl PaymentArgs {
             let (by, measure) = (BrokerId(status.broker.try_into()?), Measure::of_result(&operation));
             let transaction = Transaction { by, operation };
             transaction.check().and(self.note().check())?;
-            let (seq, Amount(number)) = sole_result(&self.send(&client, transaction).await?)?;
+            let mut results = self.send(&client, transaction.clone()).await?;
+            if let (
+                Operation::Instruct { id, deal, .. },
+                Some(&(seq, Outcome { status: Status::Mismatch, .. })),
+            ) = (&transaction.operation, results.first())
+            {
+                results.reasons.extend(explain_mismatch(&client, *id, **deal).await.map(|why| (seq, why)));
+            }
+            let (seq, Amount(number)) = sole_result(&results)?;
             let words = match measure {
                 Some((measure, Some(asset))) => lookup.catalog.words(asset.0, measure, number),
                 _ => number.to_string(),

@@ -22,7 +22,9 @@ impl Listing {
         asset_of: impl Fn(&T) -> u32,
         row: impl Fn(T, &Catalog) -> [String; COLUMNS],
     ) -> anyhow::Result<()> {
-        let line = |cells: [String; COLUMNS]| cells.map(|cell| format!("{cell:>20}")).join(" ");
+        let line = |cells: [String; COLUMNS]| {
+            cells.map(|cell| format!("{cell:>20}")).join(" ").trim_end().to_owned()
+        };
         let mut text = if self.json { String::new() } else { line(headings.map(String::from)) + "\n" };
         let (mut after, mut assets) = (None, Catalog::default());
         loop {
@@ -38,5 +40,28 @@ impl Listing {
                 return Ok(());
             }
         }
+    }
+}
+
+/// Prints the first rows under their headings, each column as wide as it needs, or nothing if there are none.
+pub fn print_table<const COLUMNS: usize>(
+    headings: [&str; COLUMNS],
+    rows: impl ExactSizeIterator<Item = [String; COLUMNS]>,
+) {
+    const ROWS_MAX: usize = 25;
+    let count = rows.len();
+    let lines = Vec::from_iter(
+        (count > 0).then(|| headings.map(String::from)).into_iter().chain(rows.take(ROWS_MAX)),
+    );
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| lines.iter().map(|it| it[column].chars().count()).max().unwrap_or(0));
+    for line in &lines {
+        say!(
+            "{}",
+            String::from_iter(line.iter().zip(widths).map(|(cell, width)| format!("  {cell:>width$}")))
+        );
+    }
+    if count > ROWS_MAX {
+        say!("and {} more, which --json lists.", count - ROWS_MAX);
     }
 }

@@ -14,6 +14,7 @@ mod ledger;
 mod listing;
 mod open_item;
 mod sheet;
+mod unsettled;
 
 use std::process::{ExitCode, Termination};
 

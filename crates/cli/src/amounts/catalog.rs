@@ -30,9 +30,13 @@ pub struct Catalog {
 
 impl Catalog {
     pub async fn of_all(client: &Client) -> Result<Self, Failure> {
+        client.assets().await.map(Self::of)
+    }
+
+    pub fn of(records: Vec<AssetRecord>) -> Self {
         let mut catalog = Self::default();
-        catalog.extend(client.assets().await?);
-        Ok(catalog)
+        catalog.extend(records);
+        catalog
     }
 
     /// Learns those of these assets that exist, and their cash.

@@ -10,7 +10,7 @@ use indicatif::ProgressBar;
 use keelhaul_audit::{Audit, Executed};
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, LegKind, Note, Seq, SettledLeg};
 use keelhaul_client::{Client, Code, Entry};
-use page_size::PageSize;
+pub(super) use page_size::PageSize;
 use tokio::task::block_in_place;
 
 use crate::{

@@ -1,13 +1,16 @@
 //! `keelhaul instruction`.
 
+mod history;
+
 use anyhow::{Context, bail};
-use keelhaul_clearing::{Date, Deal, InstructionId, Item, Operation};
+use keelhaul_clearing::{AssetId, Date, Deal, InstructionId, Item, Operation};
 use keelhaul_client::rpc::InstructionRecord;
 
 use crate::{
     amounts::{AmountArg, AssetArg, Catalog, Measure},
     cluster::PaymentArgs,
     listing::Listing,
+    unsettled::Summary,
 };
 
 /// Agree, hold, cancel, settle or list deliveries between two brokers
@@ -67,9 +70,23 @@ enum Action {
     },
     /// Print one as JSON
     Show(Named),
+    /// Print all that has happened to one, and whether it is open, settled or cancelled
+    History {
+        #[command(flatten)]
+        named: Named,
+        /// Print its entries as JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Add your open ones up, by what they are waiting for
+    Summary {
+        /// Print it as JSON, and for the venue by broker too
+        #[arg(long)]
+        json: bool,
+    },
     /// List your open ones, and what each is waiting for
     List {
-        /// Only those that are matched, unmatched or ready, or that wait for this, such as cash
+        /// Only those that are matched, unmatched, ready or overdue, or that wait for this, such as cash
         #[arg(long)]
         state: Option<String>,
         #[command(flatten)]
@@ -128,8 +145,22 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
             say!("{}", serde_json::to_string_pretty(&client.instruction(id).await?)?);
             Ok(())
         }),
+        Action::History { named: Named { id }, json } => {
+            cluster.run(async |client, _| history::print(&client, id, json).await)
+        }
+        Action::Summary { json } => cluster.run(async |client, _| {
+            let (summary, mut assets) = (Summary::read(&client).await?, Catalog::default());
+            assets.fetch(&client, summary.totals.iter().map(|it| it.cash)).await?;
+            if json {
+                say!("{}", serde_json::to_string(&summary)?)
+            } else {
+                summary.print(&assets)
+            }
+            Ok(())
+        }),
         Action::List { state, listing } => cluster.run(async |client, _| {
-            let headings = ["instruction", "asset", "quantity", "cash", "settle date", "waiting for"];
+            let headings =
+                ["instruction", "asset", "quantity", "cash", "settle date", "waiting for", "shortfall"];
             let page = async |after| {
                 client.instructions(state.as_deref(), after).await.map(|it| (it.instructions, it.next))
             };
@@ -138,13 +169,17 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
     }
 }
 
-fn row(it: InstructionRecord, assets: &Catalog) -> [String; 6] {
+fn row(it: InstructionRecord, assets: &Catalog) -> [String; 7] {
     [
         format!("{}/{}/{}", it.seller, it.buyer, it.r#ref),
-        it.asset.to_string(),
+        assets.name(AssetId(it.asset)),
         assets.words(it.asset, Measure::Quantity, it.quantity),
         assets.words(it.asset, Measure::Cash, it.cash_amount),
         it.settle_date,
         it.waiting_for.unwrap_or("nothing".into()),
+        it.shortfall_asset
+            .zip(it.shortfall)
+            .map(|(asset, it)| assets.words(asset, Measure::Quantity, it))
+            .unwrap_or_default(),
     ]
 }

@@ -8,6 +8,7 @@ mod balance;
 mod bench;
 mod bootstrap;
 mod challenge;
+mod close_day;
 mod compile_rule;
 mod completions;
 mod demo;
@@ -29,6 +30,7 @@ mod prove;
 mod reap;
 mod recover;
 mod replay;
+mod report;
 mod reservation;
 mod resume;
 mod rotate;
@@ -81,6 +83,8 @@ commands! {
     Order: order,
     Event: event,
     OpenDay: open_day,
+    CloseDay: close_day,
+    Report: report,
     Set: set,
     Balance: balance,
     Statement: statement,

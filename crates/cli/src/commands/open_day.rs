@@ -9,6 +9,7 @@ mod report;
 
 use std::{
     collections::BTreeSet,
+    path::{Path, PathBuf},
     process::ExitCode,
     time::{Duration, Instant},
 };
@@ -20,7 +21,12 @@ use keelhaul_client::Client;
 use keelhaul_protocol::Role;
 use plan::{Plan, State};
 
-use crate::cluster::{ClusterArgs, submit_alone};
+use crate::{
+    amounts::Catalog,
+    cluster::{ClusterArgs, submit_alone},
+    output::open_input,
+    sheet::Calendar,
+};
 
 /// Brokers' transactions wait behind a request, so it is kept well below the largest.
 const REQUEST_TRANSACTIONS: usize = 2_000;
@@ -34,9 +40,12 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// run again, which declares what is left. Exits with 2 if the day is open but some payment could not be declared.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The new business date, or the current one to declare what is overdue
-    #[arg(value_name = "YYYY-MM-DD")]
-    date: Date,
+    /// The new business date, or the current one to declare what is overdue, or `next` for the first after a closed day
+    #[arg(value_name = "YYYY-MM-DD|next", value_parser = parse_day)]
+    day: Day,
+    /// A CSV file whose column `closed` has the weekdays and the dates that are no business days
+    #[arg(long, value_name = "FILE")]
+    calendar: Option<PathBuf>,
     /// Do it
     #[arg(long)]
     confirm: bool,
@@ -47,26 +56,45 @@ pub struct Args {
     cluster: ClusterArgs,
 }
 
+#[derive(Clone, Copy)]
+enum Day {
+    Next,
+    On(Date),
+}
+
+fn parse_day(text: &str) -> Result<Day, String> {
+    if text == "next" {
+        Ok(Day::Next)
+    } else {
+        text.parse().map(Day::On).map_err(|form| format!("{form}, or `next`"))
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let read = |path: &Path| Calendar::read(open_input(path)?).with_context(|| path.display().to_string());
+    let calendar = args.calendar.as_deref().map(read).transpose()?;
     let mut is_complete = true;
     args.cluster.run(async |client, status| {
         ensure!(status.broker == u32::from(BrokerId::VENUE.0), "only the venue's key can open a day");
         let Bonds { at, today, list: bonds } = Bonds::read(&client).await?;
-        ensure_can_move(&client, today, args.date).await?;
         let level = FeatureLevel(status.feature_level.try_into()?);
+        let date = choose(&client, args.day, calendar.as_ref(), level, today).await?;
+        ensure_can_move(&client, today, date).await?;
         if level == FeatureLevel::FIRST {
             remark!("warning: coupons and redemptions are declared only after `keelhaul activate 4`");
         }
-        ensure_none_is_missed(&bonds, level, today, args.date)?;
-        let mut plan = Plan::new(today, args.date);
-        plan.is_closed = level >= FeatureLevel::FOURTH && is_closed(&client, args.date).await?;
+        ensure_none_is_missed(&bonds, level, today, date)?;
+        let mut plan = Plan::new(today, date);
+        plan.is_closed = level >= FeatureLevel::FOURTH && is_closed(&client, date).await?;
         plan.add(&client, &bonds, at).await?;
+        let mut assets = Catalog::default();
         if !args.json {
-            report::before(&plan);
+            assets.fetch(&client, plan.payments.values().map(|it| it.cash.0)).await?;
+            report::before(&plan, &assets);
         }
         if args.confirm {
-            if args.date > today {
-                let moved = submit_alone(&client, BrokerId::VENUE, Operation::SetDate { date: args.date });
+            if date > today {
+                let moved = submit_alone(&client, BrokerId::VENUE, Operation::SetDate { date: date });
                 moved.await.context("cannot move the date")?;
             }
             if level >= FeatureLevel::FOURTH {
@@ -79,12 +107,39 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         match (args.json, args.confirm) {
             (true, _) => say!("{}", serde_json::to_string(&plan)?),
-            (false, true) => report::after(&plan),
+            (false, true) => report::after(&plan, &assets),
             (false, false) => say!("Nothing was changed. To do this, add --confirm."),
         }
         Ok(())
     })?;
     Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::from(2) })
+}
+
+/// The date to open. `next` is relative, so it needs a closed day, which its own first run ends.
+async fn choose(
+    client: &Client,
+    day: Day,
+    calendar: Option<&Calendar>,
+    level: FeatureLevel,
+    today: Date,
+) -> anyhow::Result<Date> {
+    let date = match (day, calendar) {
+        (Day::On(date), None) => return Ok(date),
+        (Day::On(date), Some(calendar)) => calendar.ensure_open(date).map(|()| date)?,
+        (Day::Next, None) => bail!("`next` needs --calendar, which says what the business days are"),
+        (Day::Next, Some(calendar)) => {
+            ensure!(
+                level >= FeatureLevel::FOURTH && is_closed(client, today).await?,
+                "{today} is open, and `next` needs a closed day: run `keelhaul close-day {today}`, \
+                 or to finish opening it, `keelhaul open-day {today}`"
+            );
+            calendar.next_after(today)?
+        }
+    };
+    if let Some(year) = calendar.and_then(|it| it.ends_before(date)) {
+        remark!("warning: the calendar has no holiday after {year}");
+    }
+    Ok(date)
 }
 
 async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Result<()> {
@@ -98,7 +153,7 @@ async fn ensure_can_move(client: &Client, today: Date, date: Date) -> anyhow::Re
 }
 
 /// Whether this is the business date, and has had its `close_day`.
-async fn is_closed(client: &Client, date: Date) -> anyhow::Result<bool> {
+pub async fn is_closed(client: &Client, date: Date) -> anyhow::Result<bool> {
     let tried = client.dry_run(&by_venue([Operation::CloseDay { date }])).await?;
     Ok(tried.results.iter().any(|result| result.status == Status::AlreadyExists.name()))
 }

@@ -1,12 +1,13 @@
 //! `keelhaul order`.
 
+use anyhow::ensure;
 use keelhaul_clearing::{AccountId, Operation, RANGE_ACCOUNTS_MAX, WHOLE_PPM};
-use keelhaul_client::rpc::OrderRecord;
+use keelhaul_client::rpc::{CycleTotals, OrderRecord};
 
 use crate::{
-    amounts::{AmountArg, AssetArg, Catalog, Measure},
+    amounts::{AmountArg, AssetArg, Catalog, Lookup, Measure},
     cluster::PaymentArgs,
-    listing::Listing,
+    listing::{Listing, print_table},
 };
 
 /// Deal in a fund or a new bond at a price that is not yet known: order, cut off, strike and fill
@@ -55,6 +56,12 @@ enum Action {
         account: AccountId,
         #[command(flatten)]
         listing: Listing,
+    },
+    /// For the issuer's agent: print how many orders each cycle has, and their cash and units
+    Totals {
+        /// The fund or bond, by its id or its symbol
+        #[arg(long)]
+        asset: AssetArg,
     },
     /// For the issuer's agent: close the open cycle
     CutOff {
@@ -114,6 +121,24 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
                 [it.asset.to_string(), it.cycle, cash, assets.words(it.asset, Measure::Quantity, it.units)]
             };
             listing.print(&client, ["asset", "cycle", "cash", "units"], page, |it| it.asset, row).await
+        }),
+        Action::Totals { asset } => cluster.run(async |client, _| {
+            let mut lookup = Lookup::new(&client);
+            let record = client.asset(lookup.asset(&asset).await?).await?;
+            ensure!(record.forward() || !record.cycles.is_empty(), "{} takes no orders", record.symbol);
+            ensure!(!record.cycles.is_empty(), "only the issuer's agent and the venue see a cycle's totals");
+            lookup.catalog.fetch(&client, [record.asset]).await?;
+            let words = |measure, amount: u64| lookup.catalog.words(record.asset, measure, amount);
+            let row = |it: CycleTotals| {
+                let (cash, units) =
+                    (words(Measure::Cash, it.cash_amount), words(Measure::Quantity, it.units));
+                [it.cycle, it.orders.to_string(), cash, units]
+            };
+            print_table(
+                ["cycle", "orders", "to invest", "to redeem"],
+                record.cycles.iter().cloned().map(row),
+            );
+            Ok(())
         }),
         Action::CutOff { asset } => {
             cluster.submit_about(&asset, |asset| Operation::CutOff { asset }, |_| "the cycle is closed")

@@ -4,6 +4,8 @@
 //! operations, and a row is checked by what checks JSON. docs/reference/csv.md is the format.
 
 mod accounts;
+mod books;
+mod calendar;
 mod cells;
 mod claims;
 mod fields;
@@ -19,6 +21,8 @@ use std::{
 
 use accounts::Accounts;
 use anyhow::Context;
+pub use books::{Books, read_books};
+pub use calendar::Calendar;
 pub use cells::write_row;
 pub use claims::{Claim, Held};
 use keelhaul_clearing::{BrokerId, files::Line};

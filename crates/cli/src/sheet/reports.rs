@@ -51,6 +51,11 @@ impl<'a> Report<'a> {
         self.output.finish()
     }
 
+    /// For a file that is always CSV.
+    pub fn rows<const COLUMNS: usize>(&mut self, rows: &[[String; COLUMNS]]) -> anyhow::Result<()> {
+        self.output.write_all(rows, write_row)
+    }
+
     /// Only CSV needs each result's transaction and note.
     pub fn results<'b>(
         &mut self,
@@ -138,11 +143,13 @@ impl<'a> Report<'a> {
 impl Names {
     /// The cells of an asset and of an amount of it.
     pub fn holding(&self, asset: AssetId, amount: Amount) -> [String; 2] {
+        [self.assets.name(asset), self.amount(asset, amount.0.into())]
+    }
+
+    /// The cell of an amount, or of a sum or a difference of some.
+    pub fn amount(&self, asset: AssetId, amount: i128) -> String {
         let unit = self.assets.unit(asset, Measure::Quantity);
-        [
-            self.assets.name(asset),
-            unit.map_or_else(|_| format!("{amount}{SMALLEST_UNITS}"), |it| it.number(amount.0)),
-        ]
+        unit.map_or_else(|_| format!("{amount}{SMALLEST_UNITS}"), |it| it.number(amount))
     }
 
     /// A transaction's JSON object, with each value as the text of its cell.

@@ -23,8 +23,8 @@ pub fn find<'a>(
             return false;
         }
         let (digits, tail) = rest.split_at(rest.find(|it| !is_digit(it)).unwrap_or(rest.len()));
-        // Another 0 leaves decimals as they are, and keeps them from looking like thousands.
-        let as_decimals = format!("{first},{digits}0{tail}");
+        // More zeros leave decimals as they are, and keep them from looking like thousands.
+        let as_decimals = format!("{first},{digits}000{tail}");
         let could_group = digits.len() == 3 && first.len() <= 3 && first.chars().all(is_digit);
         let mut readings = std::iter::once(as_decimals).chain(could_group.then(|| format!("{first}{rest}")));
         readings.any(|joined| {

@@ -194,7 +194,7 @@ fn flag(cell: &str) -> anyhow::Result<bool> {
     }
 }
 
-fn date(cell: &str) -> anyhow::Result<NaiveDate> {
+pub(super) fn date(cell: &str) -> anyhow::Result<NaiveDate> {
     let mut readings = DATE_FORMS.iter().filter_map(|form| NaiveDate::parse_from_str(cell, form).ok());
     readings.find(|date| date.year() >= 1000).context("is ambiguous, or no date: write it as YYYY-MM-DD")
 }

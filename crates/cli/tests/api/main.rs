@@ -2,6 +2,7 @@
 
 mod access;
 mod books;
+mod closes;
 mod contract;
 mod description;
 mod every_read;

@@ -26,7 +26,7 @@ const RESULTS: &str = "\u{feff}seq,op,reference,status,asset,amount
 ";
 
 /// Broker 1 carries accounts 10 to 19, of which it calls the first Smith.
-fn listed_venue() -> Venue {
+pub fn listed_venue() -> Venue {
     let venue = Venue::empty();
     venue.put("venue.csv", VENUE);
     venue.put("names.csv", "name,account\nSmith,10\n");
@@ -35,16 +35,16 @@ fn listed_venue() -> Venue {
 }
 
 impl Venue {
-    fn put(&self, name: &str, text: &str) {
+    pub fn put(&self, name: &str, text: &str) {
         fs::write(self.dir.path().join(name), text).unwrap();
     }
 
-    fn text(&self, name: &str) -> String {
+    pub fn text(&self, name: &str) -> String {
         String::from_utf8(self.read(name)).unwrap()
     }
 
     /// What a command prints, or its error. Its arguments have `|` between them.
-    fn answer(&self, line: &str) -> Result<String, String> {
+    pub fn answer(&self, line: &str) -> Result<String, String> {
         let mut command = Command::new(PROGRAM);
         command.current_dir(&self.dir).args(line.split('|'));
         command.args((!line.starts_with("replay")).then_some("--cluster=cluster.json"));
@@ -53,7 +53,7 @@ impl Venue {
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
     }
 
-    fn submit_sheet(&self, text: &str, options: &str) -> Result<String, String> {
+    pub fn submit_sheet(&self, text: &str, options: &str) -> Result<String, String> {
         self.put("day.csv", text);
         self.answer(&format!("submit|day.csv|--stream|day|--accounts|names.csv|--results|out.csv|{options}"))
     }

@@ -37,6 +37,12 @@ fn matches(pattern: &str, text: &str) -> bool {
     (0..=text.len()).filter_map(|skipped| text.get(skipped..)).any(|tail| matches(rest, tail))
 }
 
+/// Whether it only looks at what the clerks have done.
+fn is_repeatable(command: &str) -> bool {
+    let looks = ["balance", "instruction summary", "close-day"];
+    looks.iter().any(|it| command.starts_with(&format!("keelhaul {it}"))) && !command.contains("--confirm")
+}
+
 fn follow(guide: &str, clone: &Path) {
     let (text, mut terminal, mut followed) = (read(guide), Terminal::open(clone), 0);
     if !text.contains(EXTEND_PATH) {
@@ -62,7 +68,7 @@ fn follow(guide: &str, clone: &Path) {
                         .ok_or(format!("{guide}: `{command}` printed\n{printed}\nand not\n{expected}"))
                 };
                 // A test types faster than a clerk settles.
-                match guide == "docs/tutorial-bond-life.md" && command.starts_with("keelhaul balance") {
+                match guide.starts_with("docs/tutorial-") && is_repeatable(command) {
                     true => until(attempt),
                     false => attempt().unwrap_or_else(|found| panic!("{found}")),
                 }
@@ -108,6 +114,14 @@ fn the_tutorial_leads_from_an_empty_venue_to_a_first_trade_and_through_a_bonds_l
     server.run_until(&server_command("docs/tutorial.md"), "Keelhaul is up");
     follow("docs/tutorial.md", clone.path());
     follow("docs/tutorial-bond-life.md", clone.path());
+}
+
+#[test]
+fn the_tutorial_takes_two_brokers_through_a_day_and_its_reconciliation() {
+    let clone = fresh_clone();
+    let mut server = Terminal::open(clone.path());
+    server.run_until(&server_command("docs/tutorial-day.md"), "Keelhaul is up");
+    follow("docs/tutorial-day.md", clone.path());
 }
 
 #[test]

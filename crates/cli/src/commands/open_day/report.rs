@@ -1,10 +1,12 @@
 //! The plan and its outcome, for a person to read.
 
-use super::plan::{Payment, Plan, State};
+use super::plan::{Payment, Plan, Shortfall, State};
+use crate::{
+    amounts::{Catalog, Measure},
+    listing::print_table,
+};
 
-const ROWS_MAX: usize = 25;
-
-pub fn before(plan: &Plan) {
+pub fn before(plan: &Plan, assets: &Catalog) {
     let Plan { today, date, payments, short, .. } = plan;
     match date > today {
         true => say!("The business date moves from {today} to {date}."),
@@ -14,22 +16,23 @@ pub fn before(plan: &Plan) {
     say!("Coupons due: {coupons}. Redemptions due: {}.", payments.len() - coupons);
     let mut rows = Vec::from_iter(payments.values());
     rows.sort_by_key(|it| it.state == State::Ready);
-    print_payments(&rows);
-    print_table(
-        &format!("Issuers that are short:\n{:>10} {:>10} {:>20} {:>20}", "issuer", "cash", "owes", "lacks"),
-        short.iter().map(|it| {
-            format!(
-                "{:>10} {:>10} {:>20} {:>20}",
-                it.issuer.0,
-                it.cash.0,
-                it.owed,
-                it.owed - u128::from(it.available)
-            )
-        }),
-    );
+    print_payments(&rows, assets);
+    if !short.is_empty() {
+        say!("Issuers that are short:");
+    }
+    let row = |it: &Shortfall| {
+        let words = |amount: u128| assets.words(it.cash.0, Measure::Quantity, amount as i128);
+        [
+            it.issuer.to_string(),
+            assets.name(it.cash),
+            words(it.owed),
+            words(it.owed - u128::from(it.available)),
+        ]
+    };
+    print_table(["issuer", "cash", "owes", "lacks"], short.iter().map(row));
 }
 
-pub fn after(plan: &Plan) {
+pub fn after(plan: &Plan, assets: &Catalog) {
     let left = Vec::from_iter(plan.payments.values().filter(|it| !it.state.is_done()));
     let declared = plan.payments.values().filter(|it| it.state == State::Declared).count();
     let state =
@@ -40,30 +43,15 @@ pub fn after(plan: &Plan) {
             "Not declared: {}. docs/operators/opening-a-day.md says what to do about each state.",
             left.len()
         );
-        print_payments(&left);
+        print_payments(&left, assets);
     }
 }
 
-fn print_payments(rows: &[&Payment]) {
-    let line = |[asset, symbol, kind, due, issuer, amount, state]: [&dyn ToString; 7]| {
-        let [asset, symbol, kind, due, issuer, amount, state] =
-            [asset, symbol, kind, due, issuer, amount, state].map(ToString::to_string);
-        format!("{asset:>10} {symbol:<14} {kind:<10} {due:<10} {issuer:>10} {amount:>20}  {state}")
+fn print_payments(rows: &[&Payment], assets: &Catalog) {
+    let row = |it: &&Payment| {
+        let amount = assets.words(it.cash.0, Measure::Quantity, it.amount as i128);
+        let (asset, kind, issuer) = (it.asset.to_string(), it.kind.to_owned(), it.issuer.to_string());
+        [asset, it.symbol.clone(), kind, it.due.to_string(), issuer, amount, it.state.to_string()]
     };
-    print_table(
-        &line([&"asset", &"symbol", &"payment", &"due", &"issuer", &"amount", &"state"]),
-        rows.iter()
-            .map(|it| line([&it.asset, &it.symbol, &it.kind, &it.due, &it.issuer, &it.amount, &it.state])),
-    );
-}
-
-fn print_table(heading: &str, rows: impl ExactSizeIterator<Item = String>) {
-    let count = rows.len();
-    if count > 0 {
-        say!("{heading}");
-    }
-    rows.take(ROWS_MAX).for_each(|row| say!("{row}"));
-    if count > ROWS_MAX {
-        say!("and {} more, which --json lists.", count - ROWS_MAX);
-    }
+    print_table(["asset", "symbol", "payment", "due", "issuer", "amount", "state"], rows.iter().map(row));
 }

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, anyhow, bail, ensure};
 use keelhaul_clearing::{Noted, NotesPacker, Operation, Outcome, Packer, Seq, Status, files};
-use keelhaul_client::{Code, Failure};
+use keelhaul_client::{Client, Code, Failure};
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
 
 use super::{
@@ -26,10 +26,14 @@ use super::{
 use crate::{
     output::{Output, progress_bar},
     sheet::{Names, Report, is_csv},
+    unsettled::explain_mismatch,
 };
 
 /// A request ends with the line that takes it past this.
 const REQUEST_BYTES_TARGET: usize = 256 << 10;
+/// So many of the instructions that did not match are told which field differs.
+const EXPLAINED_MAX: usize = 20;
+const EXPLAINING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How many lines had each status, by its name.
 #[derive(Default)]
@@ -78,6 +82,7 @@ pub async fn apply(
         unreported: &unreported,
         names,
         tally: Tally::default(),
+        mismatches: Vec::new(),
         has_surely_added: false,
     };
     let sent = async {
@@ -96,7 +101,7 @@ pub async fn apply(
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
     sent.with_context(|| format!("{target} has applied at least {} lines", applied.max(confirmed)))?;
-    let Sender { tally, has_surely_added, .. } = sender;
+    let Sender { tally, mismatches, has_surely_added, .. } = sender;
     if confirmed == 0 {
         say!("Applied nothing, as the file has no transactions.");
     } else if applied == confirmed {
@@ -113,7 +118,25 @@ pub async fn apply(
             say!("The first {applied} had been applied before, and only {} are new.", confirmed - applied);
         }
     }
+    // The file is applied, so a venue that has stopped answering must not keep the command from saying so by its exit.
+    _ = tokio::time::timeout(EXPLAINING_TIMEOUT, explain_mismatches(&target.client, mismatches)).await;
     Ok(tally)
+}
+
+async fn explain_mismatches(client: &Client, mismatches: Vec<(u64, Seq)>) -> Result<(), Failure> {
+    for (place, seq) in mismatches {
+        let Some(entry) = client.log(seq, 1).await?.entries.pop().filter(|it| it.seq == seq) else {
+            continue;
+        };
+        if let Operation::Instruct { id, deal, .. } = entry.transaction.operation
+            && let Some(why) = explain_mismatch(client, id, *deal).await
+        {
+            let reference =
+                entry.note.borrowed().reference().map(|it| format!(" ({it})")).unwrap_or_default();
+            say!("Its transaction {place}{reference} did not match: {why}.");
+        }
+    }
+    Ok(())
 }
 
 fn closed(applied: u64) -> String {
@@ -134,6 +157,8 @@ struct Sender<'a> {
     unreported: &'a RefCell<VecDeque<files::Line>>,
     names: Names,
     tally: Tally,
+    /// The first lines that gave `mismatch`, each as its place among the transactions and its sequence number.
+    mismatches: Vec<(u64, Seq)>,
     /// Whether the venue took any request for new. One whose answer was lost may have been another run's.
     has_surely_added: bool,
 }
@@ -220,6 +245,10 @@ impl Sender<'_> {
     }
 
     fn take_results(&mut self, results: &[(Seq, Outcome)]) -> anyhow::Result<()> {
+        let numbered = (self.progress.position() + 1..).zip(results);
+        let mismatches =
+            numbered.filter(|(_, it)| it.1.status == Status::Mismatch).map(|(place, it)| (place, it.0));
+        self.mismatches.extend(mismatches.take(EXPLAINED_MAX - self.mismatches.len()));
         self.progress.inc(results.len() as u64);
         for alike in results.chunk_by(|(_, before), (_, after)| before.status == after.status) {
             *self.tally.0.entry(alike[0].1.status.name()).or_default() += alike.len() as u64;

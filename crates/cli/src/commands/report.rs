@@ -1,0 +1,107 @@
+//! `keelhaul report`. Its three readings go side by side, and no file takes its place until all are whole.
+
+mod fails;
+mod movements;
+mod positions;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    pin::pin,
+    process::ExitCode,
+};
+
+use anyhow::Context;
+use futures_util::TryStreamExt;
+use keelhaul_clearing::{BrokerId, Date};
+use keelhaul_client::rpc::AccountsRequest;
+
+use crate::{
+    amounts::Catalog,
+    cluster::ClusterArgs,
+    output::{Output, ensure_apart, open_input},
+    sheet::{Report, SheetArgs, read_books},
+};
+
+/// The exit codes if the venue has no record of the day's fails, and if the books differ.
+const NO_FAILS: u8 = 2;
+const BREAKS: u8 = 3;
+
+/// Write a closed or past day's positions, settled totals, payments and fails, as CSV files
+///
+/// Exits with 2 if the venue has no record of that day's fails, and with 3 if --books differs from the positions.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The business date
+    #[arg(value_name = "YYYY-MM-DD")]
+    date: Date,
+    /// The folder for positions.csv, settled.csv, payments.csv and fails.csv
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Reconcile: a CSV file of your own `account`, `asset` and `amount`. Where the venue differs goes to breaks.csv
+    #[arg(long, value_name = "FILE")]
+    books: Option<PathBuf>,
+    #[command(flatten)]
+    sheet: SheetArgs,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+pub fn run(Args { date, out, books, sheet, cluster }: Args) -> anyhow::Result<ExitCode> {
+    let paths =
+        ["positions", "settled", "payments", "fails", "breaks"].map(|it| out.join(format!("{it}.csv")));
+    let inputs = [Some(cluster.path()), sheet.path(), books.as_deref()];
+    ensure_apart(inputs.into_iter().flatten(), paths.iter().map(PathBuf::as_path))?;
+    let [positions, settled, payments, fails, breaks] = &paths;
+    let mut code = ExitCode::SUCCESS;
+    cluster.run_patiently(async |client, status| {
+        let request = AccountsRequest { date: Some(date.to_string()), limit: Some(1), ..Default::default() };
+        let at = pin!(client.accounts(request)).try_next().await?.context("the gateway gave no page")?.at;
+        let names = sheet.names(Catalog::of_all(&client).await?)?;
+        let read =
+            |path: &Path| read_books(open_input(path)?, &names).with_context(|| path.display().to_string());
+        let books = books.as_deref().map(read).transpose()?;
+        fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
+        let begin = |path, columns| Report::begin(path, Output::replace, columns);
+        let mut position_file = begin(positions, Report::BALANCES)?;
+        let (mut settled_file, mut payment_file) =
+            (begin(settled, movements::SETTLED)?, begin(payments, movements::PAYMENTS)?);
+        let mut fail_file = begin(fails, fails::COLUMNS)?;
+        let day = movements::Day { date, last: at, reader: BrokerId(status.broker.try_into()?) };
+        let ((position_count, found), payment_count, fail_count) = tokio::try_join!(
+            positions::write(&client, at, &names, books, &mut position_file),
+            movements::write(&client, day, &names, &mut settled_file, &mut payment_file),
+            fails::write(&client, date, &names, &mut fail_file),
+        )?;
+        [position_file, settled_file, payment_file].into_iter().try_for_each(Report::finish)?;
+        say!("{date} closed with transaction {at}. Positions: {position_count}. Payments: {payment_count}.");
+        match fail_count {
+            Ok(count) => fail_file.finish().map(|()| say!("Fails: {count}."))?,
+            Err(failure) => {
+                remove_stale(fails)?;
+                remark!("keelhaul: {} is not written: {failure}", fails.display());
+                code = ExitCode::from(NO_FAILS);
+            }
+        }
+        let Some(found) = found else { return remove_stale(breaks) };
+        let mut file = begin(breaks, positions::BREAKS)?;
+        file.rows(&found)?;
+        file.finish()?;
+        if found.is_empty() {
+            say!("Your books agree with every position.");
+        } else {
+            say!("Positions in which your books differ: {}. They are in {}.", found.len(), breaks.display());
+            code = ExitCode::from(BREAKS);
+        }
+        Ok(())
+    })?;
+    Ok(code)
+}
+
+/// An earlier report's file would pass for this one's.
+fn remove_stale(path: &Path) -> anyhow::Result<()> {
+    if path.is_file() {
+        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! A venue's calendar: the weekdays and the holidays on which it is closed.
+
+use std::{collections::BTreeMap, io::Read};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use chrono::{Datelike, NaiveDate, Weekday};
+use keelhaul_clearing::Date;
+
+use super::{rows::Rows, transactions::date};
+
+const COLUMN: &str = "closed";
+
+pub struct Calendar {
+    weekend: Vec<Weekday>,
+    /// Each with its name, which may be empty.
+    holidays: BTreeMap<NaiveDate, String>,
+}
+
+impl Calendar {
+    pub fn read(file: impl Read) -> anyhow::Result<Self> {
+        let (mut rows, mut weekend, mut holidays) =
+            (Rows::open(file, COLUMN, |_| true)?, None, BTreeMap::new());
+        while rows.advance()? {
+            let cell = |column| rows.cells().find(|it| it.0 == column).map(|it| it.1);
+            let day = cell(COLUMN).with_context(|| format!("{}: is missing", rows.describe(COLUMN)))?;
+            let weekday = day.parse::<Weekday>().ok();
+            // A holiday's weekday may stand beside it. Any other day there would be taken for open.
+            let is_day =
+                |cell: &str| date(cell).is_ok() || weekday.is_some() && cell.parse::<Weekday>().is_ok();
+            if let Some((other, _)) = rows.cells().find(|&(name, cell)| name != COLUMN && is_day(cell)) {
+                bail!("{}: give each day a row of its own, under `{COLUMN}`", rows.describe(other));
+            }
+            if weekday.is_some() || day.eq_ignore_ascii_case("no weekend") {
+                weekend.get_or_insert_with(Vec::new).extend(weekday);
+            } else {
+                let day = date(day)
+                    .map_err(|error| anyhow!("{}: is no weekday, and {error}", rows.describe(COLUMN)))?;
+                holidays.insert(day, cell("name").unwrap_or_default().to_owned());
+            }
+        }
+        let weekend = weekend.context(
+            "it names no weekend: add rows such as `Saturday` and `Sunday`, or the row `no weekend`",
+        )?;
+        Ok(Self { weekend, holidays })
+    }
+
+    /// Fails, with the cause, unless the venue does business on that day.
+    pub fn ensure_open(&self, date: Date) -> anyhow::Result<()> {
+        let day = naive(date);
+        if let Some(name) = self.holidays.get(&day) {
+            let name = if name.is_empty() { String::new() } else { format!(", {name:?}") };
+            bail!("{date} is no business day: it is a holiday{name}");
+        }
+        ensure!(
+            !self.weekend.contains(&day.weekday()),
+            "{date} is no business day: it is a {}",
+            day.format("%A")
+        );
+        Ok(())
+    }
+
+    /// The first business day after a date.
+    pub fn next_after(&self, date: Date) -> anyhow::Result<Date> {
+        let next = (date.0 + 1..=Date::MAX.0).map(Date).find(|&it| self.ensure_open(it).is_ok());
+        next.with_context(|| format!("the calendar has no business day after {date}"))
+    }
+
+    /// The last year with a holiday, if that is before a date's. The calendar has then probably run out.
+    pub fn ends_before(&self, date: Date) -> Option<i32> {
+        self.holidays.last_key_value().map(|it| it.0.year()).filter(|&year| year < naive(date).year())
+    }
+}
+
+fn naive(date: Date) -> NaiveDate {
+    NaiveDate::from_epoch_days(date.0.cast_signed()).expect("a date lies before 2200")
+}
+
+#[test]
+fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
+    let read = |text: &str| Calendar::read(text.as_bytes()).map_err(|error| format!("{error:#}"));
+    let day = |text: &str| text.parse::<Date>().unwrap();
+    for text in [
+        "closed,name\nSaturday\nSunday\n2027-03-26,Good Friday\n2027-03-29,Easter Monday",
+        "\u{feff}Holidays;;\r\n\r\nName;Closed;Day\r\n;SAT;\r\n;sun;\r\n;;\r\nGood Friday;26.03.2027;Friday\r\n;29-Mar-2027;",
+    ] {
+        let calendar = read(text).unwrap();
+        assert_eq!(calendar.next_after(day("2027-03-25")).unwrap(), day("2027-03-30"));
+        assert!(calendar.ensure_open(day("2027-03-26")).unwrap_err().to_string().contains("Good Friday"));
+        assert!(calendar.ensure_open(day("2027-03-28")).unwrap_err().to_string().contains("Sunday"));
+        assert_eq!(["2027-12-31", "2028-01-03"].map(|it| calendar.ends_before(day(it))), [None, Some(2027)]);
+    }
+    assert_eq!(read("closed\nno weekend").unwrap().next_after(day("2027-03-26")).unwrap(), day("2027-03-27"));
+    for (text, complaint) in [
+        ("closed\nSunday\n03/04/2027", "cell A3"),
+        ("closed,name\nSaturday,Sunday", "cell B2"),
+        ("closed,until\nSunday\n2027-12-24,2027-12-31", "cell B3"),
+        ("closed\n2027-03-26", "no weekend"),
+        ("2027-03-26", "no header"),
+    ] {
+        assert!(read(text).err().unwrap().contains(complaint), "{text}");
+    }
+}
