@@ -310,7 +310,7 @@ async fn each_operation_of_level_2_has_a_command_that_says_what_came_of_it() {
     for (words, wanted) in [
         (&*format!("instruction add 19/20/7 --as 1 {terms} --held"), "waiting for the other side"),
         (&format!("instruction add 19/20/7 --as 2 {terms}"), "ok, matched"),
-        ("instruction list --as 2 --state hold", "19/20/7 2 100 90 2027-01-04 hold"),
+        ("instruction list --as 2 --state hold", "19/20/7 FUND 100 90 2027-01-04 hold"),
         ("instruction release 19/20/7 --as 1", "lifted"),
         ("instruction settle 19/20/7=40 --as 1", "settled"),
         ("instruction hold 19/20/7 --as 2", "on hold"),
