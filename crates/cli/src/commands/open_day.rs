@@ -94,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         if args.confirm {
             if date > today {
-                let moved = submit_alone(&client, BrokerId::VENUE, Operation::SetDate { date: date });
+                let moved = submit_alone(&client, BrokerId::VENUE, Operation::SetDate { date });
                 moved.await.context("cannot move the date")?;
             }
             if level >= FeatureLevel::FOURTH {

@@ -6,11 +6,11 @@
 
 mod sparse;
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{
-    AccountId, Instruction, InstructionId, Ranges, Record, Ref, RowKey, Seq, Status, Table, View, Write,
-    execute, try_settlement,
+    AccountId, Date, Instruction, InstructionId, Ranges, Record, Ref, RowKey, Seq, Status, Table, View,
+    Write, execute, try_settlement,
 };
 use keelhaul_disk::{Task, pause};
 use keelhaul_history::CloseRecord;
@@ -36,7 +36,7 @@ const ATTEMPTS_MAX: u8 = 3;
 
 /// The end of a business day, which is yet to be recorded.
 #[derive(Clone)]
-pub(crate) struct Close {
+struct Close {
     /// The day's last transaction.
     at: Seq,
     /// The entry before the one that ended the day, and that one's transactions.
@@ -45,16 +45,30 @@ pub(crate) struct Close {
     seen_at: Time,
 }
 
-impl Close {
-    /// Those in a block. A day that had its `close_day` gets another when the date moves, which nobody reads.
-    pub fn all_in(bundle: &ExecutedBundle, after: LogIndex, seen_at: Time) -> Vec<Self> {
+/// The ends of days since the newest checkpoint that are yet to be recorded, in order.
+#[derive(Default)]
+pub(crate) struct Closes {
+    pending: VecDeque<Close>,
+    /// The last date that is known to have had its `close_day`. It needs no other record when the date moves.
+    closed: Option<Date>,
+}
+
+impl Closes {
+    /// Takes in the transactions of the block after an entry.
+    pub fn take(&mut self, bundle: &ExecutedBundle, after: LogIndex, seen_at: Time) {
         let mut date = bundle.particulars.date;
-        let entries = bundle.transactions.may_end_day().then(|| bundle.entries()).into_iter().flatten();
-        let ends = entries.filter_map(|entry| match std::mem::replace(&mut date, entry.date) == entry.date {
-            true => entry.closes_day().then_some(entry.seq),
-            false => Some(Seq(entry.seq.0 - 1)),
-        });
-        ends.map(|at| Self { at, after, bundle: bundle.clone(), seen_at }).collect()
+        for entry in bundle.transactions.may_end_day().then(|| bundle.entries()).into_iter().flatten() {
+            let before = std::mem::replace(&mut date, entry.date);
+            let at = if entry.closes_day() {
+                self.closed = Some(date);
+                entry.seq
+            } else if before != date && self.closed != Some(before) {
+                Seq(entry.seq.0 - 1)
+            } else {
+                continue;
+            };
+            self.pending.push_back(Close { at, after, bundle: bundle.clone(), seen_at });
+        }
     }
 }
 
@@ -79,18 +93,20 @@ impl CloseRecorder {
 
     /// Whether the next checkpoint should wait.
     pub fn holds_checkpoint(&self, storage: &Storage, now: Time) -> bool {
-        storage.closes.front().is_some_and(|close| now < close.seen_at + HOLD_MAX)
+        storage.closes.pending.front().is_some_and(|close| now < close.seen_at + HOLD_MAX)
     }
 
     /// Whether a day that ends there may yet get a record from this archive.
     pub fn is_pending(&self, storage: &Storage, at: Seq) -> bool {
-        self.current == Some(at) || at > storage.position().seq || storage.closes.iter().any(|it| it.at == at)
+        self.current == Some(at)
+            || at > storage.position().seq
+            || storage.closes.pending.iter().any(|it| it.at == at)
     }
 
     /// Keeps the work going, and says when to look again.
     pub fn advance(&mut self, storage: &mut Storage, files: &Files, now: Time) -> Time {
         match self.task.poll(now).inspect(|_| self.current = None) {
-            Some(Ok(at)) => storage.closes.retain(|close| close.at != at),
+            Some(Ok(at)) => storage.closes.pending.retain(|close| close.at != at),
             // A checkpoint that was under way may have replaced the files. Real damage is for the scrub to find.
             Some(Err(error)) => {
                 log_limited!(warn, ?error, "cannot work out a day's open instructions");
@@ -99,7 +115,8 @@ impl CloseRecorder {
             None => {}
         }
         let checkpoint = &storage.checkpoints.newest;
-        while let Some(close) = storage.closes.pop_front_if(|it| it.after < checkpoint.position.index) {
+        while let Some(close) = storage.closes.pending.pop_front_if(|it| it.after < checkpoint.position.index)
+        {
             if self.current != Some(close.at) {
                 log_limited!(
                     warn,
@@ -108,7 +125,7 @@ impl CloseRecorder {
                 );
             }
         }
-        if let Some(close) = storage.closes.front().filter(|close| close.after <= storage.durable)
+        if let Some(close) = storage.closes.pending.front().filter(|close| close.after <= storage.durable)
             && !self.task.is_busy()
             && now >= self.retry_at
         {

@@ -45,7 +45,7 @@ use self::{
 };
 use crate::{
     block_writer::POLL_PERIOD,
-    closes::Close,
+    closes::Closes,
     files::Files,
     records::{self, Extent},
     settings::Settings,
@@ -92,8 +92,7 @@ pub(crate) struct Storage {
     pub registry: Registry,
     pub batches: Batches,
     pub moves: Moves,
-    /// The ends of days since the newest checkpoint that are yet to be recorded.
-    pub closes: VecDeque<Close>,
+    pub closes: Closes,
     pub checkpoints: Checkpoints,
     /// The finished segments that are not pruned, oldest first and without gaps.
     pub finished: VecDeque<Segment>,
@@ -132,7 +131,7 @@ impl Storage {
             registry,
             batches: Batches::new(manifest.batch, manifest.published_bytes),
             moves: Moves::load(files, manifest.position.seq)?,
-            closes: VecDeque::new(),
+            closes: Closes::default(),
             finished,
             writes_floor: floors.writes.min(manifest.position.index),
             is_short: floors.is_short,
@@ -382,7 +381,7 @@ impl Storage {
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         let bundle = entry.executed().inspect(|bundle| self.moves.take(bundle));
-        self.closes.extend(bundle.iter().flat_map(|bundle| Close::all_in(bundle, before.index, now)));
+        bundle.iter().for_each(|bundle| self.closes.take(bundle, before.index, now));
         self.remember(Recent { change, bundle, batch_ends: entry.batch_ends() });
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;
