@@ -320,9 +320,9 @@ pub enum ArchiveMessage {
     GetDeltas { shard: Shard, after: LogIndex },
     /// Consecutive deltas. None at all means that they are gone, and a checkpoint must be loaded.
     Deltas { shard: Shard, after: LogIndex, deltas: Vec<Delta> },
-    /// From an executor, unasked when it has hashed a batch, and again on `GetRoots`.
+    /// From an executor, or an archive that checks one, unasked when it has hashed a batch, and again on `GetRoots`.
     Roots(ShardRoots),
-    /// From an archive that lacks a shard's roots from this batch on, to executors.
+    /// From an archive that lacks a shard's roots from this batch on, to executors and archives.
     GetRoots(BatchNumber),
     /// From a gateway to an executor: prove this balance as of the last batch that you hashed.
     /// Only an executor that holds the account's shard answers.

@@ -215,8 +215,8 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor, Clerk], &[Archive]),
         ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor, Clerk]),
         ArchiveMessage::AwaitBackup(_) => link.is(&[Gateway], &[Archive]),
-        ArchiveMessage::Roots(_) => link.is(&[Executor], &[Archive]),
-        ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor]),
+        ArchiveMessage::Roots(_) => link.is(&[Executor, Archive], &[Archive]),
+        ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor, Archive]),
         ArchiveMessage::GetProof { .. } => link.is(&[Gateway], &[Executor]),
         ArchiveMessage::Proof { .. } => link.is(&[Executor], &[Gateway]),
         // Another firm may run a mirror or the referee, so they may ask only for what the base ledger would show.

@@ -2,19 +2,29 @@
 //!
 //! An archive has too little memory for a large state. So it takes one *slice* of a shard at a time, and hashes that at
 //! every seal that waits. It keeps as many slices as fit for the next batch, and loads the others again.
+//!
+//! The archives deal the slices out among themselves, and tell each other their hashes. So the work is done once, and all
+//! their memories serve. One hashes another's slice only if that one is away, gives no hashes, or disagrees with the executor.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_clearing::{PARTITIONS, Shard};
 use keelhaul_disk::Task;
 use keelhaul_protocol::{
-    Time,
+    NodeId, Role, Time, Topology,
     archive::{Delta, Position, ShardRoots},
     settlement::BatchNumber,
 };
 use keelhaul_state::{Commitment, State};
 
-use crate::{files::Files, records::ReadError, scrub::PAUSE, server::Range, storage::Storage};
+use crate::{
+    files::Files,
+    peers::Peers,
+    records::ReadError,
+    scrub::PAUSE,
+    server::Range,
+    storage::{Storage, root_votes::Doubt},
+};
 
 /// A slice has at most about this much of a checkpoint's weight.
 const SLICE_WEIGHT: u64 = 256 << 20;
@@ -26,6 +36,32 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const RUN_BATCHES: u64 = 128;
 /// The writes for one job end once so much has been read, since that is done on the archive's own thread.
 const JOB_BYTES: u64 = 1 << 20;
+/// An archive's slices go to the next once it has been awaited for this long. Loading one takes a few seconds.
+const PEER_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Which archive checks which parts.
+pub(crate) struct Shares<'a> {
+    pub id: NodeId,
+    pub topology: &'a Topology,
+    pub peers: &'a Peers,
+}
+
+impl Shares<'_> {
+    /// Each shard's parts go to the archives in turn, and those of an archive that cannot check them to the next.
+    fn checker_of(&self, part: u16, waits: &BTreeMap<NodeId, Duration>) -> NodeId {
+        let archives = Vec::from_iter(self.topology.of(Role::Archive));
+        let is_able = |archive| {
+            self.peers.statuses().any(|(it, said)| it == archive && said.is_current && said.is_whole)
+                && waits.get(&archive).is_none_or(|&wait| wait < PEER_TIMEOUT)
+        };
+        let in_turn = archives.iter().copied().cycle().skip((part / self.topology.shards).into());
+        in_turn.take(archives.len()).find(|&it| it == self.id || is_able(it)).unwrap_or(self.id)
+    }
+
+    fn archive_count(&self) -> u16 {
+        self.topology.of(Role::Archive).count().max(1) as u16
+    }
+}
 
 struct Slice {
     state: State,
@@ -64,12 +100,17 @@ pub(crate) struct RootChecker {
     worked_at: Time,
     /// After damage, nothing is tried before this.
     retry_at: Time,
+    /// How long batches have waited for each other archive since it last gave a new hash.
+    waits: BTreeMap<NodeId, Duration>,
+    looked_at: Time,
+    pub load_count: u64,
 }
 
 impl RootChecker {
     pub fn new(files: &Files) -> Self {
-        let (slices, goal, worked_at, retry_at) = Default::default();
-        Self { task: Task::new("root-checker", files.disk.is_simulated()), slices, goal, worked_at, retry_at }
+        let (slices, goal, worked_at, retry_at, waits, looked_at, load_count) = Default::default();
+        let task = Task::new("root-checker", files.disk.is_simulated());
+        Self { task, slices, goal, worked_at, retry_at, waits, looked_at, load_count }
     }
 
     /// Works towards the root that the oldest unfinished batch waits for, and gives those that it has found.
@@ -77,10 +118,15 @@ impl RootChecker {
         &mut self,
         storage: &Storage,
         files: &mut Files,
-        shard_count: u16,
+        shares: &Shares<'_>,
         now: Time,
     ) -> Result<Vec<ShardRoots>, ReadError> {
-        self.step(storage, files, shard_count, now).inspect_err(|_| self.retry_at = now + PAUSE)
+        self.step(storage, files, shares, now).inspect_err(|_| self.retry_at = now + PAUSE)
+    }
+
+    /// Notes that another archive has given a new hash.
+    pub fn note_progress(&mut self, peer: NodeId) {
+        self.waits.remove(&peer);
     }
 
     /// When it should next be advanced.
@@ -92,7 +138,7 @@ impl RootChecker {
         &mut self,
         storage: &Storage,
         files: &mut Files,
-        shard_count: u16,
+        shares: &Shares<'_>,
         now: Time,
     ) -> Result<Vec<ShardRoots>, ReadError> {
         if let Some((slice, roots)) = self.task.poll(now).transpose()? {
@@ -105,18 +151,32 @@ impl RootChecker {
         }
         let is_idle = !self.task.is_busy() && now >= self.worked_at + IDLE_TIMEOUT;
         self.slices.retain(|slice| !is_idle && slice.position.index >= storage.writes_floor);
-        if let Some((batch, part)) = storage.batches.unconfirmed()
-            && !self.task.is_busy()
+        if !self.task.is_busy()
+            && let Some((batch, part)) = self.wanted(storage, shares, now)
             && now >= self.retry_at
         {
             self.task.set_late(storage.position().batch.0 > batch.0 + 1);
-            let shard = slice_of(part, shard_count, storage.checkpoints.weight);
+            let shard_count = shares.topology.shards;
+            let shard = slice_of(part, shard_count, shares.archive_count(), storage.checkpoints.weight);
             match self.take_slice(shard, batch, storage.position().batch) {
                 Some(slice) => self.hash(slice, storage, files)?,
                 None => self.load(shard, storage, files),
             }
         }
         Ok(Vec::new())
+    }
+
+    /// The oldest unfinished batch, and a part of it that this archive should hash.
+    fn wanted(&mut self, storage: &Storage, shares: &Shares<'_>, now: Time) -> Option<(BatchNumber, u16)> {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.looked_at, now));
+        let (batch, doubts) = storage.batches.unconfirmed()?;
+        let checker =
+            |it: &Doubt| if it.is_disputed { shares.id } else { shares.checker_of(it.part, &self.waits) };
+        let first_parts = BTreeMap::from_iter(doubts.iter().rev().map(|it| (checker(it), it.part)));
+        for &peer in first_parts.keys().filter(|&&it| it != shares.id) {
+            *self.waits.entry(peer).or_default() += elapsed;
+        }
+        Some((*batch, *first_parts.get(&shares.id)?))
     }
 
     /// The slice whose turn is not over, or else the `wanted` one, if it is kept from before the batch.
@@ -131,6 +191,7 @@ impl RootChecker {
     /// Nothing pins the checkpoint. It is replaced only after more batches were finished, and the next try takes the new one.
     fn load(&mut self, shard: Shard, storage: &Storage, files: &Files) {
         tracing::info!(shard.index, shard.count, "loading state to check a root that only one executor gave");
+        self.load_count += 1;
         let mut kept_bytes = 0;
         let evicted = Vec::from_iter(self.slices.extract_if(.., |slice| {
             kept_bytes += slice.state.used_bytes();
@@ -162,20 +223,22 @@ impl RootChecker {
     }
 }
 
-/// The slice that has a part. It lies within one executor's shard.
-fn slice_of(part: u16, shard_count: u16, weight: u64) -> Shard {
-    let count = weight.div_ceil(SLICE_WEIGHT).max(1).next_multiple_of(shard_count.into());
-    let count = count.min(PARTITIONS.into()) as u16;
+/// The slice that has a part. It lies within one executor's shard, and one archive's share of that.
+fn slice_of(part: u16, shard_count: u16, archive_count: u16, weight: u64) -> Shard {
+    let share_count = u64::from(shard_count) * u64::from(archive_count);
+    let count =
+        weight.div_ceil(SLICE_WEIGHT).max(1).next_multiple_of(share_count).min(PARTITIONS.into()) as u16;
     Shard { index: part % count, count }
 }
 
 #[test]
-fn a_slice_has_its_part_and_lies_within_that_parts_shard() {
-    for (shard_count, weight) in [(1, 0), (3, 1), (3, 10 * SLICE_WEIGHT), (7, u64::MAX / 2)] {
+fn a_slice_has_its_part_and_lies_within_that_parts_shard_and_share() {
+    for (shard_count, weight) in [(1, 0), (3, 1), (3, 10 * SLICE_WEIGHT), (7, u64::MAX / 2), (100, 1)] {
+        let place = |part: u16| (part % shard_count, part / shard_count % 3);
         for part in 0..PARTITIONS {
-            let parts = Vec::from_iter(slice_of(part, shard_count, weight).partitions());
-            assert!(parts.contains(&part) && parts.iter().all(|it| it % shard_count == part % shard_count));
+            let parts = Vec::from_iter(slice_of(part, shard_count, 3, weight).partitions());
+            assert!(parts.contains(&part) && parts.iter().all(|&it| place(it) == place(part)));
         }
     }
-    assert_eq!(slice_of(7, 3, 10 * SLICE_WEIGHT).count, 12);
+    assert_eq!(slice_of(7, 3, 1, 10 * SLICE_WEIGHT).count, 12);
 }

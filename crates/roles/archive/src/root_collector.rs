@@ -1,4 +1,4 @@
-//! Asking for the state root of a batch that lacks it: from the executors, or in a peer's finished header.
+//! Asking for the state root of a batch that lacks it: from the executors, or from a peer that has checked some of it or finished it.
 //!
 //! Executors send their shards' roots unasked, so this matters only when a message was lost or a node was away.
 
@@ -43,6 +43,9 @@ impl RootCollector {
             self.ask_executors_at = io.now() + ROOTS_TIMEOUT;
         }
         let Some(from) = awaited else { return };
+        if io.now() >= self.ask_executors_at {
+            io.send_each(peers.statuses().map(|(peer, _)| peer), ArchiveMessage::GetRoots(from));
+        }
         if let Some(peer) = peers.pick(|peer| peer.rooted >= from, io)
             && self.headers_timer.due(io.now())
         {

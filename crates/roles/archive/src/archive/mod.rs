@@ -32,7 +32,7 @@ use crate::{
     floors::FloorKeeper,
     peers::Peers,
     reader, retention,
-    root_checker::RootChecker,
+    root_checker::{RootChecker, Shares},
     root_collector::RootCollector,
     scrub::Scrub,
     server::{DeltaCutter, Responder, Server},
@@ -225,6 +225,17 @@ impl Archive {
                 blocks.iter().try_for_each(Block::ensure_supported)?;
                 self.storage.append(&mut self.files, blocks, io.now())?;
             }
+            ArchiveMessage::Roots(roots) if from.role == Role::Archive => {
+                let is_news = self.storage.batches.hear_peer(from, roots);
+                if is_news {
+                    self.root_checker.note_progress(from);
+                }
+            }
+            ArchiveMessage::GetRoots(batch) => {
+                for roots in self.storage.batches.votes.own(batch) {
+                    io.send(from, ArchiveMessage::Roots(roots.clone()).into());
+                }
+            }
             ArchiveMessage::Roots(roots) => {
                 let batch = roots.batch.0;
                 if let Some(other) = self.storage.batches.hear(from, roots) {
@@ -386,12 +397,18 @@ impl Archive {
         self.block_fetcher.advance(self.storage.position().index, &self.peers, io)
     }
 
-    /// Hashes what only one executor has voted on, and says when to look again.
-    fn check_roots(&mut self, now: Time) -> Result<Time, Fatal> {
-        let found = self.root_checker.advance(&self.storage, &mut self.files, self.topology.shards, now);
+    /// Hashes its share of what only one executor has voted on, and says when to look again.
+    fn check_roots(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
+        let now = io.now();
+        let shares = Shares { id: self.id, topology: &self.topology, peers: &self.peers };
+        let found = self.root_checker.advance(&self.storage, &mut self.files, &shares, now);
         let found = self.tolerate(found)?.unwrap_or_default();
         let due = if found.is_empty() { self.root_checker.due(now) } else { now };
-        found.into_iter().for_each(|roots| self.storage.batches.hear_own(roots));
+        for roots in found {
+            let peers = self.topology.of(Role::Archive).filter(|&it| it != self.id);
+            io.send_each(peers, ArchiveMessage::Roots(roots.clone()));
+            self.storage.batches.hear_own(roots);
+        }
         Ok(due)
     }
 
@@ -573,7 +590,7 @@ impl Node for Archive {
         let due = [
             mending_due,
             self.floors.advance(now),
-            self.check_roots(now)?,
+            self.check_roots(io)?,
             self.serve(io)?,
             self.fetch_blocks(io),
             self.run_timers(io)?,
@@ -660,6 +677,11 @@ impl Node for Archive {
                 "roots_contradicted_total",
                 "Shards' roots that differed from another executor's.",
                 batches.votes.contradiction_count,
+            )
+            .counter(
+                "slices_loaded_total",
+                "Slices of the state loaded to check a root.",
+                self.root_checker.load_count,
             )
             .counter("answers_total", "Requests answered for other nodes.", self.server.answered_count)
             .counter("disk_read_bytes_total", "Bytes read from disk.", self.files.read_bytes)

@@ -21,7 +21,7 @@ use keelhaul_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    root_votes::{RootVotes, SECOND_VOTE_TIMEOUT},
+    root_votes::{Doubt, RootVotes, SECOND_VOTE_TIMEOUT},
     segment::HistoryRecord,
 };
 use crate::{
@@ -194,9 +194,15 @@ impl Batches {
         self.votes.hear_own(roots);
     }
 
-    /// The oldest unfinished batch and a part of it, if that waits for this archive's own hash.
-    pub fn unconfirmed(&self) -> Option<(BatchNumber, u16)> {
-        self.votes.unconfirmed.filter(|&(batch, _)| Some(batch) == self.unrooted())
+    /// Notes roots that another archive has hashed, and says whether they are news.
+    pub fn hear_peer(&mut self, peer: NodeId, roots: ShardRoots) -> bool {
+        self.count_at = Time::ZERO;
+        self.votes.hear_peer(peer, roots, self.rooted())
+    }
+
+    /// The oldest unfinished batch, if any of its parts wait for an archive's hash, and those.
+    pub fn unconfirmed(&self) -> Option<&(BatchNumber, Vec<Doubt>)> {
+        self.votes.unconfirmed.as_ref().filter(|&&(batch, _)| Some(batch) == self.unrooted())
     }
 
     /// Has no batch wait for the executors of these sites.

@@ -14,7 +14,7 @@ pub(crate) mod checkpoint;
 mod checkpoints;
 mod moves;
 pub(crate) mod pages;
-mod root_votes;
+pub mod root_votes;
 pub(crate) mod segment;
 
 use std::{

@@ -4,9 +4,9 @@
 //! a *vote*. A part's root counts once at least two executors, and most of those that voted, agree on it. An executor's
 //! later vote replaces its earlier one.
 //!
-//! When no second vote is to be had, the archive hashes the part itself: after a wait, or at once if that executor was
-//! alone last time too, or if the other copies are lost with their site. The vote counts if the two agree. It counts
-//! unchecked only if the topology has no other executor for the part.
+//! When no second vote is to be had, an archive hashes the part itself: after a wait, or at once if that executor was
+//! alone last time too, or if the other copies are lost with their site. The vote counts if any archive agrees with it.
+//! It counts unchecked only if the topology has no other executor for the part.
 //!
 //! Votes are lost in a restart, and an archive of an earlier release takes a lone vote unchecked. So that a batch was
 //! *contested* is kept on disk, and told to the other archives.
@@ -41,13 +41,23 @@ enum Tally {
     Disputed,
 }
 
+/// A part with a lone vote, which waits for an archive's hash.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt {
+    pub part: u16,
+    /// Another archive has hashed it, and differs from the executor. Either of them may be wrong.
+    pub is_disputed: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct RootVotes {
     votes: BTreeMap<BatchNumber, BTreeMap<NodeId, ShardRoots>>,
     /// What the archive has hashed itself.
     own: BTreeMap<BatchNumber, Vec<ShardRoots>>,
-    /// The batch that was last counted, and the part at which that stopped for want of the archive's own hash.
-    pub unconfirmed: Option<(BatchNumber, u16)>,
+    /// What the other archives have, by who it was and the number of the slice.
+    of_peers: BTreeMap<BatchNumber, BTreeMap<(NodeId, u16), ShardRoots>>,
+    /// The batch that was last counted, and its parts that wait for an archive's hash, if any do.
+    pub unconfirmed: Option<(BatchNumber, Vec<Doubt>)>,
     /// The parts that were last decided by one vote, and whose it was, until another executor votes on them.
     sole_voters: BTreeMap<u16, NodeId>,
     /// The parts that the topology gives to one executor alone.
@@ -107,8 +117,27 @@ impl RootVotes {
         self.own.entry(roots.batch).or_default().push(roots);
     }
 
+    /// Takes what another archive has hashed. Only what it has said before is no news.
+    pub fn hear_peer(&mut self, peer: NodeId, roots: ShardRoots, rooted: BatchNumber) -> bool {
+        let is_awaited = (rooted.0 + 1..=rooted.0 + WINDOW_BATCHES).contains(&roots.batch.0);
+        if !is_awaited || roots.shard.index >= roots.shard.count.min(PARTITIONS) {
+            return true;
+        }
+        self.of_peers.entry(roots.batch).or_default().insert((peer, roots.shard.index), roots).is_none()
+    }
+
+    /// What this archive has hashed of a batch that it has not finished.
+    pub fn own(&self, batch: BatchNumber) -> &[ShardRoots] {
+        self.own.get(&batch).map_or(&[], Vec::as_slice)
+    }
+
+    fn peers_roots(&self, batch: BatchNumber, log_hash: ChainHash, part: u16) -> impl Iterator<Item = Roots> {
+        let all = self.of_peers.get(&batch).into_iter().flat_map(BTreeMap::values);
+        all.filter(move |roots| roots.log_hash == log_hash).filter_map(move |roots| root_of(roots, part))
+    }
+
     fn own_root(&self, batch: BatchNumber, part: u16) -> Option<Roots> {
-        self.own.get(&batch)?.iter().find_map(|roots| root_of(roots, part))
+        self.own(batch).iter().find_map(|roots| root_of(roots, part))
     }
 
     /// The roots that a batch is to be finished with, if the votes suffice. Those of another history do not count.
@@ -122,26 +151,35 @@ impl RootVotes {
         self.unconfirmed = None;
         self.votes.get_mut(&batch)?.retain(|_, roots| roots.log_hash == log_hash);
         let has_waited = now >= sealed_at + SECOND_VOTE_TIMEOUT;
-        let (mut sole_voters, mut doubted) = (BTreeMap::new(), None);
+        let (mut sole_voters, mut doubted) = (BTreeMap::new(), Vec::new());
         let roots = self.count(batch, |part, voter, root| {
             sole_voters.insert(part, voter);
             let is_alone = has_waited
                 || [&self.sole_voters, &self.sole_survivors].iter().any(|it| it.get(&part) == Some(&voter));
             let is_believed =
-                self.sole_holders.get(&part) == Some(&voter) || self.own_root(batch, part) == Some(root);
-            doubted = (is_alone && !is_believed).then_some((part, voter));
+                self.sole_holders.get(&part) == Some(&voter) || self.confirms(batch, log_hash, part, root);
+            doubted.extend((is_alone && !is_believed).then_some((part, voter)));
             is_alone && is_believed
         });
-        match doubted {
-            Some((part, voter)) if self.own_root(batch, part).is_some() => {
-                log_limited!(error, %voter, batch = batch.0, "an executor and this archive disagree on a state root");
-                self.contested = self.contested.max(batch);
-            }
-            _ => self.unconfirmed = doubted.map(|(part, _)| (batch, part)),
+        if let Some((_, voter)) = doubted.iter().find(|&&(part, _)| self.own_root(batch, part).is_some()) {
+            log_limited!(error, %voter, batch = batch.0, "an executor and this archive disagree on a state root");
+            self.contested = self.contested.max(batch);
+        } else if !doubted.is_empty() {
+            let doubt = |(part, _)| Doubt {
+                part,
+                is_disputed: self.peers_roots(batch, log_hash, part).next().is_some(),
+            };
+            self.unconfirmed = Some((batch, doubted.into_iter().map(doubt).collect()));
         }
         let roots = roots?;
         self.sole_voters = sole_voters;
         Some(roots)
+    }
+
+    /// Whether this archive's own hash is the same, or for want of that, another archive's.
+    fn confirms(&self, batch: BatchNumber, log_hash: ChainHash, part: u16, root: Roots) -> bool {
+        let own = self.own_root(batch, part);
+        own.map_or_else(|| self.peers_roots(batch, log_hash, part).any(|it| it == root), |own| own == root)
     }
 
     /// The roots of a finished batch, for a proof. One vote will do, since a proof is checked against the header.
@@ -152,26 +190,29 @@ impl RootVotes {
     pub fn forget_long_before(&mut self, rooted: BatchNumber) {
         self.votes.remove(&BatchNumber(rooted.0.saturating_sub(WINDOW_BATCHES + 1)));
         self.own.retain(|&batch, _| batch > rooted);
+        self.of_peers.retain(|&batch, _| batch > rooted);
     }
 
-    /// Each part's winning root, if all have one. `is_enough` says whether a lone vote on a part will do.
+    /// Each part's winning root, if all have one. `is_enough` is asked of every lone vote whether it will do.
     fn count(
         &self,
         batch: BatchNumber,
         mut is_enough: impl FnMut(u16, NodeId, Roots) -> bool,
     ) -> Option<ShardRoots> {
-        let mut winner = |part| match self.tally(batch, part) {
+        let winner = |part| match self.tally(batch, part) {
             Tally::Agreed(root) => Some(root),
             Tally::Alone(voter, root) => is_enough(part, voter, root).then_some(root),
             Tally::None | Tally::Disputed => None,
         };
+        let mut winners = Vec::from_iter((0..=CATALOG).map(winner));
+        let [catalog, _] = winners.pop()??;
         let (mut partitions, rows): (Vec<_>, Vec<_>) =
-            (0..PARTITIONS).map(|part| winner(part).map(<(Hash, Hash)>::from)).collect::<Option<_>>()?;
+            winners.into_iter().map(|roots| roots.map(<(Hash, Hash)>::from)).collect::<Option<_>>()?;
         if rows.iter().any(|root| *root != NO_ROWS) {
             partitions.extend(rows);
         }
         let log_hash = self.votes.get(&batch)?.values().next()?.log_hash;
-        Some(ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog: winner(CATALOG)?[0] })
+        Some(ShardRoots { batch, log_hash, shard: Shard::WHOLE, partitions, catalog })
     }
 
     fn tally(&self, batch: BatchNumber, part: u16) -> Tally {

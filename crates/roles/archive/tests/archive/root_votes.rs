@@ -5,7 +5,7 @@ use std::time::Duration;
 use keelhaul_archive::Settings;
 use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
-    Message, Role,
+    Message, NodeId, Role,
     archive::{ArchiveMessage, ShardRoots},
     chain::ChainHash,
     settlement::SettlementProgress,
@@ -217,4 +217,65 @@ fn batches_are_finished_without_a_wait_while_one_copy_of_each_shard_stays_down()
     assert!(rig.position().batch > before);
     assert_eq!(rig.metric(0, "rooted_batch"), rig.position().batch.0);
     assert_all_headers_are_true(&mut rig);
+}
+
+fn slices_loaded(rig: &mut Rig) -> [u64; 3] {
+    ARCHIVES.map(|index| rig.metric(index, "slices_loaded_total"))
+}
+
+fn is_between_archives(from: NodeId, message: &Message) -> bool {
+    from.role == Role::Archive && matches!(message, Message::Archive(ArchiveMessage::Roots(_)))
+}
+
+#[test]
+fn each_archive_loads_only_its_share_of_the_shards_that_have_one_copy_up() {
+    let (mut rig, _) = with_second_copies_down();
+    assert_all_headers_are_true(&mut rig);
+    assert_eq!(slices_loaded(&mut rig), [u64::from(SHARDS); 3]);
+}
+
+#[test]
+fn the_share_of_an_archive_that_is_down_is_checked_by_the_next() {
+    let (mut rig, _) = with_second_copies_down();
+    rig.world.kill(archive(1));
+    rig.play(100);
+    rig.world.run_for(Duration::from_secs(8));
+    assert_eq!(rig.metric(0, "rooted_batch"), rig.position().batch.0);
+    assert_eq!(
+        [0, 2].map(|index| rig.metric(index, "slices_loaded_total")),
+        [1, 2].map(|it| it * u64::from(SHARDS))
+    );
+}
+
+#[test]
+fn an_archive_that_hears_no_hashes_from_the_others_checks_everything_in_the_end() {
+    let (mut rig, _) = with_second_copies_down();
+    rig.world.set_filter(
+        |from, _, message| if is_between_archives(from, message) { Delivery::Drop } else { Delivery::Pass },
+    );
+    rig.play(100);
+    rig.world.run_for(Duration::from_secs(30));
+    assert_eq!(rig.metric(0, "rooted_batch"), rig.position().batch.0);
+    assert_all_headers_are_true(&mut rig);
+}
+
+#[test]
+fn a_false_hash_from_another_archive_neither_finishes_a_batch_nor_holds_it_up() {
+    for is_of_another_history in [false, true] {
+        let (mut rig, next) = with_second_copies_down();
+        let (honest, liar) = (node(Role::Executor, 7 % SHARDS), SHARDS + 7 % SHARDS);
+        let mut false_roots = forged(next.clone());
+        if is_of_another_history {
+            rig.world.kill(honest);
+            vote(&mut rig, liar, &false_roots);
+            false_roots.log_hash = ChainHash([1; 32]);
+        }
+        rig.world.kill(archive(2));
+        for index in 0..2 {
+            rig.world.send(archive(2), archive(index), ArchiveMessage::Roots(false_roots.clone()).into());
+        }
+        rig.play(100);
+        rig.world.run_for(Duration::from_secs(8));
+        assert_eq!(rig.metric(0, "rooted_batch") < next.batch.0, is_of_another_history);
+    }
 }
