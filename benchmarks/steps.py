@@ -10,10 +10,11 @@ A step is one of these, and then any flags for `keelhaul bench`:
     capacity IN_FLIGHT               the rate with so many transactions in flight
     overload FACTOR                  half of the last capacity, FACTOR times it, and half again, with two retries
     kill|pause|cut RATE SECONDS WHO  WHO is a node, `leader` or `machine-N`, and is away for a third of the time
+    busy RATE SECONDS CORES          a neighbour takes so many cores, others every 20 ms
     attack NAME BROKERS              what the others, at 40,000 a second, see of `keelhaul attack`
     anchor                           waits until all is anchored
 
-`ms` is the median, the p99 and the longest latency, where a miss counts as 10 s.
+`ms` is the median, the p99 and the longest latency, where a miss counts as 10 s. `p99s` has each second's.
 """
 
 import json
@@ -23,6 +24,7 @@ import sys
 import time
 from collections.abc import Callable
 from functools import partialmethod
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from figures import Json, in_brief, key_figures, say
@@ -32,6 +34,10 @@ from venue import build, parser_of, scratch, words
 OVERLOAD_SECONDS = 4
 WARM_UP_SECONDS = 3
 COSTS = ("cold_", "nodes_", "resolver_", "load_")
+
+
+def each_second(report: Json) -> Json:
+    return {"p99s": ",".join(str(round(second["p99_ms"])) for second in report["series"])}
 
 
 class Steps:
@@ -108,11 +114,21 @@ class Steps:
             return {}
 
         report = self.under_load(rate, seconds, flags, {"kill": kill, "pause": pause, "cut": cut}[kind])
-        return in_brief(report) | ({"back_s": report["back_s"]} if kind == "kill" else {})
+        return in_brief(report) | ({"back_s": report["back_s"]} if kind == "kill" else {}) | each_second(report)
 
     kill = partialmethod(fault, "kill")
     pause = partialmethod(fault, "pause")
     cut = partialmethod(fault, "cut")
+
+    def busy(self, rate: str, seconds: str, cores: str, *flags: str) -> Json:
+        def intrude() -> Json:
+            command = [sys.executable, Path(__file__).with_name("neighbour.py"), seconds]
+            if any([it.wait() for it in [subprocess.Popen(command) for _ in range(int(cores))]]):
+                raise OSError("the neighbour failed")
+            return {}
+
+        report = self.under_load(rate, seconds, flags, intrude)
+        return in_brief(report) | each_second(report)
 
     def attack(self, name: str, brokers: str, *flags: str) -> Json:
         sizes = ("--attackers", brokers, "--rate", 40_000, "--seconds", 6)
