@@ -4,6 +4,9 @@
 //! another gateway is far quicker, it *moves*: all that it has in flight is sent through that gateway too, in order, and
 //! the first answer to each request counts. It returns home after a while, if that is usable by then.
 //! A distant gateway is left sooner, once a near one answers.
+//!
+//! A gateway that is cut off says `unavailable` at once, which is how a client that seldom sends learns of it. So a request
+//! with an id goes to the other gateways before that answer counts.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -81,6 +84,7 @@ struct RoutedQueue {
 struct Attempt {
     queue: usize,
     key: u64,
+    link: usize,
     sent_at: Instant,
 }
 
@@ -241,13 +245,25 @@ impl Driver {
     }
 
     fn answer(&mut self, attempt: u64, result: Result<Results, Failure>, now: Instant) {
-        let Some(Attempt { queue, key, sent_at }) = self.attempts.remove(&attempt) else { return };
+        let Some(Attempt { queue, key, link, sent_at }) = self.attempts.remove(&attempt) else { return };
         let Some(routed) = self.queues.get_mut(&queue) else { return };
         match &result {
             Ok(_) if routed.requests.awaits(key) => routed.hedging.on_result(now - sent_at),
             // Copies would add to the overload, and pings are late everywhere.
             Err(failure) if failure.code == Code::Overloaded => {
                 (routed.stays_until, routed.moved_at) = (now + ABSENCE, None);
+            }
+            Err(failure)
+                if failure.code == Code::Unavailable
+                    && let Some(other) = link::next_in_touch(&self.links, link)
+                    && routed.requests.divert(key, attempt, self.links.len() - 1) =>
+            {
+                self.links[link].iter_mut().for_each(|link| link.note_cut_off(now));
+                if routed.link == link {
+                    (routed.link, routed.moved_at) = (other, Some(now));
+                    routed.send_again(now);
+                }
+                return self.ready.add(queue, routed);
             }
             _ => {}
         }
@@ -311,7 +327,7 @@ impl Driver {
                 self.attempts_made += 1;
                 let key_shown = routed.key.as_deref().unwrap_or_default().to_owned();
                 let id = self.attempts_made;
-                self.attempts.insert(id, Attempt { queue, key, sent_at: now });
+                self.attempts.insert(id, Attempt { queue, key, link: routed.link, sent_at: now });
                 routed.sent.push_back((id, now));
                 link.outbox.push(Submission { id, key: key_shown, request: Some(request) });
                 id

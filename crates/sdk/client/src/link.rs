@@ -86,7 +86,18 @@ pub fn usable(links: &[Option<Link>], now: Instant) -> SmallVec<[usize; 8]> {
     if near.is_empty() { open().map(|(place, _)| place).collect() } else { near }
 }
 
+/// The first gateway after this one that is not known to be cut off.
+pub fn next_in_touch(links: &[Option<Link>], after: usize) -> Option<usize> {
+    let is_in_touch = |&place: &usize| links[place].as_ref().is_some_and(|link| link.cut_off_since.is_none());
+    (after + 1..links.len()).chain(0..after).find(is_in_touch)
+}
+
 impl Link {
+    /// It is not used until it next answers a ping well.
+    pub fn note_cut_off(&mut self, now: Instant) {
+        (self.is_connected, self.cut_off_since) = (false, self.cut_off_since.or(Some(now)));
+    }
+
     pub fn hear(&mut self, Pong { connected, log_round_trip, oldest_wait }: Pong, now: Instant) {
         let Some(round_trip) = self.pinged_at.map(|pinged_at| now - pinged_at) else { return };
         self.cut_off_since = (!connected).then(|| self.cut_off_since.unwrap_or(now));

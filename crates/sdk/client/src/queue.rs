@@ -40,6 +40,11 @@ pub trait Queue: Send {
     fn poll(&mut self, now: Instant, send: Transmit<'_>);
     /// Takes in the answer to any attempt at a request.
     fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant);
+    /// Takes back the latest attempt at a request, which its gateway refused, so that it goes to another. It says whether it
+    /// did, and does so at most `times_max` times for each.
+    fn divert(&mut self, _key: u64, _attempt: u64, _times_max: usize) -> bool {
+        false
+    }
     /// Has the requests in flight sent again. Results of the earlier attempts still count.
     fn abandon(&mut self, now: Instant);
     /// Answers the callers whose time has run out. If no gateway is in reach, `outage` says why.

@@ -39,6 +39,8 @@ struct Request {
     copies: u32,
     /// The copy whose answer is awaited.
     attempt: Option<u64>,
+    /// How many gateways' refusals were passed over.
+    diversions: usize,
     deadline: Instant,
     done: Done,
 }
@@ -167,6 +169,7 @@ impl Queue for Unordered {
             piece: transactions,
             copies: 0,
             attempt: None,
+            diversions: 0,
             deadline,
             done,
         };
@@ -256,6 +259,16 @@ impl Queue for Unordered {
         } else {
             self.take(key).fail(&failure);
         }
+    }
+
+    fn divert(&mut self, key: u64, attempt: u64, times_max: usize) -> bool {
+        // One that has been abandoned is about to be sent again anyway.
+        let is_latest = |it: &Request| it.attempt.is_none_or(|latest| latest == attempt);
+        let request = self.requests.get_mut(&key).filter(|it| is_latest(it) && it.diversions < times_max);
+        let Some(request) = request else { return false };
+        (request.copies, request.diversions) = (request.copies.saturating_sub(1), request.diversions + 1);
+        self.unsent.extend(request.attempt.take().map(|_| key));
+        true
     }
 
     fn abandon(&mut self, _: Instant) {

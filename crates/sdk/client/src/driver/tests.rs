@@ -40,6 +40,11 @@ struct Tally {
     longest_wait: u64,
 }
 
+fn one() -> Noted {
+    let operation = Operation::SetPrice { asset: AssetId(1), price: Price(1) };
+    Noted::from(Packed::from_iter([Transaction { by: BrokerId(0), operation }]))
+}
+
 impl Scene {
     /// The queue's home is the first gateway, and it has had a second of calm.
     fn new(gateways: &[Gateway]) -> Self {
@@ -55,13 +60,11 @@ impl Scene {
 
     fn run_a_second(&mut self) -> Tally {
         let (mut tally, answered) = (Tally::default(), Arc::new(Mutex::new(Vec::new())));
-        let operation = Operation::SetPrice { asset: AssetId(1), price: Price(1) };
-        let transactions = Noted::from(Packed::from_iter([Transaction { by: BrokerId(0), operation }]));
         for _ in 0..1_000 {
             self.now += 1;
             let (sent, now, log) = (self.now, self.start + Duration::from_millis(self.now), answered.clone());
             let done = Box::new(move |result: Result<_, _>| log.lock().unwrap().push(result.map(|_| sent)));
-            let submit = Command::Submit { queue: 0, id: None, transactions: transactions.clone(), done };
+            let submit = Command::Submit { queue: 0, id: None, transactions: one(), done };
             self.driver.handle_command(submit, now);
             for (_, link, event) in self.answers.extract_if(.., |(due, ..)| *due <= self.now) {
                 if !self.gateways[link].is_silent {
@@ -144,5 +147,37 @@ fn requests_share_messages_while_the_venue_is_slower_than_it_can_be_and_not_when
         scene.run_a_second();
         let tally = scene.run_a_second();
         assert!(messages.contains(&tally.messages), "{wait} ms: {tally:?}");
+    }
+}
+
+#[test]
+fn requests_that_a_gateway_finds_unavailable_are_refused_only_once_the_others_have_said_so_too() {
+    for cut_off_count in 0..=3 {
+        let mut scene = Scene::new(&[NEAR; 3]);
+        let (now, outcomes) =
+            (scene.start + Duration::from_millis(scene.now), Arc::new(Mutex::new(Vec::new())));
+        scene.answers.drain(..).for_each(|(_, link, event)| scene.driver.handle_event(link, event, now));
+        for noted in [outcomes.clone(), outcomes.clone()] {
+            let done = Box::new(move |result: Result<_, Failure>| {
+                noted.lock().unwrap().push(result.map(drop).map_err(|failure| failure.code));
+            });
+            scene
+                .driver
+                .handle_command(Command::Submit { queue: 0, id: None, transactions: one(), done }, now);
+        }
+        let mut tried = Vec::new();
+        for _ in 0..10 {
+            let mut sent = Vec::new();
+            scene.driver.advance(now, |link, it| sent.extend(it.submissions.iter().map(|it| (link, it.id))));
+            for (link, attempt) in sent {
+                let refusal = (link < cut_off_count).then(|| Code::Unavailable.because("it is cut off"));
+                let answers = vec![(attempt, refusal.map_or(Ok(Results::default()), Err))];
+                scene.driver.handle_event(link, Event::Heard { answers, pong: None }, now);
+                tried.push(link);
+            }
+        }
+        assert_eq!(tried, Vec::from_iter((0..=cut_off_count.min(2)).flat_map(|link| [link; 2])));
+        let expected = if cut_off_count == 3 { Err(Code::Unavailable) } else { Ok(()) };
+        assert_eq!(*outcomes.lock().unwrap(), [expected; 2]);
     }
 }
