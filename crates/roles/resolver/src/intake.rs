@@ -6,12 +6,12 @@
 
 mod copies;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use keelhaul_clearing::{FeatureLevel, Transaction};
 use keelhaul_engine::{Guard, Lane, Scheduler, Ticket, Workers};
 use keelhaul_protocol::{
-    Fatal, NodeId,
+    Fatal, NodeId, Time,
     api::REQUEST_TRANSACTIONS_MAX,
     archive::EncodedBlock,
     chain::Link,
@@ -26,13 +26,15 @@ use self::copies::{Copied, Copies};
 use crate::{entry::NumberedEntry, pipeline::Pipeline};
 
 /// A batch ends with the entry that brings it to this weight. It takes several times as long as waking a worker does.
-const BATCH_WEIGHT: usize = 2048;
+const BATCH_WEIGHT: usize = 4096;
+/// Under load, a lighter one begins only this long after the last. Every later stage wakes a thread for each batch.
+const BATCH_GAP: Duration = Duration::from_millis(1);
 /// A block has its results too.
-const COPIES_WEIGHT: usize = 4 * BATCH_WEIGHT;
+const COPIES_WEIGHT: usize = 2 * BATCH_WEIGHT;
 /// Enough for the workers while the node's thread is in a long step. A strike waits for all of them.
 const UNDER_WAY_MAX: usize = 32;
 /// The node's thread does so many itself between two steps, which is more than a step executes.
-const OWN_BATCHES_MAX: usize = 8;
+const OWN_BATCHES_MAX: usize = 4;
 /// So many bytes of an entry take about as long as executing a transaction does.
 const WEIGHT_BYTES: usize = 8;
 
@@ -56,6 +58,7 @@ pub(crate) struct Intake {
     /// The total weight of both lists.
     weight: usize,
     last: LogIndex,
+    next_batch_at: Time,
     lane: Lane<Authorizer>,
     /// How many of the batches under way are of blocks.
     copies_count: usize,
@@ -91,6 +94,7 @@ impl Intake {
             under_way: VecDeque::new(),
             weight: 0,
             last: LogIndex(0),
+            next_batch_at: Time::ZERO,
             lane: scheduler.lane(Authorizer::new(initial_keys)),
             copies_count: 0,
             copied: VecDeque::new(),
@@ -163,7 +167,7 @@ impl Intake {
     }
 
     /// Gives the pipeline the batches that are admitted, and begins more. True if there were any for the pipeline.
-    pub fn feed(&mut self, pipeline: &mut Pipeline, workers: &Workers) -> bool {
+    pub fn feed(&mut self, pipeline: &mut Pipeline, workers: &Workers, now: Time) -> bool {
         let before = self.weight;
         self.collect(pipeline);
         if self.under_way.is_empty() && !workers.pay_for(self.weight) {
@@ -173,16 +177,29 @@ impl Intake {
                 self.hand_on(taken, weight, pipeline);
             }
         } else if !self.received.is_empty() {
+            let is_due = !workers.is_busy || now >= self.next_batch_at;
             while self.under_way.len() < UNDER_WAY_MAX
+                && (is_due || self.has_full_batch())
                 && let Some((batch, weight)) = self.next_batch()
             {
                 let numbering = Arc::clone(&pipeline.numbering);
                 let admit = move |keys: &mut Authorizer, decoded: Decoded| decoded.admit(keys, &numbering);
                 self.under_way.push_back((self.lane.ask_after(|| Decoded::of(batch), admit), weight));
+                self.next_batch_at = now + BATCH_GAP;
             }
             workers.scheduler().share();
         }
         self.weight < before
+    }
+
+    /// When it must next be fed, unless a worker is done sooner.
+    pub fn due(&self) -> Time {
+        let may_begin = !self.received.is_empty() && self.under_way.len() < UNDER_WAY_MAX;
+        if may_begin { self.next_batch_at } else { Time::MAX }
+    }
+
+    fn has_full_batch(&self) -> bool {
+        self.weight - self.under_way.iter().map(|&(_, weight)| weight).sum::<usize>() >= BATCH_WEIGHT
     }
 
     /// Gives the pipeline all that is under way, so that the registry is as of its last entry. With the keys that this

@@ -74,7 +74,7 @@ impl Resolver {
         workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
         workers.is_busy = workers.count() >= SHARING_CORES_MIN
             && self.timers.load.is_busy(self.pipeline.sequenced(), workers.size_min, now);
-        self.intake.feed(&mut self.pipeline, &self.validator.engine.workers);
+        self.intake.feed(&mut self.pipeline, &self.validator.engine.workers, now);
         self.obey_rulings(io);
         self.object_if_due(now, io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
@@ -94,7 +94,7 @@ impl Resolver {
             wake = self.dispatcher.poll(made_elsewhere, &self.pipeline, &mut self.validator, io);
             io.flush();
         }
-        if self.work(now + WORK_SLICE, io)? {
+        if self.work(now, io)? {
             wake = now;
         } else if self.pipeline.executed() < self.pipeline.sequenced() {
             self.entry_timer.wait_for_executors(io.now());
@@ -118,7 +118,7 @@ impl Resolver {
         if self.timers.heartbeat.due(now) {
             self.on_heartbeat_timer(io);
         }
-        Ok(wake.min(self.timers.heartbeat.next()))
+        Ok(wake.min(self.intake.due()).min(self.timers.heartbeat.next()))
     }
 
     /// Whether to ask the sequencers for more.
@@ -135,20 +135,22 @@ impl Resolver {
             && (has_room || awaits_ruling || self.fence.awaits_entry())
     }
 
-    /// Executes and finishes entries until `deadline`. True if it got anything done.
-    fn work(&mut self, deadline: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
+    /// Executes and finishes entries for a slice of the turn that `began` then. True if it got anything done.
+    fn work(&mut self, began: Time, io: &mut dyn Io) -> Result<bool, TooOld> {
         let executors = self.dispatcher.executor_pool().usable();
         let times = std::mem::take(&mut self.validator.usage.call_times);
         if !times.is_empty() && self.pipeline.released() >= self.strikes.roster.stood {
             self.strikes.debts.count_executors_times(&times, executors, &self.pipeline, io.now());
         }
-        let mut worked = false;
+        let (mut worked, mut looked_at) = (false, began);
         loop {
             self.dispatcher.send_filled(io);
             self.finish_published(io);
             // With no room for blocks nothing is executed, but entries are still taken in, so that keys can be revoked.
             let has_room = !self.block_buffer.is_full();
-            let is_late = worked && (io.now() >= deadline || !self.strikes.debts.suspects.is_empty());
+            looked_at = if worked { io.now() } else { looked_at };
+            let is_late =
+                worked && (looked_at >= began + WORK_SLICE || !self.strikes.debts.suspects.is_empty());
             // What is executed costs little to release, and its brokers are waiting.
             let limit = self.strikes.roster.limit();
             let Validator { engine, usage, .. } = &mut self.validator;
@@ -169,7 +171,8 @@ impl Resolver {
                     self.strikes.debts.count(engine, elapsed, executors, pipeline, io)
                 };
                 let has_stepped = self.pipeline.step(through, &mut self.validator, count, io);
-                let has_taken = self.intake.feed(&mut self.pipeline, &self.validator.engine.workers);
+                let has_taken =
+                    self.intake.feed(&mut self.pipeline, &self.validator.engine.workers, looked_at);
                 if !has_stepped && !has_taken {
                     break;
                 }

@@ -214,7 +214,7 @@ fn a_strike_renumbers_the_batches_that_are_under_way_behind_it() {
         let entries = log.iter().map(|it| LogEntry { link: None, command: it.clone() }.into());
         resolver.intake.push((1..).map(LogIndex).zip(entries).collect());
         let workers = &resolver.validator.engine.workers;
-        resolver.intake.feed(&mut resolver.pipeline, workers);
+        resolver.intake.feed(&mut resolver.pipeline, workers, Time::ZERO);
         // All are admitted by the old numbers, and none is collected.
         workers.scheduler().run_here();
         resolver.strike(struck_in(&log));
