@@ -46,7 +46,7 @@ pub use operations::{Movement, Operation};
 pub use packed::{Packed, Packer};
 pub use profile::Scope;
 pub use reason::Reason;
-pub use records::{Account, Accrual, Authority, Coupon, DayCount, Listing, Security, Write};
+pub use records::{Account, Accrual, Authority, Coupon, DayCount, Listing, Mandate, Security, Write};
 pub use row::{Row, RowKey, RowValue, Table};
 pub use schedule::{Rate, Schedule};
 pub use shard::{GROUPS, PARTITION_RUN, PARTITIONS, Shard, WriteRun};

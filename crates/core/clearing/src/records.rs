@@ -123,6 +123,15 @@ pub struct Authority {
     pub last_used: (Date, Amount),
 }
 
+/// The terms of an [`Authority`], but for the size of its limit and what is used of that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mandate {
+    /// How far from the mark a trade may be.
+    pub band_bps: u16,
+    /// Whether it has a limit.
+    pub is_limited: bool,
+}
+
 impl Authority {
     /// One that puts no bound on trades.
     pub const UNLIMITED: Self = Self::new(WHOLE_BPS, None);
@@ -130,6 +139,12 @@ impl Authority {
     /// One that has not been used.
     pub const fn new(band_bps: u16, limit: Option<Amount>) -> Self {
         Self { band_bps, limit, last_used: (Date(0), Amount(0)) }
+    }
+
+    /// What no trade changes of it.
+    #[inline]
+    pub fn mandate(&self) -> Mandate {
+        Mandate { band_bps: self.band_bps, is_limited: self.limit.is_some() }
     }
 
     /// How much of the limit is used, when the business date is `date`.

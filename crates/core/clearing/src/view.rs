@@ -3,12 +3,17 @@
 //! Balances are touched in three ways, and a speculating engine treats each differently: an *exact read*
 //! depends on the value, a *predicate* only on which side of a threshold it lies, and a *leg* is a
 //! guarded delta that depends on nothing until it is applied.
+//!
+//! Three *tallies* are as busy as any balance: what is used of an authority's limit, a broker's open items, and the number of
+//! matches. So they too are only tested and added to, and no transaction learns their values.
+
+use std::num::NonZeroU64;
 
 use keelhaul_rules::{Arguments, Module, Verdict};
 
 use crate::{
-    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, RowKey, RuleId,
-    Write,
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Instruction,
+    InstructionId, Mandate, OpenItems, Record, RowKey, RuleId, Write, tables::Matches,
 };
 
 /// A movement of one asset between two accounts.
@@ -73,6 +78,57 @@ pub trait View {
     }
     /// Makes a change that is not a leg. Only another write can take it back.
     fn write(&mut self, write: Write);
+
+    /// An [authority](Self::authority) without its tally.
+    #[inline]
+    fn mandate(&self, account: AccountId, broker: BrokerId) -> Option<Mandate> {
+        self.authority(account, broker).map(|authority| authority.mandate())
+    }
+
+    /// Whether there is an authority with a limit, of which this much is left today.
+    #[inline]
+    fn has_headroom(&self, account: AccountId, broker: BrokerId, due: Amount) -> bool {
+        let left = |authority: Authority| Some(authority.limit? - authority.used(self.date()));
+        self.authority(account, broker).and_then(left).is_some_and(|left| due <= left)
+    }
+
+    /// Counts an amount against a limit that [has room](Self::has_headroom) for it.
+    /// Returns the authority as it was, whose only use is to be written back if the transaction fails.
+    fn use_limit(&mut self, account: AccountId, broker: BrokerId, due: Amount) -> Authority {
+        let (before, date) = (self.authority(account, broker).expect("it was relied on"), self.date());
+        let used = before.used(date) + due;
+        assert!(Some(used) <= before.limit, "a trade settles only within its authorities' limits");
+        let record = Some(Box::new(Authority { last_used: (date, used), ..before }));
+        self.write(Write::Authority { account, broker, record });
+        before
+    }
+
+    /// Whether a broker has fewer open items than its limit.
+    fn has_room(&self, broker: BrokerId) -> bool
+    where
+        Self: Sized,
+    {
+        let OpenItems { limit, count } = OpenItems::read(self, broker).unwrap_or_default();
+        count < limit
+    }
+
+    /// Adds to a broker's count of open items.
+    fn count_open(&mut self, broker: BrokerId, change: i64)
+    where
+        Self: Sized,
+    {
+        OpenItems::update(self, broker, |items| items.count = items.count.strict_add_signed(change));
+    }
+
+    /// Stores an instruction with the next number in the order of matching.
+    fn store_match(&mut self, id: InstructionId, instruction: Instruction)
+    where
+        Self: Sized,
+    {
+        let number = NonZeroU64::MIN.saturating_add(Matches::read(self, ()).unwrap_or_default().0);
+        Matches(number.get()).store(self, ());
+        Instruction { number: Some(number), ..instruction }.store(self, id);
+    }
 }
 
 /// Implements the reads of a [`View`] that are not of balances, by passing each on to the view in a field, or that a method gives.

@@ -7,6 +7,7 @@
 
 use std::{
     num::NonZero,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -136,6 +137,15 @@ fn mebibytes(field: &str) -> u64 {
     kibibytes.and_then(|number| number.parse::<u64>().ok()).unwrap_or(0) >> 10
 }
 
+/// The nanoseconds for which this thread has run so far, and all threads.
+fn processor_times() -> [u64; 2] {
+    let read = |thread: PathBuf| -> Option<u64> {
+        std::fs::read_to_string(thread.join("schedstat")).ok()?.split(' ').next()?.parse().ok()
+    };
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    [read("/proc/thread-self".into()).unwrap_or(0), threads.filter_map(|it| read(it.path())).sum()]
+}
+
 fn main() {
     let Flags { workload: name, params, txs, step, cores, batch, unswitched } = Flags::parse();
     let workload = Workload::new(Params { name, ..params });
@@ -162,9 +172,13 @@ fn main() {
     }
     let mut times = Times::default();
     rig.engine.sharding = Sharding::new(batch, 0, 0);
+    let before = processor_times();
     let blocks =
         Vec::from_iter((0..txs).step_by(step).map(|done| rig.run(&traffic[done..], step, &mut times)));
+    let after = processor_times();
     times.report("traffic", txs as u64);
+    let [own, all] = [0, 1].map(|which| (after[which] - before[which]) / txs as u64);
+    println!("processor time, with packing: {own} ns on this thread, and {all} on all");
     let Totals { leased, far_reads, .. } = rig.engine.totals();
     println!("leased: {leased} transactions, with {far_reads} far reads");
 

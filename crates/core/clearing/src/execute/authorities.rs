@@ -1,18 +1,18 @@
 //! The bands and limits of the authorities that a trade relies on.
 
-use crate::{AccountId, Amount, Authority, BrokerId, Movement, View, WHOLE_BPS, Write};
+use crate::{AccountId, Amount, Authority, BrokerId, Mandate, Movement, View, WHOLE_BPS, Write};
 
 /// The tightest terms among the authorities that a trade relies on.
 #[derive(Clone, Copy)]
 pub(super) struct Bounds {
     pub band_bps: u16,
-    /// The most cash that may still change hands today, if any authority has a limit.
-    pub headroom: Option<Amount>,
+    /// The accounts whose authorities have limits.
+    limited: [Option<AccountId>; 2],
 }
 
 impl Bounds {
     /// Those of a movement that relies on no authority.
-    pub const NONE: Self = Self { band_bps: WHOLE_BPS, headroom: None };
+    pub const NONE: Self = Self { band_bps: WHOLE_BPS, limited: [None; _] };
 
     /// Narrows them to what `by` may do for an account, or gives `None` if it may not trade for it at all.
     #[inline]
@@ -26,12 +26,22 @@ impl Bounds {
         if by == carrier || by == BrokerId::VENUE {
             return Some(self);
         }
-        let authority = view.authority(account, by)?;
-        let headroom = authority.limit.map(|limit| Amount(limit.0 - authority.used(view.date()).0));
+        let Mandate { band_bps, is_limited } = view.mandate(account, by)?;
         Some(Self {
-            band_bps: self.band_bps.min(authority.band_bps),
-            headroom: self.headroom.into_iter().chain(headroom).min(),
+            band_bps: self.band_bps.min(band_bps),
+            limited: if is_limited { [Some(account), self.limited[0]] } else { self.limited },
         })
+    }
+
+    #[inline]
+    pub fn is_limited(self) -> bool {
+        self.limited[0].is_some()
+    }
+
+    /// Whether so much cash may still change hands today.
+    #[inline]
+    pub fn allows(self, due: Amount, by: BrokerId, view: &impl View) -> bool {
+        self.limited.into_iter().flatten().all(|account| view.has_headroom(account, by, due))
     }
 }
 
@@ -44,19 +54,14 @@ pub(super) fn count_against_limits(
     view: &mut impl View,
     mut replaced: impl FnMut(AccountId, Authority),
 ) {
-    let date = view.date();
     for account in trade.accounts() {
         // A broker may have been given an authority over its own account, but never relies on it.
         if view.account(account).is_some_and(|record| record.broker == by) {
             continue;
         }
-        let Some(before @ Authority { limit: Some(limit), .. }) = view.authority(account, by) else {
-            continue;
-        };
-        let used = Amount(before.used(date).0 + due.0);
-        assert!(used <= limit, "a trade settles only within its authorities' limits");
-        put_authority(view, account, by, Authority { last_used: (date, used), ..before });
-        replaced(account, before);
+        if view.mandate(account, by).is_some_and(|mandate| mandate.is_limited) {
+            replaced(account, view.use_limit(account, by, due));
+        }
     }
 }
 

@@ -77,21 +77,22 @@ pub(super) fn unreserve(view: &mut impl View, account: AccountId, asset: AssetId
 
 /// Checks that a broker may make one more reservation, instruction or order.
 pub(super) fn ensure_room(view: &impl View, by: BrokerId) -> Result<(), Status> {
-    let OpenItems { limit, count } = OpenItems::read(view, by).unwrap_or_default();
-    ensure(by == BrokerId::VENUE || count < limit, Status::OverLimit)
+    ensure(by == BrokerId::VENUE || view.has_room(by), Status::OverLimit)
 }
 
 /// Counts what a broker has made, or what has been removed of that.
 pub(super) fn count_open(view: &mut impl View, maker: BrokerId, change: i64) {
     if maker != BrokerId::VENUE {
-        update_open_items(view, maker, |items| items.count = items.count.strict_add_signed(change));
+        view.count_open(maker, change);
     }
 }
 
-pub(super) fn update_open_items(view: &mut impl View, broker: BrokerId, change: impl FnOnce(&mut OpenItems)) {
-    let mut items = OpenItems::read(view, broker).unwrap_or_default();
-    change(&mut items);
-    items.store_unless(items == OpenItems::default(), view, broker);
+impl OpenItems {
+    pub(crate) fn update(view: &mut impl View, broker: BrokerId, change: impl FnOnce(&mut Self)) {
+        let mut items = Self::read(view, broker).unwrap_or_default();
+        change(&mut items);
+        items.store_unless(items == Self::default(), view, broker);
+    }
 }
 
 /// Changes the record of a listed asset.

@@ -1,11 +1,9 @@
 //! Instructions until they settle: `instruct`, `set_hold` and `cancel`.
 
-use std::num::NonZeroU64;
-
 use super::books::{count_open, ensure_room, opened, security};
 use crate::{
     Account, Amount, AssetId, BrokerId, Deal, FeatureLevel, Instruction, InstructionId, Record, Sides,
-    Status, View, tables::Matches, transaction::ensure,
+    Status, View, transaction::ensure,
 };
 
 /// The sides for which `by` acts, of which there must be one, and both sides' accounts.
@@ -53,22 +51,16 @@ pub(super) fn instruct(
     instruction.held = instruction.held | sides.without(instruction.agreed).only_if(held);
     instruction.agreed = instruction.agreed | sides;
     if instruction.is_matched() && view.feature_level() >= FeatureLevel::FOURTH {
-        instruction.number = Some(count_match(view));
+        view.store_match(id, instruction);
+    } else {
+        instruction.store(view, id);
     }
-    instruction.store(view, id);
     Ok(Amount(instruction.is_matched().into()))
 }
 
 /// Whether two different amounts of cash count as the same.
 fn is_tolerated(view: &impl View, cash: AssetId, Amount(one): Amount, Amount(other): Amount) -> bool {
     one.min(other) > 0 && view.asset(cash).is_some_and(|record| one.abs_diff(other) <= record.tolerance.0)
-}
-
-/// The next number in the order of matching. No check and no result may depend on its value, so that matches stay independent.
-fn count_match(view: &mut impl View) -> NonZeroU64 {
-    let number = NonZeroU64::MIN.saturating_add(Matches::read(view, ()).unwrap_or_default().0);
-    Matches(number.get()).store(view, ());
-    number
 }
 
 pub(super) fn set_hold(

@@ -28,8 +28,8 @@ pub use netting::Netting;
 pub use settlement::{SETTLE_COST_MAX, Shortfall, settlement_legs, try_settlement};
 
 use crate::{
-    Account, Amount, Authority, BrokerId, Detail, Operation, Order, Outcome, Reason, Rules, SettledLeg,
-    Status, Transaction, View, Write, tables::RateUnits, transaction::ensure,
+    Account, Amount, Authority, BrokerId, Detail, OpenItems, Operation, Order, Outcome, Reason, Rules,
+    SettledLeg, Status, Transaction, View, Write, tables::RateUnits, transaction::ensure,
 };
 
 /// What a transaction that ends `ok` comes to.
@@ -158,7 +158,7 @@ fn dispatch<V: View>(
             Done::default()
         }
         Op::SetOpenLimit { broker, limit } => {
-            books::update_open_items(view, broker, |items| items.limit = limit.0);
+            OpenItems::update(view, broker, |items| items.limit = limit.0);
             Done::default()
         }
         Op::SetFeatureLevel { level } => admin::set_feature_level(view, level)?.into(),

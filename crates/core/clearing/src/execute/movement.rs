@@ -107,7 +107,7 @@ pub(super) fn plan<V: View>(
     ensure(!standing.is_suspended, Status::Suspended)?;
     plan.has_event = standing.has_event;
 
-    own_legs(movement, security, standing.accrual, bounds, view, plan)?;
+    own_legs(movement, security, standing.accrual, (by, bounds), view, plan)?;
     if let Some(security) = security.filter(|_| record.rule != RuleId::NONE && !plan.legs().is_empty()) {
         plan.charge = rule_call::charge(record, call_of(movement, plan, security.price), view, rules)?;
         plan.push(charge_leg(movement, security.terms(), plan.charge));
@@ -148,7 +148,7 @@ fn own_legs(
     movement: &Movement,
     security: Option<&Security>,
     accrual: Accrual,
-    bounds: Bounds,
+    (by, bounds): (BrokerId, Bounds),
     view: &impl View,
     plan: &mut Plan,
 ) -> Result<(), Status> {
@@ -160,8 +160,8 @@ fn own_legs(
         }
         Movement::Trade { quantity, price, .. } => {
             let due = pricing::trade(terms(), accrual, quantity, price, bounds.band_bps, view.date())?;
-            ensure(bounds.headroom.is_none_or(|headroom| due <= headroom), Status::OverLimit)?;
-            plan.is_limited = bounds.headroom.is_some();
+            ensure(bounds.allows(due, by, view), Status::OverLimit)?;
+            plan.is_limited = bounds.is_limited();
             due
         }
         Movement::Subscribe { cash_amount, .. } => pricing::subscription(cash_amount, terms().price)?,
