@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Shard, Transaction, View, Write, answer, execute};
-use keelhaul_engine::{Book, Engine, Sharding, Totals, Workers};
+use keelhaul_engine::{Book, Engine, Sharding, Slice, Totals, Waiting, Workers};
 use keelhaul_protocol::speculation::Trace;
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
@@ -40,8 +40,8 @@ struct Flags {
     /// With three or more, the traffic is executed on leased values
     #[arg(long, default_value = "1")]
     cores: NonZero<usize>,
-    /// How many transactions the shards gather for at once
-    #[arg(long, default_value_t = 512)]
+    /// How many transactions a runner executes at once
+    #[arg(long, default_value_t = 256)]
     batch: usize,
     /// Make the blocks of a venue whose formats are not switched
     #[arg(long)]
@@ -75,6 +75,8 @@ struct Rig {
     engine: Engine,
     book: Book,
     executed: u64,
+    waiting: Waiting,
+    spent: Vec<Slice>,
 }
 
 #[derive(Default)]
@@ -85,19 +87,20 @@ struct Times {
 
 impl Rig {
     /// Makes a block of the first `count` transactions that wait.
-    fn run(&mut self, waiting: &[Transaction], count: usize, times: &mut Times) -> Packed<Write> {
-        let (transactions, first) = (&waiting[..count.min(waiting.len())], self.executed + 1);
-        let mut rest = transactions;
-        while !rest.is_empty() {
+    fn run(&mut self, count: usize, times: &mut Times) -> Packed<Write> {
+        let (first, end) = (self.executed, (self.executed + count as u64).min(self.waiting.seqs().end.0 - 1));
+        while self.executed < end {
             let began = Instant::now();
-            let seqs = Seq(self.executed + 1)..Seq(first + waiting.len() as u64);
-            self.engine.expect(&mut self.book, seqs, |seq| &waiting[(seq.0 - first) as usize]);
-            let done = self.engine.step(&mut self.book, Seq(self.executed + 1), rest).executed;
+            self.engine.expect(&mut self.book, &self.waiting, Seq(u64::MAX));
+            let front = self.waiting.front();
+            let offered = &front[..front.len().min((end - self.executed) as usize)];
+            self.executed +=
+                self.engine.step(&mut self.book, Seq(self.executed + 1), offered).executed as u64;
+            self.waiting.pass(Seq(self.executed), &mut self.spent);
             times.steps.push(began.elapsed());
-            (rest, self.executed) = (&rest[done..], self.executed + done as u64);
         }
         let began = Instant::now();
-        let mut packed = self.engine.take_runs(vec![transactions.len()]).pack();
+        let mut packed = self.engine.take_runs(vec![(end - first) as usize]).pack();
         times.packing += began.elapsed();
         packed.pop().expect("one run was asked for").writes
     }
@@ -152,12 +155,15 @@ fn main() {
     let mut engine = Engine::new(Workers::threads(cores).expect("threads can be started"));
     engine.switched_at = (!unswitched).then_some(Seq(0));
     engine.blocks_switched_at = engine.switched_at;
+    let (book, waiting) = (Book::new(State::genesis(Shard::WHOLE)), Waiting::after(Seq(0)));
     let (mut rig, before) =
-        (Rig { engine, book: Book::new(State::genesis(Shard::WHOLE)), executed: 0 }, mebibytes("Rss:"));
+        (Rig { engine, book, executed: 0, waiting, spent: Vec::new() }, mebibytes("Rss:"));
 
     let (mut setup, mut times) = (workload.setup().peekable(), Times::default());
     while setup.peek().is_some() {
-        rig.run(&Vec::from_iter(setup.by_ref().take(SETUP_STEP)), SETUP_STEP, &mut times);
+        rig.waiting.push(setup.by_ref().take(SETUP_STEP).collect());
+        rig.run(SETUP_STEP, &mut times);
+        rig.spent.clear();
     }
     times.report("set-up", rig.executed);
     println!(
@@ -172,15 +178,15 @@ fn main() {
     }
     let mut times = Times::default();
     rig.engine.sharding = Sharding::new(batch, 0, 0);
+    traffic.chunks(step).for_each(|batch| rig.waiting.push(batch.to_vec()));
     let before = processor_times();
-    let blocks =
-        Vec::from_iter((0..txs).step_by(step).map(|done| rig.run(&traffic[done..], step, &mut times)));
+    let blocks = Vec::from_iter((0..txs).step_by(step).map(|_| rig.run(step, &mut times)));
     let after = processor_times();
     times.report("traffic", txs as u64);
     let [own, all] = [0, 1].map(|which| (after[which] - before[which]) / txs as u64);
     println!("processor time, with packing: {own} ns on this thread, and {all} on all");
-    let Totals { leased, far_reads, .. } = rig.engine.totals();
-    println!("leased: {leased} transactions, with {far_reads} far reads");
+    let Totals { leased, planned, far_reads, .. } = rig.engine.totals();
+    println!("leased: {leased} transactions, {planned} by their plans, with {far_reads} far reads");
 
     let began = Instant::now();
     blocks.iter().for_each(|writes| rig.book.whole_mut().apply_all(writes.iter()));

@@ -10,14 +10,15 @@ use keelhaul_protocol::speculation::{Key, Trace};
 use keelhaul_state::{Catalog, State};
 
 use crate::{
-    book::{Book, Sharding, Split},
+    book::{Book, Sharding, Split, commit},
     forecast::FORECAST_COST,
     lookahead::{self, Call, Walk},
     packing::{Runs, Unpacked},
-    serial_pass::{PassResult, Store, prefetch, serial_pass},
+    serial_pass::{Pass, PassResult, Store, serial_pass},
     timed_runner::{RuleRun, TimedRunner},
     traces::Traces,
     verdicts::{BUDGET, PAUSE_COST, RuleCall, Source, Verdicts},
+    waiting::Waiting,
     workers::Workers,
 };
 
@@ -39,6 +40,8 @@ pub struct Totals {
     pub overlapped: u64,
     /// Transactions that were executed on leased values.
     pub leased: u64,
+    /// Those of them that a runner had executed, and that were not executed again.
+    pub planned: u64,
     /// Their reads of what was not leased.
     pub far_reads: u64,
     /// Rounds of looking ahead.
@@ -164,21 +167,17 @@ impl Engine {
         self.totals
     }
 
-    /// Splits the book if that pays, and has the shards gather for the transactions that are `waiting`, from the next one on.
-    /// Otherwise it makes the book whole.
-    pub fn expect<'a>(
-        &mut self,
-        book: &mut Book,
-        waiting: Range<Seq>,
-        transaction: impl Fn(Seq) -> &'a Transaction,
-    ) {
-        let count = (waiting.end.0 - waiting.start.0) as usize;
-        if self.looks_ahead() || !self.sharding.pays(book, self.workers.count(), waiting.start, count) {
+    /// Splits the book if that pays, and has runners begin on the transactions that are `waiting`, from the next one on.
+    /// Those `through` this one must have all the traces that they will get. Otherwise it makes the book whole.
+    pub fn expect(&mut self, book: &mut Book, waiting: &Waiting, through: Seq) {
+        let Range { start, end } = waiting.seqs();
+        let count = end.0.min(through.0.saturating_add(1)).saturating_sub(start.0) as usize;
+        if self.looks_ahead() || !self.sharding.pays(book, self.workers.count(), count) {
             book.whole_mut();
             return;
         }
-        let split = book.split(self.workers.scheduler(), self.sharding.batch_size());
-        split.ahead.ask(&split.leased, &self.traces, waiting, transaction);
+        let split = book.split(&self.workers, self.sharding.batch_size());
+        split.ahead.expect(&split.leased, &self.traces, waiting, through);
     }
 
     /// While few rules run here, finding the next ones would take longer than running each in its turn.
@@ -193,79 +192,23 @@ impl Engine {
         let transactions = &transactions[..transactions.len().min(STEP_MAX)];
         self.calls.clear();
         let looks_ahead = self.looks_ahead();
-        let is_leased = book.is_split() && !looks_ahead;
-        let (scheduler, batch_size) = (self.workers.scheduler().clone(), self.sharding.batch_size());
-        let mut far_reads = None;
-        let size = transactions.len();
-        let undecoded = self.traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64));
         let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
-        let switches = [self.switched_at, self.blocks_switched_at];
-        let pass = |worker: &mut WorkerState| {
-            let verdicts = Verdicts::new(
-                &self.traces,
-                &mut worker.runner,
-                &mut self.calls,
-                &mut self.unfinished,
-                self.budget,
-                runs_through,
-            );
-            let journal = &mut self.journal.open;
-            if transactions.is_empty() {
-                return PassResult::default();
-            } else if !is_leased {
-                return serial_pass(
-                    book.whole_mut(),
-                    prefetch,
-                    journal,
-                    verdicts,
-                    first,
-                    transactions,
-                    switches,
-                );
-            }
-            let Split { leased, ahead } = book.split(&scheduler, batch_size);
-            let before = leased.far_reads();
-            let admit = |leased: &mut _, next, rest: &_| ahead.admit(leased, &self.traces, next, rest);
-            let passed = serial_pass(leased, admit, journal, verdicts, first, transactions, switches);
-            ahead.end_step(leased);
-            far_reads = Some(leased.far_reads() - before);
-            passed
+        let passed = if transactions.is_empty() {
+            PassResult::default()
+        } else if book.is_split() && !looks_ahead {
+            self.pass_on_leases(book, first, transactions)
+        } else {
+            self.pass_on_whole(book.whole_mut(), first, transactions, runs_through)
         };
-        let passed = self.workers.run_alongside(
-            size,
-            &mut self.worker_states,
-            undecoded,
-            |_, it| _ = it.decoded(),
-            pass,
-        );
-        let mut executed = passed.transactions;
-        self.totals.overlapped += if self.workers.pay_for(size) { executed as u64 } else { 0 };
-        self.irreversible = self.irreversible.max(passed.irreversible);
-        self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
-        if let Some(far_reads) = far_reads {
-            self.sharding.note(first, executed as u64, far_reads);
-            self.totals.leased += executed as u64;
-            self.totals.far_reads += far_reads;
-        }
+        let mut executed = self.end_pass(&passed);
         if passed.needs_rule {
             let state = book.whole_mut();
             let (next, rest) = (Seq(first.0 + executed as u64), &transactions[executed..]);
             let dearest = self.look_ahead(state, next, &rest[..rest.len().min(LOOKAHEAD_MAX)]);
             // The members of a group may depend on each other's charges, so the first may still have rules to run.
-            let runner = &mut self.worker_states[0].runner;
             let runs_through = if dearest > PAUSE_COST { Seq(0) } else { next };
-            let verdicts = Verdicts::new(
-                &self.traces,
-                runner,
-                &mut self.calls,
-                &mut self.unfinished,
-                self.budget,
-                runs_through,
-            );
-            let passed = serial_pass(state, prefetch, &mut self.journal.open, verdicts, next, rest, switches);
-            executed += passed.transactions;
-            self.irreversible = self.irreversible.max(passed.irreversible);
-            self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
+            let passed = self.pass_on_whole(state, next, rest, runs_through);
+            executed += self.end_pass(&passed);
         }
         self.gather_runs();
         assert!(
@@ -277,6 +220,60 @@ impl Engine {
             self.calls.iter().filter(|it| it.source != Source::Validated).map(|it| it.cost).sum();
         self.excess = (self.excess + run_here).saturating_sub(executed as u64 * FORECAST_COST).min(BUDGET);
         Step { executed, calls: &self.calls }
+    }
+
+    fn pass_on_whole(
+        &mut self,
+        state: &mut State,
+        first: Seq,
+        transactions: &[Transaction],
+        runs_through: Seq,
+    ) -> PassResult {
+        let Self { traces, calls, unfinished, journal, budget, .. } = self;
+        let switches = [self.switched_at, self.blocks_switched_at];
+        let pass = |worker: &mut WorkerState| {
+            let verdicts =
+                Verdicts::new(traces, &mut worker.runner, calls, unfinished, *budget, runs_through);
+            serial_pass(Pass::new(state, &mut journal.open, verdicts, first, switches), transactions)
+        };
+        let (size, undecoded) = (transactions.len(), traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64)));
+        let passed = self.workers.run_alongside(
+            size,
+            &mut self.worker_states,
+            undecoded,
+            |_, it| _ = it.decoded(),
+            pass,
+        );
+        self.totals.overlapped += if self.workers.pay_for(size) { passed.transactions as u64 } else { 0 };
+        passed
+    }
+
+    fn pass_on_leases(&mut self, book: &mut Book, first: Seq, transactions: &[Transaction]) -> PassResult {
+        let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());
+        let Self { traces, calls, unfinished, journal, budget, totals, .. } = self;
+        let (runner, far_reads) = (&mut self.worker_states[0].runner, leased.far_reads());
+        let verdicts = Verdicts::new(traces, runner, calls, unfinished, *budget, Seq(u64::MAX));
+        let mut pass = Pass::new(
+            leased,
+            &mut journal.open,
+            verdicts,
+            first,
+            [self.switched_at, self.blocks_switched_at],
+        );
+        totals.planned += commit(&mut pass, ahead, traces, transactions);
+        let passed = pass.passed;
+        ahead.end_step(leased);
+        totals.far_reads += leased.far_reads() - far_reads;
+        totals.leased += passed.transactions as u64;
+        totals.overlapped += passed.transactions as u64;
+        passed
+    }
+
+    /// Returns how many transactions the pass executed.
+    fn end_pass(&mut self, passed: &PassResult) -> usize {
+        self.irreversible = self.irreversible.max(passed.irreversible);
+        self.unfinished.drain(..).for_each(|trace| self.traces.file_local(trace));
+        passed.transactions
     }
 
     /// Hands out the oldest of the transactions that it has executed, in runs of the given lengths.
@@ -302,7 +299,14 @@ impl Engine {
     /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed
     /// and not packed must be the beginning of that run.
     pub fn apply(&mut self, book: &mut Book, writes: &Packed<Write>) {
-        book.whole_mut().apply_all(writes.iter().skip(self.journal.abandon()));
+        let writes = writes.iter().skip(self.journal.abandon());
+        if !book.is_split() {
+            return book.whole_mut().apply_all(writes);
+        }
+        let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());
+        ahead.abandon();
+        writes.for_each(|write| leased.apply(&write));
+        ahead.end_step(leased);
     }
 
     /// Runs the next costly rules side by side, and files their traces for the serial pass to validate. Returns the

@@ -1,7 +1,8 @@
 //! The one part of execution that goes in sequence order, on one thread.
 
 use keelhaul_clearing::{
-    AccountId, Amount, AssetId, Leg, Seq, Status, Transaction, Unopened, View, Write, execute_in_detail,
+    AccountId, Amount, AssetId, Detail, Leg, Outcome, Seq, Status, Transaction, Unopened, View, Write,
+    execute_in_detail,
 };
 use keelhaul_protocol::{Formats, brokers::Brokers};
 use keelhaul_state::{Catalog, State};
@@ -18,14 +19,14 @@ const STEP_COST: u64 = 4 * LOOKUP_COST;
 /// What a far read takes, in a rule's instructions.
 const FAR_READ_COST: u64 = 40 * LOOKUP_COST;
 
-/// What a pass executes on: the whole state, or what the shards have leased.
+/// What a pass executes on: the whole state, or what is leased of it.
 pub(crate) trait Store: View {
     fn catalog(&self) -> &Catalog;
     /// As [`State::transfer`].
     fn transfer(&mut self, leg: Leg) -> Option<[Amount; 2]>;
     /// As [`State::apply`].
     fn apply(&mut self, write: &Write);
-    /// How many reads have had to lock a shard.
+    /// How many reads have had to lock the state.
     fn far_reads(&self) -> u64;
 }
 
@@ -50,11 +51,6 @@ impl Store for State {
     }
 }
 
-/// Gets a whole state ready for the first of some transactions.
-pub(crate) fn prefetch(state: &mut State, _: Seq, transactions: &[Transaction]) -> usize {
-    state.prepare(transactions)
-}
-
 /// How far a pass came.
 #[derive(Default)]
 pub(crate) struct PassResult {
@@ -66,74 +62,141 @@ pub(crate) struct PassResult {
     pub irreversible: Seq,
 }
 
-/// Executes transactions, of which the first is numbered `first`, until it has spent its budget or must defer one.
-/// `prepare` gets ready for the first of some transactions, and says for how many it did. With 0 it ends the pass.
-pub(crate) fn serial_pass<S: Store>(
-    state: &mut S,
-    mut prepare: impl FnMut(&mut S, Seq, &[Transaction]) -> usize,
-    journal: &mut Journal,
-    mut verdicts: Verdicts<'_>,
-    first: Seq,
-    transactions: &[Transaction],
-    [switched_at, blocks_switched_at]: [Option<Seq>; 2],
-) -> PassResult {
-    let budget = verdicts.budget + FAR_READ_COST * state.far_reads();
-    let mut exact = Exact {
-        state,
-        journal,
-        spent: 0,
-        formats: Formats::V0_4,
-        is_undoable: false,
-        is_irreversible: false,
-    };
-    let (mut passed, mut prepared) = (PassResult::default(), 0);
+/// Executes transactions on a whole state, until the pass has spent its budget or must defer one.
+pub(crate) fn serial_pass(mut pass: Pass<'_, State>, transactions: &[Transaction]) -> PassResult {
+    let mut prepared = 0;
     for (place, transaction) in transactions.iter().enumerate() {
-        if verdicts.spent + exact.spent + FAR_READ_COST * exact.state.far_reads() > budget {
+        if !pass.has_budget() {
             break;
         }
         if place == prepared {
-            prepared += prepare(exact.state, Seq(first.0 + place as u64), &transactions[place..]);
-            if place == prepared {
-                break;
-            }
+            prepared += pass.exact.state.prepare(&transactions[place..]);
         }
-        exact.is_undoable = exact.state.catalog().rules_digest() != 0;
-        let steps = transaction.operation.steps();
-        verdicts.begin(Seq(first.0 + place as u64), steps);
-        if switched_at.is_some_and(|at| at < verdicts.seq) {
-            exact.formats = Formats::V0_5;
-        }
-        let (outcome, mut detail) = execute_in_detail(transaction, &mut exact, &mut verdicts);
-        if verdicts.is_deferred {
-            exact.journal.discard();
-            passed.needs_rule = !verdicts.is_paused();
+        if !pass.execute(transaction) {
             break;
         }
+    }
+    pass.passed
+}
+
+/// Takes one transaction after another through the state and into the journal.
+pub(crate) struct Pass<'a, S> {
+    pub exact: Exact<'a, S>,
+    pub verdicts: Verdicts<'a>,
+    pub passed: PassResult,
+    first: Seq,
+    switched_at: Option<Seq>,
+    blocks_switched_at: Option<Seq>,
+    budget: u64,
+}
+
+impl<'a, S: Store> Pass<'a, S> {
+    /// Its first transaction is numbered `first`.
+    pub fn new(
+        state: &'a mut S,
+        journal: &'a mut Journal,
+        verdicts: Verdicts<'a>,
+        first: Seq,
+        [switched_at, blocks_switched_at]: [Option<Seq>; 2],
+    ) -> Self {
+        let budget = verdicts.budget + FAR_READ_COST * state.far_reads();
+        let exact = Exact {
+            state,
+            journal,
+            spent: 0,
+            formats: Formats::V0_4,
+            is_undoable: false,
+            is_irreversible: false,
+        };
+        Self {
+            exact,
+            verdicts,
+            passed: PassResult::default(),
+            first,
+            switched_at,
+            blocks_switched_at,
+            budget,
+        }
+    }
+
+    #[inline]
+    pub fn done(&self) -> usize {
+        self.passed.transactions
+    }
+
+    #[inline]
+    pub fn next(&self) -> Seq {
+        Seq(self.first.0 + self.done() as u64)
+    }
+
+    #[inline]
+    pub fn has_budget(&self) -> bool {
+        self.verdicts.spent + self.exact.spent + FAR_READ_COST * self.exact.state.far_reads() <= self.budget
+    }
+
+    /// Executes the next transaction, unless it must be deferred. The pass is then over.
+    #[inline]
+    pub fn execute(&mut self, transaction: &Transaction) -> bool {
+        let steps = transaction.operation.steps();
+        self.begin(steps);
+        let (outcome, detail) = execute_in_detail(transaction, &mut self.exact, &mut self.verdicts);
+        if self.verdicts.is_deferred {
+            self.exact.journal.discard();
+            self.passed.needs_rule = !self.verdicts.is_paused();
+            return false;
+        }
+        self.end(transaction, steps, outcome, detail, None);
+        true
+    }
+
+    /// Begins the next transaction, which has so many members or items.
+    #[inline]
+    pub fn begin(&mut self, steps: u32) {
+        self.exact.is_undoable = self.exact.state.catalog().rules_digest() != 0;
+        self.verdicts.begin(self.next(), steps);
+        if self.switched_at.is_some_and(|at| at < self.verdicts.seq) {
+            self.exact.formats = Formats::V0_5;
+        }
+    }
+
+    /// Ends it, once it has had its effects. Its `brokers` may be known already.
+    #[inline]
+    pub fn end(
+        &mut self,
+        transaction: &Transaction,
+        steps: u32,
+        outcome: Outcome,
+        mut detail: Option<Detail>,
+        brokers: Option<&Brokers>,
+    ) {
+        let (exact, seq) = (&mut self.exact, self.verdicts.seq);
         let failed_since_switch = outcome.status != Status::Ok && !exact.formats.is_old();
         if failed_since_switch {
-            Unopened::note(transaction, outcome.status, &exact, &mut detail);
+            Unopened::note(transaction, outcome.status, exact, &mut detail);
         }
         exact.journal.end(outcome, detail);
         if failed_since_switch && transaction.begins_batch() {
             exact.journal.restate(Write::Date(exact.state.date()));
             exact.is_irreversible = true;
         }
-        if blocks_switched_at.is_some_and(|at| at < verdicts.seq) {
-            exact.journal.name_brokers(&Brokers::of(transaction, outcome.status, &exact));
+        if self.blocks_switched_at.is_some_and(|at| at < seq) {
+            match brokers {
+                Some(brokers) => exact.journal.name_brokers(brokers),
+                None => exact.journal.name_brokers(&Brokers::of(transaction, outcome.status, exact)),
+            }
         }
         exact.spent += STEP_COST * u64::from(steps - 1);
-        passed.transactions += 1;
+        self.passed.transactions += 1;
         if std::mem::take(&mut exact.is_irreversible) || !exact.is_undoable {
-            passed.irreversible = verdicts.seq;
+            self.passed.irreversible = seq;
         }
     }
-    passed
 }
 
 /// The state after every transaction before the present one. It writes each change in the journal.
-struct Exact<'a, S> {
-    state: &'a mut S,
-    journal: &'a mut Journal,
+pub(crate) struct Exact<'a, S> {
+    pub state: &'a mut S,
+    pub journal: &'a mut Journal,
     /// The work that long transactions have taken, in a rule's instructions.
     spent: u64,
     formats: Formats,

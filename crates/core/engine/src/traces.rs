@@ -72,10 +72,11 @@ impl Traces {
     }
 
     /// The chunks that may have traces of these transactions.
-    pub(crate) fn of(&self, seqs: Range<Seq>) -> Vec<Arc<ChunkTraces>> {
+    pub(crate) fn of(&self, seqs: Range<Seq>) -> Self {
         let [first, last] = [seqs.start, seqs.end]
             .map(|seq| self.in_order.partition_point(|chunk| chunk.packed.last() < seq));
-        self.in_order.range(first..self.in_order.len().min(last + 1)).cloned().collect()
+        let in_order = self.in_order.range(first..self.in_order.len().min(last + 1)).cloned().collect();
+        Self { in_order, local: BTreeMap::new() }
     }
 
     pub(crate) fn cursor(&self) -> Cursor<'_> {
@@ -126,7 +127,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// The admitted traces of a transaction, which must not come before the last one asked for.
-    fn seek(&mut self, seq: Seq) -> &'a [Trace] {
+    pub fn seek(&mut self, seq: Seq) -> &'a [Trace] {
         // A transaction is in one chunk only.
         if self.rest.last().is_none_or(|trace| trace.seq < seq) {
             let chunk =

@@ -38,6 +38,23 @@ pub struct RuleCall {
     pub source: Source,
 }
 
+impl RuleCall {
+    #[inline]
+    pub(crate) fn new(
+        seq: Seq,
+        rule: RuleId,
+        arguments: &Arguments,
+        cost: u64,
+        traced: Option<&Trace>,
+        source: Source,
+    ) -> Self {
+        let (asset, op) = (AssetId(arguments.asset as u32), arguments.op as u8);
+        let is_exact =
+            traced.is_some_and(|it| it.read_set.iter().any(|it| matches!(it.0, HostCall::Balance { .. })));
+        Self { seq, rule, asset, op, cost, is_exact, source }
+    }
+}
+
 /// Where a verdict came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -103,6 +120,12 @@ impl<'a> Verdicts<'a> {
         self.unfinished.clear();
     }
 
+    /// Notes calls whose traces a runner has validated.
+    #[inline]
+    pub fn note(&mut self, calls: &[RuleCall]) {
+        calls.iter().for_each(|&call| self.calls.push(call));
+    }
+
     /// Whether the present transaction may run no more calls in this step.
     pub fn is_paused(&self) -> bool {
         self.unfinished_work > PAUSE_COST / BUDGET * self.budget
@@ -138,10 +161,7 @@ impl<V: View> Rules<V> for Verdicts<'_> {
                 return Run::ABANDONED.verdict;
             }
         };
-        let (asset, op) = (AssetId(arguments.asset as u32), arguments.op as u8);
-        let is_exact =
-            traced.is_some_and(|it| it.read_set.iter().any(|it| matches!(it.0, HostCall::Balance { .. })));
-        self.calls.push(RuleCall { seq: self.seq, rule, asset, op, cost, is_exact, source });
+        self.calls.push(RuleCall::new(self.seq, rule, arguments, cost, traced, source));
         verdict
     }
 }

@@ -1,32 +1,24 @@
 //! The part of the state that belongs to no account.
 
-use std::{collections::BTreeSet, hash::BuildHasher};
-
 use indexmap::IndexMap;
 use itertools::Itertools;
 use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
 use keelhaul_rules::Module;
 use rustc_hash::FxBuildHasher;
 
-use crate::{
-    memory::Directory,
-    terms::{Followers, SharedTerms},
-};
+use crate::{assets::Assets, memory::Directory};
 
-/// The date, the feature level, the assets and the rules. Every shard holds all of it.
+/// The date, the feature level, the assets and the rules. Every shard holds all of it. Copies share the assets that neither changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     date: Date,
     is_day_closed: bool,
     date_limit: u16,
     feature_level: FeatureLevel,
-    assets: Directory<Asset>,
-    /// Each asset after its symbol's hash. Only the venue chooses symbols, and none ever changes.
-    symbols: BTreeSet<(u32, AssetId)>,
+    assets: Assets,
     /// Only the venue chooses these keys, so an unkeyed hash cannot be flooded.
     rules: IndexMap<RuleId, Module, FxBuildHasher>,
     rules_digest: u64,
-    followers: Followers,
 }
 
 impl Catalog {
@@ -66,17 +58,17 @@ impl Catalog {
     /// An asset's record, if it is listed.
     #[inline]
     pub fn asset(&self, asset: AssetId) -> Option<&Asset> {
-        self.assets.get(asset.0)
+        self.assets.get(asset)
     }
 
     /// Starts loading the records of about [`PREFETCH_BATCH`](crate::PREFETCH_BATCH) assets.
     pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
-        self.assets.get_all(&Vec::from_iter(assets), |asset| asset.0);
+        self.directory().get_all(&Vec::from_iter(assets), |asset| asset.0);
     }
 
     #[inline]
     pub(crate) fn directory(&self) -> &Directory<Asset> {
-        &self.assets
+        self.assets.settled()
     }
 
     /// A rule's module, if it is installed.
@@ -91,15 +83,12 @@ impl Catalog {
 
     /// The same, from an id on.
     pub fn assets_from(&self, first: AssetId) -> impl Iterator<Item = (AssetId, &Asset)> {
-        self.assets.iter_from(first.0).map(|(id, record)| (AssetId(id), record))
+        self.assets.iter_from(first)
     }
 
     /// The assets with a symbol, in order from one on. Only those from before level 4 can share one.
     pub fn assets_named(&self, symbol: &str, first: AssetId) -> impl Iterator<Item = (AssetId, &Asset)> {
-        let hash = symbol_hash(symbol);
-        let alike = self.symbols.range((hash, first)..=(hash, AssetId(u32::MAX)));
-        let records = alike.filter_map(|&(_, asset)| Some((asset, self.asset(asset)?)));
-        records.filter(move |(_, record)| *record.listing.symbol.0 == *symbol)
+        self.assets.named(symbol, first)
     }
 
     /// How many assets are listed.
@@ -127,13 +116,13 @@ impl Catalog {
         self.rules_digest
     }
 
-    pub(crate) fn shared_terms(&mut self) -> SharedTerms {
-        let made = || {
-            let terms = SharedTerms::default();
-            self.assets.iter_from(0).for_each(|(asset, record)| terms.note(AssetId(asset), record));
-            terms
-        };
-        self.followers.0.get_or_insert_with(made).clone()
+    /// How many assets it has changed while another copy shared the rest. With tens of thousands it would copy them all.
+    pub fn changed_apart(&self) -> usize {
+        self.assets.apart_count()
+    }
+
+    pub(crate) fn settle(&mut self) {
+        self.assets.settle();
     }
 
     /// Makes a change, unless it is one to accounts or rows.
@@ -144,15 +133,12 @@ impl Catalog {
             Write::DateLimit(days) => self.date_limit = *days,
             Write::FeatureLevel(level) => self.feature_level = *level,
             Write::Asset { asset, record } => {
-                let before = self.assets.insert(asset.0, Asset::clone(record));
-                if before.is_none() {
-                    self.symbols.insert((symbol_hash(&record.listing.symbol.0), *asset));
-                }
-                if before.as_ref().is_none_or(|it| (it.rule, it.cost_max) != (record.rule, record.cost_max)) {
-                    self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, &before));
+                let before = self.assets.get(*asset);
+                if before.is_none_or(|it| (it.rule, it.cost_max) != (record.rule, record.cost_max)) {
+                    self.rules_digest ^= before.map_or(0, |before| rule_digest(*asset, before));
                     self.rules_digest ^= rule_digest(*asset, record);
-                    self.followers.0.iter().for_each(|terms| terms.note(*asset, record));
                 }
+                self.assets.set(*asset, record);
             }
             Write::Rule { rule, module } => drop(self.rules.insert(*rule, Module::clone(module))),
             Write::Balance { .. }
@@ -162,10 +148,6 @@ impl Catalog {
             | Write::Row(_) => {}
         }
     }
-}
-
-fn symbol_hash(symbol: &str) -> u32 {
-    FxBuildHasher.hash_one(symbol) as u32
 }
 
 fn rule_digest(asset: AssetId, record: &Asset) -> u64 {

@@ -33,27 +33,12 @@ impl Flag {
     pub fn rows(table: Table) -> Option<Self> {
         u8::try_from(4_u32 << table as u32).ok().filter(|_| table.is_by_account()).map(Self)
     }
-
-    #[inline]
-    pub fn is_in(self, flags: u8) -> bool {
-        flags & self.0 != 0
-    }
-
-    #[inline]
-    pub fn added_to(self, flags: u8) -> u8 {
-        flags | self.0
-    }
 }
 
 impl Slot {
     #[inline]
     pub fn has(&self, flag: Flag) -> bool {
-        flag.is_in(self.flags)
-    }
-
-    #[inline]
-    pub fn flags(&self) -> u8 {
-        self.flags
+        self.flags & flag.0 != 0
     }
 
     #[inline]

@@ -5,10 +5,10 @@
 //! leaves out most of those that a later one replaces. A [`Commitment`] is told of writes, and rehashes only what
 //! they touched. [`Serial`] joins a state and its commitment, and is what every other engine must equal.
 
+mod assets;
 mod catalog;
 mod coalescer;
 mod commitment;
-mod gather;
 mod holder;
 mod memory;
 mod partition;
@@ -17,18 +17,15 @@ mod recording;
 mod serial;
 mod shortcuts;
 mod state;
-mod terms;
 
 pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
 pub use commitment::{
     BalanceProof, Commitment, Hash, NoRowsProof, PartitionPath, RowProof, genesis_root, state_root,
 };
-pub use gather::{Gathered, Summary, Wanted};
 pub use holder::Holder;
 pub use memory::prefetch;
-pub use prefetch::PREFETCH_BATCH;
+pub use prefetch::{PREFETCH_BATCH, prefetch_length};
 pub use recording::Recording;
 pub use serial::{KnownVerdicts, Serial};
 pub use state::{State, runs};
-pub use terms::{Involved, SharedTerms};

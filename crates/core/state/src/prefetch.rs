@@ -20,17 +20,22 @@ use crate::{
 /// stay in the cache.
 pub const PREFETCH_BATCH: usize = 64;
 
+/// How many of the first of some transactions make a batch of that size.
+pub fn prefetch_length(transactions: &[Transaction]) -> usize {
+    let mut steps = 0;
+    let has_room = |transaction: &&Transaction| {
+        let before = steps;
+        steps += transaction.operation.steps() as usize;
+        before < PREFETCH_BATCH
+    };
+    transactions.iter().take_while(has_room).count()
+}
+
 impl State {
     /// Gets ready to execute the first of `transactions`, and returns for how many of them it did. This is quicker
     /// than [`Self::prefetch_for`], as it remembers where their balances are.
     pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
-        let mut steps = 0;
-        let has_room = |transaction: &&Transaction| {
-            let before = steps;
-            steps += transaction.operation.steps() as usize;
-            before < PREFETCH_BATCH
-        };
-        let batch = &transactions[..transactions.iter().take_while(has_room).count()];
+        let batch = &transactions[..prefetch_length(transactions)];
         self.note(Batch::of_transactions(self, batch.iter()).load());
         batch.len()
     }
@@ -38,6 +43,21 @@ impl State {
     /// Gets ready to make a batch of writes.
     pub(crate) fn prepare_writes(&mut self, writes: &[Write]) {
         self.note(Batch::of_writes(self, writes).load());
+    }
+
+    /// Starts loading what about [`PREFETCH_BATCH`] writes will touch.
+    pub fn prefetch_writes(&self, writes: &[Write]) {
+        Batch::of_writes(self, writes).load();
+    }
+
+    /// The same for writes of balances.
+    pub(crate) fn prefetch_changes(&self, balances: &[(AccountId, AssetId, Amount)]) {
+        let slots = self.slots(balances.iter().map(|&(account, asset, _)| (account, (asset, account))));
+        let wanted = Vec::from_iter(slots.map(|(slot, (asset, account))| (&slot.balances, asset, account)));
+        Tree::prefetch_few(wanted.iter().map(|it| it.0));
+        let mut batch = Batch::new(self, 0);
+        batch.load_balances(&wanted);
+        batch.resizes.prefetch();
     }
 
     /// Starts loading what a batch of about [`PREFETCH_BATCH`] transactions will touch.
@@ -65,11 +85,6 @@ impl State {
     /// Starts loading about [`PREFETCH_BATCH`] rows, and their owners' rows around them.
     pub fn prefetch_rows(&self, keys: impl Iterator<Item = RowKey>) {
         Tree::find_all(self.row_searches(&Vec::from_iter(keys)), |(leaf, ..), _| leaf.prefetch_node());
-    }
-
-    /// Starts loading about [`PREFETCH_BATCH`] authorities.
-    pub(crate) fn prefetch_authorities(&self, keys: &[(AccountId, BrokerId)]) {
-        Batch { authorities: keys.to_vec(), ..Batch::new(self, 0) }.load_authorities();
     }
 
     /// A search for each key whose owner has any row in its table.

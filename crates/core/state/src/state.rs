@@ -1,6 +1,10 @@
 //! One shard of the state, at one point in the sequence.
 
-use std::{fmt, ops::RangeInclusive, sync::Arc};
+use std::{
+    fmt,
+    ops::RangeInclusive,
+    sync::{Arc, LazyLock},
+};
 
 use itertools::{Either, Itertools};
 use keelhaul_clearing::{
@@ -16,7 +20,6 @@ use crate::{
     memory::{ShortBytes, Tree},
     partition::{self, Partition, RUN_ACCOUNTS, RowName, place_of},
     shortcuts::Shortcuts,
-    terms::SharedTerms,
 };
 
 /// A shard's accounts and rows, and the catalog. To a transaction, accounts outside the shard do not exist.
@@ -35,14 +38,14 @@ pub struct State {
 impl State {
     /// The state before the first transaction.
     pub fn genesis(shard: Shard) -> Self {
-        let mut state = Self::empty(shard);
+        let mut state = Self::empty(shard, Arc::default());
         state.apply(&Write::Accounts { first: AccountId::FEES, count: 1, record: Account::default() });
         state
     }
 
-    fn empty(shard: Shard) -> Self {
+    fn empty(shard: Shard, catalog: Arc<Catalog>) -> Self {
         let partitions = Box::new([const { None }; _]);
-        Self { shard, catalog: Arc::default(), partitions, used_tables: 0, shortcuts: Shortcuts::default() }
+        Self { shard, catalog, partitions, used_tables: 0, shortcuts: Shortcuts::default() }
     }
 
     /// Which accounts it holds.
@@ -55,9 +58,10 @@ impl State {
         &self.catalog
     }
 
-    /// The terms of its securities, which its catalog keeps up to date from now on.
-    pub fn shared_terms(&mut self) -> SharedTerms {
-        Arc::make_mut(&mut self.catalog).shared_terms()
+    /// A state of no accounts, with a catalog that can change apart from this one's. It knows which tables are [used](Self::uses).
+    pub fn copy_catalog(&mut self) -> Self {
+        Arc::make_mut(&mut self.catalog).settle();
+        Self { used_tables: self.used_tables, ..Self::empty(self.shard, Arc::new(self.catalog().clone())) }
     }
 
     /// About how many bytes of memory so many accounts and balances take.
@@ -113,6 +117,16 @@ impl State {
         }
     }
 
+    /// Sets balances of this shard, in order. It is quicker than [`Self::apply_all`], and needs no tables that it would have to warm up.
+    pub fn set_balances(&mut self, balances: &[(AccountId, AssetId, Amount)]) {
+        for batch in balances.chunks(2 * PREFETCH_BATCH) {
+            self.prefetch_changes(batch);
+            batch
+                .iter()
+                .for_each(|&(account, asset, amount)| _ = self.update(account, asset, |_| Some(amount.0)));
+        }
+    }
+
     /// Opens an account with balances.
     ///
     /// # Panics
@@ -131,7 +145,8 @@ impl State {
 
     /// The same for the partitions of a shard.
     pub fn take_shard(&mut self, shard: Shard) -> Self {
-        let mut taken = Self::empty(shard);
+        static NO_CATALOG: LazyLock<Arc<Catalog>> = LazyLock::new(Arc::default);
+        let mut taken = Self::empty(shard, NO_CATALOG.clone());
         for partition in shard.partitions().map(usize::from) {
             taken.partitions[partition] = self.partitions[partition].take();
         }
@@ -369,6 +384,12 @@ impl State {
     #[inline]
     pub fn uses(&self, table: Table) -> bool {
         self.used_tables >> table as u32 & 1 != 0
+    }
+
+    /// The same for all tables, with a bit for each.
+    #[inline]
+    pub fn used_tables(&self) -> u32 {
+        self.used_tables
     }
 
     /// Notes that a table has had a row, which may be in partitions that were taken.

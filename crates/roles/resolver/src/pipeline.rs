@@ -195,8 +195,7 @@ impl Pipeline {
     ) -> bool {
         let allowed = through.0.saturating_sub(self.executed.0);
         if self.front().is_none_or(|entry| entry.fetched.is_none()) {
-            let waiting = &self.transactions;
-            validator.engine.expect(&mut self.book, waiting.seqs(), |seq| waiting.get(seq));
+            validator.engine.expect(&mut self.book, &self.transactions, through);
         }
         let transactions = self.transactions.front();
         let transactions = &transactions[..transactions.len().min(allowed as usize)];

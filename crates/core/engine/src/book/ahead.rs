@@ -1,51 +1,47 @@
-//! The batches that the shards gather for while earlier ones are executed, and the terms of the leases.
-//!
-//! A batch that is asked for in some term is gathered after all writes from before that term. So it may be admitted in that
-//! term or in the next, while the leases still have every later write.
+//! The batches that runners execute while earlier ones are committed.
 
 use std::{collections::VecDeque, ops::Range};
 
-use keelhaul_clearing::{Operation, Seq, Table, Transaction};
+use keelhaul_clearing::{Operation, Seq, Transaction};
 use keelhaul_scheduler::{Scheduler, Ticket};
-use keelhaul_state::SharedTerms;
 
-use super::{
-    leased::Leased,
-    route::{Batch, Router, Supplies},
+use super::{cells::Cells, leased::Leased, leases::Version, plans::Plans, runner};
+use crate::{
+    traces::Traces,
+    waiting::{Slice, Waiting},
 };
-use crate::traces::Traces;
 
-/// How many batches are under way at most. That must keep the workers busy for as long as a step and the rest of a turn take.
-const WINDOW: usize = 12;
-/// A step ends after so many transactions, as only between steps is it known what waits beyond the ones that it was offered.
-const STEP_TRANSACTIONS: u64 = 2048;
-/// The turn of so many batches is near.
-const DUE_BATCHES: usize = 4;
-/// With shorter terms, the end of one would wait for writes that the shards have only just been given.
-const TERM_BATCHES_MIN: usize = 3;
+/// So many batches are under way for each worker, so that one is at hand when it has done the other.
+const BATCHES_EACH: usize = 2;
+/// More batches would miss more of the latest writes, and the ordered stage could not keep up with their runners.
+const BATCHES_MAX: usize = 16;
+/// The ordered stage waits for the workers rather than be more versions ahead of the state.
+const LEAD_MAX: u32 = 16;
 
 struct Asked {
-    seqs: Range<Seq>,
-    term: u64,
-    supplies: Arrival,
+    transactions: Slice,
+    /// Its runner reads this version, or a later one.
+    seen: Version,
+    ticket: Ticket<(Version, Cells, Plans)>,
 }
 
-enum Arrival {
-    Awaited(Ticket<Option<Supplies>>),
-    Come(Supplies),
+/// The batch whose cells are leased.
+pub(super) struct Admitted {
+    pub transactions: Slice,
+    pub plans: Plans,
+    /// The plans before this one are used up.
+    pub next: Seq,
 }
 
 pub(crate) struct Ahead {
     scheduler: Scheduler,
-    terms: SharedTerms,
     /// How many movements, items and accounts make a batch.
     batch_size: usize,
+    batches_max: usize,
+    /// What follows the batches that were asked for.
+    upcoming: VecDeque<Slice>,
     asked: VecDeque<Asked>,
-    /// The last batch that was admitted.
-    admitted: Range<Seq>,
-    term: u64,
-    admitted_in_term: usize,
-    admitted_in_step: u64,
+    admitted: Option<Admitted>,
 }
 
 fn weight(transaction: &Transaction) -> usize {
@@ -56,120 +52,144 @@ fn weight(transaction: &Transaction) -> usize {
     }
 }
 
+/// Whether a batch goes on with these transactions, of which the first is numbered `first`. A strike renumbers them.
+fn goes_on_with(batch: &Slice, first: Seq, transactions: &[Transaction]) -> bool {
+    batch.seqs().contains(&first) && {
+        let own = &batch[(first.0 - batch.seqs().start.0) as usize..];
+        std::ptr::eq(own.as_ptr(), transactions.as_ptr())
+            || own.iter().zip(transactions).all(|(one, other)| one == other)
+    }
+}
+
 impl Ahead {
-    pub fn new(scheduler: Scheduler, terms: SharedTerms, batch_size: usize) -> Self {
+    pub fn new(scheduler: Scheduler, workers: usize, batch_size: usize) -> Self {
+        let batches_max = (BATCHES_EACH * workers).min(BATCHES_MAX);
         Self {
             scheduler,
-            terms,
             batch_size,
+            batches_max,
+            upcoming: VecDeque::new(),
             asked: VecDeque::new(),
-            admitted: Seq(0)..Seq(0),
-            term: 0,
-            admitted_in_term: 0,
-            admitted_in_step: 0,
+            admitted: None,
         }
     }
 
-    /// Asks for more batches of the transactions that are `waiting`, whose first is the next to be executed.
-    pub fn ask<'a>(
-        &mut self,
-        leased: &Leased,
-        traces: &Traces,
-        waiting: Range<Seq>,
-        transaction: impl Fn(Seq) -> &'a Transaction,
-    ) {
-        self.asked.retain(|asked| asked.seqs.end > waiting.start);
-        let mut next = self.asked.back().map_or(self.admitted.end, |last| last.seqs.end).max(waiting.start);
-        // A few transactions wait for more to join them, unless their turn is near.
-        let is_due = |next: Seq| next.0 - waiting.start.0 <= (DUE_BATCHES * self.batch_size) as u64;
-        let is_ready =
-            |next: Seq| next.0 + if is_due(next) { 1 } else { self.batch_size as u64 } <= waiting.end.0;
-        while self.asked.len() < WINDOW && is_ready(next) {
-            let asked =
-                self.ask_one(leased, traces, next, (next.0..waiting.end.0).map(Seq).map(&transaction));
-            next = asked.seqs.end;
-            self.asked.push_back(asked);
-        }
-        self.scheduler.share();
+    /// About how many transactions are under way at most.
+    pub fn window(&self) -> usize {
+        self.batches_max * self.batch_size
     }
 
-    fn ask_one<'a>(
-        &self,
-        leased: &Leased,
-        traces: &Traces,
-        first: Seq,
-        waiting: impl Iterator<Item = &'a Transaction>,
-    ) -> Asked {
-        let (mut transactions, mut size) = (Vec::with_capacity(self.batch_size), 0);
-        for transaction in waiting {
-            transactions.push(transaction.clone());
-            size += weight(transaction);
-            if size >= self.batch_size {
+    /// Learns which transactions come next: those that wait, through this one.
+    pub fn expect(&mut self, leased: &Leased, traces: &Traces, waiting: &Waiting, through: Seq) {
+        let first = waiting.seqs().start;
+        self.asked.retain(|asked| asked.transactions.seqs().end > first);
+        let last = self
+            .asked
+            .back()
+            .map(|it| &it.transactions)
+            .or(self.admitted.as_ref().map(|it| &it.transactions));
+        let next = last.map_or(first, |last| last.seqs().end.max(first));
+        self.upcoming.clear();
+        self.upcoming.extend(waiting.slices(next..Seq(through.0.saturating_add(1))).take(BATCHES_MAX));
+        self.ask(leased, traces);
+    }
+
+    fn ask(&mut self, leased: &Leased, traces: &Traces) {
+        while let Some(rest) = self.upcoming.front() {
+            // A few transactions wait for more to join them, unless their turn is near.
+            let is_short = self.upcoming.len() == 1 && rest.len() < self.batch_size / 2;
+            if self.asked.len() >= if is_short { 2 } else { self.batches_max } {
                 break;
             }
+            let Range { start, end } = rest.seqs();
+            let cut = Seq(start.0 + self.first_batch(rest) as u64);
+            let (batch, rest) = (rest.part(start..cut), rest.part(cut..end));
+            self.ask_one(leased, traces, batch);
+            if rest.is_empty() { _ = self.upcoming.pop_front() } else { self.upcoming[0] = rest }
         }
-        let seqs = first..Seq(first.0 + transactions.len() as u64);
-        let batch = Batch { seqs: seqs.clone(), transactions, traces: traces.of(seqs.clone()) };
-        let has_lifecycles = leased.home().uses(Table::Lifecycle);
-        let router = Router { shards: leased.shards().clone(), terms: self.terms.clone(), has_lifecycles };
-        let (promise, ticket) = self.scheduler.promise();
-        self.scheduler.push(move || router.gather(batch, |supplies| promise.keep(supplies)));
-        Asked { seqs, term: self.term, supplies: Arrival::Awaited(ticket) }
-    }
-
-    /// Gives up the batches from the first that may have found a shard empty, while the book was whole.
-    pub fn keep_complete(&mut self) {
-        let complete = |asked: Asked| match asked.supplies {
-            Arrival::Awaited(ticket) => Some(Asked { supplies: Arrival::Come(ticket.try_take()??), ..asked }),
-            Arrival::Come(_) => Some(asked),
-        };
-        self.asked = self.asked.drain(..).map_while(complete).collect();
-    }
-
-    /// Has the shards begin on the step's writes.
-    pub fn end_step(&mut self, leased: &mut Leased) {
-        leased.scatter();
         self.scheduler.share();
-        self.admitted_in_step = 0;
     }
 
-    /// Has what the first of `transactions` need leased, and returns for how many it did. That is 0 if the step should end.
-    pub fn admit(
+    /// How many of some transactions make a batch. What is left over is not much less than one.
+    fn first_batch(&self, transactions: &[Transaction]) -> usize {
+        let count = transactions.len().div_ceil((transactions.len() / self.batch_size).max(1));
+        let mut size = 0;
+        let has_room = |transaction: &&Transaction| {
+            let before = size;
+            size += weight(transaction);
+            before < 4 * self.batch_size
+        };
+        transactions[..count].iter().take_while(has_room).count()
+    }
+
+    fn ask_one(&mut self, leased: &Leased, traces: &Traces, transactions: Slice) {
+        let (seen, batch, traces) =
+            (leased.phases.version(), transactions.clone(), traces.of(transactions.seqs()));
+        let (promise, ticket) = self.scheduler.promise();
+        leased.phases.run(move |state| {
+            let (version, (cells, plans)) =
+                (state.version, runner::run(&state, batch.seqs().start, &batch, &traces));
+            drop(state);
+            promise.keep((version, cells, plans));
+        });
+        self.asked.push_back(Asked { transactions, seen, ticket });
+    }
+
+    /// The batch that goes on with these transactions, which it admits unless it has.
+    pub(super) fn admit(
         &mut self,
         leased: &mut Leased,
         traces: &Traces,
         first: Seq,
         transactions: &[Transaction],
-    ) -> usize {
-        if !self.admitted.contains(&first) {
-            if self.admitted_in_step >= STEP_TRANSACTIONS {
-                return 0;
-            }
-            if self.asked.len() < WINDOW / 2 {
-                let offered = first..Seq(first.0 + transactions.len() as u64);
-                self.ask(leased, traces, offered, |seq| &transactions[(seq.0 - first.0) as usize]);
-            }
-            let Asked { seqs, term, supplies } =
-                self.asked.pop_front().filter(|asked| asked.seqs.contains(&first)).unwrap_or_else(|| {
-                    self.asked.clear();
-                    self.ask_one(leased, traces, first, transactions.iter())
-                });
-            // No batch that is still under way was asked for before this one.
-            if term == self.term && self.admitted_in_term >= TERM_BATCHES_MIN {
-                leased.begin_term();
-                (self.term, self.admitted_in_term) = (term + 1, 0);
-            }
-            assert!(term + 1 >= self.term, "the leases have every write that a batch may have missed");
-            let Supplies { gathered, assets } = match supplies {
-                Arrival::Awaited(ticket) => ticket.wait().expect("the book has stayed split"),
-                Arrival::Come(supplies) => supplies,
-            };
-            leased.home().prefetch_assets(assets.into_iter());
-            leased.admit(gathered);
-            self.admitted_in_step += seqs.end.0 - first.0;
-            self.admitted = seqs;
-            self.admitted_in_term += 1;
+    ) -> &mut Admitted {
+        let present = self.admitted.take();
+        let present =
+            present.filter(|it| it.next <= first && goes_on_with(&it.transactions, first, transactions));
+        let admitted = present.unwrap_or_else(|| self.admit_next(leased, traces, first, transactions));
+        self.admitted.insert(admitted)
+    }
+
+    fn admit_next(
+        &mut self,
+        leased: &mut Leased,
+        traces: &Traces,
+        first: Seq,
+        transactions: &[Transaction],
+    ) -> Admitted {
+        if !self.asked.front().is_some_and(|it| goes_on_with(&it.transactions, first, transactions)) {
+            self.abandon();
+            let copies = transactions[..self.first_batch(transactions)].to_vec();
+            self.ask_one(leased, traces, Slice::new(first, copies));
         }
-        transactions.len().min((self.admitted.end.0 - first.0) as usize)
+        let Asked { transactions, ticket, .. } = self.asked.pop_front().expect("it was asked for");
+        self.ask(leased, traces);
+        let (version, cells, plans) = ticket.wait();
+        leased.admit(cells, version);
+        self.release(leased);
+        Admitted { transactions, plans, next: first }
+    }
+
+    fn release(&self, leased: &mut Leased) {
+        leased.release(self.asked.front().map_or_else(|| leased.phases.version(), |oldest| oldest.seen));
+    }
+
+    /// Forgets every batch, as its transactions will not be executed.
+    pub fn abandon(&mut self) {
+        self.upcoming.clear();
+        self.asked.clear();
+        self.admitted = None;
+    }
+
+    /// Has the workers begin on the writes so far.
+    pub fn end_step(&mut self, leased: &mut Leased) {
+        leased.scatter();
+        self.scheduler.share();
+        if leased.lead() > LEAD_MAX {
+            let (promise, ticket) = self.scheduler.promise();
+            leased.phases.visit(|_| promise.keep(()));
+            ticket.wait();
+        }
+        self.release(leased);
     }
 }

@@ -1,221 +1,267 @@
-//! The exact state while the shards own it: the catalog, the leases, and behind those the shards.
+//! The exact state while the workers have it: the catalog, the present batch's cells, the leases, and behind those the state.
 //!
-//! A write goes to its lease at once, and to its shard a little later. So a value is exact if it is leased, and otherwise the
-//! shard's is. That holds for as long as no lease ends before its shard has made the write.
+//! A write goes to its cell, if it has one, and to its lease, and to the state a little later. So a value is exact in the first of
+//! those that has it, as no lease ends before the state has the write. A balance leaves its cell only at the end of a batch or a step.
 
 use std::{
-    collections::BTreeSet,
-    ops::RangeInclusive,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use elsa::sync::FrozenMap;
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, Row, RowKey,
     RowValue, RuleId, Shard, Table, View, Write,
 };
 use keelhaul_rules::Module;
-use keelhaul_scheduler::Ticket;
-use keelhaul_state::{Catalog, Gathered, State, Summary, prefetch, runs};
+use keelhaul_state::{Catalog, State, runs};
 
 use super::{
-    leases::Leases,
-    shards::{ByShard, Changes, Shards, shard_of},
+    cells::{Amended, Cells, Globals, Holding, Kind, RecordCell},
+    changes::Changes,
+    leases::{Leases, Unseen, Version},
+    phases::Phases,
 };
 use crate::serial_pass::Store;
-
-/// The shards, and a count of the reads that had to lock one.
-struct Far {
-    shards: Shards,
-    count: AtomicU64,
-}
-
-impl Far {
-    #[cold]
-    fn read<R>(&self, account: AccountId, read: impl FnOnce(&State) -> R) -> R {
-        self.count.fetch_add(1, Relaxed);
-        self.shards.read(account, read)
-    }
-
-    fn summary(&self, account: AccountId) -> Summary {
-        self.read(account, |shard| shard.summary(account))
-    }
-
-    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        self.read(account, |shard| shard.balance(account, asset))
-    }
-}
-
-/// One word hashes and compares in a fraction of the time that a pair does.
-#[inline]
-fn word(account: AccountId, asset: AssetId) -> u64 {
-    u64::from(account.0) << u32::BITS | u64::from(asset.0)
-}
-
-fn prefetch_lists(Gathered { accounts, balances, authorities, rows }: &Gathered) {
-    fn lines<T>(list: &[T]) {
-        (0..size_of_val(list)).step_by(64).for_each(|byte| prefetch(list.as_ptr().wrapping_byte_add(byte)));
-    }
-    lines(accounts);
-    lines(balances);
-    lines(authorities);
-    lines(rows);
-}
 
 pub(crate) struct Leased {
     /// It has the catalog, and no accounts.
     home: State,
-    far: Far,
-    accounts: Leases<AccountId, Summary>,
-    balances: Leases<u64, Amount>,
+    pub(super) phases: Phases,
+    cells: Cells,
+    amended: Amended,
+    /// Whether the globals are those that the cells' runner read.
+    are_globals_known: bool,
+    /// What the cells of balances would be, but for the changes that have not left them.
+    flushed: Vec<Amount>,
+    accounts: Leases<AccountId, Account>,
+    balances: Leases<Holding, Amount>,
     authorities: Leases<(AccountId, BrokerId), Option<Authority>>,
     /// A row that does not exist is empty.
     rows: Leases<RowKey, RowValue>,
-    /// The authorities that were given lately, and that their shards may lack.
-    new_authorities: BTreeSet<(AccountId, BrokerId)>,
-    /// The rows of [searched](Table::is_searched) tables that exist, and that their shards may lack.
-    new_rows: BTreeSet<RowKey>,
-    /// The writes that the shards are yet to be given.
-    outbox: ByShard<Changes>,
-    /// The writes that they were given in the previous term, and in this one.
-    scattered: [Vec<Ticket<()>>; 2],
+    /// The assets whose records were written in the pinned versions.
+    assets: Vec<(Version, AssetId)>,
+    /// The authorities that the state may lack.
+    new_authorities: BTreeMap<(AccountId, BrokerId), Version>,
+    /// The rows of [searched](Table::is_searched) tables that exist, and that the state may lack.
+    new_rows: BTreeMap<RowKey, Version>,
+    /// Rows that were read from the state since any lease last ended.
+    far_rows: FrozenMap<RowKey, Box<RowValue>>,
+    far_reads: AtomicU64,
+    pinned: Unseen,
+    /// The writes of the open version.
+    outbox: Changes,
 }
 
 impl Leased {
-    /// The shards must have all of the partitions that `home` had.
-    pub fn new(home: State, shards: Shards, batch_size: usize, seed: u64) -> Self {
-        // This suits batches of 512. Smaller ones get far less, so that tests evict and spill.
-        let buckets = batch_size * batch_size / 8;
+    /// `phases` must have the state that `home` has the catalog of. There is room for about so many transactions' writes.
+    pub(super) fn new(home: State, phases: Phases, transactions: usize, seed: u64) -> Self {
         Self {
             home,
-            far: Far { shards, count: AtomicU64::new(0) },
-            accounts: Leases::new(buckets / 2, AccountId(0), seed),
-            balances: Leases::new(buckets, 0, seed),
-            authorities: Leases::new(buckets / 4, (AccountId(0), BrokerId(0)), seed),
-            rows: Leases::new(buckets / 4, RowKey::first(Table::Reserved, 0), seed),
-            new_authorities: BTreeSet::new(),
-            new_rows: BTreeSet::new(),
-            outbox: Default::default(),
-            scattered: Default::default(),
+            phases,
+            cells: Cells::default(),
+            amended: Amended::default(),
+            are_globals_known: false,
+            flushed: Vec::new(),
+            accounts: Leases::new(transactions / 4, AccountId(0), seed),
+            balances: Leases::new(2 * transactions, Holding::default(), seed),
+            authorities: Leases::new(transactions / 4, (AccountId(0), BrokerId(0)), seed),
+            rows: Leases::new(transactions, RowKey::first(Table::Reserved, 0), seed),
+            assets: Vec::new(),
+            new_authorities: BTreeMap::new(),
+            new_rows: BTreeMap::new(),
+            far_rows: FrozenMap::new(),
+            far_reads: AtomicU64::new(0),
+            pinned: Unseen { seen: Version::FIRST, open: Version::FIRST.next() },
+            outbox: Changes::default(),
         }
+    }
+
+    /// Takes the next batch's cells, and makes them exact. Its runner read a version that is no older than the leases reach.
+    pub(super) fn admit(&mut self, cells: Cells, seen: Version) {
+        let unseen = Unseen { seen, ..self.pinned };
+        assert!(
+            seen == self.pinned.seen || self.pinned.contains(seen),
+            "the leases have all that a runner missed"
+        );
+        self.flush();
+        self.cells = cells;
+        let (Cells { globals, balances, accounts, assets, authorities, rows }, amended) =
+            (&mut self.cells, &mut self.amended);
+        self.are_globals_known = *globals == Globals::of(&self.home);
+        amended.reset([accounts.keys.len(), assets.keys.len(), authorities.keys.len(), rows.keys.len()]);
+
+        self.balances.find_all(&balances.keys, unseen, |place, &amount| balances.values[place] = amount);
+        self.flushed.clone_from(&balances.values);
+        self.accounts.find_all(&accounts.keys, unseen, |place, &record| {
+            amended.set(&mut accounts.values[place], Some(record), Kind::Account.at(place));
+        });
+        self.authorities.find_all(&authorities.keys, unseen, |place, &record| {
+            amended.set_authority(&mut authorities.values, place, record);
+        });
+        self.rows.find_all(&rows.keys, unseen, |place, value| {
+            amended.set(&mut rows.values[place], value.clone(), Kind::Row.at(place));
+        });
+        let changed = self.assets.iter().filter(|&&(version, _)| unseen.contains(version));
+        changed.filter_map(|it| assets.place(it.1)).for_each(|place| amended.note(Kind::Asset.at(place)));
+    }
+
+    /// Whether these records, and the globals, are as the runner read them.
+    #[inline]
+    pub(super) fn are_known(&self, records: &[RecordCell]) -> bool {
+        self.are_globals_known & !self.amended.has_any(records)
     }
 
     #[inline]
-    pub fn home(&self) -> &State {
-        &self.home
+    pub(super) fn cell(&self, cell: u32) -> Amount {
+        self.cells.balances.values[cell as usize]
     }
 
-    pub fn shards(&self) -> &Shards {
-        &self.far.shards
+    /// Moves an amount from a cell that holds it. Returns that as a leg, and the two balances as it left each.
+    #[inline]
+    pub(super) fn shift(&mut self, from: u32, to: u32, amount: Amount) -> (Leg, [Amount; 2]) {
+        let (balances, from, to) = (&mut self.cells.balances, from as usize, to as usize);
+        let left = balances.values[from] - amount;
+        balances.values[from] = left;
+        balances.values[to] += amount;
+        let (payer, payee) = (balances.keys[from], balances.keys[to]);
+        (
+            Leg { from: payer.account(), to: payee.account(), asset: payer.asset(), amount },
+            [left, balances.values[to]],
+        )
     }
 
-    /// Takes what the shards gathered after they were given all writes from before the previous term.
-    pub fn admit(&mut self, gathered: Vec<Gathered>) {
-        // Other cores wrote them, so each shard's are loaded while those of the one before are taken.
-        let mut gathered = gathered.into_iter().peekable();
-        while let Some(next) = gathered.next() {
-            gathered.peek().into_iter().for_each(prefetch_lists);
-            self.admit_one(next);
+    /// Leases the balances that have changed in their cells.
+    fn flush(&mut self) {
+        let (keys, values) = (&self.cells.balances.keys, &self.cells.balances.values);
+        for ((&key, &amount), flushed) in keys.iter().zip(values).zip(&mut self.flushed) {
+            if std::mem::replace(flushed, amount) != amount {
+                self.balances.set(key, amount, self.pinned);
+                self.outbox.of(key.account()).balances.push((key.account(), key.asset(), amount));
+            }
         }
     }
 
-    fn admit_one(&mut self, Gathered { accounts, balances, authorities, rows }: Gathered) {
-        self.accounts.prefetch(accounts.iter().map(|it| it.0));
-        self.balances.prefetch(balances.iter().map(|&((account, asset), _)| word(account, asset)));
-        self.authorities.prefetch(authorities.iter().map(|it| it.0));
-        self.rows.prefetch(rows.iter().map(|it| it.0));
-        self.accounts.admit(accounts);
-        self.balances
-            .admit(balances.into_iter().map(|((account, asset), amount)| (word(account, asset), amount)));
-        self.authorities.admit(authorities);
-        self.rows.admit(rows);
-    }
-
-    /// Gives the shards every write so far.
-    pub fn scatter(&mut self) {
-        for (shard, writes) in self.outbox.iter_mut().enumerate().filter(|(_, writes)| !writes.is_empty()) {
-            self.scattered[1].push(self.far.shards.scatter(shard, writes.take()));
+    /// Gives the state every write so far.
+    pub(super) fn scatter(&mut self) {
+        self.flush();
+        if self.outbox.len() > 0 {
+            self.phases.write(self.outbox.take());
+            self.pinned.open = self.pinned.open.next();
         }
     }
 
-    pub fn has_scattered_all(&self) -> bool {
-        self.outbox.iter().all(Changes::is_empty)
+    /// How many versions are yet to be made in the state.
+    pub(super) fn lead(&self) -> u32 {
+        self.pinned.open.since(self.phases.version()) - 1
     }
 
-    /// Ends the leases that were not renewed in this term.
-    pub fn begin_term(&mut self) {
-        self.scatter();
-        self.scattered[0].drain(..).for_each(Ticket::wait);
-        self.scattered.swap(0, 1);
-        self.accounts.begin_term();
-        self.balances.begin_term();
-        self.authorities.begin_term();
-        self.rows.begin_term();
-        self.new_authorities.retain(|&key| self.authorities.leased(key).is_some());
-        self.new_rows.retain(|&key| self.rows.leased(key).is_some());
+    /// Unpins the writes of the versions through this one, which the state has, and every runner will have read.
+    pub(super) fn release(&mut self, seen: Version) {
+        if std::mem::replace(&mut self.pinned.seen, seen) == seen {
+            return;
+        }
+        let pinned = self.pinned;
+        self.accounts.release(pinned);
+        self.balances.release(pinned);
+        self.authorities.release(pinned);
+        self.rows.release(pinned);
+        self.assets.retain(|&(version, _)| pinned.contains(version));
+        self.new_authorities.retain(|_, version| pinned.contains(*version));
+        self.new_rows.retain(|_, version| pinned.contains(*version));
+        self.far_rows.as_mut().clear();
     }
 
-    fn set_row(&mut self, &Row { key, ref value }: &Row) {
-        self.home.note_use(key.table);
-        if key.table.is_by_account() {
-            self.summary_mut(key.home()).note_row(key.table);
+    #[cold]
+    fn far<R>(&self, account: AccountId, read: impl FnOnce(&State) -> R) -> R {
+        self.far_reads.fetch_add(1, Relaxed);
+        self.phases.read(account, read)
+    }
+
+    #[inline]
+    fn set_balance(&mut self, account: AccountId, asset: AssetId, amount: Amount) {
+        let key = Holding::new(account, asset);
+        if let Some(place) = self.cells.balances.place(key) {
+            self.cells.balances.values[place] = amount;
+        } else {
+            self.balances.set(key, amount, self.pinned);
+            self.outbox.of(account).balances.push((account, asset, amount));
         }
-        if key.table.is_searched() {
-            _ = if value.is_empty() { self.new_rows.remove(&key) } else { self.new_rows.insert(key) };
-        }
-        self.rows.set(key, value.clone());
     }
 
     #[inline]
     fn credit(&mut self, account: AccountId, asset: AssetId, amount: Amount) -> Amount {
-        let credited = self.update(account, asset, |balance| balance.checked_add(amount.0));
-        credited.expect("no balance passes its asset's supply")
+        let reached = self.balance(account, asset) + amount;
+        self.set_balance(account, asset, reached);
+        reached
     }
 
-    #[inline]
-    fn update(
-        &mut self,
-        account: AccountId,
-        asset: AssetId,
-        change: impl FnOnce(u64) -> Option<u64>,
-    ) -> Option<Amount> {
-        let balance = self.balances.get_mut(word(account, asset), || self.far.balance(account, asset));
-        let amount = Amount(change(balance.0)?);
-        *balance = amount;
-        self.outbox(account).balances.push((account, asset, amount));
-        Some(amount)
+    fn set_account(&mut self, account: AccountId, record: Account) {
+        if let Some(place) = self.cells.accounts.place(account) {
+            self.amended.set(&mut self.cells.accounts.values[place], Some(record), Kind::Account.at(place));
+        }
+        self.accounts.set(account, record, self.pinned);
     }
 
-    #[inline]
-    fn outbox(&mut self, account: AccountId) -> &mut Changes {
-        &mut self.outbox[shard_of(account)]
+    fn set_authority(&mut self, key @ (account, broker): (AccountId, BrokerId), record: Option<Authority>) {
+        let place = self.cells.authorities.place(key);
+        let known =
+            place.map(|place| &self.cells.authorities.values[place]).or_else(|| self.authorities.get(key));
+        if known.is_none_or(Option::is_none) {
+            self.new_authorities.insert(key, self.pinned.open);
+        }
+        if let Some(place) = place {
+            self.amended.set_authority(&mut self.cells.authorities.values, place, record);
+        }
+        self.authorities.set(key, record, self.pinned);
+        self.outbox.of(account).authorities.push((account, broker, record));
     }
 
-    #[inline]
-    fn summary(&self, account: AccountId) -> Summary {
-        *self.accounts.get(account, || self.far.summary(account))
+    fn set_row(&mut self, row @ &Row { key, ref value }: &Row) {
+        self.are_globals_known &= self.home.uses(key.table);
+        self.home.note_use(key.table);
+        if key.table.is_searched() {
+            _ = if value.is_empty() {
+                self.new_rows.remove(&key)
+            } else {
+                self.new_rows.insert(key, self.pinned.open)
+            };
+        }
+        if let Some(place) = self.cells.rows.place(key) {
+            self.amended.set(&mut self.cells.rows.values[place], value.clone(), Kind::Row.at(place));
+        }
+        self.rows.set(key, value.clone(), self.pinned);
+        self.outbox.of(key.home()).rows.push(row.clone());
     }
 
-    #[inline]
-    fn summary_mut(&mut self, account: AccountId) -> &mut Summary {
-        self.accounts.get_mut(account, || self.far.summary(account))
+    fn change_catalog(&mut self, write: &Write) {
+        self.home.apply(write);
+        self.are_globals_known &= self.cells.globals == Globals::of(&self.home);
+        if let Write::Asset { asset, .. } = *write {
+            self.cells
+                .assets
+                .place(asset)
+                .into_iter()
+                .for_each(|place| self.amended.note(Kind::Asset.at(place)));
+            self.assets.push((self.pinned.open, asset));
+        }
+        self.outbox.catalog.push(write.clone());
     }
 
     /// The search is kept out of the code of every leg, which in most venues never needs it.
     #[inline(never)]
     fn find_row(&self, key: RowKey) -> Option<&[u8]> {
-        if key.table.is_by_account() && !self.summary(key.home()).may_have_rows(key.table) {
-            return None;
-        }
-        let far = || self.far.read(key.home(), |shard| shard.row(key).unwrap_or_default().into());
-        Some(&self.rows.get(key, far)[..]).filter(|value| !value.is_empty())
+        let near =
+            self.cells.rows.get(key).or_else(|| self.rows.get(key)).or_else(|| self.far_rows.get(&key));
+        let far = || Box::new(self.far(key.home(), |state| state.row(key).unwrap_or_default().into()));
+        Some(&near.unwrap_or_else(|| self.far_rows.insert(key, far()))[..]).filter(|value| !value.is_empty())
     }
 
-    /// The first key in a range that has a row. Its shard may lack the newest rows, and still have those just removed.
-    fn first_key(&self, keys: RangeInclusive<RowKey>) -> Option<RowKey> {
-        let is_there = |&key: &RowKey| self.rows.leased(key).is_none_or(|value| !value.is_empty());
-        let from = *keys.start();
-        let old = self.far.read(from.home(), |shard| shard.rows_from(from).map(|row| row.0).find(is_there));
-        old.into_iter().chain(self.new_rows.range(keys).next().copied()).min()
+    /// The first key from this one on that has a row. The state may lack the newest rows, and still have those just removed.
+    fn first_key(&self, from: RowKey) -> Option<RowKey> {
+        let is_there = |&key: &RowKey| self.rows.get(key).is_none_or(|value| !value.is_empty());
+        let old = self.far(from.home(), |state| state.rows_from(from).map(|row| row.0).find(is_there));
+        old.into_iter().chain(self.new_rows.range(from..=from.last()).next().map(|it| *it.0)).min()
     }
 }
 
@@ -227,49 +273,39 @@ impl Store for Leased {
 
     #[inline]
     fn transfer(&mut self, Leg { from, to, asset, amount }: Leg) -> Option<[Amount; 2]> {
-        let left = self.update(from, asset, |balance| balance.checked_sub(amount.0))?;
+        let left = Amount(self.balance(from, asset).0.checked_sub(amount.0)?);
+        self.set_balance(from, asset, left);
         Some([left, self.credit(to, asset, amount)])
     }
 
     fn apply(&mut self, write: &Write) {
         match *write {
-            Write::Balance { account, asset, amount } => {
-                self.balances.set(word(account, asset), amount);
-                self.outbox(account).balances.push((account, asset, amount));
-            }
+            Write::Balance { account, asset, amount } => self.set_balance(account, asset, amount),
             Write::Credit { first, count, asset, amount } => {
                 first.range(count).for_each(|account| _ = self.credit(account, asset, amount));
             }
             Write::Accounts { first, count, record } => {
-                first.range(count).for_each(|account| self.summary_mut(account).record = Some(record));
+                first.range(count).for_each(|account| self.set_account(account, record));
                 for (first, count) in runs(Shard::WHOLE, first, count) {
-                    self.outbox(first).accounts.push((first, count, record));
+                    self.outbox.of(first).accounts.push((first, count, record));
                 }
             }
             Write::Authority { account, broker, ref record } => {
-                if self.authority(account, broker).is_none() {
-                    self.summary_mut(account).note_authority();
-                    self.new_authorities.insert((account, broker));
-                }
-                self.authorities.set((account, broker), record.as_deref().copied());
-                self.outbox(account).authorities.push((account, broker, record.as_deref().copied()));
+                self.set_authority((account, broker), record.as_deref().copied());
             }
-            Write::Row(ref row) => {
-                self.set_row(row);
-                self.outbox(row.key.home()).rows.push(Row::clone(row));
-            }
+            Write::Row(ref row) => self.set_row(row),
             Write::Asset { .. }
             | Write::Rule { .. }
             | Write::Date(_)
             | Write::DateLimit(_)
             | Write::FeatureLevel(_)
-            | Write::DayClosed(_) => self.home.apply(write),
+            | Write::DayClosed(_) => self.change_catalog(write),
         }
     }
 
     #[inline]
     fn far_reads(&self) -> u64 {
-        self.far.count.load(Relaxed)
+        self.far_reads.load(Relaxed)
     }
 }
 
@@ -307,25 +343,26 @@ impl View for Leased {
 
     #[inline]
     fn account(&self, account: AccountId) -> Option<Account> {
-        self.summary(account).record
+        let near = self
+            .cells
+            .accounts
+            .get(account)
+            .copied()
+            .or_else(|| self.accounts.get(account).copied().map(Some));
+        near.unwrap_or_else(|| self.far(account, |state| state.account(account)))
     }
 
     #[inline]
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        let far = || self.far.read(account, |shard| shard.authority(account, broker));
-        self.summary(account).may_have_authorities().then(|| *self.authorities.get((account, broker), far))?
+        let near =
+            self.cells.authorities.get((account, broker)).or_else(|| self.authorities.get((account, broker)));
+        near.copied().unwrap_or_else(|| self.far(account, |state| state.authority(account, broker)))
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
-        if !self.summary(account).may_have_authorities() {
-            return Vec::new();
-        }
-        let mut brokers = BTreeSet::from_iter(self.far.read(account, |shard| shard.authorized(account)));
-        brokers.extend(
-            self.new_authorities
-                .range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)))
-                .map(|key| key.1),
-        );
+        let mut brokers = BTreeSet::from_iter(self.far(account, |state| state.authorized(account)));
+        let new = self.new_authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
+        brokers.extend(new.map(|(key, _)| key.1));
         brokers.into_iter().filter(|&broker| self.authority(account, broker).is_some()).collect()
     }
 
@@ -336,13 +373,15 @@ impl View for Leased {
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
         assert!(from.table.is_searched(), "only some tables are searched");
-        let key = self.home.uses(from.table).then(|| self.first_key(from..=from.last()))??;
+        let key = self.home.uses(from.table).then(|| self.first_key(from))??;
         Some((key, self.row(key).expect("it was just found")))
     }
 
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        *self.balances.get(word(account, asset), || self.far.balance(account, asset))
+        let key = Holding::new(account, asset);
+        let near = self.cells.balances.get(key).or_else(|| self.balances.get(key));
+        near.copied().unwrap_or_else(|| self.far(account, |state| state.balance(account, asset)))
     }
 
     #[inline]

@@ -1,15 +1,20 @@
-//! The resolver's state, which is either *whole* on the node's thread, or *split* among shards.
+//! The resolver's state, which is either *whole* on the node's thread, or *split* between that thread and the workers.
 //!
-//! While it is split, workers `route` the waiting transactions, and the `shards` gather what those will touch, some batches
-//! `ahead`. The node's thread executes on `leased` copies of that, and the shards scatter its writes into the state.
+//! While it is split, the workers have the state, and read or write it in `phases`. A `runner` executes a batch `ahead` of its turn
+//! and makes `plans`. The node's thread `commit`s those in order on `leased` values, and its `changes` go back to the state.
 //! docs/internals/shards-and-leases.md has a picture.
 
 mod ahead;
+mod cells;
+mod changes;
+mod commit;
 mod leased;
 mod leases;
-mod route;
+mod phases;
+mod plans;
+mod runner;
+mod scratch;
 mod sharding;
-mod shards;
 
 use std::sync::OnceLock;
 
@@ -17,103 +22,114 @@ use keelhaul_clearing::{AccountId, Amount, AssetId, Leg, View, Write};
 use keelhaul_scheduler::Scheduler;
 use keelhaul_state::{Catalog, State};
 
+pub(crate) use self::commit::commit;
 pub use self::sharding::Sharding;
-use self::{ahead::Ahead, leased::Leased, shards::Shards};
+use self::{
+    ahead::Ahead,
+    leased::Leased,
+    phases::{Loan, Phases},
+};
+use crate::{serial_pass::Store, workers::Workers};
 
 /// The state after the last executed transaction. As a [`View`] it is always exact.
-pub struct Book {
-    /// If the book is split too, this is only on loan from the shards, and does not change.
-    whole: OnceLock<State>,
-    split: Option<Box<Split>>,
-    /// They outlast a split, as a scheduler keeps its lanes.
-    shards: Option<Shards>,
+pub struct Book(Form);
+
+enum Form {
+    Whole(Box<State>),
+    Split(Box<Split>),
+    /// It is passing from one to the other.
+    Neither,
 }
 
 pub(crate) struct Split {
     pub leased: Leased,
     pub ahead: Ahead,
+    scheduler: Scheduler,
+    /// The state with every write so far, if that was asked for since the last step.
+    loan: OnceLock<Loan>,
 }
 
 impl Book {
     /// Takes a state of all accounts.
-    pub fn new(mut whole: State) -> Self {
-        // Making them takes tens of milliseconds for a million assets, which must not fall in a burst.
-        whole.shared_terms();
-        Self { whole: whole.into(), split: None, shards: None }
+    pub fn new(whole: State) -> Self {
+        Self(Form::Whole(Box::new(whole)))
     }
 
     /// The date, the assets and the rules.
     #[inline]
     pub fn catalog(&self) -> &Catalog {
-        self.split.as_ref().map_or_else(|| self.whole(), |split| split.leased.home()).catalog()
+        self.as_split().map_or_else(|| self.whole().catalog(), |split| split.leased.catalog())
     }
 
-    /// All of it in one piece. That waits for all of the shards' work, so it is for rare needs.
+    /// All of it in one piece. That waits until the workers have made every write, so it is for rare needs.
     #[inline]
     pub fn whole(&self) -> &State {
-        self.whole.get_or_init(|| {
-            let leased = self.settled().expect("a book is whole or split");
-            let mut whole = leased.home().clone();
-            leased.shards().drain_into(&mut whole);
-            whole
-        })
+        match &self.0 {
+            Form::Whole(state) => state,
+            Form::Split(split) => split.loan.get_or_init(|| {
+                let (promise, ticket) = split.scheduler.promise();
+                split.leased.phases.visit(|loan| promise.keep(loan));
+                ticket.wait()
+            }),
+            Form::Neither => unreachable!("a book is whole or split"),
+        }
     }
 
-    /// The same, to change it. That ends every lease.
+    /// The same, to change it. That ends every lease, and the runners' work is lost.
     pub fn whole_mut(&mut self) -> &mut State {
-        self.whole();
-        self.split = None;
-        self.whole.get_mut().expect("it was just made")
+        if self.is_split()
+            && let Form::Split(split) = std::mem::replace(&mut self.0, Form::Neither)
+        {
+            let (promise, ticket) = split.scheduler.promise();
+            split.leased.phases.end(|state| promise.keep(state));
+            drop(split);
+            self.0 = Form::Whole(Box::new(ticket.wait()));
+        }
+        let Form::Whole(state) = &mut self.0 else { unreachable!("a book is whole or split") };
+        state
     }
 
-    /// Shows `job` each [shard](State::shard) as it is now, perhaps later and on other threads. It may not use the catalog.
-    pub fn visit(&self, job: impl Fn(&State) + Send + Sync + 'static) {
-        match self.settled() {
-            Some(leased) => leased.shards().visit(job),
+    /// Shows `job` the whole state as it is now, perhaps later and on another thread. Later writes wait for it, so it must be short.
+    pub fn visit(&self, job: impl FnOnce(&State) + Send + 'static) {
+        match self.as_split() {
+            Some(split) => split.leased.phases.visit(|loan| job(&loan)),
             None => job(self.whole()),
         }
     }
 
     /// Whether it is executed on leased values.
     pub fn is_split(&self) -> bool {
-        self.split.is_some()
+        self.as_split().is_some()
     }
 
-    /// The leases, unless the whole is at hand.
     #[inline]
-    fn leased(&self) -> Option<&Leased> {
-        self.split.as_ref().filter(|_| self.whole.get().is_none()).map(|split| &split.leased)
-    }
-
-    fn settled(&self) -> Option<&Leased> {
-        self.leased().inspect(|it| assert!(it.has_scattered_all(), "a step ends by scattering"))
+    fn as_split(&self) -> Option<&Split> {
+        if let Form::Split(split) = &self.0 { Some(split) } else { None }
     }
 
     #[inline]
     fn exact(&self) -> &dyn View {
-        match self.leased() {
-            Some(leased) => leased,
+        match self.as_split().filter(|split| split.loan.get().is_none()) {
+            Some(split) => &split.leased,
             None => self.whole(),
         }
     }
 
-    /// Gives the shards their partitions, unless they have them.
-    pub(crate) fn split(&mut self, scheduler: &Scheduler, batch_size: usize) -> &mut Split {
-        if let Some(mut home) = self.whole.take() {
-            let shards = self.shards.get_or_insert_with(|| Shards::new(scheduler));
-            shards.fill(&mut home);
-            match &mut self.split {
-                Some(split) => split.ahead.keep_complete(),
-                None => {
-                    let ahead = Ahead::new(scheduler.clone(), home.shared_terms(), batch_size);
-                    self.split = Some(Box::new(Split {
-                        leased: Leased::new(home, shards.clone(), batch_size, scheduler.hash_seed()),
-                        ahead,
-                    }));
-                }
-            }
+    /// Gives the workers the state, unless they have it. Whoever writes to the leases must then [end the step](Ahead::end_step).
+    pub(crate) fn split(&mut self, workers: &Workers, batch_size: usize) -> &mut Split {
+        if !self.is_split()
+            && let Form::Whole(mut state) = std::mem::replace(&mut self.0, Form::Neither)
+        {
+            let (scheduler, home) = (workers.scheduler().clone(), state.copy_catalog());
+            let ahead = Ahead::new(scheduler.clone(), workers.count() - 1, batch_size);
+            let poster = scheduler.clone();
+            let phases = Phases::new(*state, 4 * batch_size, move |job| poster.push(job));
+            let leased = Leased::new(home, phases, ahead.window(), scheduler.hash_seed());
+            self.0 = Form::Split(Box::new(Split { leased, ahead, scheduler, loan: OnceLock::new() }));
         }
-        self.split.as_mut().expect("a book is whole or split")
+        let Form::Split(split) = &mut self.0 else { unreachable!("a book is whole or split") };
+        split.loan.take();
+        split
     }
 }
 

@@ -1,7 +1,7 @@
 //! The engine on real threads, against one transaction at a time, which is what `keelhaul replay` runs.
 
 use keelhaul_clearing::{Outcome, RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Book, Engine, Executed, Sharding, Source, Totals, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Sharding, Source, Totals, Waiting, Workers};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -81,16 +81,16 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
             .chunk_by(|a, b| a.seq.0 / 50 == b.seq.0 / 50)
             .for_each(|it| engine.traces.admit(&it.iter().collect()));
         let (mut random, mut done, mut offered) = (SmallRng::seed_from_u64(seed), 0, 0);
-        let (mut blocks, mut sources) = (Vec::new(), Vec::new());
+        let (mut blocks, mut sources, mut waiting) = (Vec::new(), Vec::new(), Waiting::after(Seq(0)));
+        log.chunks(700).for_each(|batch| waiting.push(batch.to_vec()));
         while done < log.len() {
             // Now and then it takes back what it offered before, as a resolver does when a chunk turns out to be out.
             let longest = [3, 30, 300, 3000][random.random_range(0..4)];
             let start = if random.random_ratio(1, 20) || offered > done + 3000 { done } else { offered };
             offered = log.len().min(start.max(done) + random.random_range(1..=longest));
             let runs = engine.take_runs(vec![ENTRY; done / ENTRY - blocks.len()]);
-            engine.expect(&mut book, Seq(done as u64 + 1)..Seq(log.len() as u64 + 1), |seq| {
-                &log[seq.0 as usize - 1]
-            });
+            waiting.pass(Seq(done as u64), &mut Vec::new());
+            engine.expect(&mut book, &waiting, Seq(u64::MAX));
             let step = engine.step(&mut book, Seq(done as u64 + 1), &log[done..offered]);
             sources.extend(step.calls.iter().map(|call| call.source));
             done += step.executed;

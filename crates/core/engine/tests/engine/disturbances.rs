@@ -6,7 +6,7 @@ use std::{
 };
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq, Transaction, View, Write};
-use keelhaul_engine::{Book, Engine, Sharding};
+use keelhaul_engine::{Book, Engine, Sharding, Waiting};
 use keelhaul_state::{Serial, State};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -21,7 +21,6 @@ fn partitions(state: &State) -> impl Iterator<Item = (u16, Vec<Write>)> {
 pub struct Disturbances<'a> {
     log: &'a [Transaction],
     random: SmallRng,
-    sharding: Sharding,
     /// How often each kind comes.
     odds: [f64; 6],
     /// It follows the engine, and has executed so many.
@@ -37,32 +36,32 @@ impl<'a> Disturbances<'a> {
         engine.sharding =
             Sharding::new(pick(&mut random, &[1, 2, 3, 8, 40]), pick(&mut random, &[0, 10, 300]), bytes_min);
         let mut odds = [(); _].map(|()| pick(&mut random, &[0.0, 0.0, 0.01, 0.1]));
-        odds[1] = pick(&mut random, &[0.0, 0.05, 0.5, 1.0]);
-        Self { log, random, sharding: engine.sharding, odds, serial: (Serial::new(), 0), visits: Vec::new() }
+        odds[1] = pick(&mut random, &[0.0, 0.0, 0.05, 0.5, 1.0]);
+        Self { log, random, odds, serial: (Serial::new(), 0), visits: Vec::new() }
     }
 
     fn comes(&mut self, kind: usize) -> bool {
         self.random.random_bool(self.odds[kind])
     }
 
-    /// Says what waits. That may be a lie, as after a strike, so that all which is then touched is a far read.
+    /// Says what waits. That may be a lie, as after a strike, so that the runners plan the wrong transactions.
     /// Returns how many transactions the step may be offered: a long one would soon ask for the true ones.
     pub fn before_step(&mut self, engine: &mut Engine, book: &mut Book, done: usize) -> usize {
-        // On most seeds, no number of far reads makes it give up the shards.
-        if self.odds[0] == 0.0 || self.comes(0) {
-            engine.sharding = self.sharding;
-        }
-        let end = self.log.len().min(done + pick(&mut self.random, &[30, 200, 6000, 6000, 6000]));
-        let shift = if self.comes(1) { 1000 } else { 0 };
-        let waiting = Seq(done as u64 + 1)..Seq(end as u64 + 1);
-        engine.expect(book, waiting, |seq| &self.log[(seq.0 as usize - 1 + shift) % self.log.len()]);
+        let end = self.log.len().min(done + pick(&mut self.random, &[30, 200, 700, 700, 700]));
+        // The lie may begin in the middle of a batch.
+        let (shift, true_count) = (if self.comes(1) { 1000 } else { 0 }, pick(&mut self.random, &[0, 0, 5]));
+        let told = |place: usize| {
+            self.log[(place + if place < done + true_count { 0 } else { shift }) % self.log.len()].clone()
+        };
+        let mut waiting = Waiting::after(Seq(done as u64));
+        waiting.push((done..end).map(told).collect());
+        engine.expect(book, &waiting, Seq(u64::MAX));
+        let time = Duration::from_micros(self.random.random_range(0..2000));
         if self.comes(2) && !engine.workers.are_simulated() {
-            let (stalled, time) = (self.random.random_range(0..16), self.random.random_range(0..2000));
-            book.visit(move |shard| {
-                if shard.shard().index == stalled {
-                    std::thread::sleep(Duration::from_micros(time));
-                }
-            });
+            book.visit(move |_| std::thread::sleep(time));
+        }
+        if self.comes(0) && !engine.workers.are_simulated() {
+            engine.workers.scheduler().push(move || std::thread::sleep(time));
         }
         if shift > 0 { 12 } else { usize::MAX }
     }
@@ -90,7 +89,7 @@ impl<'a> Disturbances<'a> {
         if is_visited {
             let seen = Arc::new(Mutex::new(Vec::new()));
             self.visits.push((partitions(exact).collect(), seen.clone()));
-            book.visit(move |shard| seen.lock().unwrap().extend(partitions(shard)));
+            book.visit(move |state| seen.lock().unwrap().extend(partitions(state)));
         }
         if is_borrowed {
             assert!(book.whole().writes().eq(exact.writes()), "the whole differs after {done}");
@@ -101,7 +100,6 @@ impl<'a> Disturbances<'a> {
     /// Checks the visits, once the book has been drained.
     pub fn finish(self) {
         for (expected, seen) in self.visits {
-            seen.lock().unwrap().sort_by_key(|it| it.0);
             assert!(*seen.lock().unwrap() == expected, "a visit saw another moment than its own");
         }
     }

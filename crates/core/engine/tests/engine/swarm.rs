@@ -393,7 +393,7 @@ fn run(seed: u64, log: Vec<Transaction>, is_disturbed: bool) -> Totals {
             done = ends[packed];
         }
     }
-    assert!(book.whole().writes().eq(serial.writes()), "the state is not the serial one");
+    assert!(book.whole_mut().writes().eq(serial.writes()), "the state is not the serial one");
     disturbances.into_iter().for_each(Disturbances::finish);
     engine.totals()
 }
@@ -410,6 +410,8 @@ fn swarm(seeds: u64, log: fn(u64) -> Vec<Transaction>) -> Vec<Totals> {
     ));
     let [leased, far] = [sum(&totals, |it| it.leased), sum(&totals, |it| it.far_reads)];
     assert!(leased > 1000 * seeds && far > 100 * seeds, "a path was hardly taken: {leased} {far}");
+    let planned = sum(&totals, |it| it.planned);
+    assert!(planned.min(leased - planned) > 200 * seeds, "{planned} of {leased} followed their plans");
     totals
 }
 

@@ -1,0 +1,81 @@
+//! What a runner found that each transaction of a batch does, and on what that depends.
+//!
+//! If a plan's records are as the runner read them and its guards hold, then `execute` would get the same answer to each of its
+//! questions. So it would come to the same outcome, by the same effects.
+
+use std::ops::Range;
+
+use keelhaul_clearing::{AccountId, Amount, BrokerId, Detail, Instruction, InstructionId, Outcome, Write};
+use keelhaul_protocol::brokers::Brokers;
+
+use super::cells::RecordCell;
+use crate::verdicts::RuleCall;
+
+/// Something that must be so just before a transaction.
+#[derive(Clone, Copy)]
+pub(super) enum Guard {
+    Balance { cell: u32, least: Amount, most: Amount },
+    Headroom { account: AccountId, broker: BrokerId, due: Amount, answer: bool },
+    Room { broker: BrokerId, answer: bool },
+}
+
+/// A call by which a transaction changes its view.
+#[derive(Default)]
+pub(super) enum Effect {
+    Leg {
+        from: u32,
+        to: u32,
+        amount: Amount,
+    },
+    UseLimit {
+        account: AccountId,
+        broker: BrokerId,
+        due: Amount,
+    },
+    CountOpen {
+        broker: BrokerId,
+        change: i64,
+    },
+    Match(Box<(InstructionId, Instruction)>),
+    Write(Write),
+    /// It has been made.
+    #[default]
+    Spent,
+}
+
+/// A place in each of the lists of a batch's plans.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Mark {
+    pub reads: u32,
+    pub guards: u32,
+    pub effects: u32,
+    pub calls: u32,
+}
+
+pub(super) struct Plan {
+    pub end: Mark,
+    /// The transaction's own.
+    pub steps: u32,
+    /// Whether it depends on anything that its reads and guards do not show. It is then of no use.
+    pub is_blind: bool,
+    pub outcome: Outcome,
+    pub detail: Option<Detail>,
+    pub brokers: Brokers,
+}
+
+#[derive(Default)]
+pub(super) struct Plans {
+    pub each: Vec<Plan>,
+    pub reads: Vec<RecordCell>,
+    pub guards: Vec<Guard>,
+    pub effects: Vec<Effect>,
+    pub calls: Vec<RuleCall>,
+}
+
+impl Plans {
+    /// Where a plan begins and ends.
+    #[inline]
+    pub fn span(&self, place: usize) -> Range<Mark> {
+        place.checked_sub(1).map_or_else(Mark::default, |before| self.each[before].end)..self.each[place].end
+    }
+}

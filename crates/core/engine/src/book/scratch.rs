@@ -1,0 +1,304 @@
+//! What a runner executes on: one version of the state, and on top of it what the batch has done so far.
+//!
+//! That is a state which some log could really have led to. So `execute` finds all its invariants there, and cannot panic.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeSet,
+    hash::Hash,
+};
+
+use foldhash::HashMap;
+use keelhaul_clearing::{
+    Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
+    RowValue, RuleId, View, Write,
+};
+use keelhaul_rules::Module;
+use keelhaul_state::State;
+
+use super::cells::{Cells, Column, Globals, Holding, Kind, RecordCell};
+
+/// A transaction's place in its batch.
+pub(super) type Writer = u32;
+
+/// Where a record came from.
+#[derive(Clone, Copy)]
+pub(super) enum Origin {
+    State(RecordCell),
+    Batch(Writer),
+    /// It follows from the globals.
+    Unused,
+}
+
+struct Records<K, Found, Written> {
+    kind: Kind,
+    found: RefCell<Column<K, Found>>,
+    written: HashMap<K, (Writer, Written)>,
+}
+
+impl<K: Copy + Eq + Hash, Found: Copy, Written> Records<K, Found, Written> {
+    fn new(kind: Kind, capacity: usize) -> Self {
+        Self { kind, found: Column::with_capacity(capacity).into(), written: HashMap::default() }
+    }
+
+    #[inline]
+    fn find(&self, key: K, in_state: impl FnOnce() -> Found) -> (Found, Origin) {
+        let mut found = self.found.borrow_mut();
+        let place = found.place_or_add(key, in_state);
+        (found.values[place], Origin::State(self.kind.at(place)))
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Balance {
+    found: Amount,
+    pub now: Amount,
+    /// What it was before the last transaction that changed it.
+    before: Amount,
+    writer: Writer,
+}
+
+impl Balance {
+    /// What it was when the present transaction began.
+    #[inline]
+    pub fn before(&self, present: Writer) -> Amount {
+        if self.writer == present { self.before } else { self.now }
+    }
+
+    #[inline]
+    fn set(&mut self, now: Amount, writer: Writer) {
+        *self = Self { found: self.found, now, before: self.before(writer), writer };
+    }
+}
+
+pub(super) struct Scratch<'a> {
+    pub state: &'a State,
+    /// Who is noted as having made each write.
+    pub writer: Writer,
+    /// Whether anything was read or written for which there is no guard.
+    pub is_blind: Cell<bool>,
+    balances: RefCell<Column<Holding, Balance>>,
+    accounts: Records<AccountId, Option<Account>, Account>,
+    assets: Records<AssetId, Option<&'a Asset>, Box<Asset>>,
+    authorities: Records<(AccountId, BrokerId), Option<Authority>, Option<Authority>>,
+    rows: Records<RowKey, Option<&'a [u8]>, RowValue>,
+    used_tables: u32,
+    /// The rows of searched tables that the batch has made.
+    new_rows: BTreeSet<RowKey>,
+}
+
+impl<'a> Scratch<'a> {
+    /// No transaction has this place.
+    pub const NOBODY: Writer = Writer::MAX;
+
+    pub fn new(state: &'a State, size: usize) -> Self {
+        Self {
+            state,
+            writer: 0,
+            is_blind: false.into(),
+            balances: Column::with_capacity(3 * size + size / 2).into(),
+            accounts: Records::new(Kind::Account, 2 * size - size / 4),
+            assets: Records::new(Kind::Asset, size - size / 8),
+            authorities: Records::new(Kind::Mandate, size - size / 8),
+            rows: Records::new(Kind::Row, if state.used_tables() == 0 { 0 } else { 3 * size + size / 2 }),
+            used_tables: state.used_tables(),
+            new_rows: BTreeSet::new(),
+        }
+    }
+
+    pub fn into_cells(self) -> Cells {
+        Cells {
+            globals: Globals::of(self.state),
+            balances: self.balances.into_inner().map(|balance| balance.found),
+            accounts: self.accounts.found.into_inner(),
+            assets: self.assets.found.into_inner().map(|_| ()),
+            authorities: self.authorities.found.into_inner(),
+            rows: self.rows.found.into_inner().map(|row| row.unwrap_or_default().into()),
+        }
+    }
+
+    #[inline]
+    pub fn read_balance(&self, account: AccountId, asset: AssetId) -> (u32, Balance) {
+        let mut balances = self.balances.borrow_mut();
+        let cell = balances.place_or_add(Holding::new(account, asset), || {
+            let found = self.state.balance(account, asset);
+            Balance { found, now: found, before: found, writer: Self::NOBODY }
+        });
+        (cell as u32, balances.values[cell])
+    }
+
+    /// Moves an amount from a cell that holds it.
+    #[inline]
+    pub fn shift(&mut self, from: u32, to: u32, amount: Amount) {
+        let balances = &mut self.balances.get_mut().values;
+        let payer = &mut balances[from as usize];
+        payer.set(payer.now - amount, self.writer);
+        let payee = &mut balances[to as usize];
+        payee.set(payee.now + amount, self.writer);
+    }
+
+    fn update(&mut self, account: AccountId, asset: AssetId, change: impl FnOnce(Amount) -> Amount) {
+        let (cell, Balance { now, .. }) = self.read_balance(account, asset);
+        self.balances.get_mut().values[cell as usize].set(change(now), self.writer);
+    }
+
+    #[inline]
+    pub fn read_account(&self, account: AccountId) -> (Option<Account>, Origin) {
+        match self.accounts.written.get(&account) {
+            Some(&(writer, record)) => (Some(record), Origin::Batch(writer)),
+            None => self.accounts.find(account, || self.state.account(account)),
+        }
+    }
+
+    #[inline]
+    pub fn read_asset(&self, asset: AssetId) -> (Option<&Asset>, Origin) {
+        match self.assets.written.get(&asset) {
+            Some((writer, record)) => (Some(record), Origin::Batch(*writer)),
+            None => self.assets.find(asset, || self.state.asset(asset)),
+        }
+    }
+
+    /// An authority as the state has it.
+    #[inline]
+    pub fn find_authority(&self, account: AccountId, broker: BrokerId) -> (Option<Authority>, Origin) {
+        self.authorities.find((account, broker), || self.state.authority(account, broker))
+    }
+
+    #[inline]
+    pub fn read_row(&self, key: RowKey) -> (Option<&[u8]>, Origin) {
+        if self.used_tables >> key.table as u32 & 1 == 0 {
+            (None, Origin::Unused)
+        } else {
+            self.find_row(key)
+        }
+    }
+
+    /// The search is kept out of the code of every leg, which in most venues never needs it.
+    #[inline(never)]
+    fn find_row(&self, key: RowKey) -> (Option<&[u8]>, Origin) {
+        match self.rows.written.get(&key) {
+            Some((writer, value)) => (Some(&value[..]).filter(|it| !it.is_empty()), Origin::Batch(*writer)),
+            None => self.rows.find(key, || self.state.row(key)),
+        }
+    }
+
+    fn unguarded<T>(&self, value: T) -> T {
+        self.is_blind.set(true);
+        value
+    }
+}
+
+impl View for Scratch<'_> {
+    #[inline]
+    fn date(&self) -> Date {
+        self.state.date()
+    }
+
+    #[inline]
+    fn is_day_closed(&self) -> bool {
+        self.state.is_day_closed()
+    }
+
+    fn date_limit(&self) -> u16 {
+        self.state.date_limit()
+    }
+
+    fn feature_level(&self) -> FeatureLevel {
+        self.state.feature_level()
+    }
+
+    fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.read_asset(asset).0
+    }
+
+    fn has_symbol(&self, symbol: &str) -> bool {
+        let is_new = self.assets.written.values().any(|(_, record)| *record.listing.symbol.0 == *symbol);
+        self.unguarded(is_new || self.state.has_symbol(symbol))
+    }
+
+    /// A rule never changes once it is installed.
+    fn rule(&self, rule: RuleId) -> Option<&Module> {
+        self.state.rule(rule).or_else(|| self.unguarded(None))
+    }
+
+    fn account(&self, account: AccountId) -> Option<Account> {
+        self.read_account(account).0
+    }
+
+    #[inline]
+    fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        let written = self.authorities.written.get(&(account, broker));
+        written.map_or_else(|| self.find_authority(account, broker).0, |it| it.1)
+    }
+
+    fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
+        let new = self.authorities.written.keys().filter(|key| key.0 == account).map(|key| key.1);
+        let brokers = BTreeSet::from_iter(new.chain(self.state.authorized(account))).into_iter();
+        self.unguarded(brokers.filter(|&broker| self.authority(account, broker).is_some()).collect())
+    }
+
+    fn row(&self, key: RowKey) -> Option<&[u8]> {
+        self.read_row(key).0
+    }
+
+    fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
+        let with_value = |key| Some((key, self.row(key)?));
+        let old = self.state.rows_from(from).find_map(|row| with_value(row.0));
+        let new = self.new_rows.range(from..=from.last()).next().and_then(|&key| with_value(key));
+        self.unguarded(old.into_iter().chain(new).min())
+    }
+
+    fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
+        self.read_balance(account, asset).1.now
+    }
+
+    fn try_leg(&mut self, Leg { from, to, asset, amount }: Leg) -> bool {
+        let (payer, Balance { now, .. }) = self.read_balance(from, asset);
+        if now >= amount {
+            self.shift(payer, self.read_balance(to, asset).0, amount);
+        }
+        now >= amount
+    }
+
+    fn write(&mut self, write: Write) {
+        self.apply(&write);
+    }
+}
+
+impl Scratch<'_> {
+    pub fn apply(&mut self, write: &Write) {
+        let writer = self.writer;
+        match *write {
+            Write::Balance { account, asset, amount } => self.update(account, asset, |_| amount),
+            Write::Credit { first, count, asset, amount } => {
+                first.range(count).for_each(|account| self.update(account, asset, |now| now + amount));
+            }
+            Write::Accounts { first, count, record } => {
+                self.accounts.written.extend(first.range(count).map(|account| (account, (writer, record))));
+            }
+            Write::Authority { account, broker, ref record } => {
+                self.authorities.written.insert((account, broker), (writer, record.as_deref().copied()));
+            }
+            Write::Asset { asset, ref record } => {
+                _ = self.assets.written.insert(asset, (writer, record.clone()))
+            }
+            Write::Row(ref row) => {
+                self.used_tables |= 1 << row.key.table as u32;
+                if row.key.table.is_searched() {
+                    _ = if row.value.is_empty() {
+                        self.new_rows.remove(&row.key)
+                    } else {
+                        self.new_rows.insert(row.key)
+                    };
+                }
+                self.rows.written.insert(row.key, (writer, row.value.clone()));
+            }
+            // Each is its transaction's only write, so the batch goes on as if that had not been sent.
+            Write::Rule { .. }
+            | Write::Date(_)
+            | Write::DayClosed(_)
+            | Write::DateLimit(_)
+            | Write::FeatureLevel(_) => self.unguarded(()),
+        }
+    }
+}
