@@ -147,8 +147,9 @@ impl Validator {
                 self.costs.transactions,
             )
             .counter("overlapped_total", "Those executed while other cores worked too.", engine.overlapped)
-            .counter("leased_total", "Those executed on values that shards had leased.", engine.leased)
-            .counter("far_reads_total", "Their reads that had to lock a shard.", engine.far_reads)
+            .counter("leased_total", "Those committed on leased values.", engine.leased)
+            .counter("planned_total", "Those of them that only a runner executed.", engine.planned)
+            .counter("far_reads_total", "Their reads that had to lock the state.", engine.far_reads)
             .counter("lookahead_runs_total", "Rule calls that were run side by side.", engine.lookahead_runs)
             .counter(
                 "rule_cost_validated_total",
