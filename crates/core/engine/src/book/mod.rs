@@ -97,6 +97,14 @@ impl Book {
         }
     }
 
+    /// The same for a job that any recent state will do for, so that no write waits for it to begin.
+    pub fn glance(&self, job: impl FnOnce(&State) + Send + 'static) {
+        match self.as_split() {
+            Some(split) => split.leased.phases.run(|loan| job(&loan)),
+            None => job(self.whole()),
+        }
+    }
+
     /// Whether it is executed on leased values.
     pub fn is_split(&self) -> bool {
         self.as_split().is_some()

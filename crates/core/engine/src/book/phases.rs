@@ -134,9 +134,8 @@ impl Phases {
         self.update(|control| control.runs.push(Box::new(reader)));
     }
 
-    /// Gives the state up, after all writes and visits. Runs that still wait are dropped.
+    /// Gives the state up, after all writes and readers.
     pub fn end(&self, then: impl FnOnce(State) + Send + 'static) {
-        let _runs = std::mem::take(&mut self.0.control.lock().runs);
         self.update(|control| control.orders.push_back(Order::End(Box::new(then))));
     }
 
@@ -174,7 +173,7 @@ impl Phases {
         while let Some(Order::Visit(reader)) = orders.pop_front_if(|it| matches!(it, Order::Visit(_))) {
             readers.push(reader);
         }
-        if orders.is_empty() || is_new_phase {
+        if is_new_phase || !matches!(orders.front(), Some(Order::Write(_))) {
             readers.append(runs);
         }
         *loans += readers.len();

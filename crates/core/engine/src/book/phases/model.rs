@@ -68,9 +68,13 @@ fn scene() {
 
     let (ended, last) = channel();
     phases.write(Changes::default());
-    phases.run(|loan| assert_eq!(number(&loan), VERSIONS));
+    phases.run(move |loan| {
+        assert_eq!(number(&loan), VERSIONS);
+        done.send(()).unwrap();
+    });
     phases.end(move |state| ended.send(state).unwrap());
     assert_eq!(number(&last.recv().unwrap()), VERSIONS);
+    results.try_recv().unwrap();
 }
 
 #[test]
