@@ -172,7 +172,7 @@ impl Engine {
     pub fn expect(&mut self, book: &mut Book, waiting: &Waiting, through: Seq) {
         let Range { start, end } = waiting.seqs();
         let count = end.0.min(through.0.saturating_add(1)).saturating_sub(start.0) as usize;
-        if self.looks_ahead() || !self.sharding.pays(book, self.workers.count(), count) {
+        if self.looks_ahead() || !self.sharding.pays(book, &self.workers, count) {
             book.whole_mut();
             return;
         }
@@ -299,8 +299,9 @@ impl Engine {
     /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed
     /// and not packed must be the beginning of that run.
     pub fn apply(&mut self, book: &mut Book, writes: &Packed<Write>) {
+        let is_split = self.sharding.pays(book, &self.workers, writes.len().max(self.workers.backlog));
         let writes = writes.iter().skip(self.journal.abandon());
-        if !book.is_split() {
+        if !is_split {
             return book.whole_mut().apply_all(writes);
         }
         let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());

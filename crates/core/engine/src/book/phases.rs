@@ -47,8 +47,11 @@ enum Phase {
     Ended,
 }
 
+/// A shard, and the changes that it is yet to get.
+type ShardWork = (State, Vec<ShardChanges>);
+
 struct Writing {
-    shards: [Mutex<Option<(State, Vec<ShardChanges>)>>; SHARDS],
+    shards: [Mutex<Option<ShardWork>>; SHARDS],
     begun: AtomicUsize,
     done: AtomicUsize,
     version: Version,
