@@ -80,7 +80,7 @@ impl Member {
             skip_bcast_commit: true,
             ..raft::Config::default()
         };
-        let log = Log::open(disk, settings)?;
+        let log = Log::open(disk, settings)?.mending_unreadable_files();
         if !log.has_its_end() {
             let (last, synced) = (log.last().index, log.high_water().index);
             tracing::warn!(

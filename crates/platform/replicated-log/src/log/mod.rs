@@ -13,6 +13,7 @@ mod segment;
 mod tail_cache;
 #[cfg(test)]
 mod tests;
+mod unreadable;
 mod write_behind;
 
 use std::{
@@ -85,6 +86,10 @@ pub struct Log {
     holes: BTreeSet<u64>,
     /// Entries that were found without a header. While one is a hole, it hides the rest of its file.
     lost_headers: BTreeSet<u64>,
+    /// Whether a file that cannot be read is made again from its peers' entries. Otherwise that is an error.
+    mends_unreadable: bool,
+    /// For each such file, by its first index, the entries that have come so far.
+    unreadable: BTreeMap<u64, BTreeMap<u64, Bytes>>,
     scrubber: Scrubber,
     /// Those of several entries, by the first and the last. Peers ask for the same ones again and again.
     checksums: BTreeMap<(u64, Position), u32>,
@@ -137,6 +142,8 @@ impl Log {
             loaded: VecDeque::new(),
             holes: BTreeSet::new(),
             lost_headers: BTreeSet::new(),
+            mends_unreadable: false,
+            unreadable: BTreeMap::new(),
             checksums: BTreeMap::new(),
         })
     }
@@ -447,6 +454,7 @@ impl Log {
         let Some(needed) = self.segment_of(index + 1) else { return Ok(()) };
         let kept = self.segments.split_off(&needed.first.index);
         let unused = std::mem::replace(&mut self.segments, kept);
+        self.unreadable.retain(|first, _| !unused.contains_key(first));
         if !unused.is_empty() {
             self.metadata.save(&mut self.disk)?;
         }
@@ -457,6 +465,7 @@ impl Log {
     pub fn restart_after(&mut self, pruned: Position, roster: Option<Roster>) -> io::Result<()> {
         self.overrule_after(pruned)?;
         self.tail_cache.drop_last(u64::MAX);
+        self.unreadable.clear();
         self.cut(0)?;
         self.metadata.roster = roster;
         (self.metadata.pruned, self.last_index, self.committed) = (pruned, pruned.index, pruned.index);
@@ -471,6 +480,10 @@ impl Log {
         }
         self.lost_headers.remove(&index);
         let name = self.segment_of(index).expect("a hole is in a file");
+        if let Some(entries) = self.unreadable.get_mut(&name.first.index) {
+            entries.insert(index, entry.payload.clone());
+            return self.mend_if_complete(name);
+        }
         let segment = self.read_segment(name)?;
         if index <= segment.end_index() {
             segment.rewrite(&mut self.disk, index, &entry.payload)?;
@@ -503,7 +516,8 @@ impl Log {
 
     fn payload(&self, index: u64) -> Option<Bytes> {
         let loaded = || self.loaded.iter().find_map(|segment| segment.slot(index)?.payload.as_ref());
-        self.tail_cache.before_last(self.last_index - index).or_else(loaded).cloned()
+        let supplied = || self.unreadable.range(..=index).next_back()?.1.get(&index);
+        self.tail_cache.before_last(self.last_index - index).or_else(loaded).or_else(supplied).cloned()
     }
 
     /// A file that is gone is made again, empty, so that its entries are holes.
@@ -518,7 +532,7 @@ impl Log {
 
     fn load(&mut self, index: u64) -> io::Result<()> {
         let name = self.segment_of(index).expect("an entry that is not pruned is in a file");
-        let segment = self.inspect(name)?;
+        let Some(segment) = self.inspect_if_readable(name)? else { return Ok(()) };
         self.loaded.retain(|other| other.name != segment.name);
         self.loaded.push_front(segment);
         self.loaded.truncate(LOADED_SEGMENTS_MAX);
@@ -527,8 +541,13 @@ impl Log {
 
     /// Reads a file, notes its holes, and renews its damaged headers and its zeros.
     fn inspect(&mut self, name: Name) -> io::Result<Segment> {
-        let (first, mut segment) = (name.first, self.read_segment(name)?);
-        let end = self.end_of(name);
+        let segment = self.read_segment(name)?;
+        self.inspect_segment(segment)
+    }
+
+    fn inspect_segment(&mut self, mut segment: Segment) -> io::Result<Segment> {
+        self.note_readable(segment.name);
+        let (first, end) = (segment.name.first, self.end_of(segment.name));
         if segment.end_index() == end {
             segment.clear_tail(&mut self.disk)?;
         }

@@ -44,6 +44,7 @@ impl Log {
         if self.is_scrubbing() {
             return Ok(());
         }
+        self.retry_unreadable()?;
         // The jobs of the first pass begin small, as the replica's owner is still busy with its start.
         let read = self.segments.range(..=self.scrubber.handed);
         let count = if self.is_scrubbed() { 1 } else { read.take(JOB_FILES_MAX).count().max(1) };
@@ -73,7 +74,7 @@ impl Log {
         for name in suspects {
             if self.segment_of(name.first.index) == Some(name) {
                 self.disk.relink(&name.text())?;
-                self.inspect(name)?;
+                self.inspect_if_readable(name)?;
             }
         }
         let handed = self.scrubber.handed;

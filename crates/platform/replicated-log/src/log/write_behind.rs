@@ -152,7 +152,7 @@ impl WriteBehind {
     }
 
     /// Makes all changes if any of them is to this file, so that a read sees them.
-    fn settle(&mut self, name: &str) -> io::Result<()> {
+    pub fn settle(&mut self, name: &str) -> io::Result<()> {
         let is_changing = self.changing.contains(name) || self.queued.iter().any(|(other, _)| other == name);
         if is_changing { self.drain() } else { Ok(()) }
     }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use keelhaul_disk::{Disk, SimulatedDisk};
+use keelhaul_protocol::log::LogIndex;
 
 use crate::cluster::Cluster;
 
@@ -69,17 +70,89 @@ impl Disk for WornDisk {
     }
 }
 
-#[test]
-#[should_panic(expected = "a simulated bad sector")]
-fn known_issue_a_replica_outlives_an_unreadable_sector_whose_entries_its_peers_have() {
-    let mut cluster = Cluster::new(3, 0);
-    let disk = WornDisk { disk: cluster.disks[0].clone(), bad_file: Arc::default() };
-    cluster.start_through(0, disk.share());
-    cluster.settle();
-    cluster.load_for(200);
-    *disk.bad_file.lock().unwrap() = disk.list().unwrap().into_iter().find(|name| name.starts_with("log-"));
-    cluster.world.run_for(Duration::from_secs(10));
+impl WornDisk {
+    fn under(cluster: &mut Cluster, index: usize) -> Self {
+        let disk = Self { disk: cluster.disks[index].clone(), bad_file: Arc::default() };
+        cluster.start_through(index, disk.share());
+        cluster.settle();
+        disk
+    }
+
+    /// The log's files that reach the bad stretch, oldest first.
+    fn files(&self) -> Vec<String> {
+        let mut names = self.list().unwrap();
+        names.retain(|name| name.starts_with("log-") && self.disk.filled_bytes(name) > UNREADABLE.start);
+        names.sort();
+        names
+    }
+
+    /// A start has read the first files, and the last are cached.
+    fn file_not_in_memory(&self) -> String {
+        let mut names = self.files();
+        names.swap_remove(names.len() / 2)
+    }
+
+    fn wear(&self, name: Option<&String>) {
+        *self.bad_file.lock().unwrap() = name.cloned();
+    }
+
+    fn is_worn(&self) -> bool {
+        self.bad_file.lock().unwrap().is_some()
+    }
+}
+
+fn assert_nobody_ended(cluster: &mut Cluster) {
     let failures = cluster.world.take_failures();
-    assert!(failures.is_empty(), "the replica ended: {failures:?}");
+    assert!(failures.is_empty(), "a replica ended: {failures:?}");
+}
+
+#[test]
+fn a_replica_outlives_an_unreadable_sector_whose_entries_its_peers_have() {
+    for (index, is_newest, is_partly_pruned) in
+        [0, 1, 2].into_iter().flat_map(|it| [(it, false, false), (it, false, true), (it, true, false)])
+    {
+        let mut cluster = Cluster::new(3, 0);
+        let disk = WornDisk::under(&mut cluster, index);
+        cluster.load_for(400);
+        let name = if is_newest { disk.files().pop().unwrap() } else { disk.file_not_in_memory() };
+        if is_partly_pruned {
+            let first: u64 = name.split('-').nth(1).unwrap().parse().unwrap();
+            cluster.all().for_each(|index| cluster.prune(index, LogIndex(first + 2)));
+        }
+        disk.wear(Some(&name));
+        cluster.world.run_for(Duration::from_secs(10));
+        assert_nobody_ended(&mut cluster);
+        assert!(!disk.is_worn() && cluster.metric(index, "log_damaged_entries") == 0);
+        assert!(is_newest || cluster.metric(index, "log_repairs_total") > 0);
+        cluster.settle();
+
+        // The new file is as good as the old.
+        cluster.cut_power(index);
+        cluster.start(index);
+        cluster.settle();
+        cluster.world.run_for(Duration::from_secs(2));
+        assert_eq!(cluster.metric(index, "log_repairs_total"), 0);
+    }
+}
+
+#[test]
+fn a_file_that_no_peer_can_replace_is_left_as_it_is_until_it_can_be_read_again() {
+    let mut cluster = Cluster::new(3, 0);
+    let mut disk = WornDisk::under(&mut cluster, 0);
+    cluster.load_for(400);
+    cluster.isolate(&[0]);
+    let name = disk.file_not_in_memory();
+    let before = disk.read(&name, 0, usize::MAX).unwrap();
+    disk.wear(Some(&name));
+    cluster.world.run_for(Duration::from_secs(10));
+    assert!(cluster.metric(0, "log_damaged_entries") > 0);
+    assert_eq!(disk.disk.read(&name, 0, usize::MAX).unwrap(), before);
+
+    disk.wear(None);
+    cluster.world.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.metric(0, "log_damaged_entries"), 0);
+    assert_eq!(disk.read(&name, 0, usize::MAX).unwrap(), before);
+    assert_nobody_ended(&mut cluster);
+    cluster.world.heal();
     cluster.settle();
 }

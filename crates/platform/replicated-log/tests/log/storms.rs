@@ -122,6 +122,32 @@ fn no_storm_loses_or_changes_a_committed_entry_and_the_log_always_comes_back() {
 }
 
 #[test]
+fn nor_does_one_in_which_followers_write_behind_and_reads_fail() {
+    let run = |seed| {
+        let mut storm = Storm::new(seed);
+        storm.cluster.settings.slow_sync_ms = 0;
+        storm.cluster.all().for_each(|index| storm.cluster.start(index));
+        storm.cluster.settle();
+        for _ in 0..FAULTS {
+            // A replica whose read fails as it opens its log does not start at all.
+            let (victim, after) = (storm.victim(), storm.draw(0..3) as u64);
+            storm.cluster.disks[victim].fail_read(Some(after));
+            storm.cluster.load_for(20);
+            storm.cluster.disks[victim].fail_read(None);
+            storm.strike();
+        }
+        storm.run();
+    };
+    let once_failed = [1812, 2974];
+    let failed: Vec<_> = seeds()
+        .step_by(7)
+        .chain(once_failed)
+        .filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err())
+        .collect();
+    assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
+}
+
+#[test]
 fn storms_that_once_failed_pass() {
     let header_lost_among_pruned_entries = 4406;
     let rivals_making_way_for_each_other = 6744;
