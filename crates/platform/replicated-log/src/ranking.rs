@@ -14,6 +14,7 @@ use keelhaul_protocol::{Io, Time, timing::Backoff};
 use crate::{
     member::Member,
     persistence::Durable,
+    timers::syncing_silence,
     wire::{Peer, PeerMessage},
 };
 
@@ -45,6 +46,8 @@ struct Rival {
     best_score: Option<(Duration, Duration)>,
     /// The shortest round trip of late, which shows the distance and no stall.
     distance: Option<Duration>,
+    /// What its last write to its disk took, and when it said so.
+    sync_time: Option<(Duration, Duration)>,
 }
 
 impl Rival {
@@ -94,14 +97,25 @@ impl Ranking {
         member.timers.round_trip = score.unwrap_or_default();
         let distances = member.counted().iter().filter_map(|peer| self.rivals.get(&peer)?.distance);
         member.timers.longest_round_trip = distances.max().unwrap_or_default();
+        member.timers.voters_sync_time = self.voters_sync_time(member);
         self.rivals.entry(member.raft.id).or_default().announce(score, now);
         // A ping is timed from when it was due, or its sender's own stalls would seldom show.
-        member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(now - due), score }, io);
+        let (sent, sync_time) = (io.now().saturating_sub(now - due), member.timers.sync_time);
+        member.broadcast(&PeerMessage::Ping { sent, score, sync_time }, io);
         *self.ping_at.insert(now + self.period.mul_f64(0.5 + io.random() as f64 / u64::MAX as f64))
     }
 
-    pub fn on_ping(&mut self, member: &Member, from: Peer, sent: Time, score: Option<Duration>) {
-        self.rivals.entry(from).or_default().announce(score, member.now());
+    pub fn on_ping(
+        &mut self,
+        member: &Member,
+        from: Peer,
+        sent: Time,
+        score: Option<Duration>,
+        sync_time: Duration,
+    ) {
+        let rival = self.rivals.entry(from).or_default();
+        rival.announce(score, member.now());
+        rival.sync_time = Some((sync_time, member.now()));
         self.unanswered.push((from, sent));
     }
 
@@ -118,6 +132,15 @@ impl Ranking {
 
     fn is_recent(&self, member: &Member, moment: Duration) -> bool {
         member.now() < moment + 3 * self.period
+    }
+
+    /// The slowest disk among the quickest peers that are up, and that would make a quorum with this replica.
+    fn voters_sync_time(&self, member: &Member) -> Duration {
+        let announced = member.counted().iter().filter_map(|peer| self.rivals.get(&peer)?.sync_time);
+        let up = announced.filter(|&(time, at)| self.is_recent(member, at + syncing_silence(time)));
+        let mut times = Vec::from_iter(up.map(|(time, _)| time));
+        times.sort_unstable();
+        times.into_iter().take(member.roster.quorum().saturating_sub(1)).next_back().unwrap_or_default()
     }
 
     /// There is none unless a quorum has answered lately.

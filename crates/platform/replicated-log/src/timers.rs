@@ -27,6 +27,11 @@ const BUSY_BYTES_PER_SECOND: f64 = 10e6;
 /// The load is measured over this time.
 const LOAD_PERIOD: Duration = Duration::from_millis(100);
 
+/// How long a replica may say nothing while it syncs a disk that is this slow.
+pub fn syncing_silence(sync_time: Duration) -> Duration {
+    SYNCS_IN_A_TURN * sync_time.min(FAILOVER_MAX / 2)
+}
+
 #[derive(Debug, Default)]
 pub struct Timers {
     pub heartbeat: Duration,
@@ -38,6 +43,8 @@ pub struct Timers {
     pub longest_round_trip: Duration,
     /// What the last write to this replica's disk took.
     pub sync_time: Duration,
+    /// The same for the peers whose votes it would need.
+    pub voters_sync_time: Duration,
     /// What the log has grown by in this period, and in the last.
     pub saved_bytes: usize,
     saved_before: usize,
@@ -103,14 +110,9 @@ impl Timers {
         self.election.max(TIMEOUT_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections)
     }
 
-    /// The same for a leader's majority.
+    /// The same for a leader's majority, whose disks may be as slow as its own.
     pub fn quorum_timeout(&self) -> Duration {
-        self.timeout().max(self.syncing_silence())
-    }
-
-    /// A replica says nothing while it syncs, and its disk may be as slow as this one.
-    fn syncing_silence(&self) -> Duration {
-        SYNCS_IN_A_TURN * self.sync_time.min(FAILOVER_MAX / 2)
+        self.timeout().max(syncing_silence(self.sync_time))
     }
 
     /// How soon pre-votes are asked for again. Those that are on their way still count, so distance does not bear on it.
@@ -121,7 +123,7 @@ impl Timers {
     /// How long a round of votes is left alone, whatever waits. Another would only make its answers void.
     pub fn voting_time(&self) -> Duration {
         (TIMEOUT_ROUND_TRIPS * self.longest_round_trip)
-            .max(self.syncing_silence().saturating_sub(self.election))
+            .max(syncing_silence(self.sync_time.max(self.voters_sync_time)).saturating_sub(self.election))
     }
 
     /// Whether a waking time is within the last few pings.

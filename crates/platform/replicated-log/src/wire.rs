@@ -41,6 +41,8 @@ pub enum PeerMessage {
     Ping {
         sent: Time,
         score: Option<Time>,
+        /// What its last write to its disk took.
+        sync_time: Time,
     },
     Pong(Time),
     /// From a replica that is recovering: what is the state of your log?

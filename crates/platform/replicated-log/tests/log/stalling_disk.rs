@@ -241,3 +241,28 @@ fn a_follower_whose_disk_is_slow_keeps_its_leader_but_acknowledges_nothing_unsyn
     }
     assert_eq!((cluster.elections(), cluster.ranks()), (elections, [leader]));
 }
+
+#[test]
+fn a_candidate_waits_for_a_voter_whose_disk_is_slower_than_its_own() {
+    const SYNC: Duration = Duration::from_millis(400);
+    let mut cluster = Cluster::with_settings(3, 0, Settings { scrub_ms: 3_600_000, ..Settings::default() });
+    let [old, heir, slow] = cluster.ranks();
+    cluster.world.call(node(slow), |host: &mut Host, _| host.sync_time = SYNC);
+    cluster.load_for(200);
+    // With the shorter log, it cannot be elected itself.
+    cluster.isolate(&[slow]);
+    cluster.load_for(20);
+    cluster.world.kill(node(old));
+    cluster.world.heal();
+    let term = |cluster: &Cluster, index| cluster.host(index).unwrap().replica.term();
+    let before = term(&cluster, heir);
+    while cluster.host(heir).unwrap().replica.leading().is_none() {
+        assert!(term(&cluster, heir) <= before + 2, "it gives up each round of votes too soon");
+        if term(&cluster, heir) > term(&cluster, slow) {
+            cluster.world.set_paused(node(slow), true);
+            cluster.world.run_for(SYNC);
+            cluster.world.set_paused(node(slow), false);
+        }
+        cluster.world.run_for(Duration::from_micros(10));
+    }
+}
