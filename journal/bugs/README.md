@@ -405,7 +405,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`init` gave a leaver's port away, and took an unmounted store for a venue that had not begun](log-init-slips-while-resizing.md)
 - [Numbers are reused although a gateway has proved that the log is short](log-late-receipt-is-ignored.md)
 - [A late receipt passed once the log was pruned beyond it](log-late-receipt-passes-once-the-log-is-pruned.md)
-- [A leader keeps resigning beside a slower disk (open)](log-leader-keeps-resigning-beside-a-slower-disk.md)
+- [A leader keeps resigning beside a slower disk](log-leader-keeps-resigning-beside-a-slower-disk.md)
 - [A leader misjudges slow and hung disks](log-leader-misjudges-slow-and-hung-disks.md)
 - [A leader with a hung disk is never excused (open)](log-leader-with-a-hung-disk-is-never-excused.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
@@ -421,7 +421,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A restored venue reuses numbers that a running gateway remembers](log-running-gateway-is-no-witness.md)
 - [A start destroys the entries behind a bad sector in a pruned one](log-start-drops-entries-behind-a-pruned-one.md)
 - [A failing first site kept getting the lead back after 5 s](log-two-stand-ins-reset-the-handovers-backoff.md)
-- [A sector that cannot be read ends a replica at every start (open)](log-unreadable-sector-ends-the-node.md)
+- [A sector that cannot be read ends a replica at every start](log-unreadable-sector-ends-the-node.md)
 - [A sequencer that is listed but not started costs a spare](log-unstarted-newcomer-costs-a-spare.md)
 - [A sequencer that woke after a spare had replaced it stopped an honest venue](log-woken-sequencer-stops-an-honest-venue.md)
 - [An applied id with no transactions got 200 and no results](more-applied-id-with-no-transactions-is-ok.md)

@@ -1,4 +1,4 @@
-# A leader keeps resigning beside a slower disk (open)
+# A leader keeps resigning beside a slower disk
 
 **Found by** an independent test of the operator's tools, by a model.
 
@@ -6,9 +6,21 @@
 
 **Cause.** A follower is silent while it syncs. [A leader allows for that](log-leader-misjudges-slow-and-hung-disks.md) by its own last sync, so one with a quick disk takes each of the follower's for a lost quorum, and resigns. Its log is the longer, so it is elected again.
 
-**No fix is built.** Both ideas touch only liveness, but they change the timing of elections, and so need the simulation's bounds on failover to be measured again.
+**What we tried.** Each row is the same 30 s on real processes, on a busy machine. A payment is sent 0.2 s after the last one's answer.
 
-1. Always wait the longest time, 1.8 s. But followers that hear a leader elect no other, so a leader that has gone deaf would then stop the venue for that long.
-2. Double the wait whenever a leader that resigned for silence wins the very next term. It must shrink again, or one such episode slows a later failover just as much.
+| | terms | acknowledged | not |
+|---|--:|--:|--:|
+| as it was | 67 | 0 | 129 |
+| A follower whose last sync took 20 ms writes behind, and holds back only its acknowledgements. | 67 | 0 | 129 |
+| That, and pings say what a sync takes, so a candidate waits for its voters. | 9 | 22 | 0 |
+| The pings alone | 10 | 23 | 2 |
+| The pings, and a leader waits by them too | 9, 22, 19 | 24, 10, 15 | 1, 1, 2 |
+| **The same in the pongs** | 2, 2, 2 | 33, 32, 33 | 0 |
 
-**Test.** [Its script](../../tests/known-bugs/log-leader-keeps-resigning-beside-a-slower-disk.py) is expected to fail.
+**Our wrong guess** was the cause above, and so the second row. A vote must be synced before it is sent, however entries are written. So after the first resignation no candidate waited long enough to be elected, and there was never a leader to write behind.
+Pings failed because they go by waking time, of which a slow follower has 20 ms in each turn. So its last word expired. A pong goes out in every turn.
+
+**The fix.** Each pong says what its sender's last sync took. A candidate and a leader allow three times that of the slowest disk that they need for a quorum. One slow disk among three therefore changes no timeout while the others are up.
+The first slow sync still costs one election. Writing behind on followers was taken out, as it gained nothing and bore on safety. It is in the commit "Have a candidate wait for voters whose disks are slow", where it passed 800 storms.
+
+**Test.** `a_candidate_and_then_a_leader_wait_for_a_follower_whose_disk_is_slower_than_theirs`, in [stalling_disk.rs](../../crates/platform/replicated-log/tests/log/stalling_disk.rs). That commit has the script for real processes too.

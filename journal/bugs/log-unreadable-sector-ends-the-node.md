@@ -1,4 +1,4 @@
-# A sector that cannot be read ends a replica at every start (open)
+# A sector that cannot be read ends a replica at every start
 
 **Found by** an independent test of the log's fixes, by a model, as a lead.
 
@@ -12,4 +12,10 @@ If most of a file cannot be read, the node still ends and changes nothing: the w
 **Why it is undone.** An independent test, by a model, made one page fail for 2 s while no peer had its entries. The replica wrote rubbish over the only copy, and `resume` refused for good. Before, it had ended, and recovered at its next start.
 A fix must keep the original until a peer has supplied the entries.
 
-**Test.** `known_issue_a_replica_outlives_an_unreadable_sector_whose_entries_its_peers_have`, in [bad_sectors.rs](../../crates/platform/replicated-log/tests/log/bad_sectors.rs), is expected to fail.
+**The fix.** All the file's entries become holes in memory, and nothing is read page by page. Those that are cached need no peer. The file is tried again at each scrub, and is replaced only once every entry is at hand.
+
+**What failed on the way.** At first any entry could be such a hole. One of 400 storms then lost a committed entry: one disk had gone back in time, another had just lost power, and a read of its last file failed once.
+No peer had those entries and the high-water mark was behind, so they passed for a torn write, and were dropped although the file was readable again by then. Now only entries that are known to be committed become holes. Otherwise the node ends, as it did before.
+800 storms pass since, among them that one. The tools that read a stopped log still fail at such a file, so that `recover` never takes a passing error for a loss.
+
+**Tests.** [bad_sectors.rs](../../crates/platform/replicated-log/tests/log/bad_sectors.rs), and the storms in which reads fail.

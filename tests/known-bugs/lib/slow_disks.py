@@ -20,7 +20,7 @@ static int sync_slowly(const char *call, int file) {
 int fsync(int file) { return sync_slowly("fsync", file); }
 int fdatasync(int file) { return sync_slowly("fdatasync", file); }
 """
-SLOW, HUNG = "if (IS_SLOW) usleep(400000)", "while (IS_SLOW) usleep(100000)"
+HUNG = "while (IS_SLOW) usleep(100000)"
 
 
 def begin(venue, delay, *flags):

@@ -5,9 +5,6 @@
 //! A leader's appends promise nothing, so they leave at once, and its own copy is written on another thread. That copy
 //! counts towards a quorum only once it is synced, like any follower's. So a leader's disk can stall without delaying
 //! a commit or a heartbeat, and is no reason for an election. It does make the leader unhealthy, as a copy is missing.
-//!
-//! A follower whose disk is slow writes behind too, so that it can still answer heartbeats. It acknowledges only what is
-//! synced. One with a quick disk does not, since every commit would wait for the hand-over.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -32,17 +29,14 @@ use crate::{
 const PIECE_BYTES: usize = 16 << 10;
 
 /// Proof that everything this replica may promise in this turn is on the disk: its term, its vote, the lives that it
-/// knows of, and every entry, unless it leads or has nothing to send but answers to its leader.
+/// knows of, and unless it leads, every entry.
 pub struct Durable(());
 
 #[derive(Debug)]
 pub struct Persistence {
     write_behind_bytes_max: usize,
-    slow_sync: Duration,
-    /// Messages that wait for an fsync.
+    /// Messages that wait for the fsync of this turn.
     held: Vec<Message>,
-    /// How far the log was synced when those were last sent.
-    sent_through: u64,
     /// How well the disk follows the entries that are written behind.
     disk: CatchUp<u64>,
     /// When the last of those that have begun were handed to the disk, by the clock and in waking time.
@@ -54,25 +48,17 @@ impl Persistence {
     pub fn new(settings: &Settings) -> Self {
         Self {
             write_behind_bytes_max: settings.write_behind_bytes_max,
-            slow_sync: Duration::from_millis(settings.slow_sync_ms),
             held: Vec::new(),
-            sent_through: 0,
             disk: CatchUp::default(),
             handed_over_at: Default::default(),
             sync_times: Histogram::default(),
         }
     }
 
-    /// Sends what may go early, then saves the term, the vote and all new entries. `must_describe_disk` says that
-    /// this replica, unless it leads, is about to tell a peer what its disk holds, or to go by that itself.
-    pub fn persist(
-        &mut self,
-        member: &mut Member,
-        must_describe_disk: bool,
-        io: &mut dyn Io,
-    ) -> Result<Durable, Fatal> {
+    /// Sends what may go early, then saves the term, the vote and all new entries.
+    pub fn persist(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<Durable, Fatal> {
         self.send_early(member, io);
-        if self.may_write_behind(member, must_describe_disk) {
+        if self.may_write_behind(member) {
             member.log_mut().write_behind();
             save(member)?;
             let now = io.now();
@@ -112,23 +98,11 @@ impl Persistence {
 
     /// Whether entries may be written on another thread. A leader that is a quorum gains nothing by that. One whose
     /// disk is too far behind waits for the disk, and is replaced if that takes long.
-    fn may_write_behind(&self, member: &Member, must_describe_disk: bool) -> bool {
-        (member.is_leader() || !must_describe_disk && self.only_follows_slowly(member))
+    fn may_write_behind(&self, member: &Member) -> bool {
+        member.is_leader()
             && member.roster.quorum() > 1
             && !has_unsaved_hard_state(member)
             && member.log().queued_bytes() < self.write_behind_bytes_max
-    }
-
-    /// Whether its disk is slow, and this turn only adds to its log. One whose disk hangs falls silent, and so is not counted on.
-    fn only_follows_slowly(&self, member: &Member) -> bool {
-        let (log, unstable) = (member.log(), &member.raft.raft_log.unstable);
-        member.timers.sync_time >= self.slow_sync
-            && !self.is_hung(member)
-            && member.raft.leader_id != raft::INVALID_ID
-            && self.held.iter().all(is_answer_to_leader)
-            && unstable.snapshot.is_none()
-            && unstable.offset > log.last().index
-            && log.holes().is_empty()
     }
 
     fn write_through(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<(), Fatal> {
@@ -150,30 +124,12 @@ impl Persistence {
 
     /// Sends the votes and acknowledgements that waited for the disk.
     pub fn send_held(&mut self, _: &Durable, member: &Member, incarnation: Incarnation, io: &mut dyn Io) {
-        let synced = member.raft.raft_log.persisted;
-        let has_synced_more = std::mem::replace(&mut self.sent_through, synced) != synced;
         for mut message in std::mem::take(&mut self.held) {
-            if is_acknowledgement(&message) && message.index > synced {
-                // What another term's leader sent may have been overwritten since.
-                if message.term != member.raft.term {
-                    continue;
-                }
-                self.held.push(message.clone());
-                if !has_synced_more {
-                    continue;
-                }
-                message.index = synced;
-            }
             if message.msg_type == MessageType::MsgRequestVote {
                 message.context = incarnation.to_context();
             }
             send(member, &message, io);
         }
-    }
-
-    /// Forgets the acknowledgements that still wait.
-    pub fn drop_held(&mut self) {
-        self.held.clear();
     }
 
     fn send_early(&mut self, member: &mut Member, io: &mut dyn Io) {
@@ -213,7 +169,7 @@ impl Persistence {
     /// from a pause has hundreds of heartbeats to answer.
     fn hold(&mut self, message: Message) {
         let is_alike = |other: &Message| {
-            is_answer_to_leader(other)
+            matches!(other.msg_type, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse)
                 && !other.reject
                 && (other.msg_type, other.to, other.term) == (message.msg_type, message.to, message.term)
         };
@@ -222,14 +178,6 @@ impl Persistence {
         }
         self.held.push(message);
     }
-}
-
-fn is_answer_to_leader(message: &Message) -> bool {
-    matches!(message.msg_type, MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse)
-}
-
-fn is_acknowledgement(message: &Message) -> bool {
-    message.msg_type == MessageType::MsgAppendResponse && !message.reject
 }
 
 /// Whether Raft has anything to save or to send, for which another turn is due at once.

@@ -46,8 +46,8 @@ struct Rival {
     best_score: Option<(Duration, Duration)>,
     /// The shortest round trip of late, which shows the distance and no stall.
     distance: Option<Duration>,
-    /// What its last write to its disk took, and when it said so.
-    sync_time: Option<(Duration, Duration)>,
+    /// What its last write to its disk took.
+    sync_time: Duration,
 }
 
 impl Rival {
@@ -86,7 +86,7 @@ impl Ranking {
     /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
     pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Duration {
         for (peer, sent) in self.unanswered.drain(..) {
-            member.send(peer, &PeerMessage::Pong(sent), io);
+            member.send(peer, &PeerMessage::Pong { sent, sync_time: member.timers.sync_time }, io);
         }
         let now = member.now();
         let due = self.ping_at.unwrap_or(now);
@@ -100,26 +100,17 @@ impl Ranking {
         member.timers.voters_sync_time = self.voters_sync_time(member);
         self.rivals.entry(member.raft.id).or_default().announce(score, now);
         // A ping is timed from when it was due, or its sender's own stalls would seldom show.
-        let (sent, sync_time) = (io.now().saturating_sub(now - due), member.timers.sync_time);
-        member.broadcast(&PeerMessage::Ping { sent, score, sync_time }, io);
+        member.broadcast(&PeerMessage::Ping { sent: io.now().saturating_sub(now - due), score }, io);
         *self.ping_at.insert(now + self.period.mul_f64(0.5 + io.random() as f64 / u64::MAX as f64))
     }
 
-    pub fn on_ping(
-        &mut self,
-        member: &Member,
-        from: Peer,
-        sent: Time,
-        score: Option<Duration>,
-        sync_time: Duration,
-    ) {
-        let rival = self.rivals.entry(from).or_default();
-        rival.announce(score, member.now());
-        rival.sync_time = Some((sync_time, member.now()));
+    pub fn on_ping(&mut self, member: &Member, from: Peer, sent: Time, score: Option<Duration>) {
+        self.rivals.entry(from).or_default().announce(score, member.now());
         self.unanswered.push((from, sent));
     }
 
-    pub fn on_pong(&mut self, member: &Member, from: Peer, round_trip: Duration) {
+    pub fn on_pong(&mut self, member: &Member, from: Peer, round_trip: Duration, sync_time: Duration) {
+        self.rivals.entry(from).or_default().sync_time = sync_time;
         let Rival { round_trip: mean, samples, answered_at, distance, .. } =
             self.rivals.entry(from).or_default();
         *samples = SAMPLES.min(*samples + 1);
@@ -136,9 +127,11 @@ impl Ranking {
 
     /// The slowest disk among the quickest peers that are up, and that would make a quorum with this replica.
     fn voters_sync_time(&self, member: &Member) -> Duration {
-        let announced = member.counted().iter().filter_map(|peer| self.rivals.get(&peer)?.sync_time);
-        let up = announced.filter(|&(time, at)| self.is_recent(member, at + syncing_silence(time)));
-        let mut times = Vec::from_iter(up.map(|(time, _)| time));
+        let counted = member.counted().iter().filter_map(|peer| self.rivals.get(&peer));
+        let up = counted.filter(|it| {
+            it.samples > 0 && self.is_recent(member, it.answered_at + syncing_silence(it.sync_time))
+        });
+        let mut times = Vec::from_iter(up.map(|it| it.sync_time));
         times.sort_unstable();
         times.into_iter().take(member.roster.quorum().saturating_sub(1)).next_back().unwrap_or_default()
     }

@@ -110,9 +110,14 @@ impl Timers {
         self.election.max(TIMEOUT_ROUND_TRIPS * self.round_trip) * (1 << self.recent_elections)
     }
 
-    /// The same for a leader's majority, whose disks may be as slow as its own.
+    /// The same for a leader's majority.
     pub fn quorum_timeout(&self) -> Duration {
-        self.timeout().max(syncing_silence(self.sync_time))
+        self.timeout().max(self.voters_silence())
+    }
+
+    /// Their disks may be as slow as this one, before they have said so.
+    fn voters_silence(&self) -> Duration {
+        syncing_silence(self.sync_time.max(self.voters_sync_time))
     }
 
     /// How soon pre-votes are asked for again. Those that are on their way still count, so distance does not bear on it.
@@ -123,7 +128,7 @@ impl Timers {
     /// How long a round of votes is left alone, whatever waits. Another would only make its answers void.
     pub fn voting_time(&self) -> Duration {
         (TIMEOUT_ROUND_TRIPS * self.longest_round_trip)
-            .max(syncing_silence(self.sync_time.max(self.voters_sync_time)).saturating_sub(self.election))
+            .max(self.voters_silence().saturating_sub(self.election))
     }
 
     /// Whether a waking time is within the last few pings.

@@ -41,10 +41,12 @@ pub enum PeerMessage {
     Ping {
         sent: Time,
         score: Option<Time>,
-        /// What its last write to its disk took.
+    },
+    Pong {
+        sent: Time,
+        /// What the sender's last write to its disk took. It says nothing during the next.
         sync_time: Time,
     },
-    Pong(Time),
     /// From a replica that is recovering: what is the state of your log?
     RecoveryRequest(RecoveryRequest),
     LogState(RecoveryRequest, LogState),

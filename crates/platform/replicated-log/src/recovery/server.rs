@@ -43,10 +43,6 @@ impl RecoveryServer {
         self.fetches.insert(from, after);
     }
 
-    pub fn is_asked(&self) -> bool {
-        !self.requests.is_empty() || !self.fetches.is_empty()
-    }
-
     pub fn answer(
         &mut self,
         _: &Durable,

@@ -156,3 +156,20 @@ fn a_file_that_no_peer_can_replace_is_left_as_it_is_until_it_can_be_read_again()
     cluster.world.heal();
     cluster.settle();
 }
+
+#[test]
+fn an_unreadable_entry_that_is_not_known_to_be_committed_never_passes_for_a_torn_write() {
+    let mut cluster = Cluster::new(3, 0);
+    let mut disk = WornDisk::under(&mut cluster, 0);
+    while disk.list().unwrap().iter().filter(|name| name.starts_with("log-")).max() != disk.files().last() {
+        cluster.load_for(2);
+    }
+    cluster.isolate(&[0]);
+    cluster.start_through(0, disk.share());
+    let name = disk.files().pop().unwrap();
+    let before = disk.read(&name, 0, usize::MAX).unwrap();
+    disk.wear(Some(&name));
+    cluster.world.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.world.take_failures().len(), 1);
+    assert_eq!(disk.disk.read(&name, 0, usize::MAX).unwrap(), before);
+}

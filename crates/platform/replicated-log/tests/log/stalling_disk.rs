@@ -1,4 +1,4 @@
-//! A disk that stalls. It is worked by a real thread, which is held until the test lets it go.
+//! A leader's disk that stalls. It is worked by a real thread, which is held until the test lets it go.
 
 use std::{
     io,
@@ -209,41 +209,7 @@ fn a_leader_waits_for_followers_whose_disks_are_as_slow_as_its_own() {
 }
 
 #[test]
-fn a_follower_whose_disk_is_slow_keeps_its_leader_but_acknowledges_nothing_unsynced() {
-    let settings = Settings { scrub_ms: 3_600_000, slow_sync_ms: 0, ..Settings::default() };
-    let mut cluster = Cluster::with_settings(3, 0, settings);
-    let [leader, slow, gone] = cluster.ranks();
-    let (gate, disk) = (Arc::new(RwLock::new(())), cluster.disks[slow].clone());
-    let (replica_thread, reads) = (thread::current().id(), Arc::default());
-    cluster.start_through(slow, Box::new(StallingDisk { disk, gate: gate.clone(), replica_thread, reads }));
-    cluster.settle();
-    cluster.world.kill(node(gone));
-    // Simulated time does not wait for the real thread.
-    let drain = |cluster: &mut Cluster| {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while cluster.committed().0 < cluster.metric(leader, "log_last_index") {
-            assert!(Instant::now() < deadline, "the follower never acknowledged");
-            thread::sleep(Duration::from_millis(1));
-            cluster.world.run_for(Duration::from_micros(200));
-        }
-    };
-    cluster.world.run_for(Duration::from_millis(20));
-    drain(&mut cluster);
-    let elections = cluster.elections();
-    for _ in 0..5 {
-        let (stall, before) = (gate.write().unwrap(), cluster.committed());
-        cluster.load_for(40);
-        cluster.world.run_for(Duration::from_millis(400));
-        assert_eq!(cluster.committed(), before);
-        drop(stall);
-        drain(&mut cluster);
-        assert!(cluster.committed() > before);
-    }
-    assert_eq!((cluster.elections(), cluster.ranks()), (elections, [leader]));
-}
-
-#[test]
-fn a_candidate_waits_for_a_voter_whose_disk_is_slower_than_its_own() {
+fn a_candidate_and_then_a_leader_wait_for_a_follower_whose_disk_is_slower_than_theirs() {
     const SYNC: Duration = Duration::from_millis(400);
     let mut cluster = Cluster::with_settings(3, 0, Settings { scrub_ms: 3_600_000, ..Settings::default() });
     let [old, heir, slow] = cluster.ranks();
@@ -265,4 +231,14 @@ fn a_candidate_waits_for_a_voter_whose_disk_is_slower_than_its_own() {
         }
         cluster.world.run_for(Duration::from_micros(10));
     }
+    cluster.load_for(1_000);
+    let elections = cluster.elections();
+    for _ in 0..20 {
+        cluster.world.set_paused(node(slow), true);
+        cluster.propose();
+        cluster.world.run_for(SYNC);
+        cluster.world.set_paused(node(slow), false);
+        cluster.world.run_for(Duration::from_millis(10));
+    }
+    assert_eq!(cluster.elections(), elections);
 }
