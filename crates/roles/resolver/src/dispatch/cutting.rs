@@ -6,7 +6,6 @@
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
 use keelhaul_engine::{Book, STEP_MAX};
 use keelhaul_protocol::Time;
-use keelhaul_state::PREFETCH_BATCH;
 
 use super::{
     Dispatcher, PATIENCE,
@@ -22,6 +21,8 @@ use crate::{
 
 /// The most transactions that are looked at in one turn.
 const CUT_SLICE: usize = 2 * STEP_MAX;
+/// Transactions whose assets are fetched into the cache together. A chunk that fills up leaves the rest to be found again.
+const SIFTED_MAX: usize = 16;
 /// How far cutting may run ahead of executing.
 pub(super) const LOOKAHEAD_MAX: u64 = 200_000;
 /// And how far while reads are predicted. Further out, too many predictions would rest on a wrong guess.
@@ -102,48 +103,81 @@ impl Dispatcher {
             .flights
             .next_covered(self.open.range().map_or(Seq(self.cursor.0 + 1), |it| *it.start()))
             .map(Flight::range);
+        let mut sifted = Vec::with_capacity(SIFTED_MAX);
         while self.open.cost < full_cost && *budget > 0 && self.cursor < end {
-            let seq = Seq(self.cursor.0 + 1);
-            // A chunk stops short of one that the other resolver has sent.
-            if !self.open.seqs.is_empty() && covered.as_ref().is_some_and(|range| *range.start() <= seq) {
-                return true;
-            }
-            if covered.as_ref().is_some_and(|range| seq > *range.end()) {
-                covered = self.flights.next_covered(seq).map(Flight::range);
-            }
-            let is_covered =
-                seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
-            let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
-            if budget.is_multiple_of(PREFETCH_BATCH) {
-                let next = (seq.0..=end.0).take(PREFETCH_BATCH).map(|it| upcoming.get(Seq(it)));
-                validator.cost_estimator.prefetch(next, pipeline.book.catalog());
-            }
-            let transaction = upcoming.get(seq);
-            // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
-            if matches!(transaction.operation, Operation::InstallRule { .. }) {
-                if seq > pipeline.sequenced() {
-                    break;
+            let through = end.min(Seq(self.cursor.0 + *budget as u64));
+            self.sift(through, pipeline, &validator.cost_estimator, &mut sifted);
+            for &seq in &sifted {
+                // A chunk stops short of one that the other resolver has sent.
+                if let Some(range) = covered.as_ref().filter(|it| !self.open.seqs.is_empty() && *it.start() <= seq) {
+                    self.move_cursor(Seq(range.start().0 - 1), budget);
+                    return true;
                 }
-                if pipeline.will_install(seq) {
-                    self.sender.catalog_changes.push_install(seq, transaction);
+                if covered.as_ref().is_some_and(|range| seq > *range.end()) {
+                    covered = self.flights.next_covered(seq).map(Flight::range);
                 }
-            }
-            *budget -= 1;
-            self.cursor = seq;
-            self.sender.rows.expect(seq, transaction, pipeline.book.catalog());
-            if changes_catalog(transaction) {
-                if let Operation::SetRule { asset, rule, .. } = transaction.operation {
-                    validator.cost_estimator.expect_rule(seq, asset, rule);
+                let is_covered =
+                    seq <= self.released || covered.as_ref().is_some_and(|range| range.contains(&seq));
+                let is_taken = self.look_at(seq, is_covered, pipeline, validator);
+                self.move_cursor(Seq(seq.0 - u64::from(!is_taken)), budget);
+                if !is_taken || self.open.cost >= full_cost {
+                    return is_taken;
                 }
-                self.sender.catalog_changes.push(seq, transaction);
-            } else if !is_covered
-                && let Some(cost) =
-                    self.worth_sending(seq, transaction, &pipeline.book, &validator.cost_estimator)
-            {
-                self.open.push(seq, cost);
             }
         }
         self.open.cost >= full_cost
+    }
+
+    fn move_cursor(&mut self, to: Seq, budget: &mut usize) {
+        *budget -= to.0.saturating_sub(self.cursor.0) as usize;
+        self.cursor = self.cursor.max(to);
+    }
+
+    /// Lists the next few transactions that must be looked at, and starts loading what that takes. Those between them
+    /// only move assets without rules. The last of the list is as far as it went.
+    fn sift(&self, through: Seq, pipeline: &Pipeline, costs: &CostEstimator, sifted: &mut Vec<Seq>) {
+        let (upcoming, takes_all) = (Upcoming { pipeline, uncommitted: &self.sender.uncommitted }, costs.expects_rules());
+        let mut found = Vec::with_capacity(SIFTED_MAX);
+        sifted.clear();
+        upcoming.visit_after(self.cursor, through, |seq, transaction| {
+            let is_wanted = match transaction.movements() {
+                [] => true,
+                movements => movements.iter().any(|it| pipeline.rule_list.may_have(it.asset())),
+            };
+            if !(is_wanted || takes_all || seq == through) {
+                return true;
+            }
+            sifted.push(seq);
+            found.push(transaction);
+            found.len() < SIFTED_MAX && !matches!(transaction.operation, Operation::SetRule { .. })
+        });
+        costs.prefetch(found.into_iter(), pipeline.book.catalog());
+    }
+
+    /// Adds a transaction to the open chunk, or notes what later chunks need of it. False if it must wait to be committed.
+    fn look_at(&mut self, seq: Seq, is_covered: bool, pipeline: &Pipeline, validator: &mut Validator) -> bool {
+        let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
+        // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
+        if matches!(transaction.operation, Operation::InstallRule { .. }) {
+            if seq > pipeline.sequenced() {
+                return false;
+            }
+            if pipeline.will_install(seq) {
+                self.sender.catalog_changes.push_install(seq, transaction);
+            }
+        }
+        self.sender.rows.expect(seq, transaction, pipeline);
+        if changes_catalog(transaction) {
+            if let Operation::SetRule { asset, rule, .. } = transaction.operation {
+                validator.cost_estimator.expect_rule(seq, asset, rule);
+            }
+            self.sender.catalog_changes.push(seq, transaction);
+        } else if !is_covered
+            && let Some(cost) = self.worth_sending(seq, transaction, &pipeline.book, &validator.cost_estimator)
+        {
+            self.open.push(seq, cost);
+        }
+        true
     }
 
     /// What a transaction's rules are expected to cost, if they should run on an executor.

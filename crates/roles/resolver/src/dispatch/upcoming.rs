@@ -118,4 +118,18 @@ impl<'a> Upcoming<'a> {
             None => self.pipeline.transaction(seq),
         }
     }
+
+    /// Shows `visit` those that follow one, in order, for as long as it says to go on.
+    #[inline]
+    pub fn visit_after(self, after: Seq, through: Seq, mut visit: impl FnMut(Seq, &'a Transaction) -> bool) {
+        let Uncommitted { after: committed, transactions, .. } = self.uncommitted;
+        let mut seq = after;
+        let mut next = |transaction| {
+            seq.0 += 1;
+            visit(seq, transaction)
+        };
+        let [start, end] = [after, through].map(|seq| seq.0.saturating_sub(committed.0) as usize);
+        _ = self.pipeline.waiting().iter(Seq(after.0 + 1)..Seq(through.min(*committed).0 + 1)).all(&mut next)
+            && transactions.range(start..end).all(next);
+    }
 }
