@@ -43,12 +43,12 @@ mod read_service;
 mod recent_requests;
 mod rule_list;
 mod settings;
-mod shard_lookups;
 mod strikes;
 mod subscription;
 mod turn;
 mod usage_meter;
 mod validator;
+mod visits;
 
 use std::time::Duration;
 

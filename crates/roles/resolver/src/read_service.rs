@@ -1,8 +1,8 @@
 //! Serving reads.
 //!
 //! Each begins between two transactions, and shows the exact state there, so it always shows a prefix. While the book is
-//! split, queries of balances, brokers and assets are left to the shards, and the rarer reads wait to have it drained together.
-//! Execution stands still for the rest. So reads get only a short slice of each turn, and one that needs more takes
+//! split, workers serve the short reads that run no rule. The others need it whole, and wait to have it drained together.
+//! Execution stands still for those, and its writes wait for all. So reads get only a short slice of each turn, and one that needs more takes
 //! several. Each broker's reads get only a small part of the time, whichever gateways they come through. A stolen
 //! gateway could ask in the name of every broker, so what each gateway has waiting, and its time, are bounded too.
 //!
@@ -13,12 +13,13 @@ mod answers;
 mod balances;
 mod extracts;
 mod item_scan;
-mod on_shards;
+mod on_workers;
 mod reader;
 mod slice;
+mod state_reads;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound::{Excluded, Unbounded},
     time::Duration,
 };
@@ -37,20 +38,21 @@ use keelhaul_rule_engine::Runner;
 use self::{
     answers::Means,
     balances::Copying,
-    on_shards::{Asked, OnShards, Served},
-    reader::{BrokerReads, Lane, LongRead, lane_of, time_divisor},
+    on_workers::{Asked, OnWorkers, Served},
+    reader::{BrokerReads, Lane, LongRead, time_divisor},
     slice::{GatewayLoad, Slice},
+    state_reads::Cramped,
 };
 use super::{dry_run::Sideline, pipeline::Pipeline};
 
 /// In one turn, no more of the brokers' reads are begun once they have taken this long. The venue's get as much again.
 const SLICE_TIME: Duration = Duration::from_micros(400);
-/// A book that is split is made whole for reads no more often than this, as that stops the shards for a millisecond.
+/// A book that is split is made whole for reads no more often than this, as that keeps the node's thread waiting.
 const DRAIN_PERIOD: Duration = Duration::from_millis(10);
 /// Such a turn stands for about so many, and gets their slices.
 const SLICES_PER_DRAIN: u32 = 4;
-/// Of what the shards may spend on a read, one part in so many counts against the slice, as they work side by side.
-const SHARD_TIME_DIVISOR: u32 = 16;
+/// Readers that wait for execution are looked at this often all the same, as their reads expire.
+const WAKE_PERIOD: Duration = Duration::from_millis(100);
 /// The most that one gateway may have waiting, in accounts and assets, and what a read counts for besides. That is
 /// 80,000 small reads, in about 30 MB. Beyond it those of the broker who has most are dropped, and asked again.
 const PENDING_SIZE_MAX: usize = 4 << 20;
@@ -61,17 +63,13 @@ pub(crate) struct PendingRead {
     pub min_index: LogIndex,
     pub read: Read,
     pub asked_at: Time,
-    /// For a query that has had too little room on the shards, how many balances it needs. Otherwise 0.
+    /// For a read that has had too little room, how many balances it needs. Otherwise 0.
     needed: usize,
 }
 
 impl PendingRead {
     pub fn new(read: Read, min_seq: Seq, min_index: LogIndex, asked_at: Time) -> Self {
         Self { min_seq, min_index, read, asked_at, needed: 0 }
-    }
-
-    fn is_for_shards(&self, reader: BrokerId) -> bool {
-        matches!(self.read, Read::Balances(_)) && lane_of(reader, &self.read).is_none()
     }
 
     fn size(&self) -> usize {
@@ -89,11 +87,16 @@ struct Held {
 pub(crate) struct ReadService {
     held: VecDeque<Held>,
     readers: BTreeMap<BrokerId, BrokerReads>,
+    /// Those that may have something to do. Each of the others is `asleep` until a transaction is shown, so that a resolver
+    /// which is behind spends no time on the reads that wait for it.
+    awake: BTreeSet<BrokerId>,
+    asleep: BTreeSet<(Seq, BrokerId)>,
+    all_wake_at: Time,
     /// The brokers take turns in a circle, which goes on after this one.
     served_last: BrokerId,
     gateways: BTreeMap<NodeId, GatewayLoad>,
     means: Means,
-    on_shards: OnShards,
+    on_workers: OnWorkers,
     /// When a book that is split may next be made whole.
     drain_at: Time,
     /// When gateways are next told which reads are queued. There is no such time while none is.
@@ -107,10 +110,13 @@ impl ReadService {
         Self {
             held: VecDeque::new(),
             readers: BTreeMap::new(),
+            awake: BTreeSet::new(),
+            asleep: BTreeSet::new(),
+            all_wake_at: Time::ZERO,
             served_last: BrokerId::VENUE,
             gateways: BTreeMap::new(),
             means,
-            on_shards: OnShards::new(scheduler),
+            on_workers: OnWorkers::new(scheduler),
             drain_at: Time::ZERO,
             announce_at: None,
         }
@@ -131,33 +137,35 @@ impl ReadService {
         let reads = self.readers.entry(reader).or_default();
         reads.pending.insert((gateway, id), pending);
         reads.none_ready_at = None;
+        self.awake.insert(reader);
     }
 
     /// Serves a slice of what is ready and paid for, and says when more may be.
     pub fn serve(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         let mut wake = self.serve_slice(pipeline, io);
-        self.on_shards.begin_queries(&pipeline.book);
-        while let Some(served) = self.on_shards.take_served() {
+        self.on_workers.begin(&pipeline.book);
+        while let Some(served) = self.on_workers.take_served() {
             for served in served {
-                wake = wake.min(self.end_on_shards(served, io));
+                wake = wake.min(self.end_on_workers(served, io));
             }
         }
         wake.min(self.announce_queued(pipeline, io))
     }
 
-    /// Sends what the shards found, and sets what that took against its reader's deposit. Says when to serve again.
-    fn end_on_shards(&mut self, Served { asked, found, time }: Served, io: &mut dyn Io) -> Time {
-        let Asked { reader, asker: (gateway, id), asked_at, seq, deposit } = asked;
+    /// Sends what a worker found, and sets what that took against its reader's deposit. Says when to serve again.
+    fn end_on_workers(&mut self, Served { asked, found, time }: Served, io: &mut dyn Io) -> Time {
+        let Asked { reader, asker: (gateway, id), asked_at, seq, deposit, counted } = asked;
         let (reads, load) =
             (self.readers.entry(reader).or_default(), self.gateways.entry(gateway).or_default());
         let divisor = time_divisor(reader);
         reads.paid_up_at = (reads.paid_up_at + time * divisor).saturating_sub(deposit * divisor);
-        load.paid_up_at += time.saturating_sub(deposit / SHARD_TIME_DIVISOR) * 3 / 2;
+        load.paid_up_at = (load.paid_up_at + time * 3 / 2).saturating_sub(counted * 3 / 2);
         let is_waiting = !reads.pending.is_empty() || found.is_err();
+        self.awake.insert(reader);
         match found {
             Ok(found) => io.send(gateway, ResultMessage::ReadResult { id, seq, found }.into()),
-            Err((query, needed)) => {
-                let again = PendingRead::new(Read::Balances(query), seq, LogIndex(0), asked_at);
+            Err(Cramped(read, needed)) => {
+                let again = PendingRead::new(read, seq, LogIndex(0), asked_at);
                 self.push(reader, gateway, id, PendingRead { needed, ..again });
             }
         }
@@ -189,17 +197,28 @@ impl ReadService {
         *self.announce_at.get_or_insert(now + QUEUED_READS_PERIOD)
     }
 
+    fn wake_readers(&mut self, shown: Seq, now: Time) {
+        let through = if now >= self.all_wake_at { Seq(u64::MAX) } else { shown };
+        if now >= self.all_wake_at {
+            self.all_wake_at = now + WAKE_PERIOD;
+        }
+        let due = self.asleep.extract_if(..=(through, BrokerId(u16::MAX)), |_| true);
+        self.awake.extend(due.map(|(_, reader)| reader));
+    }
+
     fn serve_slice(&mut self, pipeline: &Pipeline, io: &mut dyn Io) -> Time {
         if self.readers.is_empty() {
             return Time::MAX;
         }
-        let Self { held, readers, served_last, gateways, means, on_shards, drain_at, .. } = self;
         let now = io.now();
+        self.wake_readers(pipeline.shown(), now);
+        let Self { held, readers, awake, asleep, served_last, gateways, means, on_workers, drain_at, .. } =
+            self;
         let mut slice = Slice {
             pipeline,
             gateways,
             means,
-            on_shards,
+            on_workers,
             held,
             io,
             now,
@@ -207,27 +226,34 @@ impl ReadService {
             has_drained: false,
             time_left: SLICE_TIME,
         };
-        let visit = |readers: &mut BTreeMap<_, BrokerReads>, broker, slice: &mut Slice| {
-            let Some(reads) = readers.get_mut(&broker) else { return Time::MAX };
+        let mut visit = |awake: &mut BTreeSet<_>, broker, slice: &mut Slice| {
+            let Some(reads) = readers.get_mut(&broker) else {
+                awake.remove(&broker);
+                return Time::MAX;
+            };
             let wake = reads.serve(broker, slice);
             if reads.pending.is_empty()
                 && reads.under_way.iter().all(Option::is_none)
                 && reads.paid_up_at <= now
             {
                 readers.remove(&broker);
+                awake.remove(&broker);
+            } else if let Some(seq) = reads.awaited_seq().filter(|&seq| seq > pipeline.shown()) {
+                asleep.insert((seq, broker));
+                awake.remove(&broker);
             }
             wake
         };
-        let mut wake = visit(readers, BrokerId::VENUE, &mut slice);
+        let mut wake = visit(awake, BrokerId::VENUE, &mut slice);
         slice.time_left = SLICE_TIME * if slice.has_drained { SLICES_PER_DRAIN } else { 1 };
-        for _ in 0..readers.len() - usize::from(readers.contains_key(&BrokerId::VENUE)) {
+        for _ in 0..awake.len() - usize::from(awake.contains(&BrokerId::VENUE)) {
             if slice.time_left.is_zero() {
                 wake = now;
                 break;
             }
-            let after = |broker| readers.range((Excluded(broker), Unbounded)).next().map(|(&next, _)| next);
+            let after = |broker| awake.range((Excluded(broker), Unbounded)).next().copied();
             *served_last = after(*served_last).or_else(|| after(BrokerId::VENUE)).expect("they were counted");
-            wake = wake.min(visit(readers, *served_last, &mut slice));
+            wake = wake.min(visit(awake, *served_last, &mut slice));
         }
         if slice.has_drained {
             *drain_at = now + DRAIN_PERIOD;
@@ -286,8 +312,10 @@ impl ReadService {
     /// Drops every read, as the state is about to be replaced. Gateways ask again.
     pub fn forget(&mut self) {
         self.forget_held();
-        self.on_shards.forget();
+        self.on_workers.forget();
         self.readers.clear();
+        self.awake.clear();
+        self.asleep.clear();
         self.gateways.clear();
     }
 }

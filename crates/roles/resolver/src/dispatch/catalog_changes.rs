@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use keelhaul_clearing::{AssetId, Operation, Packed, Packer, Seq, Transaction};
 use rustc_hash::FxHashMap;
 
-use super::{executor_pool::Seen, upcoming::Upcoming};
+use super::executor_pool::Seen;
 
 /// Changes that are remembered for executors that have not seen them.
 const CHANGES_MAX: usize = 16_384;
@@ -91,23 +91,31 @@ impl CatalogChanges {
         found
     }
 
-    /// A chunk's transactions, among the changes that its executor has not seen. Without `assets`, its rules may ask about any.
-    pub fn interleave(
-        &self,
-        seqs: &[Seq],
-        seen: Seen,
-        assets: Option<impl Iterator<Item = AssetId>>,
-        upcoming: Upcoming,
-    ) -> Packed<(Seq, Transaction)> {
-        let mut changes = self.after(seen.changes, assets).into_iter().peekable();
+    /// What an executor has not seen. Without `assets`, its chunk's rules may ask about any.
+    pub fn unseen(&self, seen: Seen, assets: Option<impl Iterator<Item = AssetId>>) -> Unseen {
+        Unseen {
+            installs: self.installs.iter().filter(|(seq, _)| *seq > seen.installs).cloned().collect(),
+            changes: self.after(seen.changes, assets).into_iter().cloned().collect(),
+        }
+    }
+}
+
+pub(super) struct Unseen {
+    installs: Vec<(Seq, Transaction)>,
+    changes: Vec<(Seq, Transaction)>,
+}
+
+impl Unseen {
+    /// A chunk's `own` transactions, among these.
+    pub fn interleave(&self, own: &[(Seq, &Transaction)]) -> Packed<(Seq, Transaction)> {
+        let mut changes = self.changes.iter().peekable();
         let mut transactions = Packer::default();
-        self.installs.iter().filter(|(seq, _)| *seq > seen.installs).for_each(|it| transactions.push(it));
-        for &seq in seqs {
+        self.installs.iter().for_each(|it| transactions.push(it));
+        for &(seq, transaction) in own {
             while let Some(earlier) = changes.next_if(|(changed_at, _)| *changed_at < seq) {
                 transactions.push(earlier);
             }
             // In a chunk that was cut on a wrong guess, a number may by now be that of an `install_rule` which fails.
-            let transaction = upcoming.get(seq);
             if transaction.operation.may_call_rules() {
                 transactions.push_alike(&(seq, transaction));
             }

@@ -109,7 +109,9 @@ impl Dispatcher {
             self.sift(through, pipeline, &validator.cost_estimator, &mut sifted);
             for &seq in &sifted {
                 // A chunk stops short of one that the other resolver has sent.
-                if let Some(range) = covered.as_ref().filter(|it| !self.open.seqs.is_empty() && *it.start() <= seq) {
+                if let Some(range) =
+                    covered.as_ref().filter(|it| !self.open.seqs.is_empty() && *it.start() <= seq)
+                {
                     self.move_cursor(Seq(range.start().0 - 1), budget);
                     return true;
                 }
@@ -136,7 +138,8 @@ impl Dispatcher {
     /// Lists the next few transactions that must be looked at, and starts loading what that takes. Those between them
     /// only move assets without rules. The last of the list is as far as it went.
     fn sift(&self, through: Seq, pipeline: &Pipeline, costs: &CostEstimator, sifted: &mut Vec<Seq>) {
-        let (upcoming, takes_all) = (Upcoming { pipeline, uncommitted: &self.sender.uncommitted }, costs.expects_rules());
+        let (upcoming, takes_all) =
+            (Upcoming { pipeline, uncommitted: &self.sender.uncommitted }, costs.expects_rules());
         let mut found = Vec::with_capacity(SIFTED_MAX);
         sifted.clear();
         upcoming.visit_after(self.cursor, through, |seq, transaction| {
@@ -155,7 +158,13 @@ impl Dispatcher {
     }
 
     /// Adds a transaction to the open chunk, or notes what later chunks need of it. False if it must wait to be committed.
-    fn look_at(&mut self, seq: Seq, is_covered: bool, pipeline: &Pipeline, validator: &mut Validator) -> bool {
+    fn look_at(
+        &mut self,
+        seq: Seq,
+        is_covered: bool,
+        pipeline: &Pipeline,
+        validator: &mut Validator,
+    ) -> bool {
         let transaction = Upcoming { pipeline, uncommitted: &self.sender.uncommitted }.get(seq);
         // An executor keeps the first module that it gets for an id, so it is told only of one that is certain.
         if matches!(transaction.operation, Operation::InstallRule { .. }) {
@@ -163,7 +172,7 @@ impl Dispatcher {
                 return false;
             }
             if pipeline.will_install(seq) {
-                self.sender.catalog_changes.push_install(seq, transaction);
+                self.sender.catalog_changes.lock().push_install(seq, transaction);
             }
         }
         self.sender.rows.expect(seq, transaction, pipeline);
@@ -171,9 +180,10 @@ impl Dispatcher {
             if let Operation::SetRule { asset, rule, .. } = transaction.operation {
                 validator.cost_estimator.expect_rule(seq, asset, rule);
             }
-            self.sender.catalog_changes.push(seq, transaction);
+            self.sender.catalog_changes.lock().push(seq, transaction);
         } else if !is_covered
-            && let Some(cost) = self.worth_sending(seq, transaction, &pipeline.book, &validator.cost_estimator)
+            && let Some(cost) =
+                self.worth_sending(seq, transaction, &pipeline.book, &validator.cost_estimator)
         {
             self.open.push(seq, cost);
         }

@@ -17,6 +17,7 @@ mod executor_pool;
 mod flights;
 mod lead;
 mod open_chunk;
+mod read_predictor;
 mod sender;
 mod speculation_policy;
 mod upcoming;
@@ -42,11 +43,11 @@ use self::{
     speculation_policy::SpeculationPolicy,
     upcoming::Upcoming,
 };
-use crate::{Reruns, Settings, pipeline::Pipeline, shard_lookups::look_up_cells, validator::Validator};
+use crate::{Reruns, Settings, pipeline::Pipeline, validator::Validator, visits};
 
 /// A resolver that is far behind keeps no more of the other's chunks than this. It will get their blocks instead.
 const FLIGHTS_MAX: usize = 4096;
-/// While the shards have so many of the executors' reads to look up, more are dropped.
+/// While the workers have so many of the executors' reads to look up, more are dropped.
 const FETCHES_MAX: usize = 1024;
 /// The longest that work is put off because it may be running already. It is a little more than the largest chunk takes.
 const PATIENCE: Duration = Duration::from_millis(30);
@@ -65,7 +66,7 @@ pub(crate) struct Dispatcher {
     open: OpenChunk,
     flights: Flights,
     policy: SpeculationPolicy,
-    /// The answers to executors' reads, which the shards are looking up.
+    /// The answers to executors' reads, which the workers are looking up.
     fetches: VecDeque<Ticket<(NodeId, SpeculationMessage)>>,
 }
 
@@ -116,7 +117,7 @@ impl Dispatcher {
         self.cursor = self.cursor.min(rewind_to).max(self.released);
         self.open = OpenChunk::default();
         self.lead.forget_after(self.cursor);
-        self.sender.catalog_changes.forget_after(self.cursor);
+        self.sender.catalog_changes.lock().forget_after(self.cursor);
         self.sender.read_predictor = None;
     }
 
@@ -204,13 +205,12 @@ impl Dispatcher {
         io: &mut dyn Io,
     ) {
         if self.fetches.len() < FETCHES_MAX {
-            let answer = move |_: &[Key], cells: Vec<_>| {
-                (executor, SpeculationMessage::Fetched { id, cells: cells.into_iter().collect() })
+            let answer = move |state: &_| {
+                (executor, SpeculationMessage::Fetched { id, cells: visits::cells(state, &keys).collect() })
             };
-            self.fetches.push_back(look_up_cells(
+            self.fetches.push_back(visits::visit(
                 &pipeline.book,
                 validator.engine.workers.scheduler(),
-                keys,
                 answer,
             ));
         }
@@ -226,7 +226,7 @@ impl Dispatcher {
         self.fetches.len() < unsent
     }
 
-    /// Starts on their way the chunks and fetches that the shards have completed meanwhile.
+    /// Starts on their way the chunks and fetches that the workers have completed meanwhile.
     pub fn send_filled(&mut self, io: &mut dyn Io) {
         if self.sender.send_filled(io) | self.send_fetched(io) {
             io.flush();
@@ -336,7 +336,7 @@ impl Dispatcher {
             } else {
                 self.open.retain(|seq| seq < first);
                 self.cursor = Seq(first.0 - 1);
-                self.sender.catalog_changes.forget_after(self.cursor);
+                self.sender.catalog_changes.lock().forget_after(self.cursor);
             }
         }
     }

@@ -1,25 +1,27 @@
 //! Sending one chunk to executors, and what is done when it does not come back.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use keelhaul_clearing::{Packed, Row, Seq};
+use keelhaul_clearing::Seq;
 use keelhaul_engine::Ticket;
 use keelhaul_protocol::{
     Io, NodeId, Time, Topology,
-    speculation::{Cell, Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage},
+    speculation::{Chunk, ChunkHeader, PackedTraces, SpeculationMessage},
 };
+use parking_lot::Mutex;
 
 use super::{
     catalog_changes::CatalogChanges,
-    chunk_builder::{self, ReadPredictor},
+    chunk_builder::{Booked, ChunkBuilder, Draft, Filled},
     counters::Counters,
     executor_pool::{ExecutorPool, Seen, Urgency},
     flights::Flight,
     open_chunk::OpenChunk,
+    read_predictor::ReadPredictor,
     upcoming::{Uncommitted, Upcoming},
     upcoming_rows::UpcomingRows,
 };
-use crate::{Reads, Settings, pipeline::Pipeline, shard_lookups::look_up_cells, validator::Validator};
+use crate::{Settings, pipeline::Pipeline, validator::Validator, visits::visit};
 
 /// The executors, and all that goes into a chunk besides the pipeline's transactions and state.
 pub(super) struct Sender {
@@ -27,30 +29,15 @@ pub(super) struct Sender {
     settings: Settings,
     pub pool: ExecutorPool,
     pub uncommitted: Uncommitted,
-    pub catalog_changes: CatalogChanges,
+    pub catalog_changes: Arc<Mutex<CatalogChanges>>,
     pub rows: UpcomingRows,
     /// There is one while predicting pays.
     pub read_predictor: Option<ReadPredictor>,
     pub counters: Counters,
     last_number: u64,
     outbox: Vec<Booked>,
-    /// The chunks whose reads the shards are looking up, by turn. Their bookings bound them.
-    pub filling: VecDeque<Ticket<Vec<Filled>>>,
-}
-
-/// A chunk that is booked with its executors, and still lacks its transactions and their reads. All get the same, or their
-/// traces could not confirm each other.
-struct Booked {
-    executors: Vec<NodeId>,
-    seen: Seen,
-    seqs: Vec<Seq>,
-    header: ChunkHeader,
-}
-
-pub(super) struct Filled {
-    executors: Vec<NodeId>,
-    chunk: Chunk,
-    rows: Packed<Row>,
+    /// The chunks that workers are filling in. Their bookings bound them.
+    pub filling: VecDeque<Ticket<Filled>>,
 }
 
 impl Sender {
@@ -60,7 +47,7 @@ impl Sender {
             settings,
             pool: ExecutorPool::new(id, topology),
             uncommitted: Uncommitted::default(),
-            catalog_changes: CatalogChanges::default(),
+            catalog_changes: Arc::default(),
             rows: UpcomingRows::default(),
             read_predictor: None,
             counters: Counters::default(),
@@ -107,8 +94,9 @@ impl Sender {
         self.counters.dispatched_early +=
             (seqs.len() - seqs.partition_point(|&seq| seq <= pipeline.sequenced())) as u64;
         let mut seen = Seen { changes: Seq(u64::MAX), installs: Seq(u64::MAX) };
+        let last_install = self.catalog_changes.lock().last_install();
         for &executor in executors {
-            let Seen { changes, installs } = self.pool.brief(executor, self.catalog_changes.last_install());
+            let Seen { changes, installs } = self.pool.brief(executor, last_install);
             seen = Seen { changes: seen.changes.min(changes), installs: seen.installs.min(installs) };
             let booked = self.pool.book(executor, flight.header.cost, true, now);
             let (attempt, usual) = booked.expect("it was picked from the pool");
@@ -124,64 +112,48 @@ impl Sender {
         });
     }
 
-    /// Fills in the chunks that are booked. Looking up the balances that go with a chunk takes about as long as executing
-    /// it will, so while the book is split the shards do that, and a later [`Self::send_filled`] sends it.
-    pub fn fill(&mut self, pipeline: &Pipeline, validator: &mut Validator) {
-        let (mut chunks, mut keys) = (Vec::new(), Vec::new());
+    /// Has the chunks that are booked filled in. While the book is split a worker does that, and a later
+    /// [`Self::send_filled`] sends them.
+    pub fn fill(&mut self, pipeline: &Pipeline, validator: &Validator) {
         let upcoming = Upcoming { pipeline, uncommitted: &self.uncommitted };
-        for Booked { executors, seen, seqs, header } in self.outbox.drain(..) {
-            let mut wanted =
-                chunk_builder::expected_keys(&seqs, upcoming, &self.rows, &validator.access_patterns);
-            let assets = (!validator.asks_other_prices).then(|| wanted.iter().map(|&(_, asset)| asset));
-            let transactions = self.catalog_changes.interleave(&seqs, seen, assets, upcoming);
-            let predicted =
-                self.read_predictor.as_mut().map(|it| it.reads(&seqs, upcoming, &self.rows, validator));
-            if predicted.is_some() || self.settings.reads == Reads::Fetched {
-                wanted.clear();
-            }
-            let doubts = wanted.iter().filter_map(|&key| validator.doubts.spend(key)).collect();
-            let predictions = predicted.unwrap_or_default();
-            let chunk = Chunk { header, transactions, predictions, doubts, sources: Vec::new() };
-            chunks.push((
-                Filled { executors, chunk, rows: self.rows.for_chunk(&seqs, upcoming) },
-                wanted.len(),
-            ));
-            keys.append(&mut wanted);
-        }
-        if chunks.is_empty() {
-            return;
-        }
-        let executed = pipeline.executed();
-        let inline = move |keys: &[Key], cells: Vec<Cell>| {
-            let mut reads = keys.iter().zip(cells).map(|(&key, cell)| (executed, key, cell));
-            let complete = |(mut filled, count): (Filled, usize)| {
-                if count > 0 {
-                    filled.chunk.predictions = reads.by_ref().take(count).collect();
-                }
-                filled
+        for booked in self.outbox.drain(..) {
+            let seqs = &booked.seqs;
+            let draft = Draft {
+                slices: upcoming.share(seqs[0], seqs[seqs.len() - 1]),
+                expected_rows: self.rows.for_chunk(seqs, upcoming),
+                predicted: self
+                    .read_predictor
+                    .as_mut()
+                    .map(|it| it.reads(seqs, upcoming, &self.rows, validator)),
+                booked,
             };
-            chunks.into_iter().map(complete).collect()
-        };
-        let scheduler = validator.engine.workers.scheduler();
-        self.filling.push_back(look_up_cells(&pipeline.book, scheduler, keys, inline));
+            let builder = ChunkBuilder {
+                changes: self.catalog_changes.clone(),
+                lessons: validator.lessons.clone(),
+                reads: self.settings.reads,
+                executed: pipeline.executed(),
+            };
+            let scheduler = validator.engine.workers.scheduler();
+            self.filling.push_back(visit(&pipeline.book, scheduler, move |state| builder.fill(draft, state)));
+        }
     }
 
     /// Sends the chunks that are complete, and says whether there were any.
     pub fn send_filled(&mut self, io: &mut dyn Io) -> bool {
         let unsent = self.filling.len();
-        while let Some(chunks) = self.filling.front_mut().and_then(|ticket| ticket.try_take()) {
+        while let Some(Filled { executors, chunk, rows }) =
+            self.filling.front_mut().and_then(|ticket| ticket.try_take())
+        {
             self.filling.pop_front();
-            for Filled { executors, chunk, rows } in chunks {
-                for executor in executors {
-                    self.counters.reads_inlined += chunk.predictions.len() as u64;
-                    let chunk = Chunk { sources: self.pool.sources(executor), ..chunk.clone() };
-                    let message = if rows.is_empty() {
-                        SpeculationMessage::Chunk(chunk)
-                    } else {
-                        SpeculationMessage::ChunkWithRows(Box::new(chunk), rows.clone())
-                    };
-                    io.send(executor, message.into());
-                }
+            for executor in executors {
+                self.counters.reads_inlined += chunk.predictions.len() as u64;
+                let chunk = Chunk { sources: self.pool.sources(executor), ..chunk.clone() };
+                let message = if rows.is_empty() {
+                    SpeculationMessage::Chunk(chunk)
+                } else {
+                    SpeculationMessage::ChunkWithRows(Box::new(chunk), rows.clone())
+                };
+                io.send(executor, message.into());
             }
         }
         self.filling.len() < unsent

@@ -8,6 +8,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use keelhaul_clearing::{Seq, Transaction};
+use keelhaul_engine::Slice;
 use keelhaul_protocol::{
     Time,
     log::{EncodedEntry, LogIndex, Reference, Request},
@@ -117,6 +118,18 @@ impl<'a> Upcoming<'a> {
             Some(place) => &self.uncommitted.transactions[place as usize],
             None => self.pipeline.transaction(seq),
         }
+    }
+
+    /// Some that are not yet executed, for another thread.
+    pub fn share(self, first: Seq, last: Seq) -> Vec<Slice> {
+        let Uncommitted { after, transactions, .. } = self.uncommitted;
+        let mut slices = Vec::from_iter(self.pipeline.waiting().slices(first..Seq(last.min(*after).0 + 1)));
+        if last > *after {
+            let first = first.max(Seq(after.0 + 1));
+            let places = (first.0 - after.0 - 1) as usize..(last.0 - after.0) as usize;
+            slices.push(Slice::new(first, transactions.range(places).cloned().collect()));
+        }
+        slices
     }
 
     /// Shows `visit` those that follow one, in order, for as long as it says to go on.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use keelhaul_clearing::{Packed, Row, RowKey, RowValue, RuleId, Seq, Transaction, View};
+use keelhaul_clearing::{Row, RowKey, RowValue, RuleId, Seq, Transaction, View};
 use keelhaul_engine::Book;
 
 use super::upcoming::Upcoming;
@@ -41,14 +41,13 @@ impl UpcomingRows {
         self.rows.get(&key).map(|(_, value)| &**value).or_else(|| book.row(key))
     }
 
-    /// All that the rules of some transactions depend on.
-    pub fn for_chunk(&self, seqs: &[Seq], upcoming: Upcoming) -> Packed<Row> {
-        let mut keys = Vec::new();
-        seqs.iter().for_each(|&seq| upcoming.get(seq).rows_for_rules(|key| keys.push(key)));
-        keys.sort_unstable();
-        keys.dedup();
-        keys.into_iter()
-            .filter_map(|key| Some(Row { key, value: self.get(key, &upcoming.pipeline.book)?.into() }))
-            .collect()
+    /// Those that the rules of some transactions depend on.
+    pub fn for_chunk(&self, seqs: &[Seq], upcoming: Upcoming) -> BTreeMap<RowKey, RowValue> {
+        let mut found = BTreeMap::new();
+        let mut find = |key| found.extend(self.rows.get(&key).map(|(_, value)| (key, value.clone())));
+        if !self.rows.is_empty() {
+            seqs.iter().for_each(|&seq| upcoming.get(seq).rows_for_rules(&mut find));
+        }
+        found
     }
 }

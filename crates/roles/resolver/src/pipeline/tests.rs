@@ -221,3 +221,10 @@ fn a_strike_renumbers_the_batches_that_are_under_way_behind_it() {
         assert!(*resolver.pipeline.registry() == with_hindsight(&log).1, "seed {seed}");
     }
 }
+
+impl Pipeline {
+    /// One that shows an empty state as that after a transaction.
+    pub(crate) fn after(executed: Seq) -> Self {
+        Self { executed, ..Self::new(State::genesis(keelhaul_clearing::Shard::WHOLE), Registry::default()) }
+    }
+}

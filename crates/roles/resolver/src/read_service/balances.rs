@@ -38,12 +38,6 @@ impl Copying {
         Self { reader, query, pages, is_stale, room, began_after, time: Duration::ZERO }
     }
 
-    /// The answer to a query, and the time that it took.
-    pub fn at_once(reader: BrokerId, query: BalanceQuery, pipeline: &Pipeline) -> (ReadResult, Duration) {
-        let (found, time) = Self::new(reader, query, pipeline).advance(Duration::MAX, pipeline);
-        (found.expect("nothing was executed meanwhile"), time)
-    }
-
     /// Whether all is copied, so that it waits only for the end of an entry.
     pub fn is_copied(&self) -> bool {
         self.pages.len() == self.query.accounts.len()

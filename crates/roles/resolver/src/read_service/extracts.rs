@@ -1,7 +1,7 @@
 //! What clerks read: single facts, and pages of rows.
 
 use keelhaul_clearing::{
-    FeatureLevel, Lifecycle, PARTITIONS, Packer, Record, Reserved, Row, RowKey, View, Write,
+    FeatureLevel, Lifecycle, PARTITIONS, Packed, Packer, Record, Reserved, Row, RowKey, View, Write,
 };
 use keelhaul_protocol::{
     clerical::{self, Extract, Fact, Inquiry},
@@ -14,18 +14,8 @@ use crate::pipeline::Pipeline;
 /// About a third of a millisecond's worth.
 const PAGE_ROWS: usize = 4_096;
 
-pub(super) fn extract(inquiry: &Inquiry, pipeline: &Pipeline) -> Extract {
-    let (mut writes, mut resume) = (Packer::default(), None);
-    match *inquiry {
-        Inquiry::Facts(ref facts) => {
-            facts
-                .chunks(PREFETCH_BATCH)
-                .for_each(|batch| copy_facts(batch, pipeline.book.whole(), &mut writes));
-        }
-        Inquiry::Rows(partition, from) => {
-            resume = copy_rows(partition, from, pipeline.book.whole(), &mut writes)
-        }
-    }
+/// One that says where the clerks' stream stands, and has no writes yet.
+pub(super) fn begin(pipeline: &Pipeline) -> Extract {
     // The stream and the last sequence number must be of one moment.
     let registry = pipeline.registry();
     let next_number = match registry.stream(&clerical::stream(), None) {
@@ -33,7 +23,31 @@ pub(super) fn extract(inquiry: &Inquiry, pipeline: &Pipeline) -> Extract {
         Standing::Forgotten { .. } => 1,
     };
     let before_level_2 = (pipeline.book.feature_level() == FeatureLevel::FIRST).then(|| pipeline.finished());
-    Extract { writes: writes.take(), resume, next_number, sequenced: registry.position().seq, before_level_2 }
+    Extract {
+        writes: Packed::default(),
+        resume: None,
+        next_number,
+        sequenced: registry.position().seq,
+        before_level_2,
+    }
+}
+
+pub(super) fn writes_max(inquiry: &Inquiry) -> usize {
+    match inquiry {
+        Inquiry::Facts(facts) => 2 * facts.len(),
+        Inquiry::Rows(..) => PAGE_ROWS,
+    }
+}
+
+pub(super) fn fill(extract: &mut Extract, inquiry: &Inquiry, state: &State) {
+    let mut writes = Packer::default();
+    match *inquiry {
+        Inquiry::Facts(ref facts) => {
+            facts.chunks(PREFETCH_BATCH).for_each(|batch| copy_facts(batch, state, &mut writes));
+        }
+        Inquiry::Rows(partition, from) => extract.resume = copy_rows(partition, from, state, &mut writes),
+    }
+    extract.writes = writes.take();
 }
 
 fn row(key: RowKey, value: &[u8]) -> Write {

@@ -4,11 +4,12 @@
 //! others, and stops after a fixed number of rows.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, BrokerId, InstructionId, Lifecycle, Record, Ref, Reservation, RowKey, Table, View,
+    AccountId, AssetId, BrokerId, InstructionId, Lifecycle, Record, Ref, Reservation, RowKey, Status, Table,
+    View,
 };
 use keelhaul_protocol::{
     Io,
-    results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem},
+    results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem, Shortfall},
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::State;
@@ -16,7 +17,7 @@ use keelhaul_state::State;
 use crate::dry_run::{MeteredRules, RuleWork, Sideline};
 
 /// About half a millisecond's worth.
-const ROWS_MAX: usize = 4_096;
+pub(super) const ROWS_MAX: usize = 4_096;
 /// Trying an instruction takes as long as passing over so many rows.
 const ITEM_ROWS: usize = 16;
 
@@ -36,8 +37,8 @@ impl Listing {
         sideline: Option<&Sideline>,
         io: &dyn Io,
     ) -> Option<ItemPage> {
-        let rules = MeteredRules::new(state, runner, sideline, &mut self.rules, io);
-        match scan(reader, self.wanted, state, rules) {
+        let mut rules = MeteredRules::new(state, runner, sideline, &mut self.rules, io);
+        match scan(reader, self.wanted, state, &mut 0, move |it| rules.try_alone(it)) {
             _ if self.rules.is_waiting() => None,
             // What its first call read has changed meanwhile, and may do so every time.
             Err(page) if page.items.is_empty() => Some(scan_at_once(reader, self.wanted, state, runner, io)),
@@ -46,16 +47,24 @@ impl Listing {
     }
 }
 
-pub(super) fn scan_at_once(
+fn scan_at_once(
     reader: BrokerId,
     wanted: ItemScan,
     state: &State,
     runner: &mut Runner,
     io: &dyn Io,
 ) -> ItemPage {
-    let (Ok(page) | Err(page)) =
-        scan(reader, wanted, state, MeteredRules::new(state, runner, None, &mut RuleWork::default(), io));
+    let work = &mut RuleWork::default();
+    let mut rules = MeteredRules::new(state, runner, None, work, io);
+    let (Ok(page) | Err(page)) = scan(reader, wanted, state, &mut 0, |it| rules.try_alone(it));
     page
+}
+
+/// A page of any table but the instructions', and how many rows it counts for.
+pub(super) fn scan_without_rules(reader: BrokerId, wanted: ItemScan, state: &State) -> (ItemPage, usize) {
+    let mut rows = 0;
+    let (Ok(page) | Err(page)) = scan(reader, wanted, state, &mut rows, |_| None);
+    (page, rows)
 }
 
 /// The error is a page that ends early for want of a verdict.
@@ -63,7 +72,8 @@ fn scan(
     reader: BrokerId,
     wanted: ItemScan,
     state: &State,
-    mut rules: MeteredRules,
+    weight: &mut usize,
+    mut try_alone: impl FnMut(InstructionId) -> Option<(Status, Option<Shortfall>)>,
 ) -> Result<ItemPage, ItemPage> {
     let carries = |account| state.account(account).is_some_and(|record| reader.carries(record));
     let rows =
@@ -73,14 +83,15 @@ fn scan(
         let resume = Some(
             passed.replace(key.place()).map_or(wanted.from, |passed| roundest_after(passed, key.place())),
         );
-        if count + ITEM_ROWS * items.len() >= ROWS_MAX || items.len() == wanted.limit as usize {
+        *weight = count + ITEM_ROWS * items.len();
+        if *weight >= ROWS_MAX || items.len() == wanted.limit as usize {
             return Ok(ItemPage { items, resume });
         }
         let (owner, other) = (key.home(), AccountId(key.minor));
         let item = match key.table {
             Table::Instruction if carries(owner) || carries(other) => {
                 let id = InstructionId { seller: owner, buyer: other, reference: Ref(key.major) };
-                let Some((status, shortfall)) = rules.try_alone(id) else {
+                let Some((status, shortfall)) = try_alone(id) else {
                     return Err(ItemPage { items, resume });
                 };
                 OpenItem::Instruction(

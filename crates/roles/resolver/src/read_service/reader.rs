@@ -15,15 +15,18 @@ use keelhaul_protocol::{
 };
 
 use super::{
-    PendingRead, SHARD_TIME_DIVISOR, SLICE_TIME,
+    PendingRead, SLICE_TIME,
     answers::{self, Means, READ_TIME},
     balances::Copying,
     item_scan::Listing,
-    on_shards::{self, Asked},
+    on_workers::Asked,
     slice::Slice,
+    state_reads::StateRead,
 };
 use crate::dry_run::{DryRun, RuleWork};
 
+/// A query seldom needs its first room, so one part in so many of its deposit counts against the turn and the gateway.
+const ROOMY_DIVISOR: u32 = 16;
 /// A query of more accounts than this, each counted once for every asset named, takes several turns.
 const LONG_QUERY_LOOKUPS: usize = 10_000;
 const MOVEMENT_BYTES_MAX: usize = 64;
@@ -85,6 +88,12 @@ pub(super) struct BrokerReads {
 impl BrokerReads {
     pub fn has(&self, asker: (NodeId, u64)) -> bool {
         self.pending.contains_key(&asker) || self.under_way.iter().flatten().any(|it| it.asker == asker)
+    }
+
+    /// The transaction before which none of its reads can begin, if it has nothing else to do.
+    pub fn awaited_seq(&self) -> Option<Seq> {
+        let is_idle = self.none_ready_at.is_some() && self.under_way.iter().all(Option::is_none);
+        is_idle.then(|| self.pending.values().map(|it| it.min_seq).min())?
     }
 
     /// The lowest and the highest id of a gateway's reads.
@@ -174,9 +183,9 @@ impl BrokerReads {
             pipeline.hidden > 0,
             slice.drain_at.is_none(),
         );
-        let is_for_shards = |pending: &PendingRead| pipeline.book.is_split() && pending.is_for_shards(broker);
-        let needs_whole =
-            |pending: &PendingRead| answers::needs_whole(&pending.read) && !is_for_shards(pending);
+        let needs_whole = |pending: &PendingRead| {
+            matches!(pending.read, Read::DryRun(..)) || lane_of(broker, &pending.read).is_some()
+        };
         let is_expired = |pending: &PendingRead| now >= pending.asked_at + timing::REQUEST_DEADLINE;
         while !self.pending.is_empty() && self.none_ready_at != Some(position) {
             if self.paid_up_at > now + BURST || slice.time_left.is_zero() {
@@ -216,20 +225,18 @@ impl BrokerReads {
             if needs_whole(&pending) {
                 slice.drain();
             }
-            let asked =
-                Asked { reader: broker, asker, asked_at: pending.asked_at, seq, deposit: Duration::ZERO };
-            let (lane, is_for_shards) = (lane_of(broker, &pending.read), is_for_shards(&pending));
+            let lane = lane_of(broker, &pending.read);
             let read = match (lane.is_some(), pending.read) {
-                (_, Read::Balances(query)) if is_for_shards => {
-                    let room = on_shards::room(broker, &query, pending.needed);
-                    let deposit = on_shards::deposit(&query, room);
-                    // All of a wide account is in one shard, which execution may have to wait for.
-                    if pending.needed > 0 {
-                        slice.time_left = slice.time_left.saturating_sub(deposit);
-                    }
-                    self.charge(broker, gateway, READ_TIME + deposit / SHARD_TIME_DIVISOR, slice);
-                    self.paid_up_at += (deposit - deposit / SHARD_TIME_DIVISOR) * time_divisor(broker);
-                    slice.on_shards.push_query(Asked { deposit, ..asked }, query, room);
+                (false, read) if pipeline.book.is_split() && StateRead::can_be(&read) => {
+                    let read = StateRead::new(broker, read, pending.needed, pipeline);
+                    let deposit = read.time_max(pipeline.book.catalog());
+                    let counted =
+                        deposit / if read.is_roomy() && pending.needed == 0 { ROOMY_DIVISOR } else { 1 };
+                    self.charge(broker, gateway, READ_TIME + counted, slice);
+                    self.paid_up_at += (deposit - counted) * time_divisor(broker);
+                    let asked =
+                        Asked { reader: broker, asker, asked_at: pending.asked_at, seq, deposit, counted };
+                    slice.on_workers.push(asked, read, &pipeline.book);
                     slice.end(broker, asker, size, None);
                     continue;
                 }
@@ -246,8 +253,7 @@ impl BrokerReads {
                 (_, read) => {
                     let (found, time) = answers::find(broker, read, pipeline, slice.means, slice.io);
                     self.charge(broker, gateway, READ_TIME + time, slice);
-                    let found = slice.on_shards.complete(asked, found, &pipeline.book);
-                    slice.end(broker, asker, size, found);
+                    slice.end(broker, asker, size, Some(found));
                     continue;
                 }
             };

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     results::{ReadResult, ResultMessage, Standing},
 };
 
-use super::{Held, SLICE_TIME, SLICES_PER_DRAIN, answers::Means, on_shards::OnShards};
+use super::{Held, SLICE_TIME, SLICES_PER_DRAIN, answers::Means, on_workers::OnWorkers};
 use crate::pipeline::Pipeline;
 
 /// Brokers' reads that try rules wait while their gateway is this far ahead of its time, so that they never use it up.
@@ -50,7 +50,7 @@ pub(super) struct Slice<'a> {
     pub pipeline: &'a Pipeline,
     pub gateways: &'a mut BTreeMap<NodeId, GatewayLoad>,
     pub means: &'a mut Means,
-    pub on_shards: &'a mut OnShards,
+    pub on_workers: &'a mut OnWorkers,
     /// What reads of the whole state must wait for, if they must.
     pub drain_at: Option<Time>,
     pub has_drained: bool,
@@ -61,7 +61,7 @@ pub(super) struct Slice<'a> {
 }
 
 impl Slice<'_> {
-    /// Makes the book whole, so that no single reader is timed while the shards finish their work.
+    /// Makes the book whole, so that no single reader is timed while the workers finish their writes.
     pub fn drain(&mut self) {
         if self.pipeline.book.is_split() && !std::mem::replace(&mut self.has_drained, true) {
             self.pipeline.book.whole();

@@ -396,18 +396,43 @@ fn a_gateway_is_told_which_reads_are_queued_until_the_last_is_answered() {
 }
 
 #[test]
-fn the_shards_refuse_a_query_only_once_it_has_had_its_full_room() {
-    let (pipeline, mut service) = (many_balances(), ReadService::default());
-    let mut serve = |end: u32, needed| {
+fn a_query_is_refused_only_once_it_has_had_its_full_room() {
+    let pipeline = many_balances();
+    let find = |end: u32, needed| {
         let query = keelhaul_protocol::results::balances::BalanceQuery::of((1..end).map(AccountId));
-        let (reader, asker) = (BrokerId(1), (NodeId { role: Role::Gateway, index: 0 }, 0));
-        let asked = Asked { reader, asker, asked_at: Time::ZERO, seq: Seq(0), deposit: Duration::ZERO };
-        let room = on_shards::room(reader, &query, needed);
-        service.on_shards.push_query(asked, query, room);
-        service.on_shards.begin_queries(&pipeline.book);
-        service.on_shards.take_served().unwrap().remove(0).found
+        let read = state_reads::StateRead::new(BrokerId(1), Read::Balances(query), needed, &pipeline);
+        read.find(pipeline.book.whole()).0
     };
-    assert!(matches!((serve(501, 0), serve(502, 0)), (Err((_, 100_000)), Err((_, 100_200)))));
-    assert!(matches!(serve(501, 100_000), Ok(ReadResult::Balances(pages, _)) if pages.len() == 500));
-    assert!(matches!(serve(502, 100_200), Ok(ReadResult::TooLarge)));
+    assert!(matches!((find(501, 0), find(502, 0)), (Err(Cramped(_, 100_000)), Err(Cramped(_, 100_200)))));
+    assert!(matches!(find(501, 100_000), Ok(ReadResult::Balances(pages, _)) if pages.len() == 500));
+    assert!(matches!(find(502, 100_200), Ok(ReadResult::TooLarge)));
+}
+
+#[test]
+fn a_page_from_the_middle_of_an_account_is_not_cut_short_for_want_of_room() {
+    let mut pipeline = many_balances();
+    for asset in (200..1_000).map(AssetId) {
+        pipeline.book.whole_mut().apply(&Write::Balance { account: AccountId(1), asset, amount: Amount(1) });
+    }
+    let mut query = keelhaul_protocol::results::balances::BalanceQuery::of([AccountId(1)]);
+    query.after = Some(AssetId(9));
+    let read = state_reads::StateRead::new(BrokerId(1), Read::Balances(query), 0, &pipeline);
+    assert!(matches!(read.find(pipeline.book.whole()).0, Err(Cramped(_, 1_000))));
+}
+
+#[test]
+fn readers_that_wait_for_execution_sleep_until_it_comes_or_their_reads_expire() {
+    let (mut service, mut io) = (ReadService::default(), Recorder::default());
+    let at = |seq| Pipeline::after(Seq(seq));
+    for reader in 1..=3 {
+        let pending = PendingRead::new(Read::Assets(Vec::new()), Seq(10 * reader), LogIndex(0), Time::ZERO);
+        service.push(BrokerId(reader as u16), NodeId { role: Role::Gateway, index: 0 }, reader, pending);
+    }
+    service.serve_due(&at(9), &mut io);
+    assert!(service.awake.is_empty() && io.answers.is_empty());
+    service.serve_due(&at(20), &mut io);
+    assert!(io.answers.iter().map(|it| it.0).eq([1, 2]));
+    io.now = keelhaul_protocol::timing::REQUEST_DEADLINE;
+    service.serve_due(&at(20), &mut io);
+    assert!(service.gateways.values().all(|load| load.pending_size == 0) && io.answers.len() == 2);
 }

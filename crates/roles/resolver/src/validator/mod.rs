@@ -7,12 +7,13 @@ mod cost_estimator;
 mod doubts;
 mod hot_accounts;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use keelhaul_clearing::{Seq, Transaction, View};
 use keelhaul_engine::{Book, Conflict, Engine, RuleCall, Source, Step, Traces};
 use keelhaul_protocol::{Io, Report};
 use keelhaul_speculation::AccessPatterns;
+use parking_lot::Mutex;
 
 pub(crate) use self::cost_estimator::CostEstimator;
 use self::{doubts::Doubts, hot_accounts::HotAccounts};
@@ -45,13 +46,20 @@ struct Calls {
     stale_record: u64,
 }
 
-pub(super) struct Validator {
-    pub engine: Engine,
+/// What stale traces have shown of the rules.
+#[derive(Default)]
+pub(crate) struct Lessons {
     /// What rules have been seen to read stale.
     pub access_patterns: AccessPatterns,
     pub doubts: Doubts,
     /// Whether a rule has been seen to read a stale price of another asset than its own.
     pub asks_other_prices: bool,
+}
+
+pub(super) struct Validator {
+    pub engine: Engine,
+    /// The workers that fill in chunks share it.
+    pub lessons: Arc<Mutex<Lessons>>,
     pub cost_estimator: CostEstimator,
     pub hottest: HotAccounts,
     pub usage: UsageNotes,
@@ -65,9 +73,7 @@ impl Validator {
     pub fn new(engine: Engine) -> Self {
         Self {
             engine,
-            access_patterns: AccessPatterns::default(),
-            doubts: Doubts::default(),
-            asks_other_prices: false,
+            lessons: Arc::default(),
             cost_estimator: CostEstimator::default(),
             hottest: HotAccounts::default(),
             usage: UsageNotes::default(),
@@ -108,20 +114,20 @@ impl Validator {
                 continue;
             }
             self.cost_run += call.cost;
-            self.asks_other_prices |= call.source == Source::Rerun(Conflict::OtherPrice);
+            let Source::Rerun(conflict) = call.source else { continue };
+            let mut lessons = self.lessons.lock();
+            lessons.asks_other_prices |= conflict == Conflict::OtherPrice;
             // Unless transactions are waiting for this thread, one run here is cheaper than many on the executors.
-            if is_behind && let Source::Rerun(Conflict::Predicate(key, threshold)) = call.source {
-                self.doubts.raise(key, threshold);
+            if is_behind && let Conflict::Predicate(key, threshold) = conflict {
+                lessons.doubts.raise(key, threshold);
             }
-            if let Source::Rerun(conflict) = call.source
-                && let Some(key) = conflict.stale_balance()
-            {
+            if let Some(key) = conflict.stale_balance() {
                 self.costs.stale += call.cost;
                 transactions[(call.seq.0 - first.0) as usize].for_each_call(
                     |row| book.row(row),
                     |movement| {
                         if movement.asset() == call.asset {
-                            self.access_patterns.learn(call.rule, movement, key);
+                            lessons.access_patterns.learn(call.rule, movement, key);
                         }
                     },
                 );

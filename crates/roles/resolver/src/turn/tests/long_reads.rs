@@ -1,6 +1,6 @@
 //! Reads that take several turns show one state, though payments go on meanwhile.
 
-mod on_shards;
+mod on_workers;
 
 use keelhaul_clearing::{Notes, Status};
 use keelhaul_protocol::results::balances::BalanceQuery;

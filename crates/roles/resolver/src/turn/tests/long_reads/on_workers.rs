@@ -2,7 +2,7 @@
 
 use super::*;
 
-/// It holds more assets than the shards at first give a query room for.
+/// It holds more assets than a worker at first gives a query room for.
 const WIDE: AccountId = AccountId(5);
 
 impl Venue {
@@ -72,14 +72,14 @@ fn query(accounts: impl IntoIterator<Item = u32>) -> Read {
 }
 
 #[test]
-fn the_shards_answer_a_query_as_of_one_transaction_and_are_not_drained() {
+fn workers_answer_a_query_as_of_one_transaction_without_a_drain() {
     let mut venue = Venue::busy();
     venue.read_often(1, |turn| query((10 + turn % 7..810).step_by(7)), assert_balances);
     assert_eq!(venue.resolver.read_service.drained_at(), None);
 }
 
 #[test]
-fn the_shards_show_no_broker_anothers_accounts() {
+fn workers_show_no_broker_anothers_accounts() {
     Venue::busy().read_often(
         2,
         |_| query(10..810),
@@ -90,7 +90,7 @@ fn the_shards_show_no_broker_anothers_accounts() {
 }
 
 #[test]
-fn the_shards_are_not_drained_for_assets() {
+fn the_book_is_not_drained_for_assets() {
     let mut venue = Venue::busy();
     venue.read_often(
         1,
@@ -104,14 +104,14 @@ fn the_shards_are_not_drained_for_assets() {
 }
 
 #[test]
-fn the_shards_answer_a_query_of_a_wide_account_in_whole_and_are_not_drained() {
+fn workers_answer_a_query_of_a_wide_account_in_whole_without_a_drain() {
     let mut venue = Venue::busy();
     venue.read_often(1, |turn| query([WIDE.0, 10 + turn]), assert_balances);
     assert_eq!(venue.resolver.read_service.drained_at(), None);
 }
 
 #[test]
-fn the_shards_name_the_brokers_of_accounts_and_are_not_drained() {
+fn workers_name_the_brokers_of_accounts_without_a_drain() {
     let mut venue = Venue::busy();
     venue.read_often(
         1,
@@ -127,18 +127,31 @@ fn the_shards_name_the_brokers_of_accounts_and_are_not_drained() {
 }
 
 #[test]
-fn reads_of_the_whole_state_share_their_drains() {
-    let (mut venue, mut states) = (Venue::busy(), std::collections::BTreeSet::new());
-    let began = venue.gateway.now.get();
+fn workers_show_all_of_an_account_without_a_drain() {
+    let mut venue = Venue::busy();
     venue.read_often(
-        1,
-        |turn| Read::Account(AccountId(10 + turn)),
-        |read, found, (seq, serial)| {
+        0,
+        |turn| Read::Account(AccountId(WIDE.0 + turn % 10)),
+        |read, found, (_, serial)| {
             let (Read::Account(account), Some(details)) = (read, found.unwrap_account()) else { panic!() };
             assert_eq!(
                 Some((details.holdings.record, details.holdings.balances)),
                 serial.state().holdings(account)
             );
+        },
+    );
+    assert_eq!(venue.resolver.read_service.drained_at(), None);
+}
+
+#[test]
+fn reads_of_the_whole_state_share_their_drains() {
+    let (mut venue, mut states) = (Venue::busy(), std::collections::BTreeSet::new());
+    let began = venue.gateway.now.get();
+    venue.read_often(
+        0,
+        |turn| Read::DryRun([parse(&transfer(10 + turn, 900, 1, 1))].iter().collect(), false),
+        |_, found, (seq, _)| {
+            assert_eq!(found.unwrap_dry_run()[0].outcome.status, Status::Ok);
             states.insert(seq);
         },
     );
