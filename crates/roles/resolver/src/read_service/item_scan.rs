@@ -4,12 +4,12 @@
 //! others, and stops after a fixed number of rows.
 
 use keelhaul_clearing::{
-    AccountId, AssetId, BrokerId, InstructionId, Lifecycle, Record, Ref, Reservation, RowKey, Status, Table,
-    View,
+    AccountId, AssetId, BrokerId, InstructionId, Lifecycle, Record, Ref, Reservation, RowKey, Shortfall,
+    Status, Table, View,
 };
 use keelhaul_protocol::{
     Io,
-    results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem, Shortfall},
+    results::open_items::{CycleStage, ItemPage, ItemScan, OpenItem},
 };
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::State;
