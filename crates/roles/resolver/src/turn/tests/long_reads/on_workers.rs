@@ -149,7 +149,7 @@ fn reads_of_the_whole_state_share_their_drains() {
     let began = venue.gateway.now.get();
     venue.read_often(
         0,
-        |turn| Read::DryRun([parse(&transfer(10 + turn, 900, 1, 1))].iter().collect(), false),
+        |_| Read::DryRun([parse(r#"{"op":"set_price","asset":2,"price":7}"#)].iter().collect(), false),
         |_, found, (seq, _)| {
             assert_eq!(found.unwrap_dry_run()[0].outcome.status, Status::Ok);
             states.insert(seq);
