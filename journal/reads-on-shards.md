@@ -7,7 +7,7 @@ Once that is split among shards, each such borrowing waits for all of the shards
 
 ## The design
 
-One function, [`look_up`](../crates/roles/resolver/src/shard_lookups.rs), queues a job behind each shard's writes so far. So all of them see the state after the same transaction. The first to run deals the items out, and the last puts the answer together.
+One function, `look_up` (at aacc7161), queues a job behind each shard's writes so far. So all of them see the state after the same transaction. The first to run deals the items out, and the last puts the answer together.
 On a whole book it runs at once on the node's thread, so a quiet resolver wakes nobody.
 
 | who | what the node's thread still does | what the shards do |
