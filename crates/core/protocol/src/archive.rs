@@ -178,6 +178,8 @@ pub enum Lookup {
     ByReference(ReferenceQuery),
     /// The transactions that changed an instruction.
     Steps(crate::history::subjects::StepsQuery),
+    /// The next entries that some brokers may see. What is only in the store is answered as `Entries` would be.
+    Feed(crate::history::feed::FeedQuery),
 }
 
 /// The answer to the [`Lookup`] of the same name.
@@ -202,6 +204,7 @@ pub enum LookupResult {
     Moment(MomentResult),
     ByReference(Vec<Seq>),
     Steps(crate::history::subjects::Steps),
+    Feed(crate::history::feed::FeedPage),
 }
 
 impl LookupResult {

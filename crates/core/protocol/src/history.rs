@@ -1,5 +1,6 @@
 //! The past, as brokers see it: executed transactions with their time and their references, and statements.
 
+pub mod feed;
 pub mod moment;
 pub mod subjects;
 

@@ -232,6 +232,7 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
                 Lookup::ByReference(query) => {
                     keelhaul_clearing::Note::Reference(&*query.reference).check().is_ok()
                 }
+                Lookup::Feed(query) => query.brokers.len() <= 1 << u16::BITS,
                 // A signer's never leaves its node.
                 Lookup::Annexes { .. } => false,
                 _ => true,

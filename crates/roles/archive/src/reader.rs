@@ -83,6 +83,25 @@ fn metered<'a, T: Clone + 'a>(
     items.take_while(has_room).cloned().collect()
 }
 
+/// The bundles from the one that holds a transaction on, if they are in memory.
+fn recent_bundles(storage: &Storage, from: Seq) -> Option<impl Iterator<Item = &ExecutedBundle>> {
+    let later = storage.recent.range(storage.recent.partition_point(|block| block.change.end.seq < from)..);
+    let are_recent = storage.recent.front().is_some_and(|oldest| oldest.change.end.seq < from);
+    are_recent.then(|| later.filter_map(|block| block.bundle.as_ref()))
+}
+
+/// As [`bundles`], for a gateway's feeds. That gets only a part of them, and must keep up with one answer in each round trip.
+pub(crate) fn feed_bundles(
+    storage: &Storage,
+    files: &mut Files,
+    from: Seq,
+) -> Result<Vec<ExecutedBundle>, ReadError> {
+    match recent_bundles(storage, from) {
+        Some(later) => Ok(metered(later, |bundle| bundle.size_bytes() as u64, 4 * ANSWER_BYTES, files)),
+        None => bundles(storage, files, from, u32::MAX),
+    }
+}
+
 /// Whole bundles from the one that holds a transaction that is not pruned: at least one if there is any, and
 /// no more than it takes to reach `limit` transactions.
 pub(crate) fn bundles(
@@ -93,10 +112,8 @@ pub(crate) fn bundles(
 ) -> Result<Vec<ExecutedBundle>, ReadError> {
     let (mut bundles, mut next) = (Vec::new(), from);
     let end = Seq(from.0.saturating_add(limit.max(1).into()).min(storage.position().seq.0 + 1));
-    if storage.recent.front().is_some_and(|oldest| oldest.change.end.seq < from) {
-        let later =
-            storage.recent.range(storage.recent.partition_point(|block| block.change.end.seq < from)..);
-        let wanted = later.filter_map(|block| block.bundle.as_ref()).take_while(|bundle| bundle.first < end);
+    if let Some(later) = recent_bundles(storage, from) {
+        let wanted = later.take_while(|bundle| bundle.first < end);
         return Ok(metered(wanted, |bundle| bundle.size_bytes() as u64, ANSWER_BYTES, files));
     }
     // A few transactions need not be paid for with a whole answer's worth of reading.

@@ -1,7 +1,7 @@
 //! Whether another node's answer has the shape that its question calls for.
 //!
 //! One that has not is dropped, as if it were lost, so another node's answer counts. Nothing that is passed on to a caller
-//! is of the wrong kind or length, or fails to decode. Whether it is true is another matter.
+//! is of the wrong kind or length, or, but for a feed's page, fails to decode. Whether it is true is another matter.
 
 use keelhaul_clearing::{AccountId, AssetId, PARTITIONS, Packed, Table};
 use keelhaul_protocol::{
@@ -68,7 +68,11 @@ pub(crate) fn fits_lookup(lookup: &Lookup, found: &LookupResult) -> bool {
                 && [PARTITIONS, 2 * PARTITIONS].map(usize::from).contains(&roots.partitions.len())
         }
         LookupResult::Entries(bundles) => {
-            matches!(lookup, Lookup::Entries { .. }) && bundles.iter().all(is_whole)
+            matches!(lookup, Lookup::Entries { .. } | Lookup::Feed(_)) && bundles.iter().all(is_whole)
+        }
+        // Its entries are too many to decode on this thread, so their reader checks them.
+        LookupResult::Feed(page) => {
+            matches!(lookup, Lookup::Feed(query) if query.from <= page.end && query.min_seq < page.end)
         }
         LookupResult::Statement(page) => {
             matches!(lookup, Lookup::Statement(_)) && page.subjects.len() == page.lines.len()

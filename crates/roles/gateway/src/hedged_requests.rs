@@ -66,6 +66,7 @@ impl Query {
         match self {
             Self::Lookup(
                 Lookup::Entries { .. }
+                | Lookup::Feed(_)
                 | Lookup::Statement(_)
                 | Lookup::ByReference(_)
                 | Lookup::Steps(_)

@@ -12,6 +12,7 @@
 //! | `checker` | finds what is damaged in the store, and makes it again |
 //! | `readers`, `view`, `statement` | answer questions from the store and the tail together |
 //! | `moment` | the same for the whole book as of one transaction |
+//! | `feeds` | splits the newest transactions by broker, with the help of the store's catalog |
 //! | `closes` | the instructions that were open at each close |
 //! | `salvage` | reads the table of transactions back for a recovery |
 //!
@@ -26,6 +27,7 @@ mod by_reference;
 mod checker;
 mod closes;
 mod draft;
+mod feeds;
 mod index;
 mod instructions;
 mod merger;
@@ -48,6 +50,7 @@ use std::{io, ops::Range, time::Duration};
 pub use annexes::{FileAnnexes, annex_keys};
 use bytes::Bytes;
 pub use closes::CloseRecord;
+pub use feeds::Feeds;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
     Formats, Hash, Report, Time,
@@ -125,9 +128,13 @@ impl Historian {
 
     /// Every move of an account up to a transaction, in no order, once that is stored. It makes no call to the store.
     pub fn stored_moves(&self, through: Seq) -> Option<Vec<Move>> {
-        let catalog =
-            self.writer.catalog().filter(|it| it.stored() >= through && self.unconfirmed().is_none())?;
+        let catalog = self.confirmed_catalog().filter(|it| it.stored() >= through)?;
         Some(catalog.carriers.moves().filter(|moved| moved.seq <= through).collect())
+    }
+
+    /// What the store holds, if that is known to be the archive's own history.
+    fn confirmed_catalog(&self) -> Option<&index::catalog::Catalog> {
+        self.writer.catalog().filter(|_| self.unconfirmed().is_none())
     }
 
     /// The last stored transaction and its fingerprint, if that is yet to be confirmed. Whatever the archive has pruned

@@ -1,6 +1,6 @@
 //! What a gateway must know of the state in order to show an entry: who carries each account, and each asset's terms.
 //!
-//! Blocks have [`Named`] most of those brokers. A resolver is asked for the rest, and for all of old or recovered entries.
+//! Blocks have [`Named`] most of those brokers, and a feed's page has nearly all of both. A resolver is asked for the rest.
 //!
 //! Terms never change, and an account's broker only by one of the [`Moves`]. So whatever a resolver has said stays of
 //! use, once the moves up to that moment are known. There may be too many accounts to keep them all, so their brokers
@@ -10,8 +10,8 @@ mod named;
 
 use std::ops::RangeInclusive;
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Operation, Seq, Status, Terms};
-use keelhaul_protocol::history::{Audience, Entry, Move};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq, Status, Terms};
+use keelhaul_protocol::history::{Entry, Move};
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::yield_now;
@@ -132,12 +132,15 @@ impl Directory {
             || self.known(),
             |known, entry| {
                 let mut range_count = 0;
-                for_each_range(entry, known, |(first, count)| {
-                    range_count += 1;
-                    if count != 1 || named.broker(first, entry.seq).is_none() {
-                        ranges.push((first, count));
-                    }
-                });
+                entry.for_each_party(
+                    |asset| known.terms(asset),
+                    |(first, count)| {
+                        range_count += 1;
+                        if count != 1 || named.broker(first, entry.seq).is_none() {
+                            ranges.push((first, count));
+                        }
+                    },
+                );
                 range_count
             },
         )
@@ -215,33 +218,9 @@ async fn in_steps<Item, Guard>(
     }
 }
 
-/// Gives `visit` the accounts whose brokers see an entry as parties to it, perhaps more than once.
-pub fn for_each_range(entry: &Entry, known: &Known, mut visit: impl FnMut(Accounts)) {
-    if entry.audience() != Audience::Parties {
-        // Every broker may see an entry, and yet only some its note.
-        entry.accounts_sharing_note().filter(|_| entry.note.has_text()).for_each(visit);
-        return;
-    }
-    // A trade's legs name each of its accounts again.
-    let (mut latest, mut count) = ([None; 4], 0);
-    let mut visit = |range| {
-        if !latest.contains(&Some(range)) {
-            (latest[count % 4], count) = (Some(range), count + 1);
-            visit(range);
-        }
-    };
-    entry.transaction.named_accounts().for_each(&mut visit);
-    let mut visit_one = |account| visit((account, 1));
-    entry.other_parties().iter().copied().for_each(&mut visit_one);
-    // An issue's legs touch only the accounts that it names, and there may be a thousand.
-    if !matches!(entry.transaction.operation, Operation::Issue { .. }) {
-        entry.for_each_leg(|asset| known.terms(asset), |leg| leg.accounts().for_each(&mut visit_one));
-    }
-}
-
 #[cfg(test)]
 pub fn issue(first: u32, count: u32) -> Entry<'static> {
-    use keelhaul_clearing::{Amount, Outcome, Transaction};
+    use keelhaul_clearing::{Amount, Operation, Outcome, Transaction};
     Entry {
         seq: Seq(1),
         note: Default::default(),

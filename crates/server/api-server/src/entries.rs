@@ -7,6 +7,8 @@ mod excerpt;
 mod lazy;
 pub mod soundness;
 
+use std::sync::Arc;
+
 use keelhaul_api_types::{self as rpc, typed};
 use keelhaul_clearing::{BrokerId, Detail, Note, Notes, Operation, Seq, SettledLeg, Status, json};
 use keelhaul_protocol::{
@@ -19,7 +21,7 @@ use self::excerpt::{Excerpt, Reader};
 pub use self::lazy::LazyEntries;
 use crate::{
     caller::Form,
-    directory::{Carriers, Known, for_each_range},
+    directory::{Carriers, Known},
 };
 
 /// An archive is asked for this many at a time, which take a few milliseconds to sort out.
@@ -28,10 +30,14 @@ pub const STRETCH_ENTRIES_MAX: u64 = 8_192;
 const QUICK_ENTRIES_MAX: usize = 1_000;
 pub const QUICK_PARTIES_MAX: usize = 20_000;
 
-/// Consecutive entries, sorted out by who may see them.
+/// The entries of some consecutive transactions, sorted out by who may see them. A transaction's *place* counts from the first.
 #[derive(Default)]
 pub struct Stretch {
     first: Seq,
+    /// For each transaction, how many of the `entries` come before its own.
+    ranks: Vec<u32>,
+    /// If it has only what some brokers may see, those, in order.
+    readers: Option<Arc<[BrokerId]>>,
     /// Each without its reference and its note, which are beside it.
     entries: Vec<(Entry<'static>, Option<Reference>, Note)>,
     /// For each broker but the venue, the places of the entries that it sees.
@@ -56,6 +62,19 @@ impl Stretch {
         Self { first, entries: Vec::with_capacity(count), carriers, ..Self::default() }
     }
 
+    /// Says that it goes up to `end`, and has all that these brokers may see.
+    pub fn end_for(&mut self, end: Seq, readers: Arc<[BrokerId]>) {
+        self.ranks.resize((end.0 - self.first.0) as usize, self.entries.len() as u32);
+        self.readers = Some(readers).filter(|_| self.entries.len() < self.ranks.len());
+    }
+
+    /// Whether it has all that a broker may see.
+    pub fn serves(&self, broker: BrokerId) -> bool {
+        let is_reader =
+            |readers: &Arc<[_]>| broker != BrokerId::VENUE && readers.binary_search(&broker).is_ok();
+        self.readers.as_ref().is_none_or(is_reader)
+    }
+
     /// Sorts out its next entries for about a millisecond, and says whether there may be more. All that they need must be `known`.
     pub fn add_some<'a>(&mut self, mut entries: impl Iterator<Item = Entry<'a>>, known: &Known) -> bool {
         let enough = self.party_count + QUICK_PARTIES_MAX;
@@ -66,8 +85,9 @@ impl Stretch {
     }
 
     fn add(&mut self, entry: Entry<'_>, known: &Known) {
-        let place = self.entries.len() as u32;
-        assert_eq!(entry.seq, self.end(), "an archive gives consecutive entries");
+        assert!(entry.seq >= self.end(), "entries come in order");
+        let place = (entry.seq.0 - self.first.0) as u32;
+        self.ranks.resize(place as usize + 1, self.entries.len() as u32);
         let mut admit = |broker| {
             if broker != BrokerId::VENUE {
                 let places: &mut Vec<_> = self.visible.entry(broker).or_default();
@@ -78,13 +98,16 @@ impl Stretch {
         };
         admit(entry.transaction.by);
         entry.moved().into_iter().for_each(|moved| admit(moved.from));
-        for_each_range(&entry, known, |(first, count)| {
-            self.party_count += count as usize;
-            first
-                .range(count)
-                .filter_map(|account| self.carriers.broker(account, &entry, known))
-                .for_each(&mut admit)
-        });
+        entry.for_each_party(
+            |asset| known.terms(asset),
+            |(first, count)| {
+                self.party_count += count as usize;
+                first
+                    .range(count)
+                    .filter_map(|account| self.carriers.broker(account, &entry, known))
+                    .for_each(&mut admit)
+            },
+        );
         self.public.extend((entry.audience() == Audience::Everyone).then_some(place));
         let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
         self.marks.extend((is_mark && entry.outcome.status == Status::Ok).then_some(place));
@@ -99,8 +122,9 @@ impl Stretch {
         self.entries.len() <= QUICK_ENTRIES_MAX && self.party_count <= QUICK_PARTIES_MAX
     }
 
+    /// How many transactions it covers.
     pub fn len(&self) -> u64 {
-        self.entries.len() as u64
+        self.ranks.len() as u64
     }
 
     /// How many plain entries take as much memory. A payment to a range of holders may keep thousands of legs,
@@ -110,13 +134,13 @@ impl Stretch {
             Some(Detail::Recorded(recorded)) => recorded.legs.len() + entry.transaction.items().len(),
             _ => entry.transaction.items().len(),
         });
-        let places = self.visible.values().map(Vec::capacity).sum::<usize>();
+        let places = self.visible.values().map(Vec::capacity).sum::<usize>() + self.ranks.capacity();
         let texts = self.entries.iter().flat_map(|(.., note)| note.borrowed().fields());
         let bytes = texts.map(|(_, text)| text.len()).sum::<usize>()
             + legs.sum::<usize>() * size_of::<SettledLeg>()
             + places * size_of::<u32>()
             + self.carriers.size_bytes();
-        self.len() + (bytes / size_of::<Entry>()) as u64
+        (self.entries.len().max(1) + bytes / size_of::<Entry>()) as u64
     }
 
     pub fn holds(&self, seq: Seq) -> bool {
@@ -158,8 +182,14 @@ impl Stretch {
         legs
     }
 
+    fn entry(&self, seq: Seq) -> &(Entry<'static>, Option<Reference>, Note) {
+        let found = &self.entries[self.ranks[(seq.0 - self.first.0) as usize] as usize];
+        assert_eq!(found.0.seq, seq, "a stretch has every entry that its readers see");
+        found
+    }
+
     fn reader<'a>(&'a self, seq: Seq, broker: BrokerId, known: &'a Known) -> Reader<'a> {
-        let (entry, _, note) = &self.entries[(seq.0 - self.first.0) as usize];
+        let (entry, _, note) = self.entry(seq);
         Reader { broker, entry, note: note.borrowed(), carriers: &self.carriers, known }
     }
 
@@ -170,7 +200,7 @@ impl Stretch {
 
     /// One of its entries, for a broker that sees it.
     pub fn show(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
-        let (entry, reference, _) = &self.entries[(seq.0 - self.first.0) as usize];
+        let (entry, reference, _) = self.entry(seq);
         let reference =
             reference.as_ref().filter(|reference| [BrokerId::VENUE, reference.broker()].contains(&broker));
         let stream = reference.and_then(Reference::stream);

@@ -1,11 +1,16 @@
 //! Fetching entries from an archive, and from a resolver whatever the directory lacks in order to show them.
 
+use std::{ops::Range, sync::Arc};
+
 use futures_util::future::try_join_all;
 use keelhaul_clearing::{BrokerId, FeatureLevel, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    archive::Lookup,
-    history::{Entry, ExecutedBundle},
+    archive::{Lookup, LookupResult},
+    history::{
+        Entry, ExecutedBundle,
+        feed::{Facts, FeedPage, FeedQuery},
+    },
     results::{READ_RECORDS_MAX, Read},
 };
 use tokio::task::yield_now;
@@ -21,6 +26,8 @@ use crate::{
 const READ_ACCOUNTS_MAX: usize = READ_RECORDS_MAX;
 const READ_ASSETS_MAX: usize = 2048;
 const READS_AT_ONCE: usize = 8;
+/// Far more than an archive ever covers in one page.
+const PAGE_TRANSACTIONS_MAX: u64 = 1 << 22;
 
 /// Bundles from the one that holds `from` on. There is none only if `from` is after `min_seq`, and not executed.
 pub async fn bundles(
@@ -51,8 +58,88 @@ pub async fn stretch_of(
     entries: Vec<Entry<'_>>,
     first: Seq,
 ) -> Result<Stretch, Failure> {
-    entries.iter().zip(first.0..).try_for_each(|(entry, due)| soundness::ensure_form(entry, Seq(due)))?;
-    let carriers = fill_directory(service, &entries, Named::new(&entries, bundles)).await?;
+    let mut due = (first.0..).map(|seq| Seq(seq)..Seq(seq + 1));
+    entries.iter().zip(&mut due).try_for_each(|(entry, due)| soundness::ensure_form(entry, due))?;
+    let (named, end) = (Named::new(&entries, bundles), Seq(first.0 + entries.len() as u64));
+    sort_out(service, entries, named, first..end).await
+}
+
+/// Asks for the next entries that some brokers may see. There is none only if `from` is after `min_seq`, and not executed.
+pub async fn page(service: &Service, from: Seq, min_seq: Seq, brokers: &[BrokerId]) -> Result<Page, Failure> {
+    Ok(match service.look_up(Lookup::Feed(FeedQuery { from, min_seq, brokers: brokers.to_vec() })).await? {
+        LookupResult::Feed(page) => Page::Split(page),
+        other => Page::Whole(other.unwrap_entries()),
+    })
+}
+
+/// An archive's answer for the feeds.
+pub enum Page {
+    Split(FeedPage),
+    Whole(Vec<ExecutedBundle>),
+}
+
+impl Page {
+    /// The first transaction that it does not cover.
+    pub fn end(&self, from: Seq) -> Seq {
+        match self {
+            Self::Split(page) => page.end,
+            Self::Whole(bundles) => {
+                bundles.last().map_or(from, |last| Seq(last.first.0 + last.outcomes.len() as u64))
+            }
+        }
+    }
+
+    /// It must answer a question with these arguments.
+    pub async fn into_stretch(
+        self,
+        service: &Service,
+        from: Seq,
+        brokers: Arc<[BrokerId]>,
+    ) -> Result<Stretch, Failure> {
+        let page = match &self {
+            Self::Whole(bundles) => {
+                return stretch_of(service, bundles, entries_from(bundles, from).collect(), from).await;
+            }
+            Self::Split(page) if page.end.0 - from.0 > PAGE_TRANSACTIONS_MAX => {
+                return Err(soundness::unsound(from));
+            }
+            Self::Split(page) => page,
+        };
+        let (mut entries, mut named) =
+            (Vec::with_capacity(page.entries.len().min(1 << 16)), Named::starting_at(from));
+        let (mut facts, mut next, mut soundness) = (Facts::default(), from, Ok(()));
+        let decodes = page.decode(&mut facts, |entry, facts| {
+            soundness = soundness.clone().and_then(|()| soundness::ensure_form(&entry, next..page.end));
+            if soundness.is_ok() {
+                named.push(entry.seq, facts.carriers.iter().copied());
+                next = Seq(entry.seq.0 + 1);
+                entries.push(entry);
+            }
+        });
+        soundness?;
+        if !decodes || (brokers.contains(&BrokerId::VENUE) && entries.len() as u64 != page.end.0 - from.0) {
+            return Err(soundness::unsound(next));
+        }
+        service.directory().add_terms(facts.terms.into_iter().map(|(asset, terms)| (asset, Some(terms))));
+        let mut stretch = sort_out(service, entries, named, from..page.end).await?;
+        stretch.end_for(page.end, brokers);
+        Ok(stretch)
+    }
+}
+
+/// The entries must be well formed and in order, and include every move of an account in the span.
+async fn sort_out(
+    service: &Service,
+    entries: Vec<Entry<'_>>,
+    named: Named,
+    span: Range<Seq>,
+) -> Result<Stretch, Failure> {
+    let (first, last) = (span.start, Seq(span.end.0.saturating_sub(1)));
+    if !span.is_empty() {
+        learn_moves(service, Seq(first.0.saturating_sub(1))).await?;
+        service.directory().add_moves(first..=last, entries.iter().filter_map(Entry::moved));
+    }
+    let carriers = fill_directory(service, &entries, named).await?;
     let (mut stretch, mut entries) = (Stretch::new(first, entries.len(), carriers), entries.into_iter());
     while stretch.add_some(&mut entries, &service.directory().known()) {
         yield_now().await;
@@ -61,12 +148,10 @@ pub async fn stretch_of(
 }
 
 /// Learns the terms of every asset that these entries moved, and the broker of every account that they name or
-/// touch. They must be in order.
+/// touch. They must be in order, and the moves up to the last one known.
 async fn fill_directory(service: &Service, entries: &[Entry<'_>], named: Named) -> Result<Carriers, Failure> {
     let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(Carriers::default()) };
     let directory = service.directory();
-    directory.add_moves(entries[0].seq..=last, entries.iter().filter_map(Entry::moved));
-    learn_moves(service, last).await?;
     for assets in directory.unknown_assets(entries).chunks(READ_ASSETS_MAX) {
         let found =
             service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.unwrap_assets().0.into_iter();

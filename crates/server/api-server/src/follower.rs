@@ -1,8 +1,8 @@
 //! Following the log as it grows, for feeds and for submissions that ask for their legs.
 //!
-//! While anybody follows, one task asks the archives for each new stretch, sorts it out by broker, and keeps it for
-//! a moment. So two hundred feeds cost the cluster what one does. Nobody waits for a follower: one that falls
-//! behind, or starts in the past, fetches older stretches until it has caught up.
+//! While anybody follows, one task asks the archives for what the followers' brokers may see of each new stretch, sorts
+//! that out by broker, and keeps it for a moment. Nobody waits for a follower: one that falls behind, or starts in the
+//! past, fetches older stretches until it has caught up.
 //!
 //! Those stretches are shared too. Followers fall behind together, as when another gateway dies, and if each then
 //! read the log for itself, none would read it as fast as it grows.
@@ -13,7 +13,6 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
-    history::ExecutedBundle,
     timing::FAILOVER_MAX,
 };
 use tokio::{
@@ -23,15 +22,15 @@ use tokio::{
 
 use crate::{
     broker_quota::Work,
-    entries::{STRETCH_ENTRIES_MAX, Stretch, entries_from},
-    fetch,
+    entries::{Stretch, soundness},
+    fetch::{self, Page},
     live_log::Shared,
     service::Service,
     skipper::Skipper,
 };
 
-/// How many of the newest entries are kept: about a second's at the close, in 20 MB.
-const NEWEST_ENTRIES: u64 = 80_000;
+/// How many of the newest entries are kept, in 60 MB. A feed that is held up for longer must fetch them again.
+const NEWEST_ENTRIES: u64 = 240_000;
 /// How many of the older entries that were fetched last are kept, for other followers that are near.
 const FETCHED_ENTRIES: u64 = 160_000;
 /// Followers that are less far behind than this do not queue behind those that go through all of history.
@@ -39,7 +38,7 @@ const NEAR_ENTRIES: u64 = 1_000_000;
 /// Each stretch costs a write to every feed, so they come no more often than this.
 const STRETCH_PERIOD: Duration = Duration::from_millis(4);
 /// A stretch may take questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
-const BEHIND_ENTRIES: u64 = 1_024;
+const BEHIND_ENTRIES: u64 = 4_096;
 const STRETCHES_AT_ONCE: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A failure is passed on to followers only once it has lasted this long, so that a failover ends no feed.
@@ -91,10 +90,11 @@ async fn read_on(service: &Service) -> Result<(), Failure> {
     let next = log.shared().next;
     let fetches = stream::try_unfold(Some(next), |from| async move {
         let Some(from) = from else { return Ok(None) };
-        let bundles = fetch::bundles(service, from, STRETCH_ENTRIES_MAX, Seq(0)).await?;
-        let end = bundles.last().map_or(from, |last| Seq(last.first.0 + last.outcomes.len() as u64));
+        let brokers = log.readers().brokers();
+        let page = fetch::page(service, from, Seq(0), &brokers).await?;
+        let end = page.end(from);
         let is_behind = end.0 >= from.0 + BEHIND_ENTRIES;
-        Ok(Some((sort_out(service, bundles, from), is_behind.then_some(end))))
+        Ok(Some((sort_out(service, page, from, brokers), is_behind.then_some(end))))
     });
     let mut stretches = fetches.take(STRETCHES_AT_ONCE).try_buffered(STRETCHES_AT_ONCE).boxed();
     while let Some(stretch) = stretches.try_next().await? {
@@ -109,16 +109,20 @@ async fn read_on(service: &Service) -> Result<(), Failure> {
     Ok(())
 }
 
-async fn sort_out(service: &Service, bundles: Vec<ExecutedBundle>, from: Seq) -> Result<Stretch, Failure> {
+async fn sort_out(
+    service: &Service,
+    page: Page,
+    from: Seq,
+    brokers: Arc<[BrokerId]>,
+) -> Result<Stretch, Failure> {
     // On the small side of a partition the log seems to stand still, and followers must go elsewhere.
-    if bundles.is_empty()
+    if page.end(from) == from
         && let overview = service.overview().await?
         && !overview.is_connected
     {
         overview.outage.map_or(Ok(()), |outage| Err(Code::Unavailable.because(outage)))?;
     }
-    let entries = entries_from(&bundles, from).collect();
-    vouch(service, fetch::stretch_of(service, &bundles, entries, from).await?).await
+    vouch(service, page.into_stretch(service, from, brokers).await?).await
 }
 
 /// Passes a stretch on only if this gateway hears of the keys that were revoked before its end.
@@ -141,6 +145,7 @@ impl Follower {
     /// Has the log followed from now on. The service must hold no permit.
     pub fn new(service: &Service, broker: BrokerId, with_marks: bool) -> Self {
         let log = service.live_log();
+        log.readers().join(broker);
         let news = log.news.subscribe();
         log.has_followers.notify_one();
         // The index cannot say where the next mark is, so such a follower skips as little as the venue.
@@ -156,7 +161,7 @@ impl Follower {
             self.news.changed().await.expect("the service keeps the sender");
             self.news.borrow_and_update().clone()?;
         }
-        let stretch = match log.find(seq) {
+        let stretch = match log.find(seq, self.broker) {
             Some(stretch) => stretch,
             None => self.fetch(seq).await?,
         };
@@ -183,6 +188,12 @@ impl Follower {
     }
 }
 
+impl Drop for Follower {
+    fn drop(&mut self) {
+        self.service.live_log().readers().leave(self.broker);
+    }
+}
+
 async fn fetch_in_turn(
     service: &Service,
     broker: BrokerId,
@@ -202,10 +213,16 @@ async fn fetch_in_turn(
     let behind = log.shared().next.0 - from.0;
     let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].lock().await;
     // Those ahead in the queue have often just fetched it.
-    if let Some(stretch) = log.find(from) {
+    if let Some(stretch) = log.find(from, broker) {
         return Ok(stretch);
     }
-    let attempt = || async { vouch(&service, fetch::stretch(&service, from, behind).await?).await };
+    let attempt = || async {
+        let brokers = log.readers().brokers();
+        match fetch::page(&service, from, from, &brokers).await? {
+            page if page.end(from) <= from => Err(soundness::unsound(from)),
+            page => vouch(&service, page.into_stretch(&service, from, brokers).await?).await,
+        }
+    };
     let stretch = Arc::new(with_retries(attempt).await?);
     log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
     Ok(stretch)

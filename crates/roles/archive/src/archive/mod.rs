@@ -6,11 +6,12 @@ use std::{io, time::Duration};
 
 use keelhaul_clearing::Seq;
 use keelhaul_disk::{Disk, DiskWatch};
-use keelhaul_history::Historian;
+use keelhaul_history::{Feeds, Historian};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, ArchiveStatus, Block, Limits, Lookup, LookupResult},
     epochs::EpochMessage,
+    history::feed::FeedQuery,
     history::moment::MomentQuery,
     ledger::Head,
     log::{LogIndex, LogMessage, SequencerStatus},
@@ -82,6 +83,7 @@ pub struct Archive {
     /// The last that one has said to be committed.
     log_head: Option<LogIndex>,
     historian: Historian,
+    feeds: Feeds,
     stages: Stages,
     /// The latest that any poster has reported since this archive started.
     settlement: Option<SettlementProgress>,
@@ -120,6 +122,7 @@ impl Archive {
             id,
             topology: topology.clone(),
             compactor: Compactor::new(&files),
+            feeds: Feeds::new(files.disk.is_simulated()),
             delta_cutter: DeltaCutter::new(&files),
             closes: CloseRecorder::new(&files, store.clone()),
             root_checker: RootChecker::new(&files),
@@ -257,6 +260,12 @@ impl Archive {
                 lookup: Lookup::Moment { query: MomentQuery::Instructions(page), .. },
                 ..
             } if self.closes.is_pending(&self.storage, page.at) => {}
+            ArchiveMessage::Lookup { id, lookup: Lookup::Feed(FeedQuery { from: first, min_seq, .. }) }
+                if first <= self.storage.floor().seq =>
+            {
+                let lookup = Lookup::Entries { from: first, limit: u32::MAX, min_seq, repeater: None };
+                self.handle_message(from, ArchiveMessage::Lookup { id, lookup }, io)?;
+            }
             ArchiveMessage::Lookup { id, lookup } if self.is_for_historian(&lookup) => {
                 self.historian.ask((from, id), lookup, io.now());
             }
@@ -424,6 +433,7 @@ impl Archive {
             delta_cutter: &mut self.delta_cutter,
             root_collector: &mut self.root_collector,
             historian: &mut self.historian,
+            feeds: &mut self.feeds,
             anchorable: self.backup.confirmed.headers,
             seq_elsewhere,
             batch_elsewhere,
@@ -432,8 +442,13 @@ impl Archive {
             is_current: self.catch_up.is_current(),
         };
         let has_more = self.server.advance(&mut responder, io);
-        let cutting_due = self.delta_cutter.advance(io);
-        Ok(if self.tolerate(has_more)? == Some(false) { cutting_due } else { io.now() })
+        let moves_after = |after| self.storage.moves.page(after, self.storage.position().seq);
+        let (pages, splitting_due) = self.feeds.advance(&self.historian, moves_after, io.now());
+        for ((gateway, id), result) in pages {
+            io.send(gateway, ArchiveMessage::LookupResult { id, result }.into());
+        }
+        let due = splitting_due.min(self.delta_cutter.advance(io));
+        Ok(if self.tolerate(has_more)? == Some(false) { due } else { io.now() })
     }
 
     /// Works towards the backup's holding all that this archive does, and says when to look again.

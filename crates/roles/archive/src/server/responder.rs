@@ -1,7 +1,7 @@
 //! Making the answer to one request.
 
 use keelhaul_clearing::{Seq, Shard};
-use keelhaul_history::Historian;
+use keelhaul_history::{Feeds, Historian};
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
@@ -37,6 +37,7 @@ pub(crate) struct Responder<'a> {
     pub delta_cutter: &'a mut DeltaCutter,
     pub root_collector: &'a mut RootCollector,
     pub historian: &'a mut Historian,
+    pub feeds: &'a mut Feeds,
     /// The latest epoch of the sequencers.
     pub epoch: Epoch,
     /// The last batch whose header a poster may be given.
@@ -73,6 +74,16 @@ impl Responder<'_> {
             ArchiveMessage::GetCheckpoint(shard) => self.page(pending.from, shard, None, now)?,
             ArchiveMessage::GetPage { shard, checkpoint, number } => {
                 self.page(pending.from, shard, Some((checkpoint, number)), now)?
+            }
+            ArchiveMessage::Lookup { id, lookup: Lookup::Feed(ref query) } => {
+                let is_ready = self.has_reached(query.from, query.min_seq, pending.is_half_over(now));
+                // Once it is pruned, the gateway's next try goes to the historian.
+                if is_ready && query.from > self.storage.floor().seq {
+                    let bundles = reader::feed_bundles(self.storage, self.files, query.from)?;
+                    self.feeds.ask((pending.from, id), query.clone(), bundles);
+                    pending.is_passed_on = true;
+                }
+                None
             }
             ArchiveMessage::Lookup { id, ref lookup } => {
                 self.look_up(lookup, pending, io)?.map(|result| ArchiveMessage::LookupResult { id, result })
@@ -196,7 +207,8 @@ impl Responder<'_> {
             | Lookup::Recall { .. }
             | Lookup::Moment { .. }
             | Lookup::ByReference(_)
-            | Lookup::Steps(_) => None,
+            | Lookup::Steps(_)
+            | Lookup::Feed(_) => None,
         })
     }
 
@@ -214,13 +226,16 @@ impl Responder<'_> {
     }
 
     /// Whoever follows the log asks for what is yet to come, and hears that there is none once it `has_waited`.
+    fn has_reached(&self, from: Seq, min_seq: Seq, has_waited: bool) -> bool {
+        let (stored, may_come) = (self.storage.position().seq, !has_waited || self.seq_elsewhere >= from);
+        stored >= min_seq && (stored >= from || !may_come)
+    }
+
     fn entries(&mut self, from: Seq, limit: u32, min_seq: Seq, has_waited: bool) -> Answer<LookupResult> {
-        let stored = self.storage.position().seq;
         if from <= self.storage.floor().seq {
             return Ok(self.historian.lacks(from).then(|| self.pruned()));
         }
-        let may_come = !has_waited || self.seq_elsewhere >= from;
-        if stored < min_seq || (stored < from && may_come) {
+        if !self.has_reached(from, min_seq, has_waited) {
             return Ok(None);
         }
         Ok(Some(LookupResult::Entries(reader::bundles(self.storage, self.files, from, limit)?)))

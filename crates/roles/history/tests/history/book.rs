@@ -7,6 +7,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::{
     RequestId, Timestamp,
+    brokers::Brokers,
     history::{ExecutedBundle, Line, Particulars},
     log::{Reference, StreamId},
 };
@@ -59,6 +60,7 @@ impl Book {
         let (first, date) = (Seq(self.end().0 + 1), serial.state().date());
         let (mut requests, mut outcomes, mut details) =
             (Packer::default(), Packer::default(), Packer::default());
+        let mut brokers = Packer::default();
         for request in transactions.chunks(rng.random_range(1..20)) {
             let name = name_of(rng.random_range(0..12));
             let stream =
@@ -89,12 +91,14 @@ impl Book {
                 });
                 detail.inspect(|detail| details.push(&(outcomes.count(), detail.clone())));
                 outcomes.push(&outcome);
+                brokers.push(&Brokers::of(transaction, outcome.status, serial.state()));
                 self.dates.push(serial.state().date());
                 stream.as_ref().inspect(|&stream| self.streams.entry(stream.clone()).or_default().push(seq));
             }
         }
         self.bundles.push(ExecutedBundle {
-            brokers: Default::default(),
+            // Old and recovered blocks name none.
+            brokers: if first.0.is_multiple_of(3) { Default::default() } else { brokers.take() },
             first,
             time,
             requests: requests.take(),

@@ -2,6 +2,7 @@
 
 mod book;
 mod damage;
+mod feeds;
 mod merging;
 mod moments;
 mod notes;

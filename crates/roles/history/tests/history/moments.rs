@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// Accounts from all over the 32 bits, which are opened and moved between brokers all the time. The first is a wide and busy one.
-fn scattered(length: usize, rng: &mut ChaCha8Rng) -> Vec<Transaction> {
+pub fn scattered(length: usize, rng: &mut ChaCha8Rng) -> Vec<Transaction> {
     let mut firsts = vec![1, u32::MAX - 19];
     let mut all = vec![
         json!({"op": "set_feature_level", "level": 2}),

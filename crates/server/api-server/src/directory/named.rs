@@ -1,4 +1,4 @@
-//! The brokers that the blocks of some entries name.
+//! The brokers that some entries come with, from their blocks or from a feed's page.
 
 use keelhaul_clearing::{AccountId, BrokerId, Seq};
 use keelhaul_protocol::history::{Entry, ExecutedBundle};
@@ -7,37 +7,52 @@ use keelhaul_protocol::history::{Entry, ExecutedBundle};
 #[derive(Default)]
 pub struct Named {
     first: Seq,
-    /// Where each entry's begin in `brokers`, and where the last one's end.
-    bounds: Vec<u32>,
+    /// Where each transaction's end in `brokers`.
+    ends: Vec<u32>,
+    /// Each entry's are in order of account.
     brokers: Vec<(AccountId, BrokerId)>,
 }
 
 impl Named {
+    /// One that is yet to get entries from `first` on.
+    pub fn starting_at(first: Seq) -> Self {
+        Self { first, ..Self::default() }
+    }
+
     /// Those of consecutive entries of these bundles.
     pub fn new(entries: &[Entry], bundles: &[ExecutedBundle]) -> Self {
         let first = entries.first().map_or(Seq(0), |entry| entry.seq);
         let lists = bundles.iter().flat_map(|bundle| (bundle.first.0..).zip(bundle.brokers.iter()));
-        let mut lists = lists.skip_while(|&(seq, _)| seq < first.0).peekable();
-        let (mut bounds, mut brokers) = (vec![0], Vec::with_capacity(2 * entries.len()));
+        let (mut lists, mut named) =
+            (lists.skip_while(|&(seq, _)| seq < first.0).peekable(), Self::starting_at(first));
         for entry in entries {
             if let Some((_, list)) = lists.next_if(|&(seq, _)| seq == entry.seq.0) {
-                brokers.extend(list.by_account(&entry.transaction));
+                named.push(entry.seq, list.by_account(&entry.transaction));
             }
-            bounds.push(brokers.len() as u32);
         }
-        Self { first, bounds, brokers }
+        named
     }
 
-    /// Who carried an account after an entry, if that one's block says so.
+    /// Adds those of a later entry.
+    pub fn push(&mut self, seq: Seq, brokers: impl Iterator<Item = (AccountId, BrokerId)>) {
+        let start = self.brokers.len();
+        self.ends.resize((seq.0 - self.first.0) as usize, start as u32);
+        self.brokers.extend(brokers);
+        self.brokers[start..].sort_unstable();
+        self.ends.push(self.brokers.len() as u32);
+    }
+
+    /// Who carried an account after an entry, if that one came with it.
     pub fn broker(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
-        let &[start, end] = self.bounds.get(seq.0.checked_sub(self.first.0)? as usize..)?.first_chunk()?;
+        let place = seq.0.checked_sub(self.first.0)? as usize;
+        let (end, start) =
+            (*self.ends.get(place)?, place.checked_sub(1).map_or(0, |before| self.ends[before]));
         let own = &self.brokers[start as usize..end as usize];
-        own.iter().find(|&&(named, _)| named == account).map(|&(_, broker)| broker)
+        own.binary_search_by_key(&account, |&(named, _)| named).ok().map(|place| own[place].1)
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.bounds.capacity() * size_of::<u32>()
-            + self.brokers.capacity() * size_of::<(AccountId, BrokerId)>()
+        self.ends.capacity() * size_of::<u32>() + self.brokers.capacity() * size_of::<(AccountId, BrokerId)>()
     }
 }
 

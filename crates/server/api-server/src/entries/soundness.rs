@@ -1,6 +1,6 @@
 //! Whether execution can have made an entry. What shows entries relies on that, and they come from other nodes.
 
-use keelhaul_clearing::{Amount, Detail, Movement, Operation, Seq, Status};
+use keelhaul_clearing::{Operation, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     history::Entry,
@@ -15,36 +15,20 @@ pub fn unsound(seq: Seq) -> Failure {
     Code::Unavailable.because(format_args!("another node gave a false account of transaction {seq}"))
 }
 
-/// Fails unless it is the entry that is due, and its transaction is well formed.
-pub fn ensure_form(entry: &Entry, due: Seq) -> Result<(), Failure> {
+/// Fails unless it is one of the entries that may come next, and its transaction is well formed.
+pub fn ensure_form(entry: &Entry, due: std::ops::Range<Seq>) -> Result<(), Failure> {
     // To check a rule takes long, and it is shown only as bytes.
     let is_rule = matches!(entry.transaction.operation, Operation::InstallRule { .. });
-    if entry.seq == due && (is_rule || entry.transaction.check().is_ok()) {
+    if due.contains(&entry.seq) && (is_rule || entry.transaction.check().is_ok()) {
         Ok(())
     } else {
-        Err(unsound(due))
+        Err(unsound(due.start))
     }
 }
 
 /// Fails unless its legs follow from its detail and its assets' terms.
 pub fn ensure_legs(entry: &Entry, known: &Known) -> Result<(), Failure> {
-    let has_terms = |movement: &Movement, charge: Amount| {
-        charge.0 == 0 && matches!(movement, Movement::Transfer { .. } | Movement::Sweep { .. })
-            || known.terms(movement.asset()).is_some()
-    };
-    let fits = match (&entry.transaction.operation, &entry.detail) {
-        (_, detail) if entry.outcome.status != Status::Ok => !matches!(detail, Some(Detail::Members(_))),
-        (Operation::Move(movement), None) => has_terms(movement, Amount(0)),
-        (Operation::Move(movement), Some(Detail::Charge(charge))) => has_terms(movement, *charge),
-        (Operation::Atomic(members), Some(Detail::Members(results))) => {
-            members.len() == results.len()
-                && members.iter().zip(results).all(|(member, &(_, charge))| has_terms(member, charge))
-        }
-        (Operation::Move(_) | Operation::Atomic(_), _) => false,
-        (Operation::Issue { .. } | Operation::Retire { .. }, detail) => detail.is_none(),
-        _ => true,
-    };
-    if fits { Ok(()) } else { Err(unsound(entry.seq)) }
+    if entry.has_legs_by(|asset| known.terms(asset)) { Ok(()) } else { Err(unsound(entry.seq)) }
 }
 
 #[tokio::test]

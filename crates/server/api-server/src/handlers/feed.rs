@@ -122,7 +122,7 @@ impl Feed {
         while bytes < BATCH_BYTES_MAX {
             let Some(seq) = stretch.next_in_feed(broker, self.next, self.with_marks) else {
                 self.next = stretch.end();
-                let Some(following) = self.caller.service.live_log().find(self.next) else { break };
+                let Some(following) = self.caller.service.live_log().find(self.next, broker) else { break };
                 stretch = following;
                 continue;
             };

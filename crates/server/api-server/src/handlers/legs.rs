@@ -60,7 +60,8 @@ impl LegsWanted {
             let mut unbroken = 0;
             for result in &mut reply.results {
                 let stretch = self.follower.stretch_with(Seq(result.seq)).await.ok();
-                let stretch = stretch.filter(|it| it.holds(Seq(result.seq)))?;
+                let stretch = stretch
+                    .filter(|it| it.next_visible(self.broker, Seq(result.seq)) == Some(Seq(result.seq)))?;
                 let legs = stretch.legs(Seq(result.seq), self.broker, &self.service.directory().known());
                 match self.reserved.checked_sub(legs.len()) {
                     Some(left) => self.reserved = left,

@@ -86,7 +86,7 @@ pub async fn log(caller: &Caller, request: rpc::LogRequest) -> Result<rpc::LogRe
                 found => found?,
             };
             for entry in entries::entries_from(&bundles, from).take(count as usize) {
-                entries::soundness::ensure_form(&entry, Seq(page.reply.next))?;
+                entries::soundness::ensure_form(&entry, Seq(page.reply.next)..Seq(page.reply.next + 1))?;
                 if !page.add(entries::brief(&entry, form)) {
                     break;
                 }

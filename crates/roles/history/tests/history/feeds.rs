@@ -1,0 +1,102 @@
+//! A gateway's page of the log, against one-at-a-time execution.
+
+use std::collections::BTreeSet;
+
+use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction, View};
+use keelhaul_history::Feeds;
+use keelhaul_protocol::history::{
+    Audience, Entry,
+    feed::{Facts, FeedPage, FeedQuery},
+};
+use keelhaul_state::Serial;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    book::Book,
+    moments::scattered,
+    rig::{GATEWAY, Rig, SLOT},
+};
+
+fn page(rig: &Rig, feeds: &mut Feeds, query: &FeedQuery, has_moves: bool) -> FeedPage {
+    let executed = || rig.book.bundles.iter().take_while(|it| it.last() <= rig.executed);
+    feeds.ask(
+        (GATEWAY, 1),
+        query.clone(),
+        executed().filter(|it| it.last() >= query.from).cloned().collect(),
+    );
+    let moves_after = |after| {
+        let entries = executed().filter(|it| it.last() > after).flat_map(|it| it.entries());
+        has_moves.then(|| {
+            (entries.filter_map(|it| it.moved()).filter(|it| it.seq > after).collect(), rig.executed)
+        })
+    };
+    loop {
+        if let Some((_, page)) = feeds.advance(&rig.historians[0], moves_after, rig.now).0.pop() {
+            return page.unwrap_feed();
+        }
+    }
+}
+
+/// Gives the share of the entries that were left out, in hundredths.
+fn follow(transactions: Vec<Transaction>, rng: &mut ChaCha8Rng) -> u64 {
+    let (mut rig, mut serial, mut feeds) =
+        (Rig::new(Book::new(transactions, rng), 1), Serial::new(), Feeds::new(true));
+    let mut left_out = 0;
+    while rig.executed < rig.book.end() {
+        let from = Seq(rig.executed.0 + 1);
+        rig.execute(rng.random_range(1..200));
+        // The store is sometimes far behind, and sometimes ahead of the gateway.
+        rig.run_for(if rng.random_bool(0.2) { 2 * SLOT } else { SLOT / 100 });
+        let broker = BrokerId(rng.random_range(0..4));
+        let page = page(
+            &rig,
+            &mut feeds,
+            &FeedQuery { from, min_seq: from, brokers: vec![broker] },
+            rng.random_bool(0.8),
+        );
+        let (mut given, mut facts) = (Vec::new(), Facts::default());
+        assert!(page.decode(&mut facts, |entry, facts| given.push((entry, facts.carriers.clone()))));
+        assert_eq!(page.end.0, rig.executed.0 + 1);
+        let mut given = given.into_iter().peekable();
+        let entries = rig.book.bundles_from(from).iter().flat_map(|it| it.entries());
+        for entry in entries.take_while(|entry: &Entry| entry.seq < page.end) {
+            serial.execute(&entry.transaction);
+            let carrier = |account| Some(serial.state().account(account)?.broker);
+            let mut readers = BTreeSet::from([BrokerId::VENUE, entry.transaction.by]);
+            let terms = |asset| Some(serial.state().asset(asset)?.listing.security?.terms());
+            entry.for_each_party(terms, |(first, count)| {
+                readers.extend(first.range(count).filter_map(carrier))
+            });
+            let is_for_all = entry.audience() == Audience::Everyone
+                || entry.moved().is_some()
+                || matches!(entry.transaction.operation, Operation::SetPrice { .. });
+            let Some((copy, carriers)) = given.next_if(|(copy, _)| copy.seq == entry.seq) else {
+                assert!(!is_for_all && !readers.contains(&broker), "{broker} misses {entry:?}");
+                left_out += 1;
+                continue;
+            };
+            assert_eq!(copy, entry);
+            for (account, said) in carriers.into_iter().filter(|it| !entry.may_precede_opening(it.0)) {
+                assert_eq!(Some(said), carrier(account), "{account} at {entry:?}");
+            }
+        }
+        assert_eq!(given.next(), None);
+        let terms = |asset| Some(serial.state().asset(asset)?.listing.security?.terms());
+        assert!(facts.terms.iter().all(|&(asset, said)| terms(asset) == Some(said)));
+    }
+    100 * left_out / rig.executed.0
+}
+
+#[test]
+fn a_page_has_all_that_its_broker_may_see_with_true_brokers_as_accounts_open_and_move() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(1);
+    assert!((0..4).all(|_| follow(scattered(3_000, rng), rng) > 3));
+}
+
+#[test]
+fn a_page_leaves_out_most_of_other_brokers_trading() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(2);
+    let left_out = follow(crate::book(1, 6_000, rng).transactions, rng);
+    assert!(left_out > 20, "{left_out}");
+}
