@@ -22,11 +22,7 @@ const WRITES_BYTES: usize = 128 << 10;
 /// The image of the section that some pieces rebuild. Their writes must all be to that section.
 pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
     let (mut old, writes) = take_apart(pieces)?;
-    let Section::Partition(partition) = section else {
-        let mut state = State::genesis(Shard { index: 0, count: PARTITIONS });
-        state.apply_all(writes);
-        return Ok(pieces_of(&state, section));
-    };
+    let Section::Partition(partition) = section else { return Ok(merge_catalog(writes)) };
     let mut changes = Changes::default();
     if partition == AccountId::FEES.partition() && old.peek().is_none() {
         changes.records.push((AccountId::FEES, Account::default()));
@@ -36,7 +32,7 @@ pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
     // These sorts are stable, so the changes of one thing keep the log's order.
     records.sort_by_key(|&(account, _)| account);
     authorities.sort_by_key(|&(account, _)| account);
-    balances.sort_by_key(|&(account, change)| u64::from(account.0) << 32 | u64::from(change.asset.0));
+    radsort::sort_by_key(&mut balances, |&(account, change)| (account.0, change.asset.0));
 
     let (mut records, mut authorities, mut balances) = (&records[..], &authorities[..], &balances[..]);
     let (mut new, mut holdings, mut spare) = (Writer::default(), Holdings::default(), Vec::new());
@@ -61,6 +57,26 @@ pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
     }
     let rows = rows.into_iter().map(|(key, value)| Write::Row(Box::new(Row { key, value })));
     Ok(new.finish()?.into_iter().chain(in_pieces(rows)).collect())
+}
+
+/// The assets stay out of the state, which would index them all.
+fn merge_catalog(writes: impl Iterator<Item = Write>) -> Vec<Piece> {
+    let (mut state, mut assets) = (State::genesis(Shard { index: 0, count: PARTITIONS }), Vec::new());
+    state.apply_all(writes.filter_map(|write| match write {
+        Write::Asset { asset, record } => {
+            assets.push((asset, record));
+            None
+        }
+        other => Some(other),
+    }));
+    assets.sort_by_key(|&(asset, _)| asset);
+    let mut assets = assets.into_iter().peekable();
+    let latest = std::iter::from_fn(|| {
+        let (asset, first) = assets.next()?;
+        let later = std::iter::from_fn(|| assets.next_if(|next| next.0 == asset));
+        Some(Write::Asset { asset, record: later.last().map_or(first, |(_, record)| record) })
+    });
+    in_pieces(state.catalog_writes().chain(latest))
 }
 
 /// The image of one of a state's sections.

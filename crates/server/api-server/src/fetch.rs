@@ -211,3 +211,35 @@ async fn brokers(
     }
     Ok(brokers)
 }
+
+#[tokio::test]
+async fn a_split_page_is_shown_without_a_resolver_and_only_to_its_brokers_and_a_false_one_is_refused() {
+    use keelhaul_clearing::{AccountId, Packed};
+    use keelhaul_protocol::history::feed::FeedEntry;
+
+    let (keys, (inbox, time, check, recoveries, stopping)) =
+        (tokio::sync::watch::channel(None).1, Default::default());
+    let service = Service::new(inbox, keys, time, check, recoveries, stopping);
+    let read = async |seqs: &[u64], spare_bytes, brokers: &[u16]| {
+        let mut bytes = Vec::new();
+        for &seq in seqs {
+            let facts = Facts { carriers: vec![(AccountId(7), BrokerId(seq as u16))], terms: Vec::new() };
+            FeedEntry::encode(&Entry { seq: Seq(seq), ..crate::directory::issue(7, 1) }, &facts, &mut bytes);
+        }
+        bytes.resize(bytes.len() + spare_bytes, 0);
+        let page = FeedPage { end: Seq(9), entries: Packed::from_parts(seqs.len() as u32, bytes.into()) };
+        Page::Split(page)
+            .into_stretch(&service, Seq(1), brokers.iter().copied().map(BrokerId).collect())
+            .await
+    };
+    let stretch = read(&[2, 5], 0, &[2, 3, 5]).await.unwrap();
+    let seen = [2, 3, 5].map(|broker| stretch.next_visible(BrokerId(broker), Seq(1)));
+    assert_eq!((seen, stretch.end()), ([Some(Seq(2)), None, Some(Seq(5))], Seq(9)));
+    assert_eq!(stretch.legs(Seq(5), BrokerId(5), &service.directory().known()).len(), 1);
+    assert_eq!([0, 3, 4].map(|broker| stretch.serves(BrokerId(broker))), [false, true, false]);
+    for (seqs, spare_bytes, broker) in
+        [([5, 2], 0, 2), ([2, 2], 0, 2), ([2, 9], 0, 2), ([2, 5], 1, 2), ([2, 5], 0, 0)]
+    {
+        assert!(read(&seqs, spare_bytes, &[broker]).await.is_err(), "{seqs:?}, {spare_bytes}, {broker}");
+    }
+}

@@ -127,12 +127,12 @@ struct Directory {
     /// For a file of transactions, how many API keys had been revoked by then.
     revocation_count: u64,
     groups: Vec<Group>,
-    /// One for each of those, or else none.
+    /// One for each of those, or else none. A reader that is short of memory drops them.
     #[serde(skip)]
-    filters: Vec<filter::Filter>,
-    /// The memory that it takes, once it has been read.
+    filters: parking_lot::RwLock<Vec<filter::Filter>>,
+    /// The memory that those take.
     #[serde(skip)]
-    size_bytes: usize,
+    filter_bytes: usize,
 }
 
 /// The directory's entry for one row group.

@@ -36,9 +36,10 @@ use crate::tables::search::Searches;
 const MAGIC: &[u8] = b"PAR1";
 /// One read of a file's end nearly always brings its whole footer, unless that has filters.
 const FOOTER_GUESS_BYTES: u64 = 128 << 10;
-/// A directory takes up to 16 KB, and its filters usually 300 KB. These hold all that a busy venue's statements need.
-const DIRECTORY_BYTES_KEPT: usize = 128 << 20;
-const DIRECTORIES_KEPT: NonZero<usize> = NonZero::new(2048).unwrap();
+/// A directory takes up to 16 KB, so these take up to 64 MB.
+const DIRECTORIES_KEPT: NonZero<usize> = NonZero::new(4096).unwrap();
+/// A file's filters usually take 300 KB. Those that find no room are not fetched again, as that would cost more than they save.
+const FILTER_BYTES_KEPT: usize = 192 << 20;
 /// A broker that asks for its accounts' statements one after another needs the same row group of each run again and
 /// again. One takes about 70 KB.
 const GROUPS_KEPT: NonZero<usize> = NonZero::new(256).unwrap();
@@ -127,17 +128,24 @@ impl ParquetFiles {
     pub fn open(&self, key: String, columns: &'static [Column]) -> io::Result<FileReader> {
         let directory = cached(&self.directories, key.clone(), || {
             let directory = self.directory_in(&key, &self.read_end(&key)?)?;
-            let mut kept = self.directories.lock();
-            let mut bytes = directory.size_bytes + kept.iter().map(|(_, it)| it.size_bytes).sum::<usize>();
-            while bytes > DIRECTORY_BYTES_KEPT
-                && let Some((_, oldest)) = kept.pop_lru()
-            {
-                bytes -= oldest.size_bytes;
+            if directory.filter_bytes > 0 {
+                self.drop_filters_beyond(FILTER_BYTES_KEPT.saturating_sub(directory.filter_bytes));
             }
             Ok(directory)
         });
         let directory = directory.inspect_err(|error| self.note_failure(&key, error))?;
         Ok(FileReader { files: self.clone(), key, columns, directory })
+    }
+
+    /// Those of the files that were used last stay.
+    fn drop_filters_beyond(&self, bytes_max: usize) {
+        let mut bytes = 0;
+        for (_, directory) in self.directories.lock().iter().filter(|(_, it)| !it.filters.read().is_empty()) {
+            bytes += directory.filter_bytes;
+            if bytes > bytes_max {
+                *directory.filters.write() = Vec::new();
+            }
+        }
     }
 
     /// Forgets all that was read. A store that has lost files may come to hold others under their names.
@@ -184,9 +192,9 @@ impl ParquetFiles {
         let [directory, filters] = self.footer_entries(key, end, [DIRECTORY_KEY, FILTERS_KEY])?;
         let mut directory: Directory =
             decode(key, &directory.ok_or_else(|| damaged(key, "its footer has no directory"))?)?;
-        directory.filters = filters.map_or(Ok(Vec::new()), |filters| decode(key, &filters))?;
-        let groups = directory.groups.iter().map(|it| size_of::<Group>() + size_of_val(&it.column_bytes[..]));
-        directory.size_bytes = groups.chain(directory.filters.iter().map(Filter::size_bytes)).sum();
+        let filters: Vec<Filter> = filters.map_or(Ok(Vec::new()), |filters| decode(key, &filters))?;
+        directory.filter_bytes = filters.iter().map(Filter::size_bytes).sum();
+        directory.filters = filters.into();
         self.store.ensure_kept(key, directory.generation, directory.last.0).map(|()| Arc::new(directory))
     }
 
@@ -280,7 +288,8 @@ impl FileReader {
         number: usize,
         only: Option<i64>,
     ) -> io::Result<Rows<NUMBERS, TEXTS>> {
-        if only.zip(self.directory.filters.get(number)).is_some_and(|(only, filter)| !filter.may_hold(only)) {
+        let lacks = |only| self.directory.filters.read().get(number).is_some_and(|it| !it.may_hold(only));
+        if only.is_some_and(lacks) {
             return Ok(Rows::default());
         }
         self.read(number, only, |_| true)
