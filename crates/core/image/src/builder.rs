@@ -26,6 +26,8 @@ pub struct Builder {
     shard: Shard,
     fill: fn(&mut State, Section, &[Piece]) -> io::Result<()>,
     threads: usize,
+    /// What each of them does first. They start with the first heavy section.
+    pub prepare_thread: fn(),
     pool: Option<ThreadPool>,
     /// The sections that have not been begun, and what has come of the first of them.
     upcoming: VecDeque<Section>,
@@ -44,6 +46,7 @@ impl Builder {
             shard,
             fill,
             threads,
+            prepare_thread: || {},
             pool: None,
             upcoming: Section::of(shard).collect(),
             pieces: Vec::new(),
@@ -127,9 +130,12 @@ impl Builder {
         let pool = match &mut self.pool {
             Some(pool) => pool,
             none => {
+                let prepare = self.prepare_thread;
                 let pool =
                     ThreadPoolBuilder::new().num_threads(self.threads).thread_name(|_| "loader".into());
-                none.insert(pool.build().expect("a process can start a thread"))
+                none.insert(
+                    pool.start_handler(move |_| prepare()).build().expect("a process can start a thread"),
+                )
             }
         };
         let finished = self.finished.0.clone();

@@ -56,12 +56,15 @@ pub struct CheckpointLoader {
     pub progressed_at: Time,
     /// Whether it must start no thread, and not look at the machine.
     pub is_simulated: bool,
+    /// Whether the venue serves without this node, so that loading is background work.
+    pub yields: bool,
 }
 
 impl CheckpointLoader {
     /// A loader that will ask the chosen archive first.
     pub fn new(shard: Shard, archives: ReplicaClient, is_simulated: bool, now: Time) -> Self {
-        Self { shard, archives, reading: None, deadline: None, silences: 0, progressed_at: now, is_simulated }
+        let (reading, deadline, silences) = Default::default();
+        Self { shard, archives, reading, deadline, silences, progressed_at: now, is_simulated, yields: true }
     }
 
     /// Asks for more pages if that is due, and says when it will be due again.
@@ -120,6 +123,7 @@ impl CheckpointLoader {
             return Ok(None);
         };
         let position = page.position;
+        reading.builder.prepare_thread = if self.yields { keelhaul_disk::yield_to_main_job } else { || {} };
         reading.early.insert(page.number, *page);
         while let Some(Page { count, pieces, registry, .. }) = reading.early.remove(&reading.next) {
             pieces.into_iter().try_for_each(|(section, piece)| reading.builder.push(section, piece))?;

@@ -4,6 +4,7 @@
 //! [`SimulatedDisk`] that loses power, fills up and flips bits on demand. A [`Worker`] takes slow work off the
 //! role's thread, a [`Task`] does so at a low priority, and a [`DiskWatch`] warns before the disk is full.
 
+mod background;
 mod file;
 mod overlay;
 pub mod record;
@@ -14,10 +15,11 @@ mod worker;
 
 use std::io;
 
+pub use background::{confine_background_work, yield_to_main_job};
 pub use file::FileDisk;
 pub use overlay::OverlayDisk;
 pub use simulated::{DiskImage, SimulatedDisk};
-pub use task::{Task, pause, yield_to_main_job};
+pub use task::{Task, pause};
 pub use watch::DiskWatch;
 pub use worker::Worker;
 

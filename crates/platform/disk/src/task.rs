@@ -18,18 +18,15 @@ use std::{
 
 use keelhaul_protocol::Time;
 
-use crate::{Worker, worker};
+use crate::{Worker, background, worker};
 
-/// At this niceness a thread gets a tenth of a core that it must share.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
 /// How soon the end of a step is noticed.
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 
 thread_local! {
     /// How long the job that has just paused on this thread asked to rest.
     static REST: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-    static IS_YIELDING: Cell<bool> = const { Cell::new(false) };
+    static IS_PREPARED: Cell<bool> = const { Cell::new(false) };
 }
 
 type Job<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -107,10 +104,12 @@ impl<T: Send + 'static> Task<T> {
     }
 
     fn take_step(&mut self, mut job: Job<T>) {
-        let should_yield = !self.worker.is_simulated && !self.is_late;
+        let has_thread = !self.worker.is_simulated;
+        let prepare =
+            if self.is_late { background::keep_to_background_cores } else { background::yield_to_main_job };
         self.worker.start(move || {
-            if should_yield && !IS_YIELDING.replace(true) {
-                yield_to_main_job();
+            if has_thread && !IS_PREPARED.replace(true) {
+                prepare();
             }
             match job.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(result) => Step::Done(result),
@@ -132,11 +131,4 @@ pub async fn pause(rest: Duration) {
     REST.set(rest);
     let mut has_paused = false;
     poll_fn(|_| if std::mem::replace(&mut has_paused, true) { Poll::Ready(()) } else { Poll::Pending }).await;
-}
-
-/// Lowers the priority of this thread, and of those that it starts from now on.
-pub fn yield_to_main_job() {
-    // Elsewhere this would be the whole process's priority. If it is refused, the work is done at the usual one.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(NICENESS);
 }

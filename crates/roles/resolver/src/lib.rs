@@ -179,6 +179,7 @@ impl Resolver {
 
     fn on_page(&mut self, from: NodeId, page: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         let Readiness::Loading(loader) = &mut self.readiness else { return Ok(()) };
+        loader.yields = self.block_fetcher.peers(now).any(|(_, peer)| peer.finished > LogIndex(0));
         if let Some(Loaded { state, registry, position }) = loader.receive(from, page, now)? {
             assert_eq!(registry.position(), position, "a checkpoint's parts are of one moment");
             let is_continued =

@@ -232,6 +232,15 @@ impl Config {
         Ok(())
     }
 
+    /// Whether another node with one of these roles is listed on this one's host.
+    pub(crate) fn shares_machine_with(&self, roles: &[Role]) -> bool {
+        let host =
+            |id| split(&self.nodes[id]).map(|(host, _)| if is_loopback(host) { "localhost" } else { host });
+        self.nodes
+            .keys()
+            .any(|id| *id != self.name && roles.contains(&id.role) && host(id) == host(&self.name))
+    }
+
     /// The interface to listen on, and the port for other nodes.
     pub fn endpoint(&self) -> (IpAddr, u16) {
         let (host, port) = split(&self.nodes[&self.name]).expect("addresses were checked");

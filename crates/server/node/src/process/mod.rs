@@ -54,6 +54,9 @@ pub fn run(file: ConfigFile, data_dir: &Path) -> anyhow::Result<()> {
     let config = file.read()?;
     #[cfg(target_os = "linux")]
     kernel::tune_for(config.name.role);
+    if config.shares_machine_with(&[Role::Gateway, Role::Sequencer, Role::Resolver]) {
+        keelhaul_disk::confine_background_work();
+    }
     if let Err(error) = crate::files::allow_many_open_files() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
@@ -175,6 +178,21 @@ fn sockets(role: Role) -> Sockets {
 
 fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+#[test]
+fn a_node_knows_whether_it_shares_its_machine_with_a_resolver() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let (machines, store) = (dir.path().join("machines"), format!("file://{}/store", dir.path().display()));
+    std::fs::write(&machines, "a.test gateway sequencer resolver executor\nb.test archive poster ledger")
+        .unwrap();
+    let options = crate::Options { store: store.parse().ok(), ..Default::default() };
+    let plan = crate::init(&machines, &dir.path().join("venue"), &options).unwrap();
+    let shares = ["executor-0", "archive-0", "resolver-0"].map(|name| {
+        let config = crate::Config::read(&plan.config_path(name.parse().unwrap())).unwrap();
+        config.shares_machine_with(&[Role::Resolver])
+    });
+    assert_eq!(shares, [true, false, false]);
 }
 
 #[test]
