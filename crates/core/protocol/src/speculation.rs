@@ -5,7 +5,7 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use keelhaul_clearing::{
-    Account, AccountId, Amount, AssetId, BrokerId, Packed, Row, RuleId, Seq, Transaction,
+    Account, AccountId, Amount, AssetId, BrokerId, Packed, Packer, Row, RuleId, Seq, Transaction,
 };
 use keelhaul_rules::{Arguments, HostCall, ModuleHash, Verdict};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,14 @@ pub struct Trace {
     pub verdict: Verdict,
     /// What it cost, in instructions.
     pub cost: u64,
+}
+
+impl Trace {
+    /// One of [`PackedTraces`], if it can be read and is plausible.
+    #[inline]
+    pub fn decode(encoding: &[u8]) -> Option<Self> {
+        postcard::from_bytes::<Self>(encoding).ok().filter(|it| it.cost <= it.arguments.cost_max.into())
+    }
 }
 
 /// For how long one transaction's calls kept an executor from other work, by its processors' clocks.
@@ -79,6 +87,23 @@ impl PackedTraces {
         })
     }
 
+    /// The same, each after its transaction. Nothing more is decoded.
+    pub fn numbered(&self) -> impl Iterator<Item = (Seq, &[u8])> {
+        self.encodings().filter_map(|encoding| Some((postcard::take_from_bytes(encoding).ok()?.0, encoding)))
+    }
+
+    /// Those that `is_kept`, given each one's transaction and bytes.
+    #[must_use]
+    pub fn filter(&self, mut is_kept: impl FnMut(Seq, &[u8]) -> bool) -> Self {
+        let (mut last, mut bytes) = (Seq(0), Vec::with_capacity(self.bytes.len()));
+        for (seq, encoding) in self.numbered().filter(|&(seq, encoding)| is_kept(seq, encoding)) {
+            bytes.put_u16_le(encoding.len() as u16);
+            bytes.extend_from_slice(encoding);
+            last = seq;
+        }
+        Self { last, bytes: bytes.into() }
+    }
+
     /// The same traces, with these times before them.
     #[must_use]
     pub fn with_times(self, times: &[CallTime]) -> Self {
@@ -104,15 +129,14 @@ impl PackedTraces {
     /// Decodes them. An executor runs code that nobody trusts, so what it sends may be anything. A trace that cannot
     /// be read is as good as none: the resolver runs that rule itself.
     pub fn iter(&self) -> impl Iterator<Item = Trace> {
-        let traces = self.encodings().filter_map(|encoding| postcard::from_bytes::<Trace>(encoding).ok());
-        traces.filter(|trace| trace.cost <= trace.arguments.cost_max.into())
+        self.encodings().filter_map(Trace::decode)
     }
 }
 
 fn put_entry(bytes: &mut Vec<u8>, entry: &impl Serialize) {
     bytes.put_u16_le(0);
     let start = bytes.len();
-    *bytes = postcard::to_extend(entry, std::mem::take(bytes)).expect("encoding into memory cannot fail");
+    Packer::encode_onto(bytes, entry);
     let length = u16::try_from(bytes.len() - start).expect("a rule asks too few questions to fill 64 KiB");
     bytes[start - size_of::<u16>()..start].copy_from_slice(&length.to_le_bytes());
 }

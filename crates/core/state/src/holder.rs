@@ -98,6 +98,11 @@ impl<'a> Holder<'a> {
         self.0.balances.iter_from(first).map(|(asset, &amount)| (asset, amount))
     }
 
+    /// Shows `visit` the same in runs, for as long as it says to go on. That is quicker for many.
+    pub fn visit_balances(self, first: AssetId, mut visit: impl FnMut(&[AssetId], &[Amount]) -> bool) {
+        self.0.balances.visit_from(first, &mut visit);
+    }
+
     /// The highest asset that it holds, up to and including `last`.
     pub fn last_asset_through(self, last: AssetId) -> Option<AssetId> {
         self.0.balances.last_through(last)

@@ -36,14 +36,9 @@ const BALANCE_BYTES: usize = size_of::<AssetId>() + size_of::<Amount>();
 impl Balances {
     /// The next balances, up to a `limit` that should not be far above their number.
     pub fn take(balances: &mut impl Iterator<Item = (AssetId, Amount)>, limit: usize) -> Self {
-        let mut rows = Vec::with_capacity(limit);
-        balances.take(limit).for_each(|(asset, amount)| {
-            let mut row = [0; BALANCE_BYTES];
-            row[..4].copy_from_slice(&asset.0.to_le_bytes());
-            row[4..].copy_from_slice(&amount.0.to_le_bytes());
-            rows.push(row);
-        });
-        Self(rows.into_flattened().into())
+        let mut taken = BalancesBuilder::new(limit);
+        balances.take(limit).for_each(|(asset, amount)| _ = taken.extend(&[asset], &[amount]));
+        taken.finish()
     }
 
     /// Each of them.
@@ -56,6 +51,37 @@ impl Balances {
     /// How many there are.
     pub fn count(&self) -> usize {
         self.0.len() / BALANCE_BYTES
+    }
+}
+
+/// Builds [`Balances`] from runs of them.
+pub struct BalancesBuilder {
+    rows: Vec<[u8; BALANCE_BYTES]>,
+    limit: usize,
+}
+
+impl BalancesBuilder {
+    /// One that takes up to a `limit`, which should not be far above their number.
+    pub fn new(limit: usize) -> Self {
+        Self { rows: Vec::with_capacity(limit), limit }
+    }
+
+    /// Adds as many as it has room for, and says whether that was all.
+    #[inline]
+    pub fn extend(&mut self, assets: &[AssetId], amounts: &[Amount]) -> bool {
+        let count = assets.len().min(self.limit - self.rows.len());
+        self.rows.extend(assets[..count].iter().zip(amounts).map(|(asset, amount)| {
+            let mut row = [0; BALANCE_BYTES];
+            row[..4].copy_from_slice(&asset.0.to_le_bytes());
+            row[4..].copy_from_slice(&amount.0.to_le_bytes());
+            row
+        }));
+        count == assets.len()
+    }
+
+    /// What it has taken.
+    pub fn finish(self) -> Balances {
+        Balances(self.rows.into_flattened().into())
     }
 }
 

@@ -380,6 +380,22 @@ impl<K: Copy + Ord, V> Tree<K, V> {
         Entries { tree: self, keys: &node.keys()[start..], values: &node.values()[start..], next }
     }
 
+    /// Shows `visit` the entries from a key on, a leaf at a time, for as long as it says to go on. Several leaves are
+    /// loaded at once, so this is far quicker than [`Self::iter_from`] for many.
+    pub fn visit_from(&self, first: K, visit: &mut impl FnMut(&[K], &[V]) -> bool) -> bool {
+        const AHEAD: usize = 6;
+        if self.height() == 0 {
+            let Entries { keys, values, .. } = self.iter_from(first);
+            return visit(keys, values);
+        }
+        let subtrees = &self.subtrees()[self.search(first)..];
+        subtrees.iter().take(AHEAD).for_each(Self::prefetch_node);
+        (AHEAD..).zip(subtrees).all(|(later, subtree)| {
+            subtrees.get(later).inspect(|later| later.prefetch_node());
+            subtree.visit_from(first, visit)
+        })
+    }
+
     /// The highest key that is not above `last`.
     pub fn last_through(&self, last: K) -> Option<K> {
         let index = self.search(last);

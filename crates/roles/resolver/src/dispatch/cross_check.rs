@@ -16,19 +16,24 @@ pub(super) fn compare(ours: &PackedTraces, theirs: &PackedTraces) -> Comparison 
         return Comparison { agreed: ours.clone(), contradictions: 0 };
     }
     // Two honest executors may differ too, if one saw an older price or fetched an older balance.
-    let theirs: Vec<Trace> = theirs.iter().collect();
+    let theirs = Vec::from_iter(theirs.numbered());
     let mut contradictions = 0;
-    let is_confirmed = |trace: &Trace| {
-        let start = theirs.partition_point(|other| other.seq < trace.seq);
-        let mut peers = theirs[start..].iter().take_while(|other| other.seq == trace.seq);
-        let is_confirmed = peers.clone().any(|other| other == trace);
-        contradictions += u64::from(!is_confirmed && peers.any(|other| has_same_inputs(trace, other)));
-        is_confirmed
-    };
-    let agreed = ours.iter().filter(is_confirmed).collect();
+    let agreed = ours.filter(|seq, encoding| {
+        let later = &theirs[theirs.partition_point(|other| other.0 < seq)..];
+        let peers = later.iter().take_while(|other| other.0 == seq).map(|other| other.1);
+        if peers.clone().any(|other| other == encoding) {
+            return true;
+        }
+        let contradicts = |trace| peers.filter_map(Trace::decode).any(|other| contradict(&trace, &other));
+        contradictions += u64::from(Trace::decode(encoding).is_some_and(contradicts));
+        false
+    });
     Comparison { agreed, contradictions }
 }
 
-fn has_same_inputs(one: &Trace, other: &Trace) -> bool {
-    one.rule == other.rule && one.arguments == other.arguments && one.read_set == other.read_set
+fn contradict(one: &Trace, other: &Trace) -> bool {
+    one != other
+        && one.rule == other.rule
+        && one.arguments == other.arguments
+        && one.read_set == other.read_set
 }

@@ -117,5 +117,5 @@ impl Flights {
 
 /// The traces of a range of transactions.
 pub(super) fn clip(traces: &PackedTraces, range: RangeInclusive<Seq>) -> PackedTraces {
-    traces.iter().filter(|trace| range.contains(&trace.seq)).collect()
+    traces.filter(|seq, _| range.contains(&seq))
 }

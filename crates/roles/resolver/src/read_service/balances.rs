@@ -10,7 +10,7 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::results::{
     ReadResult,
-    balances::{AccountPage, BalanceQuery, Balances, balances_max},
+    balances::{AccountPage, BalanceQuery, Balances, BalancesBuilder, balances_max},
 };
 use keelhaul_state::{PREFETCH_BATCH, State};
 
@@ -139,9 +139,12 @@ pub(super) fn page(
         if most > room && query.after.is_none() {
             return Err(ReadResult::TooLarge);
         }
-        let (mut balances, most) = (holder.balances_from(first), most.min(room + 1));
-        page.balances = Balances::take(&mut balances, most);
-        page.has_more = balances.next().is_some();
+        let mut balances = BalancesBuilder::new(most.min(room + 1));
+        holder.visit_balances(first, |assets, amounts| {
+            page.has_more = !balances.extend(assets, amounts);
+            !page.has_more
+        });
+        page.balances = balances.finish();
     } else {
         let named = query.assets.iter().filter(|&&asset| asset >= first);
         let mut balances =

@@ -436,3 +436,24 @@ fn readers_that_wait_for_execution_sleep_until_it_comes_or_their_reads_expire() 
     service.serve_due(&at(20), &mut io);
     assert!(service.gateways.values().all(|load| load.pending_size == 0) && io.answers.len() == 2);
 }
+
+#[test]
+fn pages_of_any_size_from_anywhere_in_a_wide_account_have_just_its_next_balances() {
+    let mut pipeline = many_balances();
+    for asset in (200..40_000).step_by(3).map(AssetId) {
+        let amount = Amount(asset.0.into());
+        pipeline.book.whole_mut().apply(&Write::Balance { account: AccountId(1), asset, amount });
+    }
+    let state = pipeline.book.whole();
+    let all = state.holdings(AccountId(1)).unwrap().1;
+    let mut query = keelhaul_protocol::results::balances::BalanceQuery::of([AccountId(1)]);
+    for after in (0..41_000).step_by(997).chain([39_997, 39_998]).map(AssetId) {
+        let later = &all[all.partition_point(|it| it.0 <= after)..];
+        for limit in [0, 1, 32, 33, 1_500, later.len(), 100_000] {
+            (query.after, query.limit) = (Some(after), limit as u32);
+            let page = balances::page(BrokerId(1), &query, AccountId(1), 100_000, state).ok().unwrap();
+            assert!(page.balances.iter().eq(later.iter().copied().take(limit)));
+            assert_eq!(page.has_more, later.len() > limit);
+        }
+    }
+}
