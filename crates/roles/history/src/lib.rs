@@ -5,7 +5,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `tail`, `tail_legs`, `annexes` | hold what is executed and not yet stored |
+//! | `tail`, `tail_legs`, `tail_view`, `annexes` | hold what is executed and not yet stored |
 //! | `writer`, `append`, `draft` | decide when to store the next range, store it, and encode it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by asset, by reference and by broker, and its upkeep |
@@ -42,6 +42,7 @@ mod subjects;
 mod tables;
 mod tail;
 mod tail_legs;
+mod tail_view;
 mod view;
 mod writer;
 

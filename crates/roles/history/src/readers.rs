@@ -95,7 +95,9 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
             }
         }
         Lookup::Entries { from, limit, repeater, .. } => {
-            let found = LookupResult::Entries(Vec::from_iter(view.tail.last().map(|it| it.bundle.clone())));
+            let found = LookupResult::Entries(Vec::from_iter(
+                view.tail.iter().next_back().map(|it| it.bundle.clone()),
+            ));
             if repeater.is_some() { found.cut(from, limit) } else { found }
         }
         Lookup::Transactions { from, limit } => {

@@ -12,7 +12,6 @@ use crate::{
     index::{
         Span,
         lines::{self, AccountLines, Sums},
-        listings::Listings,
         notes,
     },
     parquet_file::damaged,
@@ -94,21 +93,26 @@ impl Page {
             };
             notes::read(&view.files, run, (account, span), take).map(|()| found)
         });
-        let in_tail = view.tail.iter().filter(|it| !it.bundle.notes.is_empty()).map(|unstored| {
-            let (bundle, first) = (&unstored.bundle, Seq(view.catalog.stored().0 + 1));
-            let lines = self.lines_in(Span { first: bundle.first.max(first), last: bundle.last() });
-            let entries = bundle
-                .entries()
-                .take(lines.last().map_or(0, |last| last.seq.0 + 1 - bundle.first.0) as usize);
-            let own = entries.filter(|entry| {
-                notes::is_on_lines(entry) && lines.binary_search_by_key(&entry.seq, |line| line.seq).is_ok()
+        let in_tail = view
+            .tail
+            .among(|group| !self.lines_in(group.span).is_empty())
+            .filter(|it| !it.bundle.notes.is_empty())
+            .map(|unstored| {
+                let (bundle, first) = (&unstored.bundle, Seq(view.catalog.stored().0 + 1));
+                let lines = self.lines_in(Span { first: bundle.first.max(first), last: bundle.last() });
+                let entries = bundle
+                    .entries()
+                    .take(lines.last().map_or(0, |last| last.seq.0 + 1 - bundle.first.0) as usize);
+                let own = entries.filter(|entry| {
+                    notes::is_on_lines(entry)
+                        && lines.binary_search_by_key(&entry.seq, |line| line.seq).is_ok()
+                });
+                io::Result::Ok(Vec::from_iter(own.map(|entry| LineNote {
+                    seq: entry.seq,
+                    note: entry.note.owned(),
+                    only_for: notes::only_for(&entry, account),
+                })))
             });
-            io::Result::Ok(Vec::from_iter(own.map(|entry| LineNote {
-                seq: entry.seq,
-                note: entry.note.owned(),
-                only_for: notes::only_for(&entry, account),
-            })))
-        });
         let (mut found, mut bytes, mut end) = (Vec::new(), 0, self.to);
         'all: for some in in_runs.chain(in_tail) {
             for note in some? {
@@ -200,9 +204,14 @@ fn first_page(view: &HistoryView, query: StatementQuery) -> io::Result<Page> {
     }
 
     let stored = view.catalog.stored();
-    let listed = if page.to > stored { view.unstored_listings() } else { Listings::default() };
+    if page.to <= stored {
+        return Ok(page);
+    }
+    let listed = view.unstored_listings();
     let terms = |asset| view.catalog.listings.terms(asset).or_else(|| listed.get(&asset).copied());
-    for unstored in &view.tail {
+    let end = page.to;
+    for unstored in view.tail.among(|group| group.span.first <= end && group.may_touch(query.account, terms))
+    {
         if unstored.bundle.first.max(Seq(stored.0 + 1)) > page.to {
             break;
         }

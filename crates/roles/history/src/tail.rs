@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::Range,
     sync::{Arc, OnceLock},
 };
 
@@ -14,6 +15,7 @@ use keelhaul_protocol::{
 use crate::{
     index::{Span, marks},
     tail_legs::{LegsByAccount, Touched},
+    tail_view::{GROUP_BUNDLES, Group, TailView},
 };
 
 /// A bundle of the tail. Workers share it.
@@ -103,8 +105,11 @@ impl Unstored {
 
     /// Whether it may have a leg of an account.
     pub fn may_touch(&self, account: AccountId, terms: impl Fn(AssetId) -> Option<Terms>) -> bool {
-        self.is_administrative()
-            || self.touched.get_or_init(|| Touched::new(&self.bundle, terms)).has(account)
+        self.is_administrative() || self.touched(terms).has(account)
+    }
+
+    pub fn touched(&self, terms: impl Fn(AssetId) -> Option<Terms>) -> &Touched {
+        self.touched.get_or_init(|| Touched::new(&self.bundle, terms))
     }
 
     /// Its legs, unless it is administrative: one `issue` can have thousands, which would be too many to keep.
@@ -117,6 +122,10 @@ impl Unstored {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tail {
     bundles: VecDeque<Arc<Unstored>>,
+    /// The same bundles, but for a few at either end.
+    groups: VecDeque<Arc<Group>>,
+    /// How many have come since the last group.
+    ungrouped_count: usize,
     size_bytes: usize,
     /// The last transaction that is here or in the store.
     end: Seq,
@@ -181,6 +190,11 @@ impl Tail {
                 touched: OnceLock::new(),
                 legs: OnceLock::new(),
             }));
+            self.ungrouped_count += 1;
+            if self.ungrouped_count == GROUP_BUNDLES {
+                let start = self.bundles.len() - std::mem::take(&mut self.ungrouped_count);
+                self.groups.push_back(Group::new(self.bundles.range(start..).cloned().collect()).into());
+            }
         }
     }
 
@@ -189,6 +203,8 @@ impl Tail {
         while let Some(oldest) = self.bundles.pop_front_if(|oldest| oldest.bundle.last() <= stored) {
             self.size_bytes -= oldest.bundle.size_bytes();
         }
+        self.ungrouped_count = self.ungrouped_count.min(self.bundles.len());
+        while self.groups.pop_front_if(|oldest| oldest.bundles[0].bundle.last() <= stored).is_some() {}
         // The store may have passed the tail, or have lost what lay before it.
         if self.bundles.front().is_none_or(|oldest| oldest.bundle.first.0 > stored.0 + 1) {
             *self = Self::empty_after(stored);
@@ -196,7 +212,44 @@ impl Tail {
     }
 
     /// The bundles up to the one that holds a transaction, for a worker.
-    pub fn through(&self, last: Seq) -> Vec<Arc<Unstored>> {
-        self.bundles.iter().take_while(|unstored| unstored.bundle.first <= last).cloned().collect()
+    pub fn through(&self, last: Seq) -> TailView {
+        let after = |seq| self.bundles.partition_point(|it| it.bundle.first <= seq);
+        let loose = |places: Range<usize>| {
+            (!places.is_empty()).then(|| Arc::new(Group::new(self.bundles.range(places).cloned().collect())))
+        };
+        let whole = self.groups.range(..self.groups.partition_point(|group| group.span.last <= last));
+        let start = whole.clone().next().map_or(0, |oldest| after(oldest.span.first) - 1);
+        let end = start + whole.len() * GROUP_BUNDLES;
+        TailView(loose(0..start).into_iter().chain(whole.cloned()).chain(loose(end..after(last))).collect())
+    }
+}
+
+#[test]
+fn a_view_has_each_bundle_up_to_its_transaction_once_as_the_tail_grows_and_is_stored() {
+    use rand::prelude::*;
+    let (mut tail, mut random, mut stored) = (Tail::default(), StdRng::seed_from_u64(1), 0);
+    for _ in 0..3_000 {
+        let outcomes = keelhaul_clearing::Packed::from_parts(random.random_range(1..4), Default::default());
+        let (time, requests, transactions, notes, brokers, particulars, revocation_count) =
+            Default::default();
+        let first = Seq(tail.end().0 + 1);
+        tail.push(ExecutedBundle {
+            first,
+            time,
+            requests,
+            transactions,
+            notes,
+            outcomes,
+            brokers,
+            particulars,
+            revocation_count,
+        });
+        if random.random_bool(0.02) {
+            stored = random.random_range(stored..=tail.end().0 + 2);
+            tail.begin_after(Seq(stored));
+        }
+        let last = Seq(random.random_range(stored.saturating_sub(3)..=tail.end().0));
+        let due = tail.bundles.iter().map(|it| it.bundle.first).filter(|&first| first <= last);
+        assert!(tail.through(last).iter().map(|it| it.bundle.first).eq(due));
     }
 }

@@ -3,10 +3,10 @@
 //! Every statement goes through the whole tail. Most accounts are in few bundles, and a plain list of each bundle's accounts
 //! finds those. The busiest are in all, so a bundle's legs are sorted once, for the first statement that needs any.
 
-use keelhaul_clearing::{AccountId, AssetId, Seq, SettledLeg, Terms, for_each_leg};
+use keelhaul_clearing::{AccountId, AssetId, Movement, Operation, Seq, SettledLeg, Terms, for_each_leg};
 use keelhaul_protocol::history::ExecutedBundle;
 
-/// The accounts of a bundle's legs, in no order and with some repeats.
+/// The accounts of a bundle's legs and a few more, in no order and with some repeats.
 #[derive(Debug)]
 pub(crate) struct Touched(Box<[AccountId]>);
 
@@ -16,20 +16,32 @@ impl Touched {
 
     pub fn new(bundle: &ExecutedBundle, terms: impl Fn(AssetId) -> Option<Terms>) -> Self {
         let mut accounts = Vec::with_capacity(3 * bundle.outcomes.len());
+        accounts.push(AccountId::FEES);
         let mut details = bundle.particulars.details.iter().peekable();
         for (place, (transaction, outcome)) in
             (0..).zip(bundle.transactions.iter().zip(bundle.outcomes.iter()))
         {
             let detail = details.next_if(|&(of, _)| of == place).map(|(_, detail)| detail);
-            for_each_leg(&transaction, outcome, detail.as_ref(), &terms, |leg| {
-                for account in [leg.from, leg.to].into_iter().flatten() {
-                    if !accounts[accounts.len().saturating_sub(Self::REPEATS_WITHIN)..].contains(&account) {
-                        accounts.push(account);
-                    }
+            let mut add = |account| {
+                if !accounts[accounts.len().saturating_sub(Self::REPEATS_WITHIN)..].contains(&account) {
+                    accounts.push(account);
                 }
-            });
+            };
+            match (&transaction.operation, &detail) {
+                // No issuer takes part in these, and to look up terms would take most of the time.
+                (Operation::Move(plain @ (Movement::Transfer { .. } | Movement::Trade { .. })), None) => {
+                    plain.accounts().for_each(add)
+                }
+                _ => for_each_leg(&transaction, outcome, detail.as_ref(), &terms, |leg| {
+                    leg.accounts().for_each(&mut add)
+                }),
+            }
         }
         Self(accounts.into())
+    }
+
+    pub fn accounts(&self) -> &[AccountId] {
+        &self.0
     }
 
     /// It never stops early, so that the compiler compares many at once.

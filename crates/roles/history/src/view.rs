@@ -1,6 +1,6 @@
 //! What a worker is given: all history up to some transaction, partly in the store and partly in memory.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{collections::BTreeSet, io};
 
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
@@ -25,6 +25,7 @@ use crate::{
     settings::Sizes,
     tables::transactions,
     tail::Unstored,
+    tail_view::{Group, TailView},
 };
 
 /// The first of some moves, which are in order and end with a transaction, and the transaction up to which those are all.
@@ -38,8 +39,7 @@ pub fn page_of_moves(moves: &[Move], through: Seq) -> (Vec<Move>, Seq) {
 pub(crate) struct HistoryView {
     pub files: ParquetFiles,
     pub catalog: Catalog,
-    /// It may begin with transactions that are stored already.
-    pub tail: Vec<Arc<Unstored>>,
+    pub tail: TailView,
     /// If the file with its last transaction may be lost for good, the first transaction that the archive holds.
     pub kept_after_loss: Option<Seq>,
 }
@@ -47,14 +47,25 @@ pub(crate) struct HistoryView {
 impl HistoryView {
     /// The entries that are not stored, from those bundles of the tail that are `wanted`.
     pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
+        self.unstored_among(|_| true, wanted)
+    }
+
+    /// The same, but it looks only into some groups.
+    pub fn unstored_among(
+        &self,
+        is_looked_into: impl Fn(&Group) -> bool,
+        wanted: impl Fn(&Unstored) -> bool,
+    ) -> impl Iterator<Item = Entry<'_>> {
         let stored = self.catalog.stored();
-        let bundles = self.tail.iter().filter(move |unstored| wanted(unstored));
+        let bundles = self.tail.among(is_looked_into).filter(move |unstored| wanted(unstored));
         bundles.flat_map(|unstored| unstored.bundle.entries()).filter(move |entry| entry.seq > stored)
     }
 
     /// The bonds and funds that were listed in the tail.
     pub fn unstored_listings(&self) -> Listings {
-        self.unstored(Unstored::is_administrative).filter_map(|entry| entry.listed()).collect()
+        self.unstored_among(Group::is_administrative, Unstored::is_administrative)
+            .filter_map(|entry| entry.listed())
+            .collect()
     }
 
     /// Every opening and move that is stored, and those of the tail up to a transaction.

@@ -68,7 +68,7 @@ fn add_tail(view: &HistoryView, at: Seq, only: Option<AssetId>, tally: &mut Tall
     let (covered, listed) = (Seq(view.catalog.stored().0 + 1)..=at, view.unstored_listings());
     let terms = |asset| view.catalog.listings.terms(asset).or_else(|| listed.get(&asset).copied());
     let counts = |seq, asset| covered.contains(&seq) && only.is_none_or(|only| only == asset);
-    for unstored in &view.tail {
+    for unstored in view.tail.iter() {
         let time = unstored.bundle.time;
         if let Some(legs) = unstored.legs(terms) {
             for (account, (seq, leg)) in legs.between(tally.first.account(), tally.last.account()) {

@@ -1,4 +1,4 @@
-//! A Bloom filter of the values in a row group's first column, which spares most reads that would find nothing.
+//! A Bloom filter of integers, such as those in a row group's first column. It spares most reads that would find nothing.
 //!
 //! Each value sets a few bits of one word. Files store these words, so the hash is part of their format.
 
@@ -9,13 +9,18 @@ const BITS_PER_VALUE: usize = 10;
 const BITS_SET: u32 = 4;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Filter(Vec<[u8; 8]>);
+pub(crate) struct Filter(Vec<[u8; 8]>);
 
 impl Filter {
     pub fn of_sorted(values: &[i64]) -> Self {
         let distinct = || values.chunk_by(i64::eq).map(|same| same[0]);
-        let mut filter = Self(vec![[0; _]; (distinct().count() * BITS_PER_VALUE).div_ceil(64)]);
-        for value in distinct() {
+        Self::of(distinct(), distinct().count())
+    }
+
+    /// There are `count` values.
+    pub fn of(values: impl Iterator<Item = i64>, count: usize) -> Self {
+        let mut filter = Self(vec![[0; _]; (count * BITS_PER_VALUE).div_ceil(64)]);
+        for value in values {
             let (place, bits) = filter.locate(value);
             filter.0[place] = (u64::from_le_bytes(filter.0[place]) | bits).to_le_bytes();
         }

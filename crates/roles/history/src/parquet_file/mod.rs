@@ -14,6 +14,7 @@ mod writer;
 
 use std::{io, ops::Range};
 
+pub(crate) use filter::Filter;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::Hash;
 pub(crate) use keelhaul_store::damaged;
