@@ -169,15 +169,18 @@ impl Engine {
 
     /// Splits the book if that pays, and has runners begin on the transactions that are `waiting`, from the next one on.
     /// Those `through` this one must have all the traces that they will get. Otherwise it makes the book whole.
-    pub fn expect(&mut self, book: &mut Book, waiting: &Waiting, through: Seq) {
+    ///
+    /// Returns false if a step would now wait for a runner. The scheduler will have news when that is done.
+    pub fn expect(&mut self, book: &mut Book, waiting: &Waiting, through: Seq) -> bool {
         let Range { start, end } = waiting.seqs();
         let count = end.0.min(through.0.saturating_add(1)).saturating_sub(start.0) as usize;
         if self.looks_ahead() || !self.sharding.pays(book, &self.workers, count) {
             book.whole_mut();
-            return;
+            return true;
         }
         let split = book.split(&self.workers, self.sharding.batch_size());
         split.ahead.expect(&split.leased, &self.traces, waiting, through);
+        !split.ahead.awaits(start)
     }
 
     /// While few rules run here, finding the next ones would take longer than running each in its turn.

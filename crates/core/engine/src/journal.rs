@@ -114,6 +114,12 @@ impl Journal {
     }
 
     #[inline]
+    pub fn name_encoded_brokers(&mut self, brokers: &[u8]) {
+        self.brokers.extend_from_slice(brokers);
+        self.extend_last();
+    }
+
+    #[inline]
     fn extend_last(&mut self) {
         self.outcomes.last_mut().expect("a transaction has ended").1 = self.mark();
     }

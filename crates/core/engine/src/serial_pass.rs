@@ -159,7 +159,7 @@ impl<'a, S: Store> Pass<'a, S> {
         }
     }
 
-    /// Ends it, once it has had its effects. Its `brokers` may be known already.
+    /// Ends it, once it has had its effects. Its `brokers` may be encoded already.
     #[inline]
     pub fn end(
         &mut self,
@@ -167,7 +167,7 @@ impl<'a, S: Store> Pass<'a, S> {
         steps: u32,
         outcome: Outcome,
         mut detail: Option<Detail>,
-        brokers: Option<&Brokers>,
+        brokers: Option<&[u8]>,
     ) {
         let (exact, seq) = (&mut self.exact, self.verdicts.seq);
         let failed_since_switch = outcome.status != Status::Ok && !exact.formats.is_old();
@@ -181,7 +181,7 @@ impl<'a, S: Store> Pass<'a, S> {
         }
         if self.blocks_switched_at.is_some_and(|at| at < seq) {
             match brokers {
-                Some(brokers) => exact.journal.name_brokers(brokers),
+                Some(brokers) => exact.journal.name_encoded_brokers(brokers),
                 None => exact.journal.name_brokers(&Brokers::of(transaction, outcome.status, exact)),
             }
         }

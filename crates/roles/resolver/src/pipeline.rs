@@ -194,8 +194,9 @@ impl Pipeline {
         io: &dyn Io,
     ) -> bool {
         let allowed = through.0.saturating_sub(self.executed.0);
-        if self.front().is_none_or(|entry| entry.fetched.is_none()) {
-            validator.engine.expect(&mut self.book, &self.transactions, through);
+        let has_block = self.front().is_some_and(|entry| entry.fetched.is_some());
+        if !has_block && !validator.engine.expect(&mut self.book, &self.transactions, through) {
+            return false;
         }
         let transactions = self.transactions.front();
         let transactions = &transactions[..transactions.len().min(allowed as usize)];

@@ -15,6 +15,8 @@ use crate::{
 const BATCHES_EACH: usize = 2;
 /// More batches would miss more of the latest writes, and the ordered stage could not keep up with their runners.
 const BATCHES_MAX: usize = 16;
+/// A step admits no more batches than this, so that the state, which later runners read, is not far behind.
+pub(super) const STEP_BATCHES: usize = 4;
 /// The ordered stage waits for the workers rather than be more versions ahead of the state.
 const LEAD_MAX: u32 = 16;
 
@@ -22,8 +24,13 @@ struct Asked {
     transactions: Slice,
     /// Its runner reads this version, or a later one.
     seen: Version,
-    ticket: Ticket<(Version, Cells, Plans)>,
+    ticket: Ticket<Ran>,
+    /// What the ticket has given.
+    ran: Option<Ran>,
 }
+
+/// The version that a runner read, and what it made.
+type Ran = (Version, Cells, Plans);
 
 /// The batch whose cells are leased.
 pub(super) struct Admitted {
@@ -74,9 +81,9 @@ impl Ahead {
         }
     }
 
-    /// About how many transactions are under way at most.
+    /// About how many transactions' writes are pinned at most.
     pub fn window(&self) -> usize {
-        self.batches_max * self.batch_size
+        (self.batches_max + STEP_BATCHES) * self.batch_size
     }
 
     /// Learns which transactions come next: those that wait, through this one.
@@ -132,7 +139,15 @@ impl Ahead {
             drop(state);
             promise.keep((version, cells, plans));
         });
-        self.asked.push_back(Asked { transactions, seen, ticket });
+        self.asked.push_back(Asked { transactions, seen, ticket, ran: None });
+    }
+
+    /// Whether the runner of this transaction is still at work.
+    pub fn awaits(&mut self, next: Seq) -> bool {
+        self.asked.front_mut().filter(|it| it.transactions.seqs().contains(&next)).is_some_and(|asked| {
+            asked.ran = asked.ran.take().or_else(|| asked.ticket.try_take());
+            asked.ran.is_none()
+        })
     }
 
     /// The batch that goes on with these transactions, which it admits unless it has.
@@ -162,9 +177,9 @@ impl Ahead {
             let copies = transactions[..self.first_batch(transactions)].to_vec();
             self.ask_one(leased, traces, Slice::new(first, copies));
         }
-        let Asked { transactions, ticket, .. } = self.asked.pop_front().expect("it was asked for");
+        let Asked { transactions, ticket, ran, .. } = self.asked.pop_front().expect("it was asked for");
         self.ask(leased, traces);
-        let (version, cells, plans) = ticket.wait();
+        let (version, cells, plans) = ran.unwrap_or_else(|| ticket.wait());
         leased.admit(cells, version);
         self.release(leased);
         Admitted { transactions, plans, next: first }

@@ -9,7 +9,7 @@ use keelhaul_clearing::{
 use keelhaul_state::State;
 
 /// An account and an asset. One word hashes and compares in a fraction of the time that a pair does.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Holding(u64);
 
 impl Holding {
@@ -30,11 +30,16 @@ impl Holding {
 }
 
 /// Those of one kind.
-#[derive(smart_default::SmartDefault)]
 pub(super) struct Column<K, V> {
     places: HashMap<K, u32>,
     pub keys: Vec<K>,
     pub values: Vec<V>,
+}
+
+impl<K: Copy + Eq + Hash, V> Default for Column<K, V> {
+    fn default() -> Self {
+        Self::with_capacity(0)
+    }
 }
 
 impl<K: Copy + Eq + Hash, V> Column<K, V> {

@@ -5,14 +5,11 @@ use std::mem::take;
 use keelhaul_clearing::{Seq, Transaction, View};
 
 use super::{
-    ahead::Ahead,
+    ahead::{Ahead, STEP_BATCHES},
     leased::Leased,
     plans::{Effect, Guard, Plans},
 };
 use crate::{serial_pass::Pass, traces::Traces};
-
-/// A step admits no further batch after so many transactions, so that the state, which later runners read, is not far behind.
-const STEP_TRANSACTIONS: usize = 2048;
 
 /// Takes a pass through the first of some transactions. Returns how many of them it did by their plans.
 pub(crate) fn commit(
@@ -22,8 +19,11 @@ pub(crate) fn commit(
     transactions: &[Transaction],
 ) -> u64 {
     let mut planned = 0;
-    while pass.done() < transactions.len().min(STEP_TRANSACTIONS) && pass.has_budget() {
+    for batches in 0..STEP_BATCHES {
         let (first, rest) = (pass.next(), &transactions[pass.done()..]);
+        if rest.is_empty() || !pass.has_budget() || (batches > 0 && ahead.awaits(first)) {
+            break;
+        }
         let batch = ahead.admit(pass.exact.state, traces, first, rest);
         let skipped = (first.0 - batch.transactions.seqs().start.0) as usize;
         for (place, transaction) in (skipped..batch.plans.each.len()).zip(rest) {
@@ -77,5 +77,11 @@ fn follow(plans: &mut Plans, place: usize, transaction: &Transaction, pass: &mut
             Effect::Leg { .. } | Effect::Spent => unreachable!("a plan is followed once"),
         }
     }
-    pass.end(transaction, plan.steps, plan.outcome, plan.detail.take(), Some(&plan.brokers));
+    pass.end(
+        transaction,
+        plan.steps,
+        plan.outcome,
+        plan.detail.take(),
+        Some(&plans.brokers[start.brokers as usize..end.brokers as usize]),
+    );
 }

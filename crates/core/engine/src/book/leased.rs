@@ -63,10 +63,10 @@ impl Leased {
             amended: Amended::default(),
             are_globals_known: false,
             flushed: Vec::new(),
-            accounts: Leases::new(transactions / 4, AccountId(0), seed),
-            balances: Leases::new(2 * transactions, Holding::default(), seed),
-            authorities: Leases::new(transactions / 4, (AccountId(0), BrokerId(0)), seed),
-            rows: Leases::new(transactions, RowKey::first(Table::Reserved, 0), seed),
+            accounts: Leases::new(transactions / 4, AccountId, seed),
+            balances: Leases::new(2 * transactions, |any| Holding::new(AccountId(any), AssetId(0)), seed),
+            authorities: Leases::new(transactions / 4, |any| (AccountId(any), BrokerId(0)), seed),
+            rows: Leases::new(transactions, |any| RowKey::first(Table::Reserved, any), seed),
             assets: Vec::new(),
             new_authorities: BTreeMap::new(),
             new_rows: BTreeMap::new(),
@@ -91,7 +91,7 @@ impl Leased {
         self.are_globals_known = *globals == Globals::of(&self.home);
         amended.reset([accounts.keys.len(), assets.keys.len(), authorities.keys.len(), rows.keys.len()]);
 
-        self.balances.find_all(&balances.keys, unseen, |place, &amount| balances.values[place] = amount);
+        self.balances.correct(&balances.keys, &mut balances.values, unseen);
         self.flushed.clone_from(&balances.values);
         self.accounts.find_all(&accounts.keys, unseen, |place, &record| {
             amended.set(&mut accounts.values[place], Some(record), Kind::Account.at(place));

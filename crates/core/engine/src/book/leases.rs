@@ -3,7 +3,10 @@
 //! It is a cache in which a value is pinned until the state has it, and no runner can have missed it. A key has one bucket, which
 //! for a balance is one cache line, so a whole list can be prefetched. A general hash table took several times as long.
 
-use std::hash::{BuildHasher, Hash};
+use std::{
+    hash::{BuildHasher, Hash},
+    hint::select_unpredictable,
+};
 
 use foldhash::{HashMap, fast::FixedState};
 use keelhaul_state::prefetch;
@@ -49,8 +52,6 @@ impl Unseen {
 struct Bucket<K, V> {
     keys: [K; WAYS],
     written: [Version; WAYS],
-    /// How many ways have a key.
-    taken: u8,
     /// Whether any of its keys may be among those that were spilled.
     has_spilled: bool,
     values: [V; WAYS],
@@ -58,25 +59,23 @@ struct Bucket<K, V> {
 
 const _: () = assert!(size_of::<Bucket<u64, u64>>() == 64);
 
+/// Which way has a key, or room for one, is too random to branch on. So each answer is a bit for each way.
 impl<K: Copy + Eq, V> Bucket<K, V> {
-    /// Which way has a key is too random to branch on.
     #[inline]
-    fn find(&self, key: K) -> Option<usize> {
-        let matches = (0..WAYS).fold(0_u32, |bits, way| bits | u32::from(self.keys[way] == key) << way);
-        Some(matches.trailing_zeros() as usize).filter(|&way| way < usize::from(self.taken).min(WAYS))
+    fn ways_with(&self, key: K) -> u32 {
+        (0..WAYS).fold(0, |bits, way| bits | u32::from(self.keys[way] == key) << way)
     }
 
-    /// A way that is empty or not pinned.
     #[inline]
-    fn make_room(&mut self, pinned: Unseen) -> Option<usize> {
-        if usize::from(self.taken) < WAYS {
-            self.taken += 1;
-            return Some(usize::from(self.taken - 1));
-        }
-        let free =
-            (0..WAYS).fold(0_u32, |bits, way| bits | u32::from(!pinned.contains(self.written[way])) << way);
-        Some(free.trailing_zeros() as usize).filter(|&way| way < WAYS)
+    fn unpinned_ways(&self, pinned: Unseen) -> u32 {
+        (0..WAYS).fold(0, |bits, way| bits | u32::from(!pinned.contains(self.written[way])) << way)
     }
+}
+
+/// The first of some ways, or else the last of all.
+#[inline]
+fn first(ways: u32) -> usize {
+    (ways | 1 << (WAYS - 1)).trailing_zeros() as usize
 }
 
 pub(super) struct Leases<K, V> {
@@ -89,21 +88,25 @@ pub(super) struct Leases<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V: Default> Leases<K, V> {
-    /// It has at least so many buckets, whose empty ways hold any key.
-    pub fn new(buckets: usize, any_key: K, seed: u64) -> Self {
+    /// It has at least so many buckets. `any_key` makes different keys of different numbers.
+    pub fn new(buckets: usize, any_key: impl Fn(u32) -> K, seed: u64) -> Self {
         let empty = |_| Bucket {
-            keys: [any_key; _],
-            written: Default::default(),
-            taken: 0,
+            keys: [any_key(0); _],
+            written: [Version::FIRST; _],
             has_spilled: false,
             values: Default::default(),
         };
-        Self {
-            buckets: (0..buckets.next_power_of_two()).map(empty).collect(),
+        let mut leases = Self {
+            buckets: (0..buckets.max(2).next_power_of_two()).map(empty).collect(),
             hasher: FixedState::with_seed(seed),
             spilled: HashMap::default(),
             last_written: Version::FIRST,
-        }
+        };
+        // An empty way holds a key that belongs in another bucket, and so is never found.
+        let home = leases.place(any_key(0));
+        let foreign = (1..).map(any_key).find(|&key| leases.place(key) != home);
+        leases.buckets[home].keys = [foreign.expect("keys are spread over the buckets"); _];
+        leases
     }
 
     #[inline]
@@ -115,42 +118,62 @@ impl<K: Copy + Eq + Hash, V: Default> Leases<K, V> {
     #[inline]
     pub fn get(&self, key: K) -> Option<&V> {
         let bucket = &self.buckets[self.place(key)];
-        match bucket.find(key) {
-            Some(way) => Some(&bucket.values[way]),
-            None if bucket.has_spilled => self.spilled.get(&key).map(|(_, value)| value),
-            None => None,
+        match bucket.ways_with(key) {
+            0 if bucket.has_spilled => self.spilled.get(&key).map(|(_, value)| value),
+            0 => None,
+            ways => Some(&bucket.values[first(ways)]),
         }
     }
 
     /// Shows `amend` the place of each key that is leased, and its value. It may leave out any that was not written in these versions.
     #[inline]
     pub fn find_all(&self, keys: &[K], unseen: Unseen, mut amend: impl FnMut(usize, &V)) {
-        if !unseen.contains(self.last_written) {
-            return;
-        }
-        for (place, &key) in keys.iter().enumerate() {
-            if let Some(&later) = keys.get(place + PREFETCH_DISTANCE) {
-                prefetch(&raw const self.buckets[self.place(later)]);
-            }
+        for (place, key) in self.prefetching(keys, unseen) {
             if let Some(value) = self.get(key) {
                 amend(place, value);
             }
         }
     }
 
+    /// The same for values that need only be replaced, which takes no branch.
+    #[inline]
+    pub fn correct(&self, keys: &[K], values: &mut [V], unseen: Unseen)
+    where
+        V: Copy,
+    {
+        for ((_, key), value) in self.prefetching(keys, unseen).zip(values) {
+            let bucket = &self.buckets[self.place(key)];
+            let ways = bucket.ways_with(key);
+            *value = select_unpredictable(ways != 0, bucket.values[first(ways)], *value);
+            if bucket.has_spilled {
+                *value = self.get(key).copied().unwrap_or(*value);
+            }
+        }
+    }
+
+    /// The keys with their places, or none if nothing was written in these versions.
+    #[inline]
+    fn prefetching<'a>(&'a self, keys: &'a [K], unseen: Unseen) -> impl Iterator<Item = (usize, K)> + 'a {
+        let keys = if unseen.contains(self.last_written) { keys } else { &[] };
+        keys.iter().copied().enumerate().inspect(|&(place, _)| {
+            let later = keys[(place + PREFETCH_DISTANCE).min(keys.len() - 1)];
+            let bucket = std::ptr::from_ref(&self.buckets[self.place(later)]).cast::<[u8; 64]>();
+            (0..size_of::<Bucket<K, V>>() / 64).for_each(|line| prefetch(bucket.wrapping_add(line)));
+        })
+    }
+
     #[inline]
     pub fn set(&mut self, key: K, value: V, pinned: Unseen) {
         self.last_written = pinned.open;
         let bucket = &mut self.buckets[self.place(key)];
-        let is_spilled = |bucket: &Bucket<K, V>| bucket.has_spilled && self.spilled.contains_key(&key);
-        match bucket.find(key).or_else(|| if is_spilled(bucket) { None } else { bucket.make_room(pinned) }) {
-            Some(way) => {
-                (bucket.keys[way], bucket.written[way], bucket.values[way]) = (key, pinned.open, value)
-            }
-            None => {
-                bucket.has_spilled = true;
-                self.spilled.insert(key, (pinned.open, value));
-            }
+        let own = bucket.ways_with(key);
+        let ways = select_unpredictable(own != 0, own, bucket.unpinned_ways(pinned));
+        if ways == 0 || (bucket.has_spilled && self.spilled.contains_key(&key)) {
+            bucket.has_spilled = true;
+            self.spilled.insert(key, (pinned.open, value));
+        } else {
+            let way = first(ways);
+            (bucket.keys[way], bucket.written[way], bucket.values[way]) = (key, pinned.open, value);
         }
     }
 

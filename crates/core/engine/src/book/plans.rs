@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use keelhaul_clearing::{AccountId, Amount, BrokerId, Detail, Instruction, InstructionId, Outcome, Write};
-use keelhaul_protocol::brokers::Brokers;
 
 use super::cells::RecordCell;
 use crate::verdicts::RuleCall;
@@ -50,6 +49,7 @@ pub(super) struct Mark {
     pub guards: u32,
     pub effects: u32,
     pub calls: u32,
+    pub brokers: u32,
 }
 
 pub(super) struct Plan {
@@ -60,7 +60,6 @@ pub(super) struct Plan {
     pub is_blind: bool,
     pub outcome: Outcome,
     pub detail: Option<Detail>,
-    pub brokers: Brokers,
 }
 
 #[derive(Default)]
@@ -70,6 +69,8 @@ pub(super) struct Plans {
     pub guards: Vec<Guard>,
     pub effects: Vec<Effect>,
     pub calls: Vec<RuleCall>,
+    /// The encoding of each one's [`Brokers`](keelhaul_protocol::brokers::Brokers).
+    pub brokers: Vec<u8>,
 }
 
 impl Plans {

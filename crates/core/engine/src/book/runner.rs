@@ -8,8 +8,8 @@ use std::cell::RefCell;
 use foldhash::HashSet;
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Instruction,
-    InstructionId, Leg, Mandate, Outcome, RowKey, RuleId, Rules, Seq, Status, Transaction, View, Write,
-    answer, execute_in_detail,
+    InstructionId, Leg, Mandate, Outcome, Packer, RowKey, RuleId, Rules, Seq, Status, Transaction, View,
+    Write, answer, execute_in_detail,
 };
 use keelhaul_protocol::brokers::Brokers;
 use keelhaul_rules::{Arguments, Module, Verdict};
@@ -38,6 +38,7 @@ pub(super) fn run(
         reads: Vec::with_capacity(6 * size).into(),
         guards: Vec::with_capacity(4 * size).into(),
         effects: Vec::with_capacity(4 * size),
+        brokers: Vec::with_capacity(8 * size),
         start: Mark::default(),
         new_mandates: HashSet::default(),
         has_undone: false,
@@ -58,9 +59,9 @@ pub(super) fn run(
         (view.scratch.writer, verdicts.seq) = (place as u32, Seq(first.0 + place as u64));
         each.push(view.plan(transaction, &mut verdicts));
     }
-    let Recorder { scratch, reads, guards, effects, .. } = view;
+    let Recorder { scratch, reads, guards, effects, brokers, .. } = view;
     let (reads, guards) = (reads.into_inner(), guards.into_inner());
-    (scratch.into_cells(), Plans { each, reads, guards, effects, calls: verdicts.calls })
+    (scratch.into_cells(), Plans { each, reads, guards, effects, calls: verdicts.calls, brokers })
 }
 
 /// Gives verdicts from traces.
@@ -98,6 +99,7 @@ struct Recorder<'a> {
     reads: RefCell<Vec<RecordCell>>,
     guards: RefCell<Vec<Guard>>,
     effects: Vec<Effect>,
+    brokers: Vec<u8>,
     /// Where the present transaction's plan begins.
     start: Mark,
     /// The authorities whose mandates the batch has changed.
@@ -115,6 +117,7 @@ impl Recorder<'_> {
             (Outcome { status: Status::NotPermitted, amount: Amount(0) }, None)
         };
         let (brokers, is_ok) = (Brokers::of(transaction, outcome.status, self), outcome.status == Status::Ok);
+        Packer::encode_onto(&mut self.brokers, &brokers);
         let is_blind = self.scratch.is_blind.take()
             | std::mem::take(&mut verdicts.has_guessed)
             | (std::mem::take(&mut self.has_undone) & is_ok);
@@ -126,8 +129,9 @@ impl Recorder<'_> {
             guards: self.guards.get_mut().len() as u32,
             effects: self.effects.len() as u32,
             calls: verdicts.calls.len() as u32,
+            brokers: self.brokers.len() as u32,
         };
-        Plan { end: self.start, steps: transaction.operation.steps(), is_blind, outcome, detail, brokers }
+        Plan { end: self.start, steps: transaction.operation.steps(), is_blind, outcome, detail }
     }
 
     fn go_blind(&self) {
