@@ -3,9 +3,11 @@
 //! The journal holds only the outcome of each transaction and the changes of those that succeeded. It does not
 //! show how they were executed, so every resolver packs the same bytes, whatever its steps and workers were.
 
-use std::ops::Range;
+use std::{borrow::Cow, ops::Range};
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Detail, Leg, Outcome, Packer, Status, View, Write};
+use keelhaul_clearing::{
+    AccountId, Amount, AssetId, Authority, BrokerId, Detail, Leg, Outcome, Packer, Row, Status, View, Write,
+};
 use keelhaul_protocol::{Formats, brokers::Brokers};
 use keelhaul_state::State;
 
@@ -33,8 +35,39 @@ enum Effect {
 
 enum RareEffect {
     /// With the change that it made to the number of balances above 0, the formats in force, and what it replaced.
-    Write(Write, i8, Formats, Option<Replaced>),
+    Write(Unboxed, i8, Formats, Option<Replaced>),
     Detail(Detail),
+}
+
+/// A write. The common ones leave their boxes, as memory that the packer has freed would be slow to use again.
+enum Unboxed {
+    Authority(AccountId, BrokerId, Authority),
+    Row(Row),
+    Other(Write),
+}
+
+impl Unboxed {
+    #[inline]
+    fn new(write: Write) -> Self {
+        match write {
+            Write::Authority { account, broker, record: Some(record) } => {
+                Self::Authority(account, broker, *record)
+            }
+            Write::Row(row) => Self::Row(*row),
+            other => Self::Other(other),
+        }
+    }
+
+    #[inline]
+    fn boxed(&self) -> Cow<'_, Write> {
+        match *self {
+            Self::Authority(account, broker, record) => {
+                Cow::Owned(Write::Authority { account, broker, record: Some(Box::new(record)) })
+            }
+            Self::Row(ref row) => Cow::Owned(Write::Row(Box::new(row.clone()))),
+            Self::Other(ref write) => Cow::Borrowed(write),
+        }
+    }
 }
 
 /// A place in both of a journal's lists of effects, and in its brokers.
@@ -62,7 +95,7 @@ impl Journal {
         Self {
             outcomes: Vec::with_capacity(self.outcomes.len().next_power_of_two()),
             effects: Vec::with_capacity(self.effects.len().next_power_of_two()),
-            rare: Vec::new(),
+            rare: Vec::with_capacity(self.rare.len() * 5 / 4),
             brokers: Vec::with_capacity(self.brokers.len().next_power_of_two()),
         }
     }
@@ -88,7 +121,7 @@ impl Journal {
         formats: Formats,
         replaced: Option<Replaced>,
     ) {
-        self.push_rare(RareEffect::Write(write, new_balances, formats, replaced));
+        self.push_rare(RareEffect::Write(Unboxed::new(write), new_balances, formats, replaced));
     }
 
     /// Ends the present transaction.
@@ -158,7 +191,12 @@ impl Journal {
                 Effect::Charge(_) => {}
                 Effect::Rare => {
                     if let Some(RareEffect::Write(write, .., replaced)) = rare.next_back() {
-                        state.apply(&replaced.clone().expect("they can be undone").restored(write.clone()));
+                        state.apply(
+                            &replaced
+                                .clone()
+                                .expect("they can be undone")
+                                .restored(write.boxed().into_owned()),
+                        );
                     }
                 }
             }
@@ -195,6 +233,7 @@ impl Journal {
                     Effect::Rare => match rare.next().expect("each rare effect is in both lists") {
                         RareEffect::Detail(detail) => packers.details.push_alike(&(place, detail)),
                         RareEffect::Write(write, new_balances, formats, _) => {
+                            let write = &*write.boxed();
                             new_entries += i32::from(*new_balances);
                             if let Write::Date(date) = *write {
                                 packers.new_date = Some(date);

@@ -1,12 +1,16 @@
 //! The values that a batch of transactions has touched. Each has a place, by which plans name it without a search.
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use keelhaul_clearing::{
     Account, AccountId, Amount, AssetId, Authority, BrokerId, Date, FeatureLevel, RowKey, RowValue, View,
 };
 use keelhaul_state::State;
+
+/// A table keeps room for so many cells, however few the last batch had.
+const KEPT_CELLS: usize = 2048;
 
 /// An account and an asset. One word hashes and compares in a fraction of the time that a pair does.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -30,30 +34,20 @@ impl Holding {
 }
 
 /// Those of one kind.
+#[derive(smart_default::SmartDefault)]
 pub(super) struct Column<K, V> {
-    places: HashMap<K, u32>,
+    places: HashTable<u32>,
+    /// It is seeded, as brokers choose the keys.
+    hasher: RandomState,
     pub keys: Vec<K>,
     pub values: Vec<V>,
 }
 
-impl<K: Copy + Eq + Hash, V> Default for Column<K, V> {
-    fn default() -> Self {
-        Self::with_capacity(0)
-    }
-}
-
 impl<K: Copy + Eq + Hash, V> Column<K, V> {
-    pub fn with_capacity(cells: usize) -> Self {
-        Self {
-            places: HashMap::with_capacity_and_hasher(cells, Default::default()),
-            keys: Vec::with_capacity(cells),
-            values: Vec::with_capacity(cells),
-        }
-    }
-
     #[inline]
     pub fn place(&self, key: K) -> Option<usize> {
-        self.places.get(&key).map(|&place| place as usize)
+        let found = self.places.find(self.hasher.hash_one(key), |&place| self.keys[place as usize] == key);
+        found.map(|&place| place as usize)
     }
 
     #[inline]
@@ -63,16 +57,39 @@ impl<K: Copy + Eq + Hash, V> Column<K, V> {
 
     #[inline]
     pub fn place_or_add(&mut self, key: K, value: impl FnOnce() -> V) -> usize {
-        *self.places.entry(key).or_insert_with(|| {
-            self.keys.push(key);
-            self.values.push(value());
-            self.values.len() as u32 - 1
-        }) as usize
+        self.place(key).unwrap_or_else(|| {
+            let Self { places, hasher, keys, values } = self;
+            let rehash = |&place: &u32| hasher.hash_one(keys[place as usize]);
+            places.insert_unique(hasher.hash_one(key), keys.len() as u32, rehash);
+            keys.push(key);
+            values.push(value());
+            keys.len() - 1
+        })
     }
 
-    pub fn map<W>(self, change: impl FnMut(&V) -> W) -> Column<K, W> {
-        Column { places: self.places, keys: self.keys, values: self.values.iter().map(change).collect() }
+    /// Moves its cells to new memory, and keeps its own for the next batch.
+    pub fn take<W>(&mut self, change: impl FnMut(V) -> W) -> Column<K, W> {
+        let (places, keys) = (self.places.clone(), move_out(&mut self.keys));
+        self.places.clear();
+        // One huge batch must not make every later table slow to copy.
+        if self.places.capacity() > 4 * keys.len() + KEPT_CELLS {
+            self.places = HashTable::new();
+        }
+        Column {
+            places,
+            hasher: self.hasher.clone(),
+            keys,
+            values: self.values.drain(..).map(change).collect(),
+        }
     }
+}
+
+/// Memory that another core has used is slow to write piecemeal: that took a quarter of a runner's time. So a runner keeps its lists,
+/// and hands out copies.
+pub(super) fn move_out<T>(list: &mut Vec<T>) -> Vec<T> {
+    let mut moved = Vec::with_capacity(list.len());
+    moved.append(list);
+    moved
 }
 
 /// The kinds of value that a plan may rely on only if they have not changed at all.

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use keelhaul_clearing::{AccountId, Amount, BrokerId, Detail, Instruction, InstructionId, Outcome, Write};
 
-use super::cells::RecordCell;
+use super::cells::{RecordCell, move_out};
 use crate::verdicts::RuleCall;
 
 /// Something that must be so just before a transaction.
@@ -74,6 +74,18 @@ pub(super) struct Plans {
 }
 
 impl Plans {
+    /// Moves them to new memory, and keeps its own for the next batch.
+    pub fn take(&mut self) -> Self {
+        Self {
+            each: move_out(&mut self.each),
+            reads: move_out(&mut self.reads),
+            guards: move_out(&mut self.guards),
+            effects: move_out(&mut self.effects),
+            calls: move_out(&mut self.calls),
+            brokers: move_out(&mut self.brokers),
+        }
+    }
+
     /// Where a plan begins and ends.
     #[inline]
     pub fn span(&self, place: usize) -> Range<Mark> {

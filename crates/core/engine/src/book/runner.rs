@@ -3,7 +3,7 @@
 //! A runner runs no rule. It takes a verdict from a valid trace, or else leaves the transaction to the ordered stage, which
 //! keeps the budgets and the debts. So what it spends on a batch is bounded, whatever the rules are.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use foldhash::HashSet;
 use keelhaul_clearing::{
@@ -18,12 +18,16 @@ use keelhaul_state::{State, prefetch_length};
 use super::{
     cells::{Cells, RecordCell},
     plans::{Effect, Guard, Mark, Plan, Plans},
-    scratch::{Balance, Origin, Scratch},
+    scratch::{Balance, Origin, Pad, Scratch},
 };
 use crate::{
     traces::{Cursor, Traces},
     verdicts::{BUDGET, RuleCall},
 };
+
+thread_local! {
+    static KEPT: Cell<(Pad, Plans)> = Cell::default();
+}
 
 /// Executes transactions, of which the first is numbered `first`.
 pub(super) fn run(
@@ -32,25 +36,19 @@ pub(super) fn run(
     transactions: &[Transaction],
     traces: &Traces,
 ) -> (Cells, Plans) {
-    let size = transactions.len();
+    let (pad, Plans { mut each, reads, guards, effects, calls, brokers }) = KEPT.take();
     let mut view = Recorder {
-        scratch: Scratch::new(state, size),
-        reads: Vec::with_capacity(6 * size).into(),
-        guards: Vec::with_capacity(4 * size).into(),
-        effects: Vec::with_capacity(4 * size),
-        brokers: Vec::with_capacity(8 * size),
+        scratch: Scratch::new(state, pad),
+        reads: reads.into(),
+        guards: guards.into(),
+        effects,
+        brokers,
         start: Mark::default(),
         new_mandates: HashSet::default(),
         has_undone: false,
     };
-    let mut verdicts = Traced {
-        cursor: traces.cursor(),
-        calls: Vec::with_capacity(size),
-        seq: first,
-        spent: 0,
-        has_guessed: false,
-    };
-    let (mut each, mut loaded) = (Vec::with_capacity(size), 0);
+    let mut verdicts = Traced { cursor: traces.cursor(), calls, seq: first, spent: 0, has_guessed: false };
+    let mut loaded = 0;
     for (place, transaction) in transactions.iter().enumerate() {
         if place == loaded {
             loaded += prefetch_length(&transactions[place..]);
@@ -61,7 +59,11 @@ pub(super) fn run(
     }
     let Recorder { scratch, reads, guards, effects, brokers, .. } = view;
     let (reads, guards) = (reads.into_inner(), guards.into_inner());
-    (scratch.into_cells(), Plans { each, reads, guards, effects, calls: verdicts.calls, brokers })
+    let ((cells, pad), mut kept) =
+        (scratch.finish(), Plans { each, reads, guards, effects, calls: verdicts.calls, brokers });
+    let plans = kept.take();
+    KEPT.set((pad, kept));
+    (cells, plans)
 }
 
 /// Gives verdicts from traces.

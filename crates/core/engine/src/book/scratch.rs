@@ -30,22 +30,25 @@ pub(super) enum Origin {
     Unused,
 }
 
+#[derive(smart_default::SmartDefault)]
 struct Records<K, Found, Written> {
-    kind: Kind,
     found: RefCell<Column<K, Found>>,
     written: HashMap<K, (Writer, Written)>,
 }
 
 impl<K: Copy + Eq + Hash, Found: Copy, Written> Records<K, Found, Written> {
-    fn new(kind: Kind, capacity: usize) -> Self {
-        Self { kind, found: Column::with_capacity(capacity).into(), written: HashMap::default() }
-    }
-
     #[inline]
-    fn find(&self, key: K, in_state: impl FnOnce() -> Found) -> (Found, Origin) {
+    fn find(&self, kind: Kind, key: K, in_state: impl FnOnce() -> Found) -> (Found, Origin) {
         let mut found = self.found.borrow_mut();
         let place = found.place_or_add(key, in_state);
-        (found.values[place], Origin::State(self.kind.at(place)))
+        (found.values[place], Origin::State(kind.at(place)))
+    }
+}
+
+impl<K: Copy + Eq + Hash, Found, Written> Records<K, Found, Written> {
+    fn take(&mut self) -> Column<K, Found> {
+        self.written.clear();
+        self.found.get_mut().take(|found| found)
     }
 }
 
@@ -77,12 +80,18 @@ pub(super) struct Scratch<'a> {
     pub writer: Writer,
     /// Whether anything was read or written for which there is no guard.
     pub is_blind: Cell<bool>,
+    pad: Pad,
+    used_tables: u32,
+}
+
+/// The memory that a runner keeps from one batch to the next. It is empty between them.
+#[derive(Default)]
+pub(super) struct Pad {
     balances: RefCell<Column<Holding, Balance>>,
     accounts: Records<AccountId, Option<Account>, Account>,
-    assets: Records<AssetId, Option<&'a Asset>, Box<Asset>>,
+    assets: Records<AssetId, (), Box<Asset>>,
     authorities: Records<(AccountId, BrokerId), Option<Authority>, Option<Authority>>,
-    rows: Records<RowKey, Option<&'a [u8]>, RowValue>,
-    used_tables: u32,
+    rows: Records<RowKey, RowValue, RowValue>,
     /// The rows of searched tables that the batch has made.
     new_rows: BTreeSet<RowKey>,
 }
@@ -91,35 +100,27 @@ impl<'a> Scratch<'a> {
     /// No transaction has this place.
     pub const NOBODY: Writer = Writer::MAX;
 
-    pub fn new(state: &'a State, size: usize) -> Self {
-        Self {
-            state,
-            writer: 0,
-            is_blind: false.into(),
-            balances: Column::with_capacity(3 * size + size / 2).into(),
-            accounts: Records::new(Kind::Account, 2 * size - size / 4),
-            assets: Records::new(Kind::Asset, size - size / 8),
-            authorities: Records::new(Kind::Mandate, size - size / 8),
-            rows: Records::new(Kind::Row, if state.used_tables() == 0 { 0 } else { 3 * size + size / 2 }),
-            used_tables: state.used_tables(),
-            new_rows: BTreeSet::new(),
-        }
+    pub fn new(state: &'a State, pad: Pad) -> Self {
+        Self { state, writer: 0, is_blind: false.into(), pad, used_tables: state.used_tables() }
     }
 
-    pub fn into_cells(self) -> Cells {
-        Cells {
-            globals: Globals::of(self.state),
-            balances: self.balances.into_inner().map(|balance| balance.found),
-            accounts: self.accounts.found.into_inner(),
-            assets: self.assets.found.into_inner().map(|_| ()),
-            authorities: self.authorities.found.into_inner(),
-            rows: self.rows.found.into_inner().map(|row| row.unwrap_or_default().into()),
-        }
+    pub fn finish(self) -> (Cells, Pad) {
+        let Self { state, mut pad, .. } = self;
+        let cells = Cells {
+            globals: Globals::of(state),
+            balances: pad.balances.get_mut().take(|balance| balance.found),
+            accounts: pad.accounts.take(),
+            assets: pad.assets.take(),
+            authorities: pad.authorities.take(),
+            rows: pad.rows.take(),
+        };
+        pad.new_rows.clear();
+        (cells, pad)
     }
 
     #[inline]
     pub fn read_balance(&self, account: AccountId, asset: AssetId) -> (u32, Balance) {
-        let mut balances = self.balances.borrow_mut();
+        let mut balances = self.pad.balances.borrow_mut();
         let cell = balances.place_or_add(Holding::new(account, asset), || {
             let found = self.state.balance(account, asset);
             Balance { found, now: found, before: found, writer: Self::NOBODY }
@@ -130,7 +131,7 @@ impl<'a> Scratch<'a> {
     /// Moves an amount from a cell that holds it.
     #[inline]
     pub fn shift(&mut self, from: u32, to: u32, amount: Amount) {
-        let balances = &mut self.balances.get_mut().values;
+        let balances = &mut self.pad.balances.get_mut().values;
         let payer = &mut balances[from as usize];
         payer.set(payer.now - amount, self.writer);
         let payee = &mut balances[to as usize];
@@ -139,29 +140,29 @@ impl<'a> Scratch<'a> {
 
     fn update(&mut self, account: AccountId, asset: AssetId, change: impl FnOnce(Amount) -> Amount) {
         let (cell, Balance { now, .. }) = self.read_balance(account, asset);
-        self.balances.get_mut().values[cell as usize].set(change(now), self.writer);
+        self.pad.balances.get_mut().values[cell as usize].set(change(now), self.writer);
     }
 
     #[inline]
     pub fn read_account(&self, account: AccountId) -> (Option<Account>, Origin) {
-        match self.accounts.written.get(&account) {
+        match self.pad.accounts.written.get(&account) {
             Some(&(writer, record)) => (Some(record), Origin::Batch(writer)),
-            None => self.accounts.find(account, || self.state.account(account)),
+            None => self.pad.accounts.find(Kind::Account, account, || self.state.account(account)),
         }
     }
 
     #[inline]
     pub fn read_asset(&self, asset: AssetId) -> (Option<&Asset>, Origin) {
-        match self.assets.written.get(&asset) {
+        match self.pad.assets.written.get(&asset) {
             Some((writer, record)) => (Some(record), Origin::Batch(*writer)),
-            None => self.assets.find(asset, || self.state.asset(asset)),
+            None => (self.state.asset(asset), self.pad.assets.find(Kind::Asset, asset, || ()).1),
         }
     }
 
     /// An authority as the state has it.
     #[inline]
     pub fn find_authority(&self, account: AccountId, broker: BrokerId) -> (Option<Authority>, Origin) {
-        self.authorities.find((account, broker), || self.state.authority(account, broker))
+        self.pad.authorities.find(Kind::Mandate, (account, broker), || self.state.authority(account, broker))
     }
 
     #[inline]
@@ -176,9 +177,12 @@ impl<'a> Scratch<'a> {
     /// The search is kept out of the code of every leg, which in most venues never needs it.
     #[inline(never)]
     fn find_row(&self, key: RowKey) -> (Option<&[u8]>, Origin) {
-        match self.rows.written.get(&key) {
+        match self.pad.rows.written.get(&key) {
             Some((writer, value)) => (Some(&value[..]).filter(|it| !it.is_empty()), Origin::Batch(*writer)),
-            None => self.rows.find(key, || self.state.row(key)),
+            None => {
+                let (row, mut found) = (self.state.row(key), self.pad.rows.found.borrow_mut());
+                (row, Origin::State(Kind::Row.at(found.place_or_add(key, || row.unwrap_or_default().into()))))
+            }
         }
     }
 
@@ -212,7 +216,7 @@ impl View for Scratch<'_> {
     }
 
     fn has_symbol(&self, symbol: &str) -> bool {
-        let is_new = self.assets.written.values().any(|(_, record)| *record.listing.symbol.0 == *symbol);
+        let is_new = self.pad.assets.written.values().any(|(_, record)| *record.listing.symbol.0 == *symbol);
         self.unguarded(is_new || self.state.has_symbol(symbol))
     }
 
@@ -227,12 +231,12 @@ impl View for Scratch<'_> {
 
     #[inline]
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        let written = self.authorities.written.get(&(account, broker));
+        let written = self.pad.authorities.written.get(&(account, broker));
         written.map_or_else(|| self.find_authority(account, broker).0, |it| it.1)
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
-        let new = self.authorities.written.keys().filter(|key| key.0 == account).map(|key| key.1);
+        let new = self.pad.authorities.written.keys().filter(|key| key.0 == account).map(|key| key.1);
         let brokers = BTreeSet::from_iter(new.chain(self.state.authorized(account))).into_iter();
         self.unguarded(brokers.filter(|&broker| self.authority(account, broker).is_some()).collect())
     }
@@ -244,7 +248,7 @@ impl View for Scratch<'_> {
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
         let with_value = |key| Some((key, self.row(key)?));
         let old = self.state.rows_from(from).find_map(|row| with_value(row.0));
-        let new = self.new_rows.range(from..=from.last()).next().and_then(|&key| with_value(key));
+        let new = self.pad.new_rows.range(from..=from.last()).next().and_then(|&key| with_value(key));
         self.unguarded(old.into_iter().chain(new).min())
     }
 
@@ -274,24 +278,27 @@ impl Scratch<'_> {
                 first.range(count).for_each(|account| self.update(account, asset, |now| now + amount));
             }
             Write::Accounts { first, count, record } => {
-                self.accounts.written.extend(first.range(count).map(|account| (account, (writer, record))));
+                self.pad
+                    .accounts
+                    .written
+                    .extend(first.range(count).map(|account| (account, (writer, record))));
             }
             Write::Authority { account, broker, ref record } => {
-                self.authorities.written.insert((account, broker), (writer, record.as_deref().copied()));
+                self.pad.authorities.written.insert((account, broker), (writer, record.as_deref().copied()));
             }
             Write::Asset { asset, ref record } => {
-                _ = self.assets.written.insert(asset, (writer, record.clone()))
+                _ = self.pad.assets.written.insert(asset, (writer, record.clone()))
             }
             Write::Row(ref row) => {
                 self.used_tables |= 1 << row.key.table as u32;
                 if row.key.table.is_searched() {
                     _ = if row.value.is_empty() {
-                        self.new_rows.remove(&row.key)
+                        self.pad.new_rows.remove(&row.key)
                     } else {
-                        self.new_rows.insert(row.key)
+                        self.pad.new_rows.insert(row.key)
                     };
                 }
-                self.rows.written.insert(row.key, (writer, row.value.clone()));
+                self.pad.rows.written.insert(row.key, (writer, row.value.clone()));
             }
             // Each is its transaction's only write, so the batch goes on as if that had not been sent.
             Write::Rule { .. }
