@@ -13,6 +13,7 @@ mod holder;
 mod memory;
 mod partition;
 mod prefetch;
+mod prepared;
 mod recording;
 mod serial;
 mod shortcuts;
@@ -25,7 +26,8 @@ pub use commitment::{
 };
 pub use holder::Holder;
 pub use memory::prefetch;
-pub use prefetch::{PREFETCH_BATCH, prefetch_length};
+pub use prefetch::PREFETCH_BATCH;
+pub use prepared::{Prepared, Reader, Tables};
 pub use recording::Recording;
 pub use serial::{KnownVerdicts, Serial};
 pub use state::{State, runs};

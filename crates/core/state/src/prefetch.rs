@@ -13,6 +13,8 @@ use crate::{
     holder::{Flag, Holder, Slot},
     memory::{Resizes, Search, ShortBytes, Tree, Trie, prefetch, prefetch_whole, push_if},
     partition::{RowName, place_of},
+    prepared::Reader,
+    shortcuts::Shortcuts,
     state::runs,
 };
 
@@ -20,24 +22,25 @@ use crate::{
 /// stay in the cache.
 pub const PREFETCH_BATCH: usize = 64;
 
-/// How many of the first of some transactions make a batch of that size.
-pub fn prefetch_length(transactions: &[Transaction]) -> usize {
+/// Loads what the first batch of some transactions will touch. Returns how many those are, and where it is.
+pub(crate) fn load_first(reader: Reader<'_>, transactions: &[Transaction]) -> (usize, Loaded) {
     let mut steps = 0;
     let has_room = |transaction: &&Transaction| {
         let before = steps;
         steps += transaction.operation.steps() as usize;
         before < PREFETCH_BATCH
     };
-    transactions.iter().take_while(has_room).count()
+    let batch = &transactions[..transactions.iter().take_while(has_room).count()];
+    (batch.len(), Batch::of_transactions(reader, batch.iter()).load())
 }
 
 impl State {
     /// Gets ready to execute the first of `transactions`, and returns for how many of them it did. This is quicker
     /// than [`Self::prefetch_for`], as it remembers where their balances are.
     pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
-        let batch = &transactions[..prefetch_length(transactions)];
-        self.note(Batch::of_transactions(self, batch.iter()).load());
-        batch.len()
+        let (count, loaded) = load_first(self.reader(), transactions);
+        self.note(loaded);
+        count
     }
 
     /// Gets ready to make a batch of writes.
@@ -50,19 +53,36 @@ impl State {
         Batch::of_writes(self, writes).load();
     }
 
-    /// The same for writes of balances.
-    pub(crate) fn prefetch_changes(&self, balances: &[(AccountId, AssetId, Amount)]) {
-        let slots = self.slots(balances.iter().map(|&(account, asset, _)| (account, (asset, account))));
-        let wanted = Vec::from_iter(slots.map(|(slot, (asset, account))| (&slot.balances, asset, account)));
-        Tree::prefetch_few(wanted.iter().map(|it| it.0));
-        let mut batch = Batch::new(self, 0);
-        batch.load_balances(&wanted);
-        batch.resizes.prefetch();
+    /// Sets balances of this shard, in order. It is quicker than [`Self::apply_all`], and has no tables to warm up.
+    #[expect(unsafe_code, reason = "the addresses outlive the search")]
+    pub fn set_balances(&mut self, balances: &[(AccountId, AssetId, Amount)]) {
+        for balances in balances.chunks(4 * PREFETCH_BATCH) {
+            let slots = self.slots(balances.iter().map(|change| (change.0, change)));
+            let searches = Vec::from_iter(slots.map(|(slot, change)| (&slot.balances, change.1, change)));
+            assert_eq!(searches.len(), balances.len(), "only open accounts change");
+            let (mut found, mut absent) =
+                (Vec::with_capacity(balances.len()), Vec::with_capacity(balances.len()));
+            // The changes of one balance take the same way down, and so stay in order.
+            Tree::find_all(searches, |(leaf, _, change), held| {
+                push_if(!held.is_null(), &mut found, (held, change.2));
+                push_if(held.is_null() | (change.2.0 == 0), &mut absent, (leaf, change, held.is_null()));
+            });
+            let mut batch = Batch::new(self.reader(), 0);
+            absent.iter().for_each(|&(leaf, change, _)| batch.expect_resize(leaf, change.0));
+            batch.resizes.prefetch();
+            let resized = Vec::from_iter(absent.into_iter().map(|(_, change, is_new)| (change, is_new)));
+            // SAFETY: they were just found in this state, which has not changed, and of which nothing is borrowed.
+            found.into_iter().for_each(|(held, amount)| unsafe { *held = amount });
+            // A balance that was found now has its last value, and is removed if that is 0.
+            for (&(account, asset, amount), is_new) in resized {
+                self.update(account, asset, |held| Some(if is_new { amount.0 } else { held }));
+            }
+        }
     }
 
     /// Starts loading what a batch of about [`PREFETCH_BATCH`] transactions will touch.
     pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
-        Batch::of_transactions(self, Vec::from_iter(transactions).iter().copied()).load();
+        Batch::of_transactions(self.reader(), Vec::from_iter(transactions).iter().copied()).load();
     }
 
     /// Starts loading about [`PREFETCH_BATCH`] balances and their neighbours, with their accounts' records.
@@ -96,14 +116,9 @@ impl State {
     }
 
     #[expect(unsafe_code, reason = "the addresses outlive the search")]
-    fn note(&mut self, Loaded { slots, balances, authorities, rows }: Loaded) {
+    fn note(&mut self, loaded: Loaded) {
         // SAFETY: they were just found in this state, every change of which keeps the shortcuts right.
-        unsafe {
-            self.shortcuts.slots.note_all(slots.into_iter().map(|(slot, wanted)| (wanted.account, slot)));
-            self.shortcuts.balances.note_all(&balances);
-            self.shortcuts.authorities.note_all(&authorities);
-            self.shortcuts.rows.note_all(&rows);
-        }
+        unsafe { loaded.note_in(&mut self.shortcuts) }
     }
 
     #[inline]
@@ -127,6 +142,7 @@ struct Wanted {
 /// What is yet to be loaded.
 struct Batch<'a> {
     state: &'a State,
+    shortcuts: &'a Shortcuts,
     touches: Vec<Touch>,
     /// The cash of each one's asset, once that is known.
     cash: Vec<AssetId>,
@@ -138,17 +154,34 @@ struct Batch<'a> {
 }
 
 /// Where things were found.
-struct Loaded {
+pub(crate) struct Loaded {
     slots: Vec<(*const Slot, Wanted)>,
     balances: Vec<((AccountId, AssetId), *mut Amount)>,
     authorities: Vec<((AccountId, BrokerId), *mut Authority)>,
     rows: Vec<(RowKey, *mut ShortBytes)>,
 }
 
+impl Loaded {
+    /// # Safety
+    /// As for [`Addresses::note_all`](crate::shortcuts::Addresses::note_all).
+    #[expect(unsafe_code, reason = "the addresses outlive the search")]
+    pub unsafe fn note_in(self, shortcuts: &mut Shortcuts) {
+        let Self { slots, balances, authorities, rows } = self;
+        // SAFETY: the caller's promise.
+        unsafe {
+            shortcuts.slots.note_all(slots.into_iter().map(|(slot, wanted)| (wanted.account, slot)));
+            shortcuts.balances.note_all(&balances);
+            shortcuts.authorities.note_all(&authorities);
+            shortcuts.rows.note_all(&rows);
+        }
+    }
+}
+
 impl<'a> Batch<'a> {
-    fn new(state: &'a State, touches: usize) -> Self {
+    fn new(Reader { state, shortcuts }: Reader<'a>, touches: usize) -> Self {
         Self {
             state,
+            shortcuts,
             touches: Vec::with_capacity(touches),
             cash: Vec::with_capacity(touches),
             accounts: Vec::with_capacity(2 * touches),
@@ -160,7 +193,7 @@ impl<'a> Batch<'a> {
     }
 
     fn of_writes(state: &'a State, writes: &[Write]) -> Self {
-        let (mut batch, mut assets) = (Self::new(state, writes.len()), Vec::new());
+        let (mut batch, mut assets) = (Self::new(state.reader(), writes.len()), Vec::new());
         let of =
             |account, asset, reach| Touch { accounts: [account; 2], asset, reach, trader: BrokerId::VENUE };
         for write in writes {
@@ -193,10 +226,10 @@ impl<'a> Batch<'a> {
 
     /// Loads the named rows and the assets, which say what is wanted of the accounts.
     fn of_transactions<'t>(
-        state: &'a State,
+        reader @ Reader { state, .. }: Reader<'a>,
         transactions: impl ExactSizeIterator<Item = &'t Transaction> + Clone,
     ) -> Self {
-        let mut batch = Self::new(state, 2 * transactions.len());
+        let mut batch = Self::new(reader, 2 * transactions.len());
         if state.feature_level() > FeatureLevel::FIRST {
             transactions
                 .clone()
@@ -204,7 +237,7 @@ impl<'a> Batch<'a> {
             batch.load_rows();
         }
         transactions.for_each(|transaction| {
-            transaction.for_each_touch(Ranges::Sampled, |key| state.row(key), |touch| batch.want(touch))
+            transaction.for_each_touch(Ranges::Sampled, |key| reader.row(key), |touch| batch.want(touch))
         });
         if !batch.touches.is_empty() {
             batch.accounts.push(Wanted { account: AccountId::FEES, touch: 0 });
@@ -278,7 +311,7 @@ impl<'a> Batch<'a> {
         let mut found = Vec::with_capacity(wanted.len());
         for &search @ (balances, asset, account) in wanted {
             let (known, among_few) =
-                (self.state.shortcuts.balances.find((account, asset)), balances.find_among_few(asset));
+                (self.shortcuts.balances.find((account, asset)), balances.find_among_few(asset));
             let amount = known.max(among_few);
             push_if(!amount.is_null(), &mut found, ((account, asset), amount));
             push_if(amount.is_null(), &mut searches, search);
@@ -299,7 +332,7 @@ impl<'a> Batch<'a> {
         let count = self.authorities.len();
         let (mut found, mut unknown) = (Vec::with_capacity(count), Vec::with_capacity(count));
         for &(account, broker) in &self.authorities {
-            let known = self.state.shortcuts.authorities.find((account, broker));
+            let known = self.shortcuts.authorities.find((account, broker));
             push_if(!known.is_null(), &mut found, ((account, broker), known));
             push_if(known.is_null(), &mut unknown, (account, broker));
         }

@@ -14,7 +14,7 @@ use std::{
 use keelhaul_clearing::{AccountId, Amount, AssetId, Authority, BrokerId, PARTITIONS, RowKey};
 use rustc_hash::FxBuildHasher;
 
-use crate::{holder::Slot, memory::ShortBytes};
+use crate::{holder::Slot, memory::ShortBytes, partition::RUN_ACCOUNTS};
 
 /// A copy of it is empty, as the copy of a state has everything elsewhere.
 #[derive(Default)]
@@ -28,6 +28,16 @@ pub(crate) struct Shortcuts {
 impl Clone for Shortcuts {
     fn clone(&self) -> Self {
         Self::default()
+    }
+}
+
+impl Shortcuts {
+    pub fn forget_all(&mut self) {
+        self.balances.forget_all();
+        self.authorities.forget_all();
+        self.rows.forget_all();
+        (0..u32::from(PARTITIONS))
+            .for_each(|partition| self.slots.forget_beside(AccountId(partition * RUN_ACCOUNTS)));
     }
 }
 
@@ -127,6 +137,10 @@ impl<K: Key, V, const ENTRIES: usize> Addresses<K, V, ENTRIES> {
         if let Some(table) = &mut self.0 {
             table.versions[hash(account, VERSIONS)] += 1;
         }
+    }
+
+    fn forget_all(&mut self) {
+        self.0.iter_mut().for_each(|table| table.versions.iter_mut().for_each(|version| *version += 1));
     }
 
     /// Null if it is not known.

@@ -16,9 +16,10 @@ use keelhaul_rules::Module;
 use crate::{
     PREFETCH_BATCH,
     catalog::Catalog,
-    holder::{Flag, Holder},
+    holder::Holder,
     memory::{ShortBytes, Tree},
     partition::{self, Partition, RUN_ACCOUNTS, RowName, place_of},
+    prepared::Reader,
     shortcuts::Shortcuts,
 };
 
@@ -114,16 +115,6 @@ impl State {
             }
             self.prepare_writes(&batch);
             batch.drain(..).for_each(|write| self.apply(&write));
-        }
-    }
-
-    /// Sets balances of this shard, in order. It is quicker than [`Self::apply_all`], and needs no tables that it would have to warm up.
-    pub fn set_balances(&mut self, balances: &[(AccountId, AssetId, Amount)]) {
-        for batch in balances.chunks(2 * PREFETCH_BATCH) {
-            self.prefetch_changes(batch);
-            batch
-                .iter()
-                .for_each(|&(account, asset, amount)| _ = self.update(account, asset, |_| Some(amount.0)));
         }
     }
 
@@ -295,7 +286,7 @@ impl State {
 
     /// Replaces a balance with what `change` makes of it, unless that is `None`. Returns the new balance.
     #[inline]
-    fn update(
+    pub(crate) fn update(
         &mut self,
         account: AccountId,
         asset: AssetId,
@@ -339,14 +330,9 @@ impl State {
         }
     }
 
-    /// As [`Self::holder`], for an account that was probably prepared.
     #[inline]
-    fn prepared(&self, account: AccountId) -> Option<Holder<'_>> {
-        #[inline(never)]
-        fn search(state: &State, account: AccountId) -> Option<Holder<'_>> {
-            state.holder(account)
-        }
-        self.shortcuts.slots.get(account).map(Holder).or_else(|| search(self, account))
+    pub(crate) fn reader(&self) -> Reader<'_> {
+        Reader { state: self, shortcuts: &self.shortcuts }
     }
 
     #[inline]
@@ -376,7 +362,7 @@ impl State {
     }
 
     #[inline]
-    fn given_by(&self, account: AccountId) -> Option<&Tree<BrokerId, Authority>> {
+    pub(crate) fn given_by(&self, account: AccountId) -> Option<&Tree<BrokerId, Authority>> {
         self.partition_of(account)?.authorities().get(place_of(account))
     }
 
@@ -400,22 +386,8 @@ impl State {
 
     /// The rows with a key's table and owner.
     #[inline]
-    fn rows_beside(&self, key: RowKey) -> Option<&Tree<RowName, ShortBytes>> {
+    pub(crate) fn rows_beside(&self, key: RowKey) -> Option<&Tree<RowName, ShortBytes>> {
         self.partition_of(key.home())?.rows(key.table)?.get(place_of(key.home()))
-    }
-
-    /// The search is kept out of the code of every leg, which in most venues never needs it.
-    #[inline(never)]
-    fn find_row(&self, key: RowKey) -> Option<&[u8]> {
-        match Flag::rows(key.table) {
-            Some(flag) if !self.prepared(key.home())?.0.has(flag) => None,
-            _ => self
-                .shortcuts
-                .rows
-                .get(key)
-                .or_else(|| self.rows_beside(key)?.get(key.into()))
-                .map(ShortBytes::as_slice),
-        }
     }
 }
 
@@ -470,16 +442,12 @@ impl View for State {
 
     #[inline]
     fn account(&self, account: AccountId) -> Option<Account> {
-        self.prepared(account).map(Holder::record)
+        self.reader().account(account)
     }
 
     #[inline]
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
-        self.shortcuts
-            .authorities
-            .get((account, broker))
-            .or_else(|| self.given_by(account)?.get(broker))
-            .copied()
+        self.reader().authority(account, broker)
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
@@ -488,7 +456,7 @@ impl View for State {
 
     #[inline]
     fn row(&self, key: RowKey) -> Option<&[u8]> {
-        if self.uses(key.table) { self.find_row(key) } else { None }
+        self.reader().row(key)
     }
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
@@ -497,8 +465,7 @@ impl View for State {
 
     #[inline]
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        let searched = || self.prepared(account).map_or(Amount(0), |holder| holder.balance(asset));
-        self.shortcuts.balances.get((account, asset)).copied().unwrap_or_else(searched)
+        self.reader().balance(account, asset)
     }
 
     #[inline]

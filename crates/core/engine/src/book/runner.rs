@@ -13,12 +13,12 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::brokers::Brokers;
 use keelhaul_rules::{Arguments, Module, Verdict};
-use keelhaul_state::{State, prefetch_length};
+use keelhaul_state::State;
 
 use super::{
     cells::{Cells, RecordCell},
     plans::{Effect, Guard, Mark, Plan, Plans},
-    scratch::{Balance, Origin, Pad, Scratch},
+    scratch::{Origin, Pad, Scratch},
 };
 use crate::{
     traces::{Cursor, Traces},
@@ -51,8 +51,7 @@ pub(super) fn run(
     let mut loaded = 0;
     for (place, transaction) in transactions.iter().enumerate() {
         if place == loaded {
-            loaded += prefetch_length(&transactions[place..]);
-            state.prefetch_for(&transactions[place..loaded]);
+            loaded += view.scratch.prepared.prepare(&transactions[place..]);
         }
         (view.scratch.writer, verdicts.seq) = (place as u32, Seq(first.0 + place as u64));
         each.push(view.plan(transaction, &mut verdicts));
@@ -153,17 +152,18 @@ impl Recorder<'_> {
 
     /// Guards that a balance could now be lower by `below`, or higher by `above`, and no more.
     #[inline]
-    fn guard(&self, (cell, balance): (u32, Balance), below: u64, above: u64) {
-        let Amount(before) = balance.before(self.scratch.writer);
+    fn guard(&self, cell: u32, below: u64, above: u64) {
+        let Amount(before) = self.scratch.before(cell);
         let (least, most) = (Amount(before.saturating_sub(below)), Amount(before.saturating_add(above)));
         self.guards.borrow_mut().push(Guard::Balance { cell, least, most });
     }
 
     #[inline]
-    fn compare(&self, found @ (_, Balance { now, .. }): (u32, Balance), amount: Amount) -> bool {
+    fn compare(&self, cell: u32, amount: Amount) -> bool {
+        let now = self.scratch.now(cell);
         match now.0.checked_sub(amount.0) {
-            Some(spare) => self.guard(found, spare, u64::MAX),
-            None => self.guard(found, u64::MAX, amount.0 - now.0 - 1),
+            Some(spare) => self.guard(cell, spare, u64::MAX),
+            None => self.guard(cell, u64::MAX, amount.0 - now.0 - 1),
         }
         now >= amount
     }
@@ -239,21 +239,20 @@ impl View for Recorder<'_> {
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        let found = self.scratch.read_balance(account, asset);
-        self.guard(found, 0, 0);
-        found.1.now
+        let cell = self.scratch.cell(account, asset);
+        self.guard(cell, 0, 0);
+        self.scratch.now(cell)
     }
 
     #[inline]
     fn holds(&self, account: AccountId, asset: AssetId, amount: Amount) -> bool {
-        self.compare(self.scratch.read_balance(account, asset), amount)
+        self.compare(self.scratch.cell(account, asset), amount)
     }
 
     #[inline]
     fn try_leg(&mut self, Leg { from, to, asset, amount }: Leg) -> bool {
-        let [payer @ (from, _), (to, _)] =
-            [from, to].map(|account| self.scratch.read_balance(account, asset));
-        let is_covered = self.compare(payer, amount);
+        let (from, to) = (self.scratch.cell(from, asset), self.scratch.cell(to, asset));
+        let is_covered = self.compare(from, amount);
         if is_covered {
             self.scratch.shift(from, to, amount);
             self.effects.push(Effect::Leg { from, to, amount });

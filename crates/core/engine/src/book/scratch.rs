@@ -14,7 +14,7 @@ use keelhaul_clearing::{
     RowValue, RuleId, View, Write,
 };
 use keelhaul_rules::Module;
-use keelhaul_state::State;
+use keelhaul_state::{Prepared, State, Tables};
 
 use super::cells::{Cells, Column, Globals, Holding, Kind, RecordCell};
 
@@ -52,30 +52,29 @@ impl<K: Copy + Eq + Hash, Found, Written> Records<K, Found, Written> {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Balance {
+struct Balance {
     found: Amount,
-    pub now: Amount,
+    now: Amount,
     /// What it was before the last transaction that changed it.
     before: Amount,
     writer: Writer,
 }
 
 impl Balance {
-    /// What it was when the present transaction began.
     #[inline]
-    pub fn before(&self, present: Writer) -> Amount {
+    fn before(&self, present: Writer) -> Amount {
         if self.writer == present { self.before } else { self.now }
     }
 
     #[inline]
     fn set(&mut self, now: Amount, writer: Writer) {
-        *self = Self { found: self.found, now, before: self.before(writer), writer };
+        (self.before, self.now, self.writer) = (self.before(writer), now, writer);
     }
 }
 
 pub(super) struct Scratch<'a> {
-    pub state: &'a State,
+    state: &'a State,
+    pub prepared: Prepared<'a>,
     /// Who is noted as having made each write.
     pub writer: Writer,
     /// Whether anything was read or written for which there is no guard.
@@ -87,6 +86,7 @@ pub(super) struct Scratch<'a> {
 /// The memory that a runner keeps from one batch to the next. It is empty between them.
 #[derive(Default)]
 pub(super) struct Pad {
+    tables: Tables,
     balances: RefCell<Column<Holding, Balance>>,
     accounts: Records<AccountId, Option<Account>, Account>,
     assets: Records<AssetId, (), Box<Asset>>,
@@ -100,12 +100,14 @@ impl<'a> Scratch<'a> {
     /// No transaction has this place.
     pub const NOBODY: Writer = Writer::MAX;
 
-    pub fn new(state: &'a State, pad: Pad) -> Self {
-        Self { state, writer: 0, is_blind: false.into(), pad, used_tables: state.used_tables() }
+    pub fn new(state: &'a State, mut pad: Pad) -> Self {
+        let prepared = Prepared::new(state, std::mem::take(&mut pad.tables));
+        Self { state, prepared, writer: 0, is_blind: false.into(), pad, used_tables: state.used_tables() }
     }
 
     pub fn finish(self) -> (Cells, Pad) {
-        let Self { state, mut pad, .. } = self;
+        let Self { state, prepared, mut pad, .. } = self;
+        pad.tables = prepared.into_tables();
         let cells = Cells {
             globals: Globals::of(state),
             balances: pad.balances.get_mut().take(|balance| balance.found),
@@ -118,14 +120,25 @@ impl<'a> Scratch<'a> {
         (cells, pad)
     }
 
+    /// The place of a balance's cell.
     #[inline]
-    pub fn read_balance(&self, account: AccountId, asset: AssetId) -> (u32, Balance) {
-        let mut balances = self.pad.balances.borrow_mut();
-        let cell = balances.place_or_add(Holding::new(account, asset), || {
-            let found = self.state.balance(account, asset);
+    pub fn cell(&self, account: AccountId, asset: AssetId) -> u32 {
+        self.pad.balances.borrow_mut().place_or_add(Holding::new(account, asset), || {
+            let found = self.prepared.reader().balance(account, asset);
             Balance { found, now: found, before: found, writer: Self::NOBODY }
-        });
-        (cell as u32, balances.values[cell])
+        }) as u32
+    }
+
+    /// What a cell holds now.
+    #[inline]
+    pub fn now(&self, cell: u32) -> Amount {
+        self.pad.balances.borrow().values[cell as usize].now
+    }
+
+    /// What it held when the present transaction began.
+    #[inline]
+    pub fn before(&self, cell: u32) -> Amount {
+        self.pad.balances.borrow().values[cell as usize].before(self.writer)
     }
 
     /// Moves an amount from a cell that holds it.
@@ -139,15 +152,18 @@ impl<'a> Scratch<'a> {
     }
 
     fn update(&mut self, account: AccountId, asset: AssetId, change: impl FnOnce(Amount) -> Amount) {
-        let (cell, Balance { now, .. }) = self.read_balance(account, asset);
-        self.pad.balances.get_mut().values[cell as usize].set(change(now), self.writer);
+        let cell = self.cell(account, asset);
+        let balance = &mut self.pad.balances.get_mut().values[cell as usize];
+        balance.set(change(balance.now), self.writer);
     }
 
     #[inline]
     pub fn read_account(&self, account: AccountId) -> (Option<Account>, Origin) {
         match self.pad.accounts.written.get(&account) {
             Some(&(writer, record)) => (Some(record), Origin::Batch(writer)),
-            None => self.pad.accounts.find(Kind::Account, account, || self.state.account(account)),
+            None => {
+                self.pad.accounts.find(Kind::Account, account, || self.prepared.reader().account(account))
+            }
         }
     }
 
@@ -162,7 +178,9 @@ impl<'a> Scratch<'a> {
     /// An authority as the state has it.
     #[inline]
     pub fn find_authority(&self, account: AccountId, broker: BrokerId) -> (Option<Authority>, Origin) {
-        self.pad.authorities.find(Kind::Mandate, (account, broker), || self.state.authority(account, broker))
+        self.pad
+            .authorities
+            .find(Kind::Mandate, (account, broker), || self.prepared.reader().authority(account, broker))
     }
 
     #[inline]
@@ -180,7 +198,7 @@ impl<'a> Scratch<'a> {
         match self.pad.rows.written.get(&key) {
             Some((writer, value)) => (Some(&value[..]).filter(|it| !it.is_empty()), Origin::Batch(*writer)),
             None => {
-                let (row, mut found) = (self.state.row(key), self.pad.rows.found.borrow_mut());
+                let (row, mut found) = (self.prepared.reader().row(key), self.pad.rows.found.borrow_mut());
                 (row, Origin::State(Kind::Row.at(found.place_or_add(key, || row.unwrap_or_default().into()))))
             }
         }
@@ -253,15 +271,15 @@ impl View for Scratch<'_> {
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
-        self.read_balance(account, asset).1.now
+        self.now(self.cell(account, asset))
     }
 
     fn try_leg(&mut self, Leg { from, to, asset, amount }: Leg) -> bool {
-        let (payer, Balance { now, .. }) = self.read_balance(from, asset);
-        if now >= amount {
-            self.shift(payer, self.read_balance(to, asset).0, amount);
+        let is_covered = self.balance(from, asset) >= amount;
+        if is_covered {
+            self.shift(self.cell(from, asset), self.cell(to, asset), amount);
         }
-        now >= amount
+        is_covered
     }
 
     fn write(&mut self, write: Write) {
