@@ -4,6 +4,7 @@ mod blocks;
 mod differential;
 mod disturbances;
 mod forecast;
+mod plans;
 mod speculator;
 mod swarm;
 mod undo;

@@ -1,0 +1,88 @@
+//! Batches whose runners all read the state from before the first, in cases that random traffic seldom makes.
+
+use keelhaul_clearing::{Seq, Status, Transaction, json};
+use keelhaul_engine::{Book, Engine, Sharding, Totals, Waiting, Workers};
+use keelhaul_state::Serial;
+
+use crate::differential::pack;
+
+const SETUP: &str = r#"
+    {"op":"set_date","date":"2030-01-01"}
+    {"op":"set_feature_level","level":4}
+    {"op":"open_accounts","first":1,"count":3,"broker":1}
+    {"op":"open_accounts","first":4,"count":1,"broker":2}
+    {"op":"list_asset","asset":1,"symbol":"C","kind":"cash"}
+    {"op":"list_asset","asset":2,"symbol":"F","kind":"fund","cash":1,"issuer":3,"price":1000000}
+    {"op":"issue","asset":1,"first":1,"count":4,"amount":1000}
+    {"op":"issue","asset":2,"first":4,"amount":1000}
+    {"op":"set_authority","account":4,"broker":1,"allowed":true,"limit":100}"#;
+
+fn parse(lines: &str) -> Vec<Transaction> {
+    lines.trim().lines().map(|line| json::parse(line.trim().as_bytes(), None).unwrap()).collect()
+}
+
+/// Holds traffic to serial execution, in batches of a size. Returns each one's status.
+fn run(setup: &str, traffic: &[String], batch_size: usize) -> (Vec<Status>, Totals) {
+    let (mut serial, traffic) = (Serial::new(), parse(&traffic.join("\n")));
+    assert!(serial.execute_all(&parse(setup)).iter().all(|outcome| outcome.status == Status::Ok));
+    let (mut book, mut waiting) = (Book::new(serial.state().clone()), Waiting::after(Seq(0)));
+    let mut engine = Engine::new(Workers::simulated(9.try_into().unwrap(), 0));
+    engine.sharding = Sharding::new(batch_size, 0, 0);
+    waiting.push(traffic.clone());
+    while !waiting.front().is_empty() {
+        engine.expect(&mut book, &waiting, Seq(u64::MAX));
+        let first = waiting.seqs().start;
+        let executed = engine.step(&mut book, first, waiting.front()).executed as u64;
+        waiting.pass(Seq(first.0 + executed - 1), &mut Vec::new());
+    }
+    let outcomes = Vec::from_iter(pack(&mut engine, &[traffic.len()])[0].outcomes.iter());
+    assert_eq!(outcomes, serial.execute_all(&traffic));
+    assert!(book.whole().writes().eq(serial.state().writes()));
+    (outcomes.iter().map(|outcome| outcome.status).collect(), engine.totals())
+}
+
+fn trade(by: &str, quantity: u32) -> String {
+    format!(r#"{{"op":"trade",{by}"buyer":1,"seller":4,"asset":2,"quantity":{quantity},"price":1000000}}"#)
+}
+
+fn transfer(from: u32, to: u32, amount: u32) -> String {
+    format!(r#"{{"op":"transfer","by":1,"from":{from},"to":{to},"asset":1,"amount":{amount}}}"#)
+}
+
+fn instruct(by: u32, reference: u32) -> String {
+    format!(
+        r#"{{"op":"instruct","by":{by},"seller":1,"buyer":2,"ref":{reference},"asset":2,"quantity":1,"cash_amount":1,"settle_date":"2030-01-01"}}"#
+    )
+}
+
+#[test]
+fn a_groups_trades_together_must_fit_what_is_left_of_a_limit() {
+    let group = format!(r#"{{"op":"atomic","by":1,"txs":[{},{}]}}"#, trade("", 40), trade("", 40));
+    for (earlier, status, planned) in [(20, Status::Ok, 2), (21, Status::OverLimit, 1)] {
+        let (statuses, totals) = run(SETUP, &[trade(r#""by":1,"#, earlier), group.clone()], 1);
+        assert_eq!((statuses, totals.planned), (vec![Status::Ok, status], planned));
+    }
+}
+
+#[test]
+fn the_first_reservation_of_all_binds_a_transfer_whose_runner_saw_it_fail() {
+    let reserve = r#"{"op":"reserve","account":1,"ref":1,"to":2,"asset":1,"amount":1001}"#.to_owned();
+    let (statuses, _) = run(SETUP, &[transfer(2, 1, 1), transfer(2, 3, 1), reserve, transfer(1, 2, 1)], 2);
+    assert_eq!(statuses, [Status::Ok, Status::Ok, Status::Ok, Status::InsufficientFunds]);
+}
+
+#[test]
+fn a_busy_balance_limit_or_count_spoils_no_plan_until_it_runs_out() {
+    let setup = [SETUP, r#"{"op":"set_open_limit","broker":1,"limit":90}"#, &instruct(0, 1000)].join("\n");
+    let traffic = |count| {
+        Vec::from_iter(
+            (0..count).flat_map(|it| [trade(r#""by":1,"#, 1), transfer(2, 1, 1), instruct(1, it + 1)]),
+        )
+    };
+    let (statuses, totals) = run(&setup, &traffic(90), 16);
+    assert!(statuses.iter().all(|&status| status == Status::Ok));
+    assert_eq!((totals.planned, totals.far_reads), (3 * 90, 0));
+
+    let (statuses, _) = run(&setup, &traffic(120), 16);
+    assert_eq!(statuses.iter().filter(|&&status| status == Status::OverLimit).count(), 20 + 30);
+}
