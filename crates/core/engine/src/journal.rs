@@ -191,12 +191,8 @@ impl Journal {
                 Effect::Charge(_) => {}
                 Effect::Rare => {
                     if let Some(RareEffect::Write(write, .., replaced)) = rare.next_back() {
-                        state.apply(
-                            &replaced
-                                .clone()
-                                .expect("they can be undone")
-                                .restored(write.boxed().into_owned()),
-                        );
+                        let write = write.boxed().into_owned();
+                        state.apply(&replaced.clone().expect("they can be undone").restored(write));
                     }
                 }
             }

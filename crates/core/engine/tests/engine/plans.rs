@@ -1,6 +1,6 @@
 //! Batches whose runners all read the state from before the first, in cases that random traffic seldom makes.
 
-use keelhaul_clearing::{Seq, Status, Transaction, json};
+use keelhaul_clearing::{BrokerId, Seq, Status, Transaction, json};
 use keelhaul_engine::{Book, Engine, Sharding, Totals, Waiting, Workers};
 use keelhaul_state::Serial;
 
@@ -18,7 +18,11 @@ const SETUP: &str = r#"
     {"op":"set_authority","account":4,"broker":1,"allowed":true,"limit":100}"#;
 
 fn parse(lines: &str) -> Vec<Transaction> {
-    lines.trim().lines().map(|line| json::parse(line.trim().as_bytes(), None).unwrap()).collect()
+    lines
+        .trim()
+        .lines()
+        .map(|line| json::parse(line.trim().as_bytes(), Some(BrokerId::VENUE)).unwrap())
+        .collect()
 }
 
 /// Holds traffic to serial execution, in batches of a size. Returns each one's status.
