@@ -23,7 +23,11 @@ use keelhaul_sequencing::{Admission, Authorizer, Credentials, Examined, Registry
 use parking_lot::{Mutex, MutexGuard};
 
 use self::copies::{Copied, Copies};
-use crate::{entry::NumberedEntry, pipeline::Pipeline};
+use crate::{
+    entry::NumberedEntry,
+    pipeline::Pipeline,
+    sieve::{Sieve, Sifted},
+};
 
 /// A batch ends with the entry that brings it to this weight. It takes several times as long as waking a worker does.
 const BATCH_WEIGHT: usize = 4096;
@@ -72,6 +76,7 @@ pub(crate) struct Intake {
 struct Decoded {
     entries: Vec<(LogIndex, LogEntry)>,
     transactions: Vec<Transaction>,
+    sifted: Sifted,
     /// How many of those each request has, and what it needs.
     requests: Vec<(usize, Examined)>,
     failure: Option<Fatal>,
@@ -83,6 +88,7 @@ struct Taken {
     entries: Vec<NumberedEntry>,
     /// Their transactions that were given sequence numbers.
     transactions: Vec<Transaction>,
+    sifted: Option<Sifted>,
     copied: Option<Copied>,
     failure: Option<Fatal>,
 }
@@ -132,7 +138,10 @@ impl Intake {
         while let Some((batch, weight)) = next_batch(&mut blocks, weight_of, COPIES_WEIGHT) {
             let numbering = Arc::clone(&pipeline.numbering);
             let decode = move || Copies::of(&batch, taken);
-            let admit = move |keys: &mut Authorizer, it: Copies| it.admit(source, epoch, keys, &numbering);
+            let sieve = Arc::clone(&pipeline.kept.sieve);
+            let admit = move |keys: &mut Authorizer, it: Copies| {
+                it.admit(source, epoch, keys, &numbering).sifted_by(&sieve)
+            };
             (self.weight, self.copies_count) = (self.weight + weight, self.copies_count + 1);
             if is_direct {
                 let taken = admit(&mut self.lane.lock(), decode());
@@ -173,7 +182,8 @@ impl Intake {
         if self.under_way.is_empty() && !workers.pay_for(self.weight) {
             for _ in 0..OWN_BATCHES_MAX {
                 let Some((batch, weight)) = self.next_batch() else { break };
-                let taken = Decoded::of(batch).admit(&self.lane.lock(), &pipeline.numbering);
+                let taken =
+                    Decoded::of(batch, &pipeline.kept.sieve).admit(&self.lane.lock(), &pipeline.numbering);
                 self.hand_on(taken, weight, pipeline);
             }
         } else if !self.received.is_empty() {
@@ -183,8 +193,11 @@ impl Intake {
                 && let Some((batch, weight)) = self.next_batch()
             {
                 let numbering = Arc::clone(&pipeline.numbering);
-                let admit = move |keys: &mut Authorizer, decoded: Decoded| decoded.admit(keys, &numbering);
-                self.under_way.push_back((self.lane.ask_after(|| Decoded::of(batch), admit), weight));
+                let [sieve, same] = [(); 2].map(|()| Arc::clone(&pipeline.kept.sieve));
+                let admit =
+                    move |keys: &mut Authorizer, it: Decoded| it.admit(keys, &numbering).sifted_by(&same);
+                self.under_way
+                    .push_back((self.lane.ask_after(move || Decoded::of(batch, &sieve), admit), weight));
                 self.next_batch_at = now + BATCH_GAP;
             }
             workers.scheduler().share();
@@ -221,12 +234,12 @@ impl Intake {
     }
 
     fn hand_on(&mut self, taken: Taken, weight: usize, to: &mut Pipeline) {
-        let Taken { entries, transactions, copied, failure } = taken;
+        let Taken { entries, transactions, sifted, copied, failure } = taken;
         self.weight -= weight;
         self.copies_count -= usize::from(copied.is_some());
         self.copied.extend(copied);
         self.fail(failure);
-        to.append(entries, transactions);
+        to.append(entries, transactions, sifted);
     }
 
     fn fail(&mut self, failure: Option<Fatal>) {
@@ -252,8 +265,15 @@ fn next_batch<T>(
     (weight > 0).then_some((batch, weight))
 }
 
+impl Taken {
+    fn sifted_by(mut self, sieve: &Sieve) -> Self {
+        self.sifted.get_or_insert_with(|| sieve.sift(&self.transactions));
+        self
+    }
+}
+
 impl Decoded {
-    fn of(batch: Vec<(LogIndex, EncodedEntry)>) -> Self {
+    fn of(batch: Vec<(LogIndex, EncodedEntry)>, sieve: &Sieve) -> Self {
         let mut entries = Vec::with_capacity(batch.len());
         let decode =
             |(index, entry): (_, EncodedEntry)| entry.decode().map(|entry| entries.push((index, entry)));
@@ -265,7 +285,7 @@ impl Decoded {
             let examined = Examined::of(request, |it| transactions.push(it));
             (transactions.len() - before, examined)
         }));
-        Self { entries, transactions, requests, failure }
+        Self { entries, sifted: sieve.sift(&transactions), transactions, requests, failure }
     }
 
     fn admit(self, keys: &Authorizer, numbering: &Mutex<Numbering>) -> Taken {
@@ -299,6 +319,7 @@ impl Decoded {
             drop(are_sequenced);
             taken.entries.extend(entry);
         }
+        taken.sifted = (kept == read).then_some(self.sifted);
         taken.transactions.truncate(kept);
         taken
     }

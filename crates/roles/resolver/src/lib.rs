@@ -43,6 +43,7 @@ mod read_service;
 mod recent_requests;
 mod rule_list;
 mod settings;
+mod sieve;
 mod strikes;
 mod subscription;
 mod turn;

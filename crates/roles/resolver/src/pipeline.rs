@@ -27,6 +27,7 @@ use crate::{
     entry::{Milestone, NumberedEntry},
     intake::Numbering,
     rule_list::RuleList,
+    sieve::{Kept, Sifted},
     validator::Validator,
 };
 
@@ -56,6 +57,8 @@ pub(crate) struct Pipeline {
     /// The transactions after `executed`.
     transactions: Waiting,
     spent: Vec<Slice>,
+    /// Those of the waiting ones that have anything to do with rules.
+    pub kept: Kept,
     pub rule_list: RuleList,
     /// The rulings that were taken in and are yet to be obeyed, which must be done before the next step.
     pub rulings: VecDeque<(LogIndex, Ruling)>,
@@ -67,6 +70,7 @@ impl Pipeline {
     pub fn new(state: State, registry: Registry) -> Self {
         let position = registry.position();
         Self {
+            kept: Kept::new(state.catalog()),
             rule_list: RuleList::new(&state, position.seq),
             latest: Milestone::of(&registry),
             rulings: VecDeque::new(),
@@ -138,8 +142,14 @@ impl Pipeline {
     }
 
     /// Takes in the entries that were admitted next, with their transactions that were given numbers.
-    pub fn append(&mut self, entries: Vec<NumberedEntry>, transactions: Vec<Transaction>) {
+    pub fn append(
+        &mut self,
+        entries: Vec<NumberedEntry>,
+        transactions: Vec<Transaction>,
+        sifted: Option<Sifted>,
+    ) {
         entries.into_iter().for_each(|entry| self.push_entry(entry));
+        self.kept.push(self.transactions.seqs().end, &transactions, sifted);
         self.transactions.push(transactions);
     }
 
@@ -214,9 +224,8 @@ impl Pipeline {
 
     /// Moves on past the next transactions, whose effects the state now has.
     fn pass(&mut self, count: usize) {
-        let passed = self.transactions.iter(Seq(0)..Seq(self.executed.0 + 1 + count as u64));
-        self.rule_list.note(self.executed, passed, self.book.catalog());
         self.executed.0 += count as u64;
+        self.rule_list.note(self.kept.pass(self.executed), self.book.catalog());
         self.transactions.pass(self.executed, &mut self.spent);
     }
 

@@ -5,12 +5,9 @@ use std::{
     ops::Bound::{Excluded, Unbounded},
 };
 
-use keelhaul_clearing::{AssetId, BrokerId, Operation, RuleId, Seq, Transaction};
+use keelhaul_clearing::{AssetId, RuleId, Seq};
 use keelhaul_protocol::results::rule_list::{RuleCursor, RulePage};
 use keelhaul_state::{Catalog, State};
-
-/// A filter of 512 KiB is wrong about one asset in twenty, where 200,000 have a rule.
-const FILTER_BITS: u32 = 22;
 
 /// Trees, unlike hash tables, never stop the thread to grow.
 pub(crate) struct RuleList {
@@ -19,48 +16,20 @@ pub(crate) struct RuleList {
     /// Each asset's rule and `cost_max`, by its last `set_rule`.
     by_change: BTreeMap<(Seq, AssetId), (RuleId, u32)>,
     changed_at: BTreeMap<AssetId, Seq>,
-    /// A bit for the hash of each of those assets.
-    filter: Vec<u64>,
-}
-
-/// An asset's word of the filter, and its bit there.
-#[inline]
-fn filter_place(asset: AssetId) -> (usize, u64) {
-    let hash = asset.0.wrapping_mul(0x9e37_79b9) >> (u32::BITS - FILTER_BITS);
-    ((hash / u64::BITS) as usize, 1 << (hash % u64::BITS))
 }
 
 impl RuleList {
     pub fn new(state: &State, loaded: Seq) -> Self {
         let with_rules = state.catalog().assets().filter(|(_, record)| record.rule != RuleId::NONE);
-        let by_change: BTreeMap<_, _> =
+        let by_change =
             with_rules.map(|(asset, record)| ((loaded, asset), (record.rule, record.cost_max))).collect();
-        let mut filter = vec![0; (1 << FILTER_BITS) / u64::BITS as usize];
-        by_change.keys().map(|&(_, asset)| filter_place(asset)).for_each(|(word, bit)| filter[word] |= bit);
-        Self { loaded, by_change, changed_at: BTreeMap::new(), filter }
+        Self { loaded, by_change, changed_at: BTreeMap::new() }
     }
 
-    /// False only if the asset has no rule. It is far quicker than the catalog.
-    #[inline]
-    pub fn may_have(&self, asset: AssetId) -> bool {
-        let (word, bit) = filter_place(asset);
-        self.filter[word] & bit != 0
-    }
-
-    /// Notes the transactions that follow `before`, which have just brought about `catalog`.
-    pub fn note<'a>(
-        &mut self,
-        before: Seq,
-        transactions: impl Iterator<Item = &'a Transaction>,
-        catalog: &Catalog,
-    ) {
-        for (seq, transaction) in (before.0 + 1..).map(Seq).zip(transactions) {
-            if let Operation::SetRule { asset, .. } = transaction.operation
-                && transaction.by == BrokerId::VENUE
-                && let Some(record) = catalog.asset(asset)
-            {
-                let (word, bit) = filter_place(asset);
-                self.filter[word] |= bit;
+    /// Notes each `set_rule` of the transactions that have just brought about `catalog`.
+    pub fn note(&mut self, changes: impl Iterator<Item = (Seq, AssetId)>, catalog: &Catalog) {
+        for (seq, asset) in changes {
+            if let Some(record) = catalog.asset(asset) {
                 let earlier = self.changed_at.insert(asset, seq).unwrap_or(self.loaded);
                 self.by_change.remove(&(earlier, asset));
                 self.by_change.insert((seq, asset), (record.rule, record.cost_max));
@@ -116,8 +85,7 @@ fn pages_from_either_resolver_add_up_to_the_rules_in_force_while_those_change() 
         let (asset, rule) = (AssetId(random.random_range(0..20)), RuleId(random.random_range(0..3)));
         let record = Box::new(keelhaul_clearing::Asset { rule, ..state.asset(asset).unwrap().clone() });
         state.apply(&Write::Asset { asset, record });
-        let change = parse(&format!(r#"{{"op":"set_rule","asset":{},"rule":{}}}"#, asset.0, rule.0));
-        lists.iter_mut().for_each(|list| list.note(Seq(seq.0 - 1), [&change].into_iter(), state.catalog()));
+        lists.iter_mut().for_each(|list| list.note([(seq, asset)].into_iter(), state.catalog()));
         if random.random_ratio(1, 50) {
             lists[random.random_range(0..2)] = RuleList::new(&state, seq);
         }
@@ -129,7 +97,6 @@ fn pages_from_either_resolver_add_up_to_the_rules_in_force_while_those_change() 
         if page.digest.is_some() {
             let in_force = state.catalog().assets().map(|(asset, it)| (asset, it.rule));
             assert_eq!(known, in_force.filter(|it| it.1 != RuleId::NONE).collect());
-            assert!(known.keys().all(|&asset| lists.iter().all(|list| list.may_have(asset))));
             whole_count += usize::from(page.assets.len() == 1);
         }
     }

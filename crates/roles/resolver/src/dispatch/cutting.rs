@@ -6,6 +6,7 @@
 use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction};
 use keelhaul_engine::{Book, STEP_MAX};
 use keelhaul_protocol::Time;
+use keelhaul_state::prefetch;
 
 use super::{
     Dispatcher, PATIENCE,
@@ -135,26 +136,15 @@ impl Dispatcher {
         self.cursor = self.cursor.max(to);
     }
 
-    /// Lists the next few transactions that must be looked at, and starts loading what that takes. Those between them
-    /// only move assets without rules. The last of the list is as far as it went.
+    /// Lists the next few transactions that must be looked at, and starts loading what that takes. The last of the list is
+    /// as far as it went.
     fn sift(&self, through: Seq, pipeline: &Pipeline, costs: &CostEstimator, sifted: &mut Vec<Seq>) {
-        let (upcoming, takes_all) =
-            (Upcoming { pipeline, uncommitted: &self.sender.uncommitted }, costs.expects_rules());
-        let mut found = Vec::with_capacity(SIFTED_MAX);
+        let upcoming = Upcoming { pipeline, uncommitted: &self.sender.uncommitted };
         sifted.clear();
-        upcoming.visit_after(self.cursor, through, |seq, transaction| {
-            let is_wanted = match transaction.movements() {
-                [] => true,
-                movements => movements.iter().any(|it| pipeline.rule_list.may_have(it.asset())),
-            };
-            if !(is_wanted || takes_all || seq == through) {
-                return true;
-            }
-            sifted.push(seq);
-            found.push(transaction);
-            found.len() < SIFTED_MAX && !matches!(transaction.operation, Operation::SetRule { .. })
-        });
-        costs.prefetch(found.into_iter(), pipeline.book.catalog());
+        sifted.extend(upcoming.kept(self.cursor, Seq(through.0 - 1)).chain([through]).take(SIFTED_MAX));
+        let transactions = Vec::from_iter(sifted.iter().map(|&seq| upcoming.get(seq)));
+        transactions.iter().for_each(|&transaction| prefetch(transaction));
+        costs.prefetch(transactions.into_iter(), pipeline.book.catalog());
     }
 
     /// Adds a transaction to the open chunk, or notes what later chunks need of it. False if it must wait to be committed.
@@ -175,7 +165,7 @@ impl Dispatcher {
                 self.sender.catalog_changes.lock().push_install(seq, transaction);
             }
         }
-        self.sender.rows.expect(seq, transaction, pipeline);
+        self.sender.rows.expect(seq, transaction, pipeline.book.catalog());
         if changes_catalog(transaction) {
             if let Operation::SetRule { asset, rule, .. } = transaction.operation {
                 validator.cost_estimator.expect_rule(seq, asset, rule);

@@ -132,17 +132,10 @@ impl<'a> Upcoming<'a> {
         slices
     }
 
-    /// Shows `visit` those that follow one, in order, for as long as it says to go on.
-    #[inline]
-    pub fn visit_after(self, after: Seq, through: Seq, mut visit: impl FnMut(Seq, &'a Transaction) -> bool) {
-        let Uncommitted { after: committed, transactions, .. } = self.uncommitted;
-        let mut seq = after;
-        let mut next = |transaction| {
-            seq.0 += 1;
-            visit(seq, transaction)
-        };
-        let [start, end] = [after, through].map(|seq| seq.0.saturating_sub(committed.0) as usize);
-        _ = self.pipeline.waiting().iter(Seq(after.0 + 1)..Seq(through.min(*committed).0 + 1)).all(&mut next)
-            && transactions.range(start..end).all(next);
+    /// Those after one and through another that may have anything to do with rules.
+    pub fn kept(self, after: Seq, through: Seq) -> impl Iterator<Item = Seq> {
+        let committed = self.uncommitted.after;
+        let kept = self.pipeline.kept.within(Seq(after.0 + 1)..Seq(through.min(committed).0 + 1));
+        kept.chain((after.max(committed).0 + 1..=through.0).map(Seq))
     }
 }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use keelhaul_clearing::{Row, RowKey, RowValue, RuleId, Seq, Transaction, View};
 use keelhaul_engine::Book;
+use keelhaul_state::Catalog;
 
 use super::upcoming::Upcoming;
-use crate::pipeline::Pipeline;
 
 /// The instructions and reservations that are in the log but not yet in the state, where their assets have rules.
 #[derive(Default)]
@@ -17,11 +17,8 @@ pub(super) struct UpcomingRows {
 
 impl UpcomingRows {
     #[inline]
-    pub fn expect(&mut self, seq: Seq, transaction: &Transaction, pipeline: &Pipeline) {
-        let has_rule = |asset| {
-            pipeline.rule_list.may_have(asset)
-                && pipeline.book.catalog().asset(asset).is_some_and(|record| record.rule != RuleId::NONE)
-        };
+    pub fn expect(&mut self, seq: Seq, transaction: &Transaction, catalog: &Catalog) {
+        let has_rule = |asset| catalog.asset(asset).is_some_and(|record| record.rule != RuleId::NONE);
         if let Some(Row { key, value }) = transaction.expected_row(has_rule) {
             self.rows.insert(key, (seq, value));
             self.order.push_back((seq, key));

@@ -83,6 +83,7 @@ impl Pipeline {
             self.executed = Seq(begun.first.0 - 1);
         }
 
+        self.kept.clear();
         let mut numbering = self.numbering.lock();
         assert_eq!(numbering.registry.position(), self.latest.position, "the intake is drained");
         (numbering.registry, self.transactions) = (past(), Waiting::after(self.executed));
@@ -95,7 +96,9 @@ impl Pipeline {
                 .expect("it was admitted before");
             for (first, transactions) in entry.admitted.sequenced(&entry.command) {
                 let executed = (self.executed.0 + 1).saturating_sub(first.0);
-                self.transactions.push(transactions.iter().skip(executed as usize).collect());
+                let waiting = Vec::from_iter(transactions.iter().skip(executed as usize));
+                self.kept.push(self.transactions.seqs().end, &waiting, None);
+                self.transactions.push(waiting);
             }
             self.latest = entry.after;
             self.entries.push_back(NumberedEntry { fetched, ..entry });

@@ -91,13 +91,8 @@ impl CostEstimator {
         self.rules.entry(rule).or_default().observe(op, cost);
     }
 
-    /// Whether any asset is about to get another rule.
-    pub fn expects_rules(&self) -> bool {
-        !self.coming.is_empty()
-    }
-
     fn has_rules(&self, catalog: &Catalog) -> bool {
-        self.expects_rules() || catalog.rules_digest() != 0
+        !self.coming.is_empty() || catalog.rules_digest() != 0
     }
 
     /// Loads what [`Self::cost`] will read of some transactions, whose cache misses then overlap.
