@@ -169,6 +169,19 @@ impl Rehearsal {
 
 /// Rebuilds the venue in memory and checks it. It changes nothing, and may run beside a live venue.
 pub fn rehearse(sources: &mut Sources) -> Rehearsal {
+    const REPEATS_MAX: usize = 2;
+    // A ledger that answers, but lacks an entry that it has just shown, has had a rewrite.
+    for _ in 0..REPEATS_MAX {
+        let (rehearsal, is_unchecked) = rehearse_once(sources);
+        if !is_unchecked || sources.ledger.head().is_err() {
+            return rehearsal;
+        }
+    }
+    rehearse_once(sources).0
+}
+
+/// It also says whether it failed for what the ledger did not serve.
+fn rehearse_once(sources: &mut Sources) -> (Rehearsal, bool) {
     let mut report = Report::default();
     let mut needs_deletes = false;
     let rebuild = |mut survey: Survey| {
@@ -197,7 +210,10 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
         Ok(predecessor) => predecessor.describe(&mut report),
         Err(error) => (report.kept, report.refusal) = (None, report.refusal.or(Some(format!("{error:#}")))),
     }
-    Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok(), needs_deletes }
+    let mut errors = rebuilt.as_ref().err().into_iter().chain(found.as_ref().err());
+    let is_unchecked =
+        errors.any(|it| matches!(it.downcast_ref(), Some(keelhaul_audit::Error::Unchecked(_))));
+    (Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok(), needs_deletes }, is_unchecked)
 }
 
 /// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.
