@@ -53,6 +53,9 @@ POLICIES: dict[str, dict[str, Way]] = {
     "all-confined": {"task": Way(10, cores=last(1 / 4)), "rear": Way(cores=last(1 / 4))},
     "reserved": {"task": Way(10, cores=last(1 / 4)), "rear": Way(cores=last(1 / 4))}
     | {kind: Way(cores=last(5 / 8)) for kind in ("rules", "pool")},
+    "confined-idle": {"task": Way(10, os.SCHED_IDLE, last(1 / 4))},
+    "confined-graded": {"task": Way(10, os.SCHED_BATCH, last(1 / 4)), "rear": Way(5, os.SCHED_BATCH)},
+    "eighth": {"task": Way(10, cores=last(1 / 8))},
     "raised": {"hot": Way(-10)},
 }
 

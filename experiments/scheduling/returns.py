@@ -17,7 +17,7 @@ from figures import say  # noqa: E402
 from steps import Steps  # noqa: E402
 from venue import REPOSITORY, build, from_kept_book, parser_of  # noqa: E402
 
-NOTABLE = re.compile("WARN|ERROR|load|caught up|keeps up|started")
+NOTABLE = re.compile("WARN(?!.*closed an HTTP)|ERROR|load|caught up|keeps up|started|slowest")
 
 
 def main() -> None:
@@ -40,8 +40,8 @@ def main() -> None:
                     say(f"{program} {step.strip()}", seen)
                     for name, before in logs.items():
                         lines = filter(NOTABLE.search, venue.log_file(name).read_text()[len(before) :].splitlines())
-                        for line in [*lines][:8]:
-                            print(f"    {name} {line[11:200]}")
+                        for line in [*lines][:30]:
+                            print(f"    {name} {line[11:23]} {line.partition(': ')[2][:220]}")
 
 
 if __name__ == "__main__":

@@ -155,7 +155,9 @@ impl RootChecker {
             && let Some((batch, part)) = self.wanted(storage, shares, now)
             && now >= self.retry_at
         {
-            self.task.set_late(storage.position().batch.0 > batch.0 + 1);
+            // Each slice takes about a batch's time to load. A copy that returns meanwhile must not wait behind that.
+            let usual_lag = 1 + storage.checkpoints.weight / SLICE_WEIGHT;
+            self.task.set_late(storage.position().batch.0 > batch.0 + usual_lag);
             let shard_count = shares.topology.shards;
             let shard = slice_of(part, shard_count, shares.archive_count(), storage.checkpoints.weight);
             match self.take_slice(shard, batch, storage.position().batch) {

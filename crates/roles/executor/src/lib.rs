@@ -260,6 +260,7 @@ impl Node for Executor {
             let held = self.shard_follower.loaded();
             self.warm_up.review(
                 held.map(|held| held.catalog()).as_deref(),
+                self.catch_up.is_current() && held.is_some_and(|held| held.is_level()),
                 self.shard_follower.is_simulated,
                 now,
             );
@@ -297,9 +298,9 @@ impl Node for Executor {
         self.shard_follower
             .report()
             .not_ready_if(held.is_none(), "it is loading its shard from an archive")
-            .not_ready_if(!self.warm_up.is_done(), "it is compiling the rules")
             .not_ready_if(!is_current && self.catch_up.is_behind(), "it is behind the archives")
             .not_ready_if(!is_current, "it hears no archive that keeps up with the log")
+            .not_ready_if(!self.warm_up.is_done(), "it is compiling the rules, or catching up")
             .gauge("shard", "The shard of the state that it holds.", self.shard_follower.shard().index)
             .gauge(
                 "head_seq",

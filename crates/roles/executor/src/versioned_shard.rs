@@ -223,6 +223,11 @@ impl VersionedShard {
         (self.folded >= seq).then(|| self.base.read())
     }
 
+    /// Whether so little waits to be folded that its turns are short.
+    pub fn is_level(&self) -> bool {
+        self.backlog <= BACKLOG_STEP && !self.is_behind()
+    }
+
     pub fn is_full(&self) -> bool {
         self.backlog > BACKLOG_MAX
     }
