@@ -68,6 +68,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The tests' S3 server was too slow for the index to be merged](store-tests-s3-server-too-slow.md)
 - [Two recoveries made the same generation while the ledgers kept their old files](store-twin-before-the-ledgers-restart.md)
 - [An object that gave an I/O error was never mended, and hid the damage behind it](store-unreadable-object.md)
+- [A rehearsal refused when the ledger took back an entry](recover-rehearsal-races-a-rewrite.md)
 
 ## Operating a venue
 
