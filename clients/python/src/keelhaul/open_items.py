@@ -37,6 +37,10 @@ class Instruction:
     seller_side: Side
     buyer_side: Side
     waiting_for: str | None
+    #: If this broker's side is short: how much more that account must have available of that asset.
+    shortfall: int | None = None
+    shortfall_account: int | None = None
+    shortfall_asset: int | None = None
 
 
 @dataclass(frozen=True)
@@ -79,6 +83,9 @@ def instruction(body: dict[str, Any]) -> Instruction:
         seller_side=_side(body["seller_side"]),
         buyer_side=_side(body["buyer_side"]),
         waiting_for=body.get("waiting_for"),
+        shortfall=int(body["shortfall"]) if "shortfall" in body else None,
+        shortfall_account=body.get("shortfall_account"),
+        shortfall_asset=body.get("shortfall_asset"),
     )
 
 

@@ -6,6 +6,8 @@ use super::{
     rows::Rows,
 };
 
+pub const ADVICE: &str = "could be one number with the next cell: if so leave the comma out or make it a point, and if not add `.00`";
+
 /// The first column whose amount could go on in the next cell. `is_valid` says whether cells make a transaction.
 pub fn find<'a>(
     rows: &'a Rows,

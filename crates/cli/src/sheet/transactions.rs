@@ -52,10 +52,7 @@ pub fn read<'a>(
                 None => anyhow!("line {}: {problem}", rows.line),
             })?;
         if let Some(column) = spills::find(&rows, Fields(&cells), |fields| parse(fields).is_ok()) {
-            bail!(
-                "{}: could be one number with the next cell: if so leave the comma out or make it a point, and if not add `.00`",
-                rows.describe(column)
-            );
+            bail!("{}: {}", rows.describe(column), spills::ADVICE);
         }
         for claim in openings.add(&transaction.operation, &said, |column| rows.describe(column)) {
             on_claim(claim, &names.assets)?;

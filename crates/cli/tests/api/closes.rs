@@ -169,7 +169,11 @@ async fn a_report_counts_an_accounts_movements_for_whoever_carried_it_then() {
     venue.submit_sheet(day, "--for|0|--strict").unwrap();
     assert!(venue.answer("report|2027-01-04|--out|day").unwrap_err().contains("has not closed yet"));
     venue.answer("close-day|2027-01-04|--confirm").unwrap();
-    venue.put("books.csv", "account;asset;amount\n40;EUR;2,01\n41;EUR;0\n42;EUR;1");
+    venue.put("books.csv", "account,asset,amount,remark\n40,EUR,2,01");
+    assert!(
+        venue.answer("report|2027-01-04|--out|day|--books|books.csv").unwrap_err().contains("one number")
+    );
+    venue.put("books.csv", "account;asset;amount;remark\n40;EUR;2,01;new\n41;EUR;0\n42;EUR;1");
     venue.answer("report|2027-01-04|--out|day|--as|1|--books|books.csv").unwrap_err();
     assert!(venue.text("day/settled.csv").contains("\nEUR,transfer,delivery,4,22.00,17.00,5.00\n"));
     let references = Vec::from_iter(
