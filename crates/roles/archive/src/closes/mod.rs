@@ -26,7 +26,7 @@ use keelhaul_store::VenueStore;
 use self::sparse::SparseState;
 use crate::{files::Files, records::ReadError, storage::Storage};
 
-/// A checkpoint waits no longer for a close, as when the store is away. One that is not yet worked out then has no record.
+/// A checkpoint waits no longer for a close, as when the store is away. One that has not been begun by then has no record.
 const HOLD_MAX: Duration = Duration::from_secs(60);
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
 
@@ -42,6 +42,7 @@ struct Close {
     /// The entry before the one that ended the day, and that one's transactions.
     after: LogIndex,
     bundle: ExecutedBundle,
+    is_by_close_day: bool,
     seen_at: Time,
 }
 
@@ -67,7 +68,13 @@ impl Closes {
             } else {
                 continue;
             };
-            self.pending.push_back(Close { at, after, bundle: bundle.clone(), seen_at });
+            self.pending.push_back(Close {
+                at,
+                after,
+                bundle: bundle.clone(),
+                is_by_close_day: entry.closes_day(),
+                seen_at,
+            });
         }
     }
 }
@@ -76,8 +83,8 @@ impl Closes {
 pub(crate) struct CloseRecorder {
     task: Task<Result<Seq, ReadError>>,
     store: VenueStore,
-    /// The close that the task is at.
-    current: Option<Seq>,
+    /// The close that the task is at, and the checkpoint that it reads.
+    current: Option<(Seq, LogIndex)>,
     retry_at: Time,
 }
 
@@ -91,14 +98,16 @@ impl CloseRecorder {
         }
     }
 
-    /// Whether the next checkpoint should wait.
+    /// Whether the next checkpoint should wait. It never falls so far behind that the brake would slow the venue down.
     pub fn holds_checkpoint(&self, storage: &Storage, now: Time) -> bool {
-        storage.closes.pending.front().is_some_and(|close| now < close.seen_at + HOLD_MAX)
+        let behind = storage.position().seq.0 - storage.checkpoints.newest.position.seq.0;
+        behind <= storage.settings.unrooted_max
+            && storage.closes.pending.front().is_some_and(|close| now < close.seen_at + HOLD_MAX)
     }
 
     /// Whether a day that ends there may yet get a record from this archive.
     pub fn is_pending(&self, storage: &Storage, at: Seq) -> bool {
-        self.current == Some(at)
+        self.current.is_some_and(|it| it.0 == at)
             || at > storage.position().seq
             || storage.closes.pending.iter().any(|it| it.at == at)
     }
@@ -107,17 +116,18 @@ impl CloseRecorder {
     pub fn advance(&mut self, storage: &mut Storage, files: &Files, now: Time) -> Time {
         match self.task.poll(now).inspect(|_| self.current = None) {
             Some(Ok(at)) => storage.closes.pending.retain(|close| close.at != at),
-            // A checkpoint that was under way may have replaced the files. Real damage is for the scrub to find.
+            // A refill or a full disk may have taken its files. Real damage is for the scrub to find.
             Some(Err(error)) => {
                 log_limited!(warn, ?error, "cannot work out a day's open instructions");
                 self.retry_at = now + RETRY_PERIOD;
             }
             None => {}
         }
+        self.current.into_iter().for_each(|(_, index)| storage.checkpoints.keep(index, now));
         let checkpoint = &storage.checkpoints.newest;
         while let Some(close) = storage.closes.pending.pop_front_if(|it| it.after < checkpoint.position.index)
         {
-            if self.current != Some(close.at) {
+            if self.current.is_none_or(|it| it.0 != close.at) {
                 log_limited!(
                     warn,
                     seq = close.at.0,
@@ -132,7 +142,9 @@ impl CloseRecorder {
             let later = storage.segments().filter(|it| it.end.position.index > checkpoint.position.index);
             let (segments, checkpoint) = (Vec::from_iter(later.cloned()), checkpoint.clone());
             let (close, files, store) = (close.clone(), files.share(), self.store.clone());
-            self.current = Some(close.at);
+            self.current = Some((close.at, checkpoint.position.index));
+            // No payment can be waiting for its core while the day is closed, but reports are.
+            self.task.set_late(close.is_by_close_day);
             self.task.start(async move {
                 let read = |files| SparseState::read(&checkpoint, &segments, close.after, files);
                 let Some(record) = guarded(close.at, files, |files| record(read(files)?, &close, &store))?

@@ -73,6 +73,11 @@ impl Checkpoints {
         )
     }
 
+    /// Pins the checkpoint at an entry, and so the blocks after it, for a job of the archive's own.
+    pub fn keep(&mut self, index: LogIndex, now: Time) {
+        self.replaced.iter_mut().filter(|(it, _)| it.position.index == index).for_each(|it| it.1 = now);
+    }
+
     /// Pins the blocks from the start of a segment on.
     pub fn pin_blocks(&mut self, segment: LogIndex, now: Time) {
         self.followed.insert(segment, now);
