@@ -59,6 +59,8 @@ The longest turn in bursts of 200 grew, from 6 to 10 ms to 10 to 27. I suspect t
 
 ## What is left
 
+The first four were [done later](off-the-ordered-thread.md).
+
 1. **Publishing is not a lane.** Packing is still fork-join beside the next step, and usage, repeats and results are still made in `Pipeline::finish`. The engine must first hand out a run's journal as an owned value.
    An entry should go to that lane only once it may be finished, since a strike can still change an executed entry's refused requests. A strike must drain it, and `finished` must count only what has come back.
 2. **Sockets are as they were.** The node's thread takes them back whenever it sleeps, and it now also sleeps while it waits for the intake. That needs a profile. There is no second I/O thread.

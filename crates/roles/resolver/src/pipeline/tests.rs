@@ -147,8 +147,18 @@ fn read(
     cores: usize,
     random: &mut StdRng,
 ) -> (Vec<Block>, Resolver) {
-    let topology = Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER], ..Topology::default() };
     let workers = Workers::simulated(NonZero::new(cores).unwrap(), random.random());
+    read_with(log, blocks, round_max, workers, random)
+}
+
+fn read_with(
+    log: &[Command],
+    blocks: &[Block],
+    round_max: usize,
+    workers: Workers,
+    random: &mut StdRng,
+) -> (Vec<Block>, Resolver) {
+    let topology = Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER], ..Topology::default() };
     let settings = Settings { parallel_transactions_min: 1, ..Settings::default() };
     let mut resolver = Resolver::new(RESOLVER, &topology, settings, keys(), workers);
     resolver.readiness = Readiness::Current;
@@ -157,6 +167,7 @@ fn read(
         resolver.receive(from, message, &mut outside).unwrap();
         resolver.advance(&mut outside).unwrap();
         resolver.check_invariants();
+        resolver.pipeline.finished()
     };
     tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()).into());
     let mut done = 0;
@@ -177,7 +188,10 @@ fn read(
         }
     }
     // Each of these turns lets the workers get on.
-    (1..cores * 8).for_each(|_| tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()).into()));
+    let began = std::time::Instant::now();
+    while tell(SEQUENCER, LogMessage::Status(SequencerStatus::default()).into()).0 < log.len() as u64 {
+        assert!(began.elapsed().as_secs() < 60, "it is stuck");
+    }
     tell(PEER, ArchiveMessage::GetBlocks { after: LogIndex(0) }.into());
     (outside.0, resolver)
 }
@@ -201,6 +215,20 @@ fn what_is_admitted_depends_on_the_log_alone() {
                 "seed {seed}"
             );
             made = blocks;
+        }
+    }
+}
+
+#[test]
+fn real_threads_make_the_blocks_that_one_core_makes() {
+    for seed in 0..100 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let log = draw_log(random, 0);
+        let (expected, _) = read(&log, &[], 1, 1, random);
+        for (round_max, copied) in [(1, &[][..]), (4, &[]), (1, &expected), (4, &expected)] {
+            let workers = Workers::in_own_threads(NonZero::new(4).unwrap(), || ()).unwrap();
+            let (blocks, _) = read_with(&log, copied, round_max, workers, random);
+            assert!(blocks == expected, "seed {seed}, rounds of {round_max}");
         }
     }
 }

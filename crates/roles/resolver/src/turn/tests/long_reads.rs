@@ -15,11 +15,18 @@ struct Venue {
     resolver: Resolver,
     gateway: Gateway,
     log: Vec<Transaction>,
+    /// If not, a turn may execute nothing, as the simulated workers are late with its entry.
+    are_workers_prompt: bool,
 }
 
 impl Venue {
     fn new() -> Self {
-        let mut venue = Self { resolver: resolver(), gateway: Gateway::default(), log: Vec::new() };
+        let mut venue = Self {
+            resolver: resolver(),
+            gateway: Gateway::default(),
+            log: Vec::new(),
+            are_workers_prompt: false,
+        };
         venue.commit([r#"{"op":"list_asset","asset":1,"symbol":"C","kind":"cash"}"#.to_owned()]);
         venue.commit((1..ACCOUNTS).step_by(1_000).flat_map(|first| {
             [
@@ -69,8 +76,9 @@ impl Venue {
         let turns = (0..1_000).find(|&turn| {
             self.commit(traffic(turn));
             self.turn();
-            // Otherwise a turn might execute nothing, if the simulated workers are late with its entry.
-            self.resolver.validator.engine.workers.scheduler().run_here();
+            if self.are_workers_prompt {
+                self.resolver.validator.engine.workers.scheduler().run_here();
+            }
             self.gateway.last_answer.is_some()
         });
         let (seq, found) = self.gateway.last_answer.take().unwrap();
@@ -114,8 +122,8 @@ fn a_dry_run_that_takes_many_turns_shows_one_state() {
         let tried = Vec::from_iter(
             (0..30).map(|place| parse(&transfer(1, 3, 2, if place == 0 { 7 } else { others_read }))),
         );
-        let (found, mut serial) =
-            Venue::new().read(Read::DryRun(tried.iter().collect(), true), |_| vec![transfer(7, 8, 1, 1)]);
+        let (found, mut serial) = Venue { are_workers_prompt: true, ..Venue::new() }
+            .read(Read::DryRun(tried.iter().collect(), true), |_| vec![transfer(7, 8, 1, 1)]);
         let found = found.unwrap_dry_run();
         assert!(found.len() > 5 && (found.len() == tried.len()) == is_whole, "{} were tried", found.len());
         for (rehearsed, transaction) in found.iter().zip(&tried) {
@@ -124,4 +132,20 @@ fn a_dry_run_that_takes_many_turns_shows_one_state() {
             assert_eq!((rehearsed.outcome, charge), (outcome, detail));
         }
     }
+}
+
+#[test]
+fn an_entry_whose_block_is_still_being_made_is_not_taken_for_finished() {
+    let mut venue = Venue::new();
+    let mut unfinished_count = 0;
+    for _ in 0..200 {
+        venue.commit(vec![transfer(7, 8, 1, 1); 8]);
+        venue.turn();
+        let pipeline = &venue.resolver.pipeline;
+        if pipeline.finished() < pipeline.released() {
+            assert!(!pipeline.is_between_entries(), "a long query has yet to be shown that block's writes");
+            unfinished_count += 1;
+        }
+    }
+    assert!(unfinished_count > 0);
 }
