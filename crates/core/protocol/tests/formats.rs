@@ -4,6 +4,7 @@ use keelhaul_clearing::{Detail, Outcome, Seq, Transaction, Write};
 use keelhaul_golden::Schema;
 use keelhaul_protocol::{
     Message,
+    archive::Block,
     chain::Link,
     log::Command,
     speculation::{Cell, Key, Trace},
@@ -19,6 +20,7 @@ fn the_formats_are_pinned() {
     Schema::default().with::<Write>("a write").with::<(u32, Detail)>("a detail").assert_pinned("blocks");
     Schema::default()
         .with::<Message>("a message")
+        .with::<Block>("an encoded block")
         .with::<Trace>("a trace")
         .with::<(Seq, Key, Cell)>("a prediction")
         .assert_pinned("messages");
