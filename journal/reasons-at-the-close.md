@@ -41,7 +41,8 @@ A release build, with all nodes on 4 cores that compilers shared, so wall times 
 | `report` for the venue | 0.1 s | 9.0 to 17.4 s | 51 to 130 s |
 | `report` for one broker, with 190,000 fails | | 2.9 and 6.9 s | 11 to 23 s |
 
-The last column was taken under a load of 100 to 400 on 32 cores, with clerks running.
+The last column misses the aim of a minute in three of four runs, and was never taken on a quiet machine. The load was 100 to 400 on 32 cores, and the nodes got about a fifth of a core each.
+That day also issued cash to every account, so its log had 10,000,000 legs more. The same 10,000,000 positions alone took 2 s, and a page of 8,192 fails 0.07 to 0.3 s.
 
 Payments at 3,000 a second, in turn without and with the venue's report running, had medians of 4.3, 5.7 and 4.9 ms without and 5.0, 5.7 and 4.2 ms with. Their p99s were 14, 63 and 29 ms without, and 17, 19 and 14 ms with. So any effect is below this machine's noise.
 
