@@ -5,7 +5,7 @@ use std::{future::poll_fn, io, mem::replace, pin::pin, task::Poll, time::SystemT
 
 use axum::BoxError;
 use bytes::Bytes;
-use futures_util::{FutureExt, future::join};
+use futures_util::{FutureExt, poll};
 use h2::{
     Reason, SendStream,
     server::{Builder, SendResponse},
@@ -60,15 +60,19 @@ where
         let Some((request, mut reply)) = next.await.transpose()? else { return Ok(()) };
         let (head, stream) = request.into_parts();
         let length = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        let (body, copying) = Incoming::of_http2(stream, length, connection.clone());
+        let (body, mut copying) = Incoming::of_http2(stream, length, connection.clone());
         let is_head = head.method == hyper::Method::HEAD;
         let answer = answer(Request::from_parts(head, body)).boxed();
-        tokio::spawn(join(copying, async move {
+        tokio::spawn(async move {
+            // Most bodies come with their headers. A stream's messages and its answers should not wake each other.
+            if poll!(&mut copying).is_pending() {
+                tokio::spawn(copying);
+            }
             if let Err(error) = respond(&mut reply, answer, is_head).await {
                 tracing::debug!(%error, "a stream of HTTP/2 failed");
                 reply.send_reset(Reason::INTERNAL_ERROR);
             }
-        }));
+        });
     }
 }
 

@@ -7,7 +7,7 @@
 use std::{
     collections::VecDeque,
     future::poll_fn,
-    mem::replace,
+    mem::{replace, take},
     pin::Pin,
     sync::{Arc, Mutex},
     task::{Context, Poll, Waker},
@@ -22,6 +22,8 @@ use crate::{Connection, lock};
 
 /// Frames are joined into pieces of up to this size.
 const PIECE_BYTES: usize = 16 << 10;
+/// What is unread is counted in such steps. What a request counts for by itself covers the rest.
+const STEP_BYTES: usize = 1 << 10;
 
 /// A request's body.
 pub struct Incoming(Source);
@@ -36,6 +38,8 @@ struct Received {
     stream: RecvStream,
     connection: Connection,
     pieces: VecDeque<Vec<u8>>,
+    /// The piece after those, which is usually the only one.
+    last: Vec<u8>,
     unread_bytes: usize,
     /// How much of that counts against the connection here.
     held_bytes: usize,
@@ -56,11 +60,12 @@ impl Incoming {
         stream: RecvStream,
         expected_bytes: Option<u64>,
         connection: Connection,
-    ) -> (Self, impl Future<Output = ()>) {
+    ) -> (Self, impl Future<Output = ()> + Unpin) {
         let received = Arc::new(Mutex::new(Received {
             stream,
             connection,
             pieces: VecDeque::new(),
+            last: Vec::new(),
             unread_bytes: 0,
             held_bytes: 0,
             expected_bytes,
@@ -91,39 +96,39 @@ impl Received {
         }
         self.connection.note_queued_frames(frame_count);
         self.count_unread();
-        // A reader in this same task is polled next.
-        self.reader.take().filter(|it| !it.will_wake(context.waker())).into_iter().for_each(Waker::wake);
+        self.reader.take().into_iter().for_each(Waker::wake);
         self.copier = self.end.is_none().then(|| context.waker().clone());
         if self.end.is_some() { Poll::Ready(()) } else { Poll::Pending }
     }
 
     fn append(&mut self, frame: &[u8]) {
         self.unread_bytes += frame.len();
-        match self.pieces.back_mut() {
-            Some(last) if last.len() + frame.len() <= PIECE_BYTES => last.extend_from_slice(frame),
-            _ if frame.is_empty() => {}
-            last => {
-                last.into_iter().for_each(Vec::shrink_to_fit);
-                self.pieces.push_back(frame.to_vec());
-            }
+        if !self.last.is_empty() && self.last.len() + frame.len() > PIECE_BYTES {
+            self.last.shrink_to_fit();
+            self.pieces.push_back(take(&mut self.last));
         }
+        self.last.extend_from_slice(frame);
     }
 
     /// All that an anonymous connection sends is counted already, as it is read from the socket.
     fn count_unread(&mut self) {
-        let bytes = if self.connection.owner().is_some() { self.unread_bytes } else { 0 };
-        self.connection.release(replace(&mut self.held_bytes, bytes));
-        self.connection.hold(bytes);
+        let counted = self.unread_bytes - self.unread_bytes % STEP_BYTES;
+        let bytes = if counted > 0 && self.connection.owner().is_some() { counted } else { 0 };
+        if bytes != self.held_bytes {
+            self.connection.release(replace(&mut self.held_bytes, bytes));
+            self.connection.hold(bytes);
+        }
     }
 
     fn poll_piece(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, h2::Error>>> {
-        let Some(piece) = self.pieces.pop_front() else {
+        let piece = self.pieces.pop_front().unwrap_or_else(|| take(&mut self.last));
+        if piece.is_empty() {
             let Some(end) = &mut self.end else {
                 self.reader = Some(context.waker().clone());
                 return Poll::Pending;
             };
             return Poll::Ready(replace(end, Ok(())).err().map(Err));
-        };
+        }
         self.note_read(piece.len());
         Poll::Ready(Some(Ok(piece.into())))
     }

@@ -64,6 +64,8 @@ const MESSAGE_BYTES_MAX: usize = 8 << 20;
 /// A stream is read this far beyond the message that is next. It is a window's worth, so what waits unseen behind it
 /// waits no longer than what is seen.
 const AHEAD_BYTES_MAX: usize = 2 << 20;
+/// Frames that wait are joined into far larger pieces, so little can wait behind one of this size.
+const SMALL_MESSAGE_BYTES: usize = 4 << 10;
 pub const ARRIVAL_PRECISION: Duration = Duration::from_millis(10);
 
 /// Runs the call `Submit`.
@@ -220,7 +222,17 @@ impl Messages {
             match length(&self.buffer, MESSAGE_BYTES_MAX)? {
                 Some(length) if length <= self.buffer.len() => break length,
                 _ if self.body.is_none() => return Ok(None),
-                _ => self.read_piece(memory).await?,
+                _ => {
+                    let Some(piece) = self.next_piece().await else { continue };
+                    // Most are one small message, which the session's own room covers.
+                    let is_whole = self.buffer.is_empty()
+                        && piece.len() <= SMALL_MESSAGE_BYTES
+                        && length(&piece, MESSAGE_BYTES_MAX)? == Some(piece.len());
+                    if is_whole {
+                        return Ok(Some((piece.slice(HEAD_BYTES..), self.connection.last_arrival())));
+                    }
+                    self.keep(&piece, memory)?;
+                }
             }
         };
         // Nobody knows how long anything has waited in the window, so it is moved here, and the window fills again.
@@ -259,20 +271,22 @@ impl Messages {
 
     async fn read_beyond(&mut self, length: usize, memory: &Reservation) -> Result<(), Failure> {
         while self.body.is_some() && self.buffer.len() < length + AHEAD_BYTES_MAX {
-            self.read_piece(memory).await?;
+            let Some(piece) = self.next_piece().await else { break };
+            self.keep(&piece, memory)?;
             memory.grow_to(2 * self.buffer.len() - length)?;
         }
         Ok(())
     }
 
-    async fn read_piece(&mut self, memory: &Reservation) -> Result<(), Failure> {
-        let body = self.body.as_mut().expect("it has not ended");
-        let Ok(Some(piece)) = body::next_piece(body).await else {
-            self.body = None;
-            return Ok(());
-        };
+    async fn next_piece(&mut self) -> Option<Bytes> {
+        let piece = body::next_piece(self.body.as_mut()?).await.ok().flatten();
+        self.body.take_if(|_| piece.is_none());
+        piece
+    }
+
+    fn keep(&mut self, piece: &[u8], memory: &Reservation) -> Result<(), Failure> {
         memory.grow_to(self.buffer.len() + piece.len())?;
-        self.buffer.extend_from_slice(&piece);
+        self.buffer.extend_from_slice(piece);
         let now = self.connection.last_arrival();
         match self.arrivals.back_mut() {
             Some((time, bytes)) if now < *time + ARRIVAL_PRECISION => *bytes += piece.len(),
@@ -292,9 +306,13 @@ fn respond_each(
     messages: impl Stream<Item = Result<Bytes, Failure>> + Send + 'static,
     caller: Arc<Caller>,
 ) -> Response {
+    let mut longest = 0;
     let frames = messages.map(move |message| match message {
         Ok(bytes) => {
-            caller.memory.cover(bytes.len());
+            if bytes.len() > longest {
+                longest = bytes.len();
+                caller.memory.cover(longest);
+            }
             Frame::data(bytes)
         }
         Err(failure) => {

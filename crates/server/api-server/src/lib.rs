@@ -32,6 +32,7 @@ mod live_log;
 mod memory;
 mod metrics;
 mod moves;
+mod outbox;
 mod service;
 mod session;
 mod skipper;

@@ -160,6 +160,25 @@ impl Service {
             log_limited!(warn, "refused a request whose API key is unknown or revoked");
             Code::Unauthenticated.because("this key is unknown or revoked")
         })?;
+        self.unless_expired(grant)
+    }
+
+    /// As [`Self::authenticate`], for one who asks again and again. It looks the key up only if the keys have changed.
+    pub fn key_holder(&self, key: KeyProof) -> impl FnMut() -> Result<KeyGrant, Failure> + use<> {
+        let (service, mut keys, mut known) = (self.clone(), self.shared.keys.clone(), None);
+        move || {
+            if keys.has_changed().unwrap_or(true) {
+                keys.mark_unchanged();
+                known = None;
+            }
+            match known {
+                Some(grant) => service.unless_expired(grant),
+                None => service.authenticate(&key).inspect(|&grant| known = Some(grant)),
+            }
+        }
+    }
+
+    fn unless_expired(&self, grant: KeyGrant) -> Result<KeyGrant, Failure> {
         match grant.expires {
             Some(expires)
                 if grant.has_expired(self.shared.time.key_time()) || grant.has_expired(self.time()?) =>

@@ -22,21 +22,19 @@ use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::Traffic;
 use keelhaul_protocol::{
     api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
-    keys::KeyProof,
+    keys::{KeyGrant, KeyProof},
 };
 use prost::Message;
-use tokio::{
-    spawn,
-    sync::{mpsc, oneshot},
-    time::sleep,
-};
+use tokio::{spawn, sync::oneshot, time::sleep};
 
 use crate::{
     caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
     grpc::{ARRIVAL_PRECISION, Messages, decode_with, encode},
     handlers::submit::{self, Submitted},
     inbox::Recipient,
-    memory::Reservation,
+    memory::{Memory, Reservation},
+    outbox,
+    service::Service,
 };
 
 /// A session counts as at least this much, which its client may send before any of it is read.
@@ -59,7 +57,7 @@ pub struct SessionTicket {
     packed: bool,
     /// For the submission and then its answer, until the transport takes that.
     memory: Reservation,
-    outbox: mpsc::UnboundedSender<Finished>,
+    outbox: outbox::Sender<Finished>,
 }
 
 struct Finished {
@@ -98,14 +96,18 @@ impl SessionTicket {
     }
 
     fn finish(self, outcome: Result<Outcome, Failure>) {
-        _ = self.outbox.send(Finished { id: self.id, outcome, memory: self.memory });
+        self.outbox.send(Finished { id: self.id, outcome, memory: self.memory });
     }
 }
 
 struct Session {
     caller: Arc<Caller>,
+    /// These three are the caller's. Each message needs them, and nothing else of the caller.
+    service: Service,
+    key: KeyProof,
+    brokers_memory: Arc<Memory>,
     is_venues: bool,
-    outbox: mpsc::UnboundedSender<Finished>,
+    outbox: outbox::Sender<Finished>,
 }
 
 struct Pace {
@@ -126,8 +128,15 @@ pub fn open(
     } else {
         caller.memory.add(SESSION_BYTES)?
     }
-    let ((outbox, mut finished), (ended, end)) = (mpsc::unbounded_channel(), oneshot::channel());
-    let session = Session { caller: caller.clone(), is_venues, outbox };
+    let ((outbox, mut finished), (ended, end)) = (outbox::channel(), oneshot::channel());
+    let session = Session {
+        caller: caller.clone(),
+        service: caller.service.clone(),
+        key: caller.key,
+        brokers_memory: caller.quota.memory.clone(),
+        is_venues,
+        outbox,
+    };
     spawn(async move {
         _ = ended.send(tokio::select! {
             biased;
@@ -138,7 +147,7 @@ pub fn open(
         messages.discard().await;
     });
     let batches = stream::poll_fn(move |context| {
-        finished.poll_recv(context).map(|first| Some(gather(first?, &mut finished)))
+        finished.poll_next(context).map(|first| Some(gather(first?, &mut finished)))
     });
     let answers = batches.flat_map(stream::iter).map(Ok);
     Ok(answers.chain(stream::once(end).filter_map(async |end| end.ok()?.err().map(Err))))
@@ -153,11 +162,12 @@ impl Session {
     }
 
     async fn take_all(&self, messages: &mut Messages) -> Result<(), Failure> {
-        let (Caller { service, connection, quota, memory, .. }, mut count) = (&*self.caller, 0);
+        let (Caller { connection, memory, .. }, service) = (&*self.caller, &self.service);
+        let (mut own_key, mut count) = (service.key_holder(self.key), 0);
         let mut pace = Pace { unchecked_items: 0, resumed_at: self.caller.arrived_at };
         while let Some((bytes, arrived_at)) = messages.next(memory).await? {
             service.ensure_running()?;
-            let decoded = Arc::new(quota.memory.reserve_with(0, self.is_venues)?);
+            let decoded = Arc::new(self.brokers_memory.reserve_with(0, self.is_venues)?);
             let room = decoded.clone();
             let decoding = pin!(decode_with(&self.caller, bytes, move |bytes| room.add(bytes)));
             let Submissions { submissions, ping, ping_id } = messages.read_during(memory, decoding).await?;
@@ -171,7 +181,8 @@ impl Session {
                         .read_during(memory, pin!(connection.take_turn(Traffic::Calls, TURN_COST).map(Ok)))
                         .await?;
                 }
-                let taking = pin!(self.take(submission, arrived_at.max(pace.resumed_at)));
+                let access = self.access(&submission.key, &mut own_key);
+                let taking = pin!(self.take(submission, access, arrived_at.max(pace.resumed_at)));
                 pace.unchecked_items += messages.read_during(memory, taking).await?;
                 self.keep_pace(&mut pace, messages).await?;
             }
@@ -200,13 +211,16 @@ impl Session {
     }
 
     /// The key is checked every time, as it may be revoked while the session lasts. Of an unknown one it may not be sure.
-    fn access(&self, key: &str) -> Option<Result<WriteAccess, Failure>> {
-        let service = &self.caller.service;
+    fn access(
+        &self,
+        key: &str,
+        own_key: impl FnOnce() -> Result<KeyGrant, Failure>,
+    ) -> Option<Result<WriteAccess, Failure>> {
         let (proof, grant) = if key.is_empty() {
-            (self.caller.key, service.authenticate(&self.caller.key))
+            (self.key, own_key())
         } else {
             let proof = KeyProof::of(key);
-            (proof, service.admit_at_once(key, &proof, false)?)
+            (proof, self.service.admit_at_once(key, &proof, false)?)
         };
         Some(grant.and_then(|grant| WriteAccess::new(proof, grant)))
     }
@@ -215,12 +229,13 @@ impl Session {
     async fn take(
         &self,
         Submission { id, key, request }: Submission,
+        access: Option<Result<WriteAccess, Failure>>,
         arrived_at: Instant,
     ) -> Result<usize, Failure> {
         let mut ticket = self.ticket(id)?;
-        let Some(access) = self.access(&key) else {
+        let Some(access) = access else {
             // The submissions behind it must not wait, so it is refused even if the key turns out to be good.
-            let (service, key) = (self.caller.service.clone(), KeyProof::of(&key));
+            let (service, key) = (self.service.clone(), KeyProof::of(&key));
             spawn(async move {
                 let late = || Code::Unavailable.because("this gateway has only now heard of this key");
                 ticket.finish(Err(service.admit_when_sure(&key).await.err().unwrap_or_else(late)));
@@ -228,8 +243,7 @@ impl Session {
             return Ok(0);
         };
         let checked = async {
-            let request =
-                submit::check_message(&self.caller.service, access?, request.unwrap_or_default()).await?;
+            let request = submit::check_message(&self.service, access?, request.unwrap_or_default()).await?;
             // The gateway keeps the deadline of a plain one.
             if !request.is_plain() {
                 request.deadline(arrived_at).ensure_time()?;
@@ -243,7 +257,7 @@ impl Session {
                 Ok(()) => {
                     ticket.packed = request.packed;
                     let call = Call::Submit(request.submission);
-                    self.caller.service.inbox().push(Recipient::Session(ticket), call, arrived_at);
+                    self.service.inbox().push(Recipient::Session(ticket), call, arrived_at);
                 }
                 // A freeze may follow. But what follows a refusal in a stream is of no use.
                 Err(failure) if self.is_venues && request.submission.stream().is_none() => {
@@ -252,7 +266,7 @@ impl Session {
                 Err(failure) => return Err(failure),
             },
             Ok(request) => {
-                let (service, deadline) = (self.caller.service.clone(), request.deadline(arrived_at));
+                let (service, deadline) = (self.service.clone(), request.deadline(arrived_at));
                 let mut answering = async move {
                     let submitted = submit::submit(&service, &ticket.memory, request, arrived_at);
                     let steps = Box::pin(deadline.keep(submitted.and_then(Submitted::answer)));
@@ -273,19 +287,15 @@ impl Session {
     }
 
     fn ticket(&self, id: u64) -> Result<SessionTicket, Failure> {
-        let memory = self.caller.quota.memory.reserve_with(ENVELOPE_BYTES, self.is_venues)?;
+        let memory = self.brokers_memory.reserve_with(ENVELOPE_BYTES, self.is_venues)?;
         Ok(SessionTicket { id, packed: false, memory, outbox: self.outbox.clone() })
     }
 }
 
 /// The encoded messages for an answer and those that are ready behind it: one for the small ones, and perhaps a large one.
-fn gather(
-    first: Finished,
-    rest: &mut mpsc::UnboundedReceiver<Finished>,
-) -> impl Iterator<Item = Bytes> + use<> {
+fn gather(first: Finished, rest: &mut outbox::Receiver<Finished>) -> impl Iterator<Item = Bytes> + use<> {
     let (mut message, mut bytes, mut large) = (Answers::default(), 0, None);
-    for Finished { id, outcome, memory } in
-        [first].into_iter().chain(std::iter::from_fn(|| rest.try_recv().ok()))
+    for Finished { id, outcome, memory } in [first].into_iter().chain(std::iter::from_fn(|| rest.try_next()))
     {
         let result = match outcome {
             Ok(Outcome::Reply(Reply::Results(results, provenance), packed)) => {
@@ -337,6 +347,6 @@ fn an_answer_with_many_legs_is_encoded_away_from_the_serving_thread() {
         let finished = Finished { id: 7, outcome: Ok(making.await), memory };
         let answers = vec![Answer { id: 7, result: Some(answer::Result::Reply(reply)) }];
         let expected = encode(&Answers { answers, ..Default::default() });
-        assert!(gather(finished, &mut mpsc::unbounded_channel().1).eq([expected]));
+        assert!(gather(finished, &mut outbox::channel().1).eq([expected]));
     });
 }
