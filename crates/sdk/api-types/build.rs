@@ -129,6 +129,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .btree_map(".")
+        .extern_path(".keelhaul.v1.QueryReply", "crate::QueryReply")
         .type_attribute(".", "#[derive(serde::Serialize, utoipa::ToSchema)]");
     let mut lists = String::new();
     for file in &descriptors.file {

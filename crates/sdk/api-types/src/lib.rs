@@ -7,6 +7,7 @@ mod codec;
 mod failure;
 pub mod framing;
 mod json;
+mod query_reply;
 mod reading;
 pub mod typed;
 
@@ -18,6 +19,7 @@ mod generated {
 pub use codec::decode;
 pub use failure::{failure_of, status_of, trailer_names};
 pub use generated::*;
+pub use query_reply::QueryReply;
 
 /// The encoded description, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
