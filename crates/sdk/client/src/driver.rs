@@ -335,7 +335,8 @@ impl Driver {
             advance_to(&mut self.tick_at, routed.next_look(self.options.timeout, now));
         }
         for (place, link) in self.links.iter_mut().enumerate() {
-            link.iter_mut().for_each(|link| link.flush(now, |message| send(place, message)));
+            link.iter_mut()
+                .for_each(|link| link.flush(self.attempts_made, now, |message| send(place, message)));
         }
         linger.unwrap_or_default()
     }
@@ -411,8 +412,11 @@ impl RoutedQueue {
         };
         let quicker = (self.link + 1..links.len()).chain(0..self.link).find(is_quicker);
         if quicker.is_none() && now >= self.ask_at {
+            // Most late requests are answered before the second round, and the first can do without its own gateway.
+            let spared = (self.ask_at < late_at).then_some(self.link);
             self.ask_at = now + (now - sent_at) / 2;
-            links.iter_mut().flatten().for_each(|link| link.is_asked = true);
+            let asked = links.iter_mut().enumerate().filter(|&(place, _)| Some(place) != spared);
+            asked.filter_map(|(_, link)| link.as_mut()).for_each(|link| link.is_asked = true);
         }
         quicker
     }

@@ -16,7 +16,10 @@ use crate::{Failure, Results, channel::Channel, hedging};
 
 /// A gateway is pinged this often, once its distance is known and it is in touch with the cluster.
 const PING_PERIOD: Duration = Duration::from_secs(1);
-/// Until then it is pinged this often. A gateway that lets a ping wait as long is not used.
+/// A ping costs both ends as much as a request. So a client that has sent fewer than so many since the last waits this long.
+const REQUESTS_PER_PING: u64 = 100;
+const QUIET_PING_PERIOD: Duration = Duration::from_millis(2_500);
+/// Any other gateway is pinged this often. A gateway that lets a ping wait as long is not used.
 const PING_TIMEOUT: Duration = Duration::from_millis(100);
 /// A gateway's distance is the median of so many pings' round trips, each with its own to the sequencers' leader.
 const DISTANCES_KEPT: usize = 5;
@@ -65,6 +68,8 @@ pub struct Link {
     pub is_asked: bool,
     /// When the last ping was sent.
     pinged_at: Option<Instant>,
+    /// How many requests the client had sent by then.
+    pinged_after: u64,
     /// When its answer came, and the longest wait there as it would be felt here.
     answer: Option<(Instant, Duration)>,
     /// Whether it is in touch with the cluster. An election is too short to change that.
@@ -135,23 +140,24 @@ impl Link {
             && self.answer.is_some_and(|(heard_at, wait)| hedging::is_worth_a_copy(heard_at - sent_at, wait))
     }
 
-    fn is_ping_due(&self, now: Instant) -> bool {
+    fn is_ping_due(&self, sent_count: u64, now: Instant) -> bool {
         let is_known = self.cut_off_since.is_none() && self.distances.len() == DISTANCES_KEPT;
         let period = match self.answer {
             Some(_) if self.is_asked => Duration::ZERO,
             Some(_) if !is_known => PING_TIMEOUT,
+            Some(_) if sent_count < self.pinged_after + REQUESTS_PER_PING => QUIET_PING_PERIOD,
             _ => PING_PERIOD,
         };
         self.pinged_at.is_none_or(|pinged_at| now >= pinged_at + period)
     }
 
-    /// Sends the outbox, and a ping if one is due.
-    pub fn flush(&mut self, now: Instant, mut send: impl FnMut(Submissions)) {
-        let mut ping = self.is_ping_due(now);
+    /// Sends the outbox, and a ping if one is due. The client has sent so many requests in all.
+    pub fn flush(&mut self, sent_count: u64, now: Instant, mut send: impl FnMut(Submissions)) {
+        let mut ping = self.is_ping_due(sent_count, now);
         self.is_asked = false;
         if ping {
             self.is_connected &= self.answer.take().is_some();
-            self.pinged_at = Some(now);
+            (self.pinged_at, self.pinged_after) = (Some(now), sent_count);
         }
         while ping || !self.outbox.is_empty() {
             let mut bytes = 0;
@@ -170,18 +176,19 @@ impl Link {
 
 #[test]
 fn a_gateway_is_not_used_while_it_is_silent_cut_off_or_much_farther_than_another() {
-    let (mut now, ms) = (Instant::now(), Duration::from_millis);
+    let (mut now, mut sent_count, ms) = (Instant::now(), 0, Duration::from_millis);
     let mut links = [(); 3].map(|()| Some(Link::default()));
     // For each gateway: whether it is connected, and its round trip to the leader, unless it is silent.
     let mut usable_after = |rounds, answers: [Option<(bool, u64)>; 3]| {
         for _ in 0..rounds {
             for (link, answer) in links.iter_mut().flatten().zip(answers) {
-                link.flush(now, drop);
+                link.flush(sent_count, now, drop);
                 answer.inspect(|&(connected, to_log)| {
                     link.hear(Pong { connected, log_round_trip: ms(to_log), oldest_wait: ms(0) }, now + ms(2))
                 });
             }
             now += PING_PERIOD;
+            sent_count += REQUESTS_PER_PING;
         }
         usable(&links, now).to_vec()
     };
@@ -200,7 +207,7 @@ fn a_late_request_is_copied_only_to_a_gateway_that_has_just_shown_itself_far_qui
     let (sent_at, ms) = (Instant::now(), Duration::from_millis);
     let is_copied = |pinged_after, connected, oldest_wait| {
         let mut link = Link::default();
-        link.flush(sent_at + ms(pinged_after), drop);
+        link.flush(0, sent_at + ms(pinged_after), drop);
         assert!(!link.has_outrun(sent_at, sent_at + ms(20)), "it has not answered");
         let pong = Pong { connected, log_round_trip: ms(2), oldest_wait: ms(oldest_wait) };
         link.hear(pong, sent_at + ms(pinged_after + 2));

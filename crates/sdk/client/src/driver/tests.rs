@@ -37,6 +37,7 @@ struct Scene {
 struct Tally {
     messages: usize,
     copies: usize,
+    pings: usize,
     longest_wait: u64,
 }
 
@@ -88,6 +89,7 @@ impl Scene {
             let pong = ping.then_some(Pong { connected: true, log_round_trip: Duration::ZERO, oldest_wait });
             self.answers.push((self.now + round_trip, link, Event::Heard { answers: Vec::new(), pong }));
             tally.messages += usize::from(!submissions.is_empty());
+            tally.pings += usize::from(ping);
             tally.copies += submissions.len();
             let answers = submissions.iter().map(|it| (it.id, Ok(Results::default()))).collect();
             let due = self.now.max(self.stall.end) + wait + round_trip;
@@ -102,6 +104,14 @@ fn a_paused_gateway_costs_a_few_usual_waits() {
     scene.gateways[0] = SILENT;
     let tally = scene.run_a_second();
     assert!((20..=35).contains(&tally.longest_wait), "{tally:?}");
+}
+
+#[test]
+fn a_hiccup_of_the_whole_venue_costs_one_ping() {
+    let mut scene = Scene::new(&[NEAR; 2]);
+    let usual = scene.run_a_second().pings;
+    scene.stall = scene.now + 500..scene.now + 515;
+    assert_eq!((usual, scene.run_a_second().pings), (2, 3));
 }
 
 #[test]
