@@ -42,8 +42,11 @@ pub(crate) use operator_api::{LEDGER_NAME_PATH, PATH as OPERATOR_PATH};
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
 const ROLE_STACK_BYTES: usize = 256 << 20;
-/// A gateway serves connections on up to this many threads. Each more costs wake-ups, even under a light load.
-const GATEWAY_THREADS_MAX: usize = 4;
+/// A gateway serves connections on up to this many threads, which can keep its state machine's busy. Each more costs
+/// wake-ups, even under a light load.
+const GATEWAY_THREADS_MAX: usize = 6;
+/// On up to so many cores its state machine shares the first, as hand-overs would cost more than a thread would gain.
+const GATEWAY_SHARED_CORES_MAX: usize = 4;
 /// All the connections of a country's brokers may return to one gateway at once.
 const GATEWAY_ANONYMOUS_CONNECTIONS: usize = 20_480;
 
@@ -142,10 +145,10 @@ impl Process {
 
 fn budgets(role: Role) -> anyhow::Result<Budgets> {
     let usual = Budgets { files: crate::files::files_for_clients()?, ..Budgets::default() };
+    let is_resident_alone = cores() > GATEWAY_SHARED_CORES_MAX;
     let gateways = Budgets {
-        threads: cores().min(GATEWAY_THREADS_MAX),
-        // On fewer cores the hand-overs cost more than the state machine's thread would gain.
-        is_resident_alone: cores() > GATEWAY_THREADS_MAX,
+        threads: (cores() - usize::from(is_resident_alone)).min(GATEWAY_THREADS_MAX),
+        is_resident_alone,
         anonymous_connections: GATEWAY_ANONYMOUS_CONNECTIONS,
         ..usual
     };
