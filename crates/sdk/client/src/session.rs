@@ -210,3 +210,6 @@ fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }:
     let oldest_wait = Duration::from_micros(oldest_wait_us.unwrap_or_default());
     Event::Heard { answers, pong: connected.map(|connected| Pong { connected, log_round_trip, oldest_wait }) }
 }
+
+#[cfg(test)]
+mod tests;
