@@ -39,7 +39,7 @@ use crate::{
     farewell::turn_away,
     http2,
     metered::{MeteredSocket, OpenRequest, Socket},
-    socket::GatedReader,
+    socket::{GatedReader, Writer},
     threads::{start_serving, start_thread},
     turns::Turns,
 };
@@ -212,7 +212,7 @@ async fn serve_socket<R: Routes>(
     let (reader, writer) = configure(socket, silence)?.into_split();
     // The same first event tells whether anything has come.
     writer.writable().await?;
-    let socket = tokio::io::join(GatedReader::new(reader, connection.clone(), tls.is_some()), writer);
+    let socket = tokio::io::join(GatedReader::new(reader, connection.clone(), tls.is_some()), Writer(writer));
     let (own, farewell) = (connection.clone(), R::FAREWELL);
     let mut serving = match tls {
         Some(tls) => Box::pin(async move {

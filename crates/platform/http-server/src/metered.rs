@@ -5,7 +5,7 @@
 
 use std::{
     io,
-    pin::Pin,
+    pin::{Pin, pin},
     sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     task::{Context, Poll, ready},
 };
@@ -13,7 +13,10 @@ use std::{
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    task::yield_now,
+};
 
 use crate::{
     Connection, Traffic, Unsent, account::Throttle, farewell::say_farewell, http2::STREAM_WINDOW_BYTES,
@@ -28,6 +31,8 @@ const FRAME_BYTES: usize = 2 << 10;
 const QUEUED_FRAME_BYTES: usize = 512;
 /// The same in its tables of streams.
 const STREAM_BYTES: usize = 640;
+/// A connection lets its thread's others in after it has written so much, which takes about a tenth of a millisecond.
+const RUN_BYTES: usize = 128 << 10;
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 /// What the libraries may hold for a connection.
@@ -223,11 +228,13 @@ pub(crate) struct MeteredSocket<S: Socket> {
     farewell: &'static str,
     /// What was read to tell the protocol, and has yet to be passed on.
     opening: Vec<u8>,
+    /// What it has written since it last gave way.
+    run_bytes: usize,
 }
 
 impl<S: Socket> MeteredSocket<S> {
     pub fn new(socket: S, connection: Connection, farewell: &'static str) -> Self {
-        Self { socket, connection, farewell, opening: Vec::new() }
+        Self { socket, connection, farewell, opening: Vec::new(), run_bytes: 0 }
     }
 
     /// Reads until it has noted whether the connection speaks HTTP/2.
@@ -274,12 +281,8 @@ impl<S: Socket> AsyncRead for MeteredSocket<S> {
 }
 
 impl<S: Socket> AsyncWrite for MeteredSocket<S> {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -287,7 +290,13 @@ impl<S: Socket> AsyncWrite for MeteredSocket<S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(context, slices)
+        if self.run_bytes >= RUN_BYTES {
+            self.run_bytes = 0;
+            ready!(pin!(yield_now()).poll(context));
+        }
+        let bytes = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, slices))?;
+        self.run_bytes += bytes;
+        Poll::Ready(Ok(bytes))
     }
 
     fn is_write_vectored(&self) -> bool {

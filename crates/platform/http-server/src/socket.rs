@@ -20,8 +20,8 @@ use std::{
 use futures_util::FutureExt;
 use rustix::io::ioctl_fionread;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, Interest, ReadBuf},
-    net::tcp::OwnedReadHalf,
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf},
+    net::tcp::{OwnedReadHalf, OwnedWriteHalf},
 };
 
 use crate::{
@@ -189,5 +189,41 @@ impl AsyncRead for GatedReader {
         *lock(&connection.0.last_arrival) = arrived_at;
         connection.note_received(bytes);
         Poll::Ready(Ok(()))
+    }
+}
+
+/// It writes a lone slice with `send`, which spares it the layer of files that `writev` goes through.
+pub(crate) struct Writer(pub OwnedWriteHalf);
+
+impl AsyncWrite for Writer {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        match slices {
+            [only] => self.poll_write(context, only),
+            _ => Pin::new(&mut self.0).poll_write_vectored(context, slices),
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
     }
 }

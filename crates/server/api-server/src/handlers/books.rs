@@ -8,7 +8,7 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
     history::{Line, LineNote, STATEMENT_LINES_MAX, StatementQuery, moment::Day, subjects::Subject},
-    results::{AccountDetails, READ_RECORDS_MAX, Read, SYMBOL_BYTES_MAX},
+    results::{AccountDetails, READ_RECORDS_MAX, Read, ReadResult, SYMBOL_BYTES_MAX},
 };
 
 use super::cycles::Cycles;
@@ -286,7 +286,8 @@ pub async fn assets(caller: &Caller, request: rpc::AssetsRequest) -> Result<rpc:
     let service = &caller.with_permit(work).await?;
     caller.expect_items(PAGE_ASSETS as usize)?;
     let (seq, found) = service.read(read, None).await?;
-    let (found, date, level) = found.unwrap_assets();
+    let count = if let ReadResult::Assets(page) = &found { page.records.len() } else { 0 };
+    let (found, date, level) = build(caller, count, move || Ok(found.unwrap_assets())).await?;
     let cycles = Cycles::read(caller, service, &found, seq).await?;
     build(caller, found.len(), move || {
         let mut assets = found.iter().map(|it| cycles.add_to(typed::asset_record(it, date, level)));
