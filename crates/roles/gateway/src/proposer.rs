@@ -148,14 +148,17 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
+    pub fn bundle_period(&self) -> Duration {
+        (seconds(self.commit_time) / BUNDLES_PER_COMMIT).clamp(BUNDLE_PERIOD_MIN, BUNDLE_PERIOD_MAX)
+    }
+
     /// Bundles what is unsent, or says when it will. [`Self::transmit`] must follow.
     pub fn bundle(&mut self, committed: LogIndex, io: &mut dyn Io) -> Option<Time> {
         let now = io.now();
         if now < self.bundle_at {
             return (!self.unsent.is_empty()).then_some(self.bundle_at);
         }
-        let period =
-            (seconds(self.commit_time) / BUNDLES_PER_COMMIT).clamp(BUNDLE_PERIOD_MIN, BUNDLE_PERIOD_MAX);
+        let period = self.bundle_period();
         let elapsed = period + (now - self.bundle_at).min(LATE_MARGIN_MIN);
         let horizon = self.unsent.front()?.admitted_at + elapsed * CATCH_UP_SPEED;
         while self.unsent.front().is_some_and(|job| job.arrived_at <= horizon) {

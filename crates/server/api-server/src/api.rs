@@ -6,6 +6,7 @@ mod proxied;
 use std::{
     pin::pin,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use axum::{
@@ -324,6 +325,10 @@ impl Routes for Api {
 
     fn room(&self) -> impl Future<Output = ()> + Send {
         self.service.inbox().room()
+    }
+
+    fn wake_period(&self) -> Duration {
+        *self.service.inbox().patience.lock()
     }
 
     fn resident(&self) -> impl Future<Output = ()> + Send {
