@@ -110,7 +110,7 @@ fn a_paused_gateway_costs_a_few_usual_waits() {
 fn a_hiccup_of_the_whole_venue_costs_one_ping() {
     let mut scene = Scene::new(&[NEAR; 2]);
     let usual = scene.run_a_second().pings;
-    scene.stall = scene.now + 500..scene.now + 515;
+    scene.stall = scene.now..scene.now + 15;
     assert_eq!((usual, scene.run_a_second().pings), (2, 3));
 }
 
