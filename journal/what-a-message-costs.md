@@ -1,0 +1,59 @@
+# What a message costs
+
+**The problem.** In [the burst](the-first-shards-timed.md) the gateways took 17 µs a transaction and the load 19, together 40% of the machine. One thread of each gateway ran its state machine beside a quarter of its connections, and would fill at 400,000 a second.
+
+Every figure here is from one virtual machine of 32 AMD EPYC cores, on which other builds and venues ran, with a load average of 50 to 300. Waits say nothing, and the same program's processor time differed by a third from one run to the next.
+So most comparisons are *paired*: one venue with 3,000 brokers has a gateway of each kind, and two loads, one of each kind, offer it 50,000 a second each at the same time. Two like loads then agree within 3%. Two like gateways do not, as the largest broker lives at one of them. No run was checked against `replay`.
+
+## The unit is a message
+
+The burst's 3,000 brokers send 50,000 messages a second while the venue is slow, and by our estimate 85,000 when it keeps up. Most come from brokers that are too small to have two transactions in 3 ms, so no lingering can join them.
+A message and its answer cost a gateway about 55 µs, and a client 45. A transaction more in the same message costs one or two.
+
+| of a gateway's serving threads | at the start, % |
+|---|--:|
+| the kernel: one `recv`, one `send`, and on loopback the other end's receipt | 23 |
+| waking other threads, and being woken | 9 to 15 |
+| TLS | 5 |
+| h2 | 9 |
+| tokio's tasks, channels and timers, and our futures around them | 20 |
+| allocation and copies | 10 |
+| the port's turns and budgets | 7 |
+| the API, decoding and checks, and the feeds | 15 |
+
+No function has over 4%, and the largest are all first touches of some allocation. A connection is next used tens of milliseconds later, when none of it is in any cache, and a chain of misses took 450 ns each on this machine. We counted about 37 allocations that a message visits, most of them on both its ways.
+
+**The least that it could cost** is the kernel's part, TLS and decoding: about 25 µs here, or 45% of what it does. So a gateway is now a little over twice its floor, and most of the rest is inside h2 and tokio.
+
+## What each change gained
+
+| change | gain | measured by |
+|---|---|---|
+| The state machine has its own thread, on over four cores. | The busiest thread fell from 2.37 to 1.47 µs a transaction. **All threads together took about a tenth more** at 50,000 a second for each gateway. | one burst each; two pairs |
+| The client drives h2 itself. One task works all its sessions, from one mailbox, and sleeps until a request is late where it woke every 10 ms. | 47 to 36 µs a message, with the three changes below | two pairs, swapped |
+| A gateway's session visits a quarter fewer allocations: a lone message skips the buffers, its key is looked up only when the keys change, and messages and answers wake different tasks. | 6%, which is within the noise of gateways | one pair |
+| A quiet client pings every 2.5 s, and a late request first asks only the other gateways. | 3% fewer messages | one pair |
+| A query's balances are encoded in one pass, and decoded into a list before their map is built. | the load no longer shows the 3.3% that it spent on map entries | two bursts' profiles |
+| Hedged queries have a heap of timers, where all were scanned every 4 ms. | up to 3% of a gateway in an overload | a profile of the old code only |
+| A page of assets is decoded off the serving threads, a connection gives way after 128 KiB, and a lone slice goes by `send`. | not measured | |
+@NAPS@
+
+@BURSTS@
+
+A message of the old client passed through the driver, a link's task, hyper's task for the request's body, and two for the connection. To leave tonic's channel meant doing TLS, the proxy's tunnel, keep-alives and redialling ourselves, in 330 lines. The generated stubs still make every other call, on the same connection.
+
+## What did not help
+
+[The experiment](../experiments/recent-blocks/README.md) has both switches.
+
+- **Huge pages.** They cut a miss from 450 to 250 ns, so we expected a fifth. The load took 14 and 13% less in two pairs on four cores, and then the same in three more pairs. The gateways' pairs showed nothing beyond their noise. We did not check that every run got its pages. They also [stop a thread](cheaper-transactions.md) when first touched.
+- **A cache of freed blocks** in front of mimalloc, which hands out the coldest block of a page and is the largest function of the profile. The load took 3 and 6% less, and a gateway 2%. That does not pay for an allocator of our own.
+- **Timing on four cores.** A whole venue beside other work was soon overloaded, and an overload changes the work: clients linger, ping and move.
+- **Dividing by writes.** A gateway's calls of `write` include its threads' wake-ups, so the extra thread first looked like a gain.
+
+## What is left
+
+- **Sessions without HTTP/2** would save about a quarter at both ends, by the profile. Only the Rust client would gain, its reads would need a second connection, and every budget of the port would need a second form. We did not build it.
+- **Results share a link with large answers.** A read of 100,000 balances is 1.2 MB between a resolver and a gateway, and the results behind it wait while it is sent and checked.
+- **The small brokers' p99** had risen from 670 ms to over 900, and we did not find why. It was 200 to 440 in our bursts. The runs in which it rose refused less, so their queues may only have been longer.
+- **100,000 plain calls a second from cold pools** are still missed. Over HTTP/1.1 the load ran out of its 20,000 files and never recovered, while both gateways together used 1.2 cores, with four threads each or eight. Over gRPC nothing was refused and a call cost them 25 µs, but the median was 2.9 s: probably the largest broker's two connections, which may have 1,024 calls open each.
