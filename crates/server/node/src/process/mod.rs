@@ -42,11 +42,12 @@ pub(crate) use operator_api::{LEDGER_NAME_PATH, PATH as OPERATOR_PATH};
 
 /// Rules run on the role's thread, to their full depth of frames. Untouched pages cost nothing.
 const ROLE_STACK_BYTES: usize = 256 << 20;
-/// A gateway serves connections on up to this many threads, which can keep its state machine's busy. Each more costs
-/// wake-ups, even under a light load.
+/// A gateway serves connections on up to this many threads, which can keep its state machine's busy.
 const GATEWAY_THREADS_MAX: usize = 6;
+/// Each thread's wake-ups take about a twentieth of a core, which other busy nodes on its machine would miss.
+const GATEWAY_SHARED_THREADS_MAX: usize = 4;
 /// On up to so many cores its state machine shares the first, as hand-overs would cost more than a thread would gain.
-const GATEWAY_SHARED_CORES_MAX: usize = 4;
+const GATEWAY_FEW_CORES: usize = 4;
 /// All the connections of a country's brokers may return to one gateway at once.
 const GATEWAY_ANONYMOUS_CONNECTIONS: usize = 20_480;
 
@@ -117,7 +118,7 @@ impl Process {
         let (stopped, stop) = oneshot::channel();
         tracing::info!(node = %id, port, http_port = self.config.http_port, tls = tls().is_some(), "started");
 
-        let budgets = budgets(id.role)?;
+        let budgets = budgets(&self.config)?;
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             if id.role == Role::Gateway {
                 self.stop_in_order_on_sigterm()?;
@@ -143,16 +144,18 @@ impl Process {
     }
 }
 
-fn budgets(role: Role) -> anyhow::Result<Budgets> {
+fn budgets(config: &Config) -> anyhow::Result<Budgets> {
     let usual = Budgets { files: crate::files::files_for_clients()?, ..Budgets::default() };
-    let is_resident_alone = cores() > GATEWAY_SHARED_CORES_MAX;
+    let is_resident_alone = cores() > GATEWAY_FEW_CORES;
+    let has_neighbours = config.shares_machine_with(&[Role::Gateway, Role::Resolver, Role::Executor]);
+    let threads_max = if has_neighbours { GATEWAY_SHARED_THREADS_MAX } else { GATEWAY_THREADS_MAX };
     let gateways = Budgets {
-        threads: (cores() - usize::from(is_resident_alone)).min(GATEWAY_THREADS_MAX),
+        threads: (cores() - usize::from(is_resident_alone)).min(threads_max),
         is_resident_alone,
         anonymous_connections: GATEWAY_ANONYMOUS_CONNECTIONS,
         ..usual
     };
-    Ok(if role == Role::Gateway { gateways } else { usual })
+    Ok(if config.name.role == Role::Gateway { gateways } else { usual })
 }
 
 pub(crate) fn listen(address: impl Into<SocketAddr>) -> anyhow::Result<TcpListener> {
