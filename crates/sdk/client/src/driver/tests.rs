@@ -37,7 +37,8 @@ struct Scene {
 struct Tally {
     messages: usize,
     copies: usize,
-    pings: usize,
+    /// When each was sent, and to which gateway.
+    pings: Vec<(u64, usize)>,
     longest_wait: u64,
 }
 
@@ -89,7 +90,7 @@ impl Scene {
             let pong = ping.then_some(Pong { connected: true, log_round_trip: Duration::ZERO, oldest_wait });
             self.answers.push((self.now + round_trip, link, Event::Heard { answers: Vec::new(), pong }));
             tally.messages += usize::from(!submissions.is_empty());
-            tally.pings += usize::from(ping);
+            tally.pings.extend(ping.then_some((self.now, link)));
             tally.copies += submissions.len();
             let answers = submissions.iter().map(|it| (it.id, Ok(Results::default()))).collect();
             let due = self.now.max(self.stall.end) + wait + round_trip;
@@ -107,11 +108,13 @@ fn a_paused_gateway_costs_a_few_usual_waits() {
 }
 
 #[test]
-fn a_hiccup_of_the_whole_venue_costs_one_ping() {
-    let mut scene = Scene::new(&[NEAR; 2]);
-    let usual = scene.run_a_second().pings;
-    scene.stall = scene.now..scene.now + 15;
-    assert_eq!((usual, scene.run_a_second().pings), (2, 3));
+fn a_hiccup_costs_one_ping_and_only_a_longer_stall_has_the_own_gateway_asked_too() {
+    for (stall, expected) in [(15, &[1][..]), (25, &[1, 0, 1])] {
+        let mut scene = Scene::new(&[NEAR; 2]);
+        scene.stall = scene.now..scene.now + stall;
+        let pings = scene.run_a_second().pings.into_iter().take_while(|&(at, _)| at < scene.stall.end + 100);
+        assert_eq!(Vec::from_iter(pings.map(|(_, link)| link)), expected);
+    }
 }
 
 #[test]
