@@ -1,5 +1,7 @@
 //! When a recovery fails, changing nothing.
 
+use keelhaul_protocol::Role;
+
 use super::*;
 
 #[test]
@@ -10,10 +12,14 @@ fn it_refuses_to_contradict_the_ledger_and_changes_nothing() {
     copy(&venue.path("store"), &elsewhere.path().join("store"));
     // Headers go ahead of bodies, and these are too large for the ledger to keep up with.
     let options = Options { slot_ms: Some(3_000), ..Options::default() };
-    let running = start(&venue.dir, options);
+    let mut running = start(&venue.dir, options);
     assert!(failure(&mut recover_command(&venue.dir, " --confirm")).contains("stop the venue"));
     let connection = Connection::new(&running.manifest());
+    // Nothing is posted meanwhile, however slowly they are submitted.
+    let posters = Vec::from_iter(running.topology().of(Role::Poster));
+    posters.iter().for_each(|&id| running.kill(id).unwrap());
     let last = (0..50).map(|_| venue.submit(&connection, 8_000)).max();
+    posters.iter().for_each(|&id| running.restart(id).unwrap());
     until("more is anchored than published", || Some(connection.status().anchored()) == last);
     drop(running);
     venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
