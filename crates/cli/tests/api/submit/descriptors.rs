@@ -95,6 +95,9 @@ async fn the_calling_shells_descriptor_is_refused_by_its_path_in_proc_and_the_co
         shell.args(["-c", &script, env!("CARGO_BIN_EXE_keelhaul")]).current_dir(venue.dir.path());
         shell.output().unwrap()
     };
+    // `audit` exits with 2 while batches are anchored and none is final.
+    let is_final = |status: &Value| status["final"].as_str().is_some_and(|seq| seq != "0");
+    until(async || venue.broker(1, 0).get("/v1/status").await.ok().filter(is_final)).await;
     venue.write_payments(&[100, 1]);
     for (path, is_own) in
         [("/proc/$$/fd/3", false), ("/proc/$$/task/$$/fd/3", false), ("/proc/thread-self/fd/3", true)]
