@@ -70,6 +70,12 @@ impl Venue {
         goal
     }
 
+    /// The file is empty for a moment, and a node that is killed then has recorded nothing.
+    fn wait_until_filled(&self, id: NodeId) {
+        let record = self.cluster.data_dir(id).join("disk/filled");
+        until("it is filled", || record.metadata().is_ok_and(|file| file.len() > 0));
+    }
+
     fn excuse_c(&mut self) {
         self.cluster.kill(C).unwrap();
         until("it is excused", || {
@@ -145,7 +151,7 @@ fn an_empty_disk_that_a_left_out_ledger_filled_is_refused_even_while_the_store_i
     let height = venue.settle_more(A);
     venue.move_store("store", "unmounted");
     venue.wake_b_after(|venue| venue.cluster.wipe(A).unwrap());
-    until("it is filled", || venue.cluster.data_dir(A).join("disk/filled").exists());
+    venue.wait_until_filled(A);
     venue.assert_ledgers_stay_stopped();
     venue.move_store("unmounted", "store");
     venue.assert_only_c_lets_them_go_on(height);
@@ -186,7 +192,7 @@ fn the_later_of_two_resumes_counts_though_the_store_was_away_for_it() {
     venue.move_store("unmounted", "store");
     let height = venue.settle_more(A);
     venue.wake_b_after(|venue| venue.cluster.wipe(A).unwrap());
-    until("it is filled", || venue.cluster.data_dir(A).join("disk/filled").exists());
+    venue.wait_until_filled(A);
     venue.assert_only_c_lets_them_go_on(height);
 }
 
@@ -196,7 +202,7 @@ fn a_filled_ledger_that_missed_a_resume_goes_on_beside_one_that_took_part() {
     venue.excuse_c();
     venue.cluster.wipe(A).unwrap();
     venue.cluster.restart(A).unwrap();
-    until("it is filled", || venue.cluster.data_dir(A).join("disk/filled").exists());
+    venue.wait_until_filled(A);
     venue.cluster.kill(A).unwrap();
     venue.cluster.restart(C).unwrap();
     venue.resume_until_at_work();
@@ -204,7 +210,11 @@ fn a_filled_ledger_that_missed_a_resume_goes_on_beside_one_that_took_part() {
 
     venue.cluster.kill(C).unwrap();
     venue.cluster.restart(A).unwrap();
-    until("they go on", || venue.resume("--confirm").contains("They have resumed"));
+    until("they go on", || {
+        let report = venue.resume("--confirm");
+        eprintln!("{report}");
+        report.contains("They have resumed")
+    });
     assert!(venue.settle_more(B) > height);
 }
 
