@@ -137,8 +137,8 @@ pub(crate) struct HedgedRequests<Continuation> {
     answered_last: BTreeMap<Role, u16>,
     /// What each resolver last said of its queue, and when.
     queued: BTreeMap<NodeId, (QueuedReads, Time)>,
-    /// When each archive last said that it keeps up.
-    current_at: BTreeMap<NodeId, Time>,
+    /// When each archive last said that it keeps up, and whether it is in this gateway's site.
+    current_at: BTreeMap<NodeId, (Time, bool)>,
     #[default(Time::MAX)]
     due: Time,
 }
@@ -191,7 +191,11 @@ impl<Continuation> HedgedRequests<Continuation> {
     ) {
         let id = self.last_id.unwrap_or_else(|| io.random()).wrapping_add(1);
         self.last_id = Some(id);
-        let pinned_at = if let Query::State(Some(cursor)) = query { Some(cursor.archive()) } else { None };
+        let pinned_at = match query {
+            Query::State(Some(cursor)) => Some(cursor.archive()),
+            Query::Lookup(Lookup::Feed(_)) => self.feeds_archive(topology, io.now()),
+            _ => None,
+        };
         let start = pinned_at.unwrap_or(*self.answered_last.entry(query.role()).or_insert(id as u16));
         if let Some((reader, size)) = query.charge() {
             *self.charges.entry(reader).or_default() += size;
@@ -227,8 +231,19 @@ impl<Continuation> HedgedRequests<Continuation> {
         self.queued.insert(resolver, (queued, now));
     }
 
-    pub fn on_archive_current(&mut self, archive: NodeId, now: Time) {
-        self.current_at.insert(archive, now);
+    pub fn on_archive_current(&mut self, archive: NodeId, is_near: bool, now: Time) {
+        self.current_at.insert(archive, (now, is_near));
+    }
+
+    /// The place among the archives of the one that a site's gateways all ask for their feeds, so that the log is split only
+    /// once. It is the last, as the first stores history.
+    fn feeds_archive(&self, topology: &Topology, now: Time) -> Option<u16> {
+        let is_fit = |archive| {
+            self.current_at
+                .get(archive)
+                .is_some_and(|&(at, is_near)| is_near && now < at + ARCHIVE_SILENCE_MAX)
+        };
+        Vec::from_iter(topology.of(Role::Archive)).iter().rposition(is_fit).map(|place| place as u16)
     }
 
     /// Closes a query that `from` has answered.
@@ -273,7 +288,7 @@ impl<Continuation> HedgedRequests<Continuation> {
         for (&id, pending) in &mut self.open {
             if pending.again_at <= now && pending.query.is_search() {
                 let heard_at = pending.asked_last.and_then(|archive| self.current_at.get(&archive));
-                let silent_at = heard_at.map_or(now, |&heard_at| heard_at + ARCHIVE_SILENCE_MAX);
+                let silent_at = heard_at.map_or(now, |&(heard_at, _)| heard_at + ARCHIVE_SILENCE_MAX);
                 pending.again_at = silent_at.min(pending.sent_at + HEDGE_SEARCH);
             } else if pending.again_at <= now {
                 let holders = self.queued.values().filter(|(queued, _)| pending.query.is_among(id, queued));

@@ -16,6 +16,7 @@ use crate::{
         holdings::{Holdings, UnsortedHoldings},
         instructions::{Instructions, UnsortedSteps},
         lines::{self, Lines, UnsortedLines},
+        listings::RecentTerms,
         marks::{self, Marks},
         note_readers::{self, NoteReaders},
         notes::{self, LineNotes, UnsortedNotes},
@@ -40,6 +41,7 @@ pub(crate) struct Draft {
 /// The rows of the entries so far.
 struct Gathered<'a> {
     catalog: &'a Catalog,
+    recent_terms: RecentTerms,
     transactions: transactions::Writer,
     legs: legs::Writer,
     lines: UnsortedLines,
@@ -54,7 +56,7 @@ struct Gathered<'a> {
 
 impl Gathered<'_> {
     fn take(&mut self, entry: &Entry, named: &brokers::Brokers) {
-        let terms = |asset| self.catalog.listings.terms(asset);
+        let terms = |asset| self.recent_terms.get(&self.catalog.listings, asset);
         self.steps.note_entry(entry);
         if self.transactions.push(entry) {
             self.references.extend(entry.reference.map(|reference| references::row_of(reference, entry.seq)));
@@ -92,6 +94,7 @@ pub(crate) fn encode(
     let (span, (references, marks, holdings, notes, readers, steps)) = (run.span, Default::default());
     let mut gathered = Gathered {
         catalog,
+        recent_terms: RecentTerms::default(),
         transactions: transactions::Writer::new(store).with_annexes(annexes(span)),
         legs: legs::Writer::new(),
         lines: UnsortedLines::with_capacity(*weight as usize * 5 / 4),

@@ -25,7 +25,10 @@ use keelhaul_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-use crate::{index::catalog::Catalog, readers::Asker};
+use crate::{
+    index::{catalog::Catalog, listings::RecentTerms},
+    readers::Asker,
+};
 
 /// A page ends with the bundle that brings it to this size.
 const PAGE_BYTES: usize = 1 << 20;
@@ -44,6 +47,7 @@ const EVERYONE: BrokerId = BrokerId::VENUE;
 #[derive(Default)]
 struct Directory {
     catalog: Catalog,
+    recent_terms: RecentTerms,
     /// The last move of each account that has moved after the catalog's end, up to `moves_through`.
     moved: FxHashMap<AccountId, Seq>,
     moves_through: Seq,
@@ -61,7 +65,11 @@ impl Directory {
         carriers.clear();
         terms.clear();
         let moved = entry.transaction.movements().iter().filter(|_| entry.outcome.status == Status::Ok);
-        terms.extend(moved.filter_map(|it| Some((it.asset(), self.catalog.listings.terms(it.asset())?))));
+        terms.extend(
+            moved.filter_map(|it| {
+                Some((it.asset(), self.recent_terms.get(&self.catalog.listings, it.asset())?))
+            }),
+        );
         named.by_account(&entry.transaction).for_each(|carrier| carriers.push(carrier));
         carriers.sort_unstable();
         let terms = |asset| terms.iter().find(|it| it.0 == asset).map(|it| it.1);

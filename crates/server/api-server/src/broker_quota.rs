@@ -145,7 +145,15 @@ impl BrokerQuota {
         run_holding(self.permit(Work::Computing).await?, work).await
     }
 
-    /// The same, for work that takes `bytes` while it runs: from the broker's budget, or else in its turn from the spare.
+    /// As [`Self::compute`], but it does nothing if the broker has other such work.
+    pub async fn compute_if_idle<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        Some(run_holding(self.threads.clone().try_acquire_owned().ok()?, work).await)
+    }
+
+    /// As [`Self::compute`], for work that takes `bytes` while it runs: from the broker's budget, or else in its turn from the spare.
     pub async fn compute_with_memory<T: Send + 'static>(
         &self,
         bytes: usize,

@@ -114,8 +114,8 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     }
     let reply = match method {
         "Feed" => {
-            let batches = handlers::feed::open(caller, decode(caller, bytes).await?).boxed().await?;
-            return Ok(respond_each(batches.map(|batch| Ok(encode(&batch?))), caller.clone()));
+            let batches = handlers::feed::open(caller, decode(caller, bytes).await?, |batch| encode(&batch));
+            return Ok(respond_each(batches.boxed().await?, caller.clone()));
         }
         "SubmitEach" => {
             let reply =

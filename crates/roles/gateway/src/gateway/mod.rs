@@ -323,7 +323,11 @@ impl<Ticket> Node for Gateway<Ticket> {
                 let known = &mut self.keys.progress.backed_up_through;
                 *known = holding.backup.map_or(*known, |end| end.position.index.max(*known));
                 if holding.is_current && holding.backup.is_some() {
-                    self.requests.on_archive_current(from, now);
+                    self.requests.on_archive_current(
+                        from,
+                        self.cluster.topology.is_same_site(self.id, from),
+                        now,
+                    );
                 }
                 self.cluster.on_archive_status(from, *holding, now);
                 if self.cluster.is_overflowing() {

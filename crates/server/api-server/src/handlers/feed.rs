@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{Stream, StreamExt, stream};
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::Traffic;
 use keelhaul_protocol::api::Failure;
@@ -23,16 +23,31 @@ use crate::{
 const HEARTBEAT_PERIOD: Duration = KEY_CHECK_PERIOD;
 /// A batch is made only when the last has been taken, so this is about what a listener that stops reading holds.
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// A feed that has filled a batch makes larger ones, and encodes them, away from the threads that serve everybody. There it would
+/// get one small batch in each pass through all their connections, which is less than the largest broker's traffic.
+const BULK_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
 /// A write costs as much as several entries, so a feed that has caught up makes them no more often than this.
 const BATCH_PERIOD_MIN: Duration = Duration::from_millis(16);
-/// About what it takes to show and send an entry.
+/// About what it takes to show and send an entry, and only to send it.
 const ENTRY_COST: Duration = Duration::from_micros(2);
+const SENDING_COST: Duration = Duration::from_nanos(250);
 
-struct Feed {
-    caller: Arc<Caller>,
+/// How far a feed has come, and what it shows.
+#[derive(Clone)]
+struct Cursor {
+    service: Service,
+    broker: BrokerId,
     form: Form,
     with_marks: bool,
     next: Seq,
+    /// Whether its last batch would have filled a small one.
+    is_behind: bool,
+}
+
+struct Feed {
+    caller: Arc<Caller>,
+    cursor: Cursor,
+    has_room_for_bulk: bool,
     /// The first batch comes at once, when the log's known end may be before what was acknowledged just before the call.
     is_first_batch: bool,
     heartbeat_due: Instant,
@@ -42,17 +57,24 @@ struct Feed {
 }
 
 /// Batches of entries without end, unless one is a failure. A batch may be empty, and then only shows progress.
-pub async fn open(
+pub async fn open<T: Send + 'static>(
     caller: &Arc<Caller>,
     request: rpc::FeedRequest,
-) -> Result<impl Stream<Item = Result<rpc::LogReply, Failure>> + use<>, Failure> {
+    encode: fn(rpc::LogReply) -> T,
+) -> Result<impl Stream<Item = Result<T, Failure>> + use<T>, Failure> {
     caller.ensure_kept(request.generation.as_deref(), request.from.saturating_sub(1)).await?;
     caller.memory.add(BATCH_BYTES_MAX)?;
     let feed = Feed {
         caller: caller.clone(),
-        form: if request.packed { Form::Packed } else { caller.form },
-        with_marks: request.marks,
-        next: Seq(request.from.max(1)),
+        cursor: Cursor {
+            service: caller.service.clone(),
+            broker: caller.broker,
+            form: if request.packed { Form::Packed } else { caller.form },
+            with_marks: request.marks,
+            next: Seq(request.from.max(1)),
+            is_behind: false,
+        },
+        has_room_for_bulk: false,
         is_first_batch: true,
         heartbeat_due: Instant::now(),
         batch_due: None,
@@ -60,8 +82,9 @@ pub async fn open(
     };
     feed.with_permit.ensure_informed(Seq(0)).await?;
     ensure_current(caller).await?;
-    let fetch = Box::pin(fetch(Follower::new(&caller.service, caller.broker, request.marks), feed.next));
-    Ok(stream::unfold(Some((feed, fetch)), async |state| {
+    let fetch =
+        Box::pin(fetch(Follower::new(&caller.service, caller.broker, request.marks), feed.cursor.next));
+    Ok(stream::unfold(Some((feed, fetch)), move |state| async move {
         let (mut feed, mut fetching) = state?;
         if let Some(due) = feed.batch_due.take() {
             sleep_until(due).await;
@@ -70,17 +93,15 @@ pub async fn open(
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
                 let caught_up = (!feed.is_first_batch && feed.is_at_end().await).then_some(true);
-                break Ok(rpc::LogReply { entries: Vec::new(), next: feed.next.0, caught_up });
+                break Ok(encode(rpc::LogReply { entries: Vec::new(), next: feed.cursor.next.0, caught_up }));
             };
-            let batch = stretch.map(|stretch| feed.take_batch(stretch));
-            // Entries that are at hand need no waiting, so a feed that is far behind could keep a thread to itself.
-            let count = batch.as_ref().map_or(0, |batch| batch.entries.len() as u32);
-            feed.caller.connection.take_turn(Traffic::History, ENTRY_COST * (1 + count)).await;
-            fetching.set(self::fetch(follower, feed.next));
-            if !batch.as_ref().is_ok_and(|batch| batch.entries.is_empty())
-                || Instant::now() >= feed.heartbeat_due
-            {
-                break batch;
+            let batch = match stretch {
+                Ok(stretch) => Ok(feed.take_batch(stretch, encode).await),
+                Err(failure) => Err(failure),
+            };
+            fetching.set(self::fetch(follower, feed.cursor.next));
+            if !batch.as_ref().is_ok_and(|&(_, count)| count == 0) || Instant::now() >= feed.heartbeat_due {
+                break batch.map(|(batch, _)| batch);
             }
         };
         (feed.is_first_batch, feed.heartbeat_due) = (false, Instant::now() + HEARTBEAT_PERIOD);
@@ -92,7 +113,7 @@ pub async fn open(
 
 /// The next entries, as soon as there are any, or none after a second.
 pub async fn next(caller: &Arc<Caller>, request: rpc::FeedRequest) -> Result<rpc::LogReply, Failure> {
-    let mut batches = pin!(open(caller, request).await?);
+    let mut batches = pin!(open(caller, request, |batch| batch).await?);
     let mut next = async || batches.next().await.expect("only a failure ends a feed");
     // A feed's first batch comes at once, with entries or without.
     let first = next().await?;
@@ -108,32 +129,70 @@ impl Feed {
     /// Whether it has passed the end of the log, as most sequencers have just confirmed that. Clients stay with a gateway
     /// that says so, so one that cannot read the log does not.
     async fn is_at_end(&self) -> bool {
-        if !self.caller.service.live_log().ends_before(self.next) {
+        if !self.caller.service.live_log().ends_before(self.cursor.next) {
             return false;
         }
         let pong = self.caller.service.call(Call::Ping).await;
-        matches!(pong, Ok(Reply::Pong { log_end: Some(end), .. }) if end < self.next)
+        matches!(pong, Ok(Reply::Pong { log_end: Some(end), .. }) if end < self.cursor.next)
     }
 
-    /// Takes entries from this stretch, and from those that follow it and are at hand.
-    fn take_batch(&mut self, mut stretch: Arc<Stretch>) -> rpc::LogReply {
-        let (broker, known) = (self.caller.broker, self.caller.service.directory().known());
+    /// Gives the next batch, and the number of its entries.
+    async fn take_batch<T: Send + 'static>(
+        &mut self,
+        stretch: Arc<Stretch>,
+        encode: fn(rpc::LogReply) -> T,
+    ) -> (T, usize) {
+        let mut bulk = None;
+        if self.cursor.is_behind {
+            self.has_room_for_bulk =
+                self.has_room_for_bulk || self.caller.memory.add(BULK_BYTES_MAX - BATCH_BYTES_MAX).is_ok();
+            let (cursor, stretch) = (self.cursor.clone(), stretch.clone());
+            if self.has_room_for_bulk {
+                bulk = self
+                    .caller
+                    .quota
+                    .compute_if_idle(move || cursor.take(stretch, BULK_BYTES_MAX, encode))
+                    .await;
+            }
+        }
+        let is_bulk = bulk.is_some();
+        let (batch, count, cursor) =
+            bulk.unwrap_or_else(|| self.cursor.clone().take(stretch, BATCH_BYTES_MAX, encode));
+        self.cursor = cursor;
+        if count > 0 && self.caller.service.live_log().ends_before(self.cursor.next) {
+            self.batch_due = Some(Instant::now() + BATCH_PERIOD_MIN);
+        }
+        // Entries that are at hand need no waiting, so a feed that is far behind could keep a thread to itself.
+        let cost = if is_bulk { SENDING_COST } else { ENTRY_COST };
+        self.caller.connection.take_turn(Traffic::History, ENTRY_COST + cost * count as u32).await;
+        (batch, count)
+    }
+}
+
+impl Cursor {
+    /// Takes entries from this stretch, and from those that follow it and are at hand. It also gives their number.
+    fn take<T>(
+        mut self,
+        mut stretch: Arc<Stretch>,
+        bytes_max: usize,
+        encode: fn(rpc::LogReply) -> T,
+    ) -> (T, usize, Self) {
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        while bytes < BATCH_BYTES_MAX {
-            let Some(seq) = stretch.next_in_feed(broker, self.next, self.with_marks) else {
+        while bytes < bytes_max {
+            let Some(seq) = stretch.next_in_feed(self.broker, self.next, self.with_marks) else {
                 self.next = stretch.end();
-                let Some(following) = self.caller.service.live_log().find(self.next, broker) else { break };
+                let Some(following) = self.service.live_log().find(self.next, self.broker) else { break };
                 stretch = following;
                 continue;
             };
-            let entry = stretch.show(seq, broker, self.form, &known);
+            // Others may be waiting to add to the directory.
+            let entry = stretch.show(seq, self.broker, self.form, &self.service.directory().known());
             bytes += size_bytes(&entry);
             entries.push(entry);
             self.next = Seq(seq.0 + 1);
         }
-        if !entries.is_empty() && self.caller.service.live_log().ends_before(self.next) {
-            self.batch_due = Some(Instant::now() + BATCH_PERIOD_MIN);
-        }
-        rpc::LogReply { entries, next: self.next.0, caught_up: None }
+        self.is_behind = bytes >= BATCH_BYTES_MAX;
+        let count = entries.len();
+        (encode(rpc::LogReply { entries, next: self.next.0, caught_up: None }), count, self)
     }
 }

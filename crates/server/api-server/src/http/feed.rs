@@ -60,8 +60,10 @@ pub async fn feed_events(
             marks: start.marks.unwrap_or(false),
             generation: start.generation,
         },
+        |batch| events(Ok(batch)),
     );
-    let body = batches.await?.map(|batch| Ok::<_, Infallible>(events(batch)));
+    let body =
+        batches.await?.map(|batch| Ok::<_, Infallible>(batch.unwrap_or_else(|failure| events(Err(failure)))));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     // Without this, nginx holds events back until it has a buffer full.
     let unbuffered = [("x-accel-buffering", "no")];
