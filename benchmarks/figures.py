@@ -93,7 +93,7 @@ def print_in_full(title: str, report: Json) -> None:
     for name in ["cold_start"] * bool(report["cold_start"]) + beside(report):
         say(f"  {name}", latencies(report[name]))
     if report.get("lags"):
-        say("  transactions behind", {stage: "{}->{}".format(*lags) for stage, lags in report["lags"].items()})
+        say("  seconds behind", {stage: "{}->{}".format(*lags) for stage, lags in report["lags"].items()})
     if report.get("check"):
         say("  equal to serial execution", {"transactions": report["check"]["transactions"]})
     for host in report["hosts"]:

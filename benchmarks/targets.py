@@ -70,7 +70,7 @@ def main() -> None:
         for version in flags.versions[:: -1 if turn % 2 else 1]:
             up_flags = ["--tls", "--brokers", target.brokers, *shlex.split(version)[1:]]
             with from_kept_book(flags.books, programs[version], driver, up_flags, workload) as venue:
-                report = venue.offer(load, partial(venue.watch_lags, target.seconds - 1), flags.warm_up)
+                report = venue.offer(load, partial(venue.watch_lags, flags.warm_up + target.seconds - 1), 0)
             print_in_full(f"{version}, {flags.workload} at {target.rate}/s, seed {first_seed + turn}", report)
             runs.append((version, report))
             if flags.json:

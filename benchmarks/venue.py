@@ -26,6 +26,8 @@ __all__ = ["call", "require", "wait_for"]
 Json = dict[str, Any]
 QUIET = ("--reads", 0, "--statements", 0, "--feeds", 0, "--list-assets", "false")
 STAGES = ("anchored", "stored", "checked")
+SAMPLED = ("executed", *STAGES)
+LAG_PERIOD_SECONDS = 2
 # Thousands of brokers take so long to connect, and a large workload to be drawn.
 LEAD_SECONDS = 6
 
@@ -100,12 +102,21 @@ class Venue(Cluster):
         wait_for("a root", lambda: int((self.status().get("batch") or {}).get("last", 0)) >= executed, 3600, 0.5)
 
     def watch_lags(self, seconds: float) -> Json:
-        """By how many transactions each stage lags now, and so much later."""
-        end, first = time.time() + seconds, self.status()
-        time.sleep(max(end - time.time(), 0))
-        both = (first, self.status())
-        stages = [stage for stage in STAGES if all(it.get(stage) for it in both)]
-        return {"lags": {stage: [int(it["executed"]) - int(it[stage]) for it in both] for stage in stages}}
+        """The most seconds by which each stage lagged, in the first half of that time and in the second.
+
+        `anchored` moves once a slot, so a half that is shorter than two slots says little.
+        """
+        began, samples = time.time(), []
+        while (now := time.time() - began) < seconds:
+            samples.append((now, {name: int(seq) for name, seq in self.status().items() if name in SAMPLED}))
+            time.sleep(LAG_PERIOD_SECONDS)
+        lags = {stage: [0, 0] for stage in STAGES}
+        for at, seen in samples:
+            for stage in seen.keys() & STAGES:
+                since = next((then for then, it in samples if it.get("executed", 0) > seen[stage]), at)
+                half = at > seconds / 2
+                lags[stage][half] = max(lags[stage][half], round(at - since))
+        return {"lags": lags}
 
     def clerks_total(self, name: str) -> int:
         return round(sum(self.metric(clerk, f"clerk_{name}_total") for clerk in self.named("clerk")))
