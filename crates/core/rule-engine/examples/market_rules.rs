@@ -2,10 +2,11 @@
 //!
 //!     cargo run --release -p keelhaul-rule-engine --example market_rules [MODULES]
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Module, limits::COST_MAX};
+use rustix::time::{ClockId, clock_gettime};
 
 /// Each with the number of steps that costs so much.
 const RULES: [(&str, &[u8], i64); 4] = [
@@ -22,14 +23,15 @@ fn call(runner: &mut Runner, module: &Module, number: i64, param: i64) {
     runner.run(0, module, &deal, &mut |_| Some(0));
 }
 
-/// Microseconds a call, in the best of several rounds.
+/// Microseconds of the thread's time for a call, in the best of several rounds.
 fn best(mut call: impl FnMut(i64)) -> f64 {
     let round = |round: i64| {
-        let began = Instant::now();
+        let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative");
+        let began = used();
         (0..1000).for_each(|each| call(round * 1000 + each));
-        began.elapsed().as_secs_f64() * 1e3
+        (used() - began).as_secs_f64() * 1e3
     };
-    (0..15).map(round).fold(f64::MAX, f64::min)
+    (0..40).map(round).fold(f64::MAX, f64::min)
 }
 
 fn main() {
