@@ -232,22 +232,20 @@ impl Engine {
         transactions: &[Transaction],
         runs_through: Seq,
     ) -> PassResult {
-        let Self { traces, calls, unfinished, journal, budget, .. } = self;
+        let Self { traces, calls, unfinished, journal, budget, workers, .. } = self;
+        let is_shared = workers.pay_for(transactions.len());
+        if is_shared {
+            for chunk in traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64)).cloned() {
+                workers.scheduler().push(move || _ = chunk.decoded());
+            }
+            workers.scheduler().share();
+        }
         let switches = [self.switched_at, self.blocks_switched_at];
-        let pass = |worker: &mut WorkerState| {
-            let verdicts =
-                Verdicts::new(traces, &mut worker.runner, calls, unfinished, *budget, runs_through);
-            serial_pass(Pass::new(state, &mut journal.open, verdicts, first, switches), transactions)
-        };
-        let (size, undecoded) = (transactions.len(), traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64)));
-        let passed = self.workers.run_alongside(
-            size,
-            &mut self.worker_states,
-            undecoded,
-            |_, it| _ = it.decoded(),
-            pass,
-        );
-        self.totals.overlapped += if self.workers.pay_for(size) { passed.transactions as u64 } else { 0 };
+        let runner = &mut self.worker_states[0].runner;
+        let verdicts = Verdicts::new(traces, runner, calls, unfinished, *budget, runs_through);
+        let passed =
+            serial_pass(Pass::new(state, &mut journal.open, verdicts, first, switches), transactions);
+        self.totals.overlapped += if is_shared { passed.transactions as u64 } else { 0 };
         passed
     }
 

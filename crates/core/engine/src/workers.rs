@@ -1,6 +1,6 @@
 //! The cores that the engine may use.
 //!
-//! Work that owns its data goes to the [`Scheduler`]. Work that borrows it is fork-join, on threads of its own: a list of tasks that share nothing mutable is handed out, and the caller goes on
+//! Work that owns its data goes to the [`Scheduler`]. Work that borrows it is fork-join, on threads of its own, which a resolver starts only if it must run many rules itself. A list of tasks that share nothing mutable is handed out, and the caller goes on
 //! when all are done. No result depends on which worker takes which task, or in what order. So a simulation needs
 //! no threads to stand in for them: it runs the tasks one after another, in an order drawn from its seed.
 
@@ -38,21 +38,16 @@ pub struct Workers {
 }
 
 enum ForkJoin {
+    Unstarted,
     Threads(ThreadPool),
     Simulated(SmallRng),
 }
 
 impl Workers {
-    /// Real threads. The calling thread becomes one of them for the rest of its life, so it must be the thread
-    /// that will use the engine, and it can make this call only once.
+    /// Real threads. The first to fork work becomes one of them for the rest of its life, so one thread must use the engine,
+    /// and only this engine.
     pub fn threads(count: NonZero<usize>) -> std::io::Result<Self> {
-        let builder = ThreadPoolBuilder::new().num_threads(count.get()).use_current_thread();
-        let pool = builder.thread_name(|index| format!("engine-{index}")).build();
-        Ok(Self::new(
-            count,
-            ForkJoin::Threads(pool.map_err(std::io::Error::other)?),
-            Pool::threads(count.get() - 1, || ())?,
-        ))
+        Ok(Self::new(count, ForkJoin::Unstarted, Pool::threads(count.get() - 1, || ())?))
     }
 
     /// As [`Self::threads`], but any thread may use them, and each of the others first calls `prepare`.
@@ -71,7 +66,7 @@ impl Workers {
     pub fn in_background<R: Send>(&self, work: impl FnOnce() -> R + Send) -> R {
         match &self.fork_join {
             ForkJoin::Threads(pool) => pool.install(work),
-            ForkJoin::Simulated(_) => work(),
+            ForkJoin::Unstarted | ForkJoin::Simulated(_) => work(),
         }
     }
 
@@ -130,13 +125,16 @@ impl Workers {
         own: impl FnOnce(&mut L) -> R,
     ) -> R {
         assert_eq!(locals.len(), self.count(), "each worker has a local of its own");
-        if !self.pay_for(size) {
-            tasks.for_each(|task| work(&mut locals[0], task));
-            return own(&mut locals[0]);
+        let is_shared = self.pay_for(size);
+        if is_shared && matches!(self.fork_join, ForkJoin::Unstarted) {
+            let builder = ThreadPoolBuilder::new().num_threads(self.count()).use_current_thread();
+            // If they cannot be started now, the caller does their work.
+            let pool = builder.thread_name(|index| format!("engine-{index}")).build();
+            self.fork_join = pool.map_or(ForkJoin::Unstarted, ForkJoin::Threads);
         }
         match &mut self.fork_join {
-            ForkJoin::Threads(pool) => fork_join(pool, locals, tasks, work, own),
-            ForkJoin::Simulated(random) => {
+            ForkJoin::Threads(pool) if is_shared => fork_join(pool, locals, tasks, work, own),
+            ForkJoin::Simulated(random) if is_shared => {
                 let mut tasks = Vec::from_iter(tasks);
                 tasks.shuffle(random);
                 let later = tasks.split_off(random.random_range(0..=tasks.len()));
@@ -149,6 +147,10 @@ impl Workers {
                 let result = own(&mut locals[0]);
                 run(locals, later);
                 result
+            }
+            _ => {
+                tasks.for_each(|task| work(&mut locals[0], task));
+                own(&mut locals[0])
             }
         }
     }
