@@ -39,12 +39,7 @@ So the period is a fixed 10 ms. A broker's dry run gets one pass in 8 ms anyway,
 
 ## Left
 
-- A chunk's transactions are still cut, searched for keys and packed on the node's thread.
-- Dispatch reads the row of a `settle` or a `capture` up to three times, each under its shard's lock if that row is not leased. That matters for `depository`.
-- While reads are predicted, each turn that sends a chunk drains the shards, for the forecast.
-- Dry runs, open items, clerks' extracts, one account's authorities and the venue's long queries drain. Only dry runs and listings of instructions need to.
-- Pages of assets are copied on the node's thread, at an estimated 1.6 ms for 8,192.
-- Answers are put together on the pool, but encoded by the thread that works the sockets.
+Chunks, pages of assets and most other reads still took the node's thread. [A later design](dispatch-and-reads-on-workers.md) replaced this one.
 
 ## What was measured
 
