@@ -235,7 +235,7 @@ impl Engine {
         let Self { traces, calls, unfinished, journal, budget, workers, .. } = self;
         let is_shared = workers.pay_for(transactions.len());
         if is_shared {
-            for chunk in traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64)).cloned() {
+            for chunk in traces.undecoded(Seq(first.0 + 2 * STEP_MAX as u64)) {
                 workers.scheduler().push(move || _ = chunk.decoded());
             }
             workers.scheduler().share();

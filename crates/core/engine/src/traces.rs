@@ -66,9 +66,9 @@ impl Traces {
     }
 
     /// The chunks that end by `through` and are yet to be decoded.
-    pub(crate) fn undecoded(&self, through: Seq) -> impl Iterator<Item = &Arc<ChunkTraces>> {
+    pub(crate) fn undecoded(&self, through: Seq) -> impl Iterator<Item = Arc<ChunkTraces>> {
         let near = self.in_order.iter().take_while(move |chunk| chunk.packed.last() <= through);
-        near.filter(|chunk| chunk.decoded.get().is_none())
+        near.filter(|chunk| chunk.decoded.get().is_none()).cloned()
     }
 
     /// The chunks that may have traces of these transactions.
