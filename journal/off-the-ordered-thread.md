@@ -7,7 +7,7 @@ One resolver carried 600,000 a second, with its ordered thread at 1.6 µs a tran
 
 The least that those can cost, for a transaction of `national`, is about 1 µs in all and next to nothing in order. That is our estimate: 100 ns to decode, 150 to admit, 170 to pack and encode, and 500 for the 450 to 520 bytes that TLS and the kernel must send.
 
-**Every figure below is one run on a machine that was compiling beside it,** of `benchmarks/resolver.py national --accounts 10000000` for 5 to 8 s. At capacity the thread waited for a core 12 to 16% of the time. Differences under a fifth between two runs mean nothing.
+**Unless it says otherwise, each figure is one run on a machine that was compiling beside it,** of `benchmarks/resolver.py national --accounts 10000000` for 5 to 8 s. At capacity the thread waited for a core 12 to 16% of the time. Differences under a fifth between two runs mean nothing.
 
 ## What changed
 
@@ -21,6 +21,14 @@ The least that those can cost, for a transaction of `national`, is about 1 µs i
 | 263d94f7 | Under load, a batch that is not full waits until 1 ms after the last. | 7 to 14% of the resolver's processor time, [below](#coalescing). |
 
 The thread's time at capacity hardly moved through the first four: 1.80 µs after the first, and 1.77 after the fourth. What left it was a small part, and execution and dispatch were the rest. With the first runners it was 1.36.
+
+On a quiet machine, with 30,000,000 accounts, single runs, and the runners and new reads too:
+
+| | in flight | capacity, /s | ordered thread, µs | at 400,000 a second: median; p99, ms |
+|---|--:|--:|--:|--:|
+| aacc7161, with 1.7 s stolen | 20,000 | 499,000 | 1.91 | 27.4; 136 |
+| 7100e135 | 20,000 | 873,000 | 0.89 | 14.0; 24.4 |
+| e3585f49, with two later fixes | 40,000 | 1,033,000 | 0.7 | 8.6; 14.9 |
 
 ## Where the wait went
 
@@ -51,17 +59,33 @@ Every later stage wakes a thread for each batch, so the place to coalesce is the
 Traffic counts as heavy by its bytes, and not by how busy the thread is. At 80,000 a second of `market` the thread is 64% busy with small turns, and a nap there would lengthen the everyday wait.
 Naps are not free: at 0.2 ms the I/O thread took 0.9 µs a transaction at 300,000 a second, against 0.4 at capacity. They are now 0.4 ms, which we did not time.
 
+## Four shared cores
+
+A resolver with four cores counts as able to share its work, though other nodes may be on them. One quiet run of cash transfers at 1,000,000 a second on three such machines had a p99 of 1,417 ms, so we tried the alternatives at 46319fcc, for 5 s each.
+
+| | median; p99, ms | both resolvers, µs |
+|---|--:|--:|
+| defaults, first and last | 7.5; 26.5 and 10.8; 43.5 | 2.44, 2.46 |
+| never split | 7.5; 20.6 | 1.54 |
+| `cores=3`, which shares only under a backlog | 8.1; 58.6 | 2.08 |
+| the same, never split | 78; 13% refused | 1.43 |
+| `cores=1` | 4.7; 35.8 | 1.21 |
+
+Splitting costs about 0.9 µs here and gains nothing that shows. But the defaults carried the rate, and we do not know why two runs collapsed, so nothing was changed.
+
 ## What failed, and wrong guesses
 
 - **No early dispatch while busy.** It decodes entries on the ordered thread, so we switched it off under load. The simulated test of stalling executors then failed, with a p99 of 60.6 ms against its limit of 60. Early dispatch is back: it stops by itself once 2,000 transactions wait.
 - **A quarter of the I/O thread was `memmove`,** and we blamed the copies through TLS. Call graphs showed cache misses on the symbols of listed assets. The true copies were a quarter of that.
 - **The registry was to be the next ceiling,** at 350 ns. In these profiles it is about 200, so we left it.
 - **Blocks under way did not count as received,** so the entries after them looked like a gap. A test of mixed entries and blocks found that.
-- **Huge pages for the heap.** The allocator is 7 to 10% of the workers' and the thread's profiles, mostly at the first touch of a block. Three pairs of runs on two crowded cores differed by a third among themselves, and showed nothing.
+- **Huge pages for the heap.** The allocator is 7 to 10% of the workers' and the thread's profiles, mostly at the first touch of a block. One quiet pair of runs gave 4% more capacity and 4.5 µs in all against 5.0, but nothing at 400,000 a second, for 76 MiB. That is within the noise, and each new huge page [stops its thread](what-stopped-the-resolver.md), so they stay off.
 
 ## What still stands in the way
 
 - The ordered thread is now execution, leases and dispatch. Debts, results and the intake's hand-over are about 2% of its profile.
 - Half of the writer's time is the kernel clearing and passing pages, for blocks that go whole to each archive. Only fewer bytes would lower that.
 - Sequencers take 2.1 µs in the burst, mostly in system calls and wake-ups. No step here was timed on them alone.
+- Nothing bounds a turn but its 2 ms of steps, and the longest step. The p99 at 1,200,000 a second is unmeasured, as the resolver does not yet carry that.
+- A resolver that returned at 250,000 a second gave waits of 1.5 s as it became healthy, in one run. The cause is not known.
 - A strike is still a drain of two lanes and a call, not a message.
