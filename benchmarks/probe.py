@@ -99,7 +99,8 @@ class Threads:
 
     def take(self, names: dict[str, str]) -> list[list[Any]]:
         """A row has the process, the thread's id and name, the µs that it ran and waited for a core, and its sleeps."""
-        rows, totals, active = [], {}, {}
+        rows: list[list[Any]] = []
+        totals, active = {}, {}
         for pid, process in names.items():
             with suppress(OSError, ValueError):
                 for tid in os.listdir(f"/proc/{pid}/task"):
@@ -120,7 +121,8 @@ class Threads:
 
 def scrape(cluster: Cluster, name: str, lines: list[Json], ended: Event) -> None:
     """Adds a line with those of a node's metrics that have changed."""
-    period, known = GATEWAY_SCRAPE_SECONDS if name.startswith("gateway") else 1, {}
+    period = GATEWAY_SCRAPE_SECONDS if name.startswith("gateway") else 1
+    known: dict[str, float] = {}
     own = re.compile(rf'(?m)^keelhaul_(?!{METRICS_LEFT_OUT})(\w+){{node="{name}",role="\w+",?(.*)}} (\S+)$')
     while not ended.wait(period - time.time() % period):
         at, page = time.time(), call(cluster.nodes[name]["url"], "/metrics", trust=cluster.trust)[1]
@@ -131,7 +133,7 @@ def scrape(cluster: Cluster, name: str, lines: list[Json], ended: Event) -> None
 
 
 def watch(cluster_file: Path, out: Path, ended: Event) -> None:
-    cluster, threads, scraped = Cluster("", cluster_file.parent), Threads(), set()
+    cluster, threads, scraped = Cluster("", cluster_file.parent), Threads(), set[str]()
     cluster.dir = cluster_file.parent
     cluster.read_cluster_file()
     model = re.search(r"model name\s*: (.*)", text("/proc/cpuinfo"))
@@ -164,7 +166,8 @@ def profile(start: float, seconds: float, out: Path, quiet_seconds: float = 5) -
         script = f"nice perf script -i {data.name} -F comm,pid,ip,sym --no-inline".split()
         samples = subprocess.run(script, capture_output=True, text=True, errors="replace").stdout
         flat = subprocess.run([*script, "-G"], capture_output=True, text=True, errors="replace").stdout
-    kinds, symbols = defaultdict(Counter), defaultdict(Counter)
+    kinds: dict[str, dict[str, float]] = defaultdict(lambda: defaultdict(float))
+    symbols: dict[str, Counter[str]] = defaultdict(Counter)
     for sample in samples.split("\n\n"):
         head, _, stack = sample.strip("\n").partition("\n")
         if (pid := "".join(head.split()[-1:])) not in ("", "0") or "softirq" in stack:

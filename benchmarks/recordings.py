@@ -119,9 +119,9 @@ class Machine:
             thread.sleeps.update(sleeps)
         return list(found.values())
 
-    def processes(self, span: Span) -> Counter[str]:
+    def processes(self, span: Span) -> dict[str, float]:
         """The seconds for which each ran."""
-        spent = Counter[str]()
+        spent = defaultdict[str, float](float)
         for thread in self.threads(span):
             spent[thread.process] += thread.ran
         return spent

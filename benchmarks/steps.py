@@ -122,7 +122,7 @@ class Steps:
 
     def busy(self, rate: str, seconds: str, cores: str, *flags: str) -> Json:
         def intrude() -> Json:
-            command = [sys.executable, Path(__file__).with_name("neighbour.py"), seconds]
+            command = [sys.executable, str(Path(__file__).with_name("neighbour.py")), seconds]
             if any([it.wait() for it in [subprocess.Popen(command) for _ in range(int(cores))]]):
                 raise OSError("the neighbour failed")
             return {}

@@ -118,10 +118,10 @@ class Run:
     def cores_by_kind(self, machine: Machine, process: str, span: Span) -> list[float]:
         """A link's program counts as sending, for the processes beside it. Without a profile, all else is computing."""
         spent = machine.processes(span)
-        kinds = Counter(machine.profile(span).get("kinds", {}).get(process) or {"computing": 1})
-        cores = {kind: spent[process] / span.seconds * count / kinds.total() for kind, count in kinds.items()}
+        kinds = machine.profile(span).get("kinds", {}).get(process) or {"computing": 1}
+        cores = {kind: spent[process] / span.seconds * count / sum(kinds.values()) for kind, count in kinds.items()}
         links = sum(spent[link] for link in self.links)
-        carried = links / span.seconds * spent[process] / (spent.total() - links)
+        carried = links / span.seconds * spent[process] / (sum(spent.values()) - links)
         return [cores.get("computing", 0.0), cores.get("sending", 0.0) + carried, cores.get("disk", 0.0)]
 
     def print_roles(self, title: str, span: Span, transactions: float) -> None:

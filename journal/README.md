@@ -34,25 +34,37 @@ If you read only a few, read these, in this order:
 - [An instruction's life](an-instructions-life.md)
 - [An upgrade is one stop](an-upgrade-is-one-stop.md)
 - [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
+- [Cheaper history](cheaper-history.md)
 - [Checking level 4 where things meet](checking-level-4.md)
 - [CI in 15 minutes](ci-in-15-minutes.md)
+- [Cores for background work](cores-for-background-work.md)
 - [A CSV row is a JSON object, spelled for people](csv-rows-are-json-objects.md)
+- [Deltas for one shard](deltas-for-one-shard.md)
+- [Dispatch and reads leave the ordered thread](dispatch-and-reads-on-workers.md)
 - [Epochs and floors](epochs-and-floors.md)
+- [Executors whose helpers sleep](executors-that-sleep.md)
 - [Feature level 4 in the core](feature-level-4-in-the-core.md)
+- [Feeds by broker](feeds-by-broker.md)
 - [Gentle returns](gentle-returns.md)
 - [An independent check of changed tests](independent-check-of-changed-tests.md)
 - [A scheduler of lanes, and the intake on it](lanes-and-the-intake.md)
+- [Taking everything but execution off the ordered thread](off-the-ordered-thread.md)
+- [One command for a host](one-command-for-a-host.md)
 - [One table of operations](one-table-of-operations.md)
 - [Reads and dispatch on a split book](reads-on-shards.md)
 - [Reads under overload](reads-under-overload.md)
+- [Reasons at the close](reasons-at-the-close.md)
 - [References and memos](references-and-memos.md)
 - [Replacing a file](replacing-a-file.md)
 - [Shards and leases](shards-and-leases.md)
+- [Sharing the check of a lone root](sharing-the-check-of-a-lone-root.md)
 - [The annexes' key follows the log](the-annexes-key-follows-the-log.md)
 - [The block's format](the-blocks-format.md)
 - [The first shards, timed](the-first-shards-timed.md)
 - [The main job at level 4](the-main-job-at-level-4.md)
 - [Versions of the store's key](versions-of-the-stores-key.md)
+- [What a message costs](what-a-message-costs.md)
+- [Where the time goes](where-the-time-goes.md)
 
 **The decisions of version 0.5**
 
