@@ -106,9 +106,17 @@ pub struct Row {
 }
 
 /// The bytes of a row. Nearly all are short enough to need no allocation.
-#[derive(Clone, Debug, Default, PartialEq, Eq, derive_more::Deref)]
+#[derive(Debug, Default, PartialEq, Eq, derive_more::Deref)]
 #[deref(forward)]
-pub struct RowValue(SmallVec<[u8; 24]>);
+pub struct RowValue(SmallVec<[u8; 40]>);
+
+/// A derived one would copy byte by byte.
+impl Clone for RowValue {
+    #[inline]
+    fn clone(&self) -> Self {
+        Self(SmallVec::from_slice(&self.0))
+    }
+}
 
 impl From<&[u8]> for RowValue {
     fn from(bytes: &[u8]) -> Self {

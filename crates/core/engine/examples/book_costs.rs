@@ -189,12 +189,15 @@ fn main() {
     println!("leased: {leased} transactions, {planned} by their plans, with {far_reads} far reads");
 
     let began = Instant::now();
-    blocks.iter().for_each(|writes| rig.book.whole_mut().apply_all(writes.iter()));
+    blocks.iter().for_each(|writes| rig.engine.apply(&mut rig.book, writes));
+    rig.book.whole();
+    let [own, all] = [0, 1].map(|which| (processor_times()[which] - after[which]) / txs as u64);
     let (applying, writes) = (began.elapsed(), blocks.iter().map(Packed::len).sum::<usize>());
     // Any two versions that execute rightly print the same checksum.
     let checksum = crc32fast::hash(Packed::concat(blocks.iter()).bytes());
     println!(
-        "writes: {writes} with the checksum {checksum:08x}, {:?} to decode and apply again",
-        applying / writes as u32
+        "writes: {writes} with the checksum {checksum:08x}; to apply them again {:?} a transaction, with {own} ns on this \
+         thread and {all} on all",
+        applying / txs as u32
     );
 }

@@ -30,6 +30,9 @@ const CHAIN_BUDGET: u64 = 2 * BUDGET;
 /// How many transactions a round of looking ahead goes through at most, which takes about 0.1 ms.
 const LOOKAHEAD_MAX: usize = 512;
 
+/// A copied block that credits so many accounts at once is applied to the whole book.
+const CREDIT_ACCOUNTS_MAX: u32 = 16;
+
 /// Calls that take longer are about to be struck, and running several at once would only make a step longer.
 const LOOKAHEAD_CALL_TIME_MAX: Duration = Duration::from_millis(50);
 
@@ -174,7 +177,10 @@ impl Engine {
     pub fn expect(&mut self, book: &mut Book, waiting: &Waiting, through: Seq) -> bool {
         let Range { start, end } = waiting.seqs();
         let count = end.0.min(through.0.saturating_add(1)).saturating_sub(start.0) as usize;
-        if self.looks_ahead() || !self.sharding.pays(book, &self.workers, count) {
+        if self.looks_ahead()
+            || self.sharding.is_loading(waiting)
+            || !self.sharding.pays(book, &self.workers, count)
+        {
             book.whole_mut();
             return true;
         }
@@ -301,14 +307,19 @@ impl Engine {
     /// and not packed must be the beginning of that run.
     pub fn apply(&mut self, book: &mut Book, writes: &Packed<Write>) {
         let is_split = self.sharding.pays(book, &self.workers, writes.len().max(self.workers.backlog));
-        let writes = writes.iter().skip(self.journal.abandon());
-        if !is_split {
-            return book.whole_mut().apply_all(writes);
+        let mut writes = writes.iter().skip(self.journal.abandon()).peekable();
+        if is_split {
+            let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());
+            ahead.abandon();
+            // Each account of a credit would be a far read. Only the venue makes them, and wide ones mostly as it loads its book.
+            let is_narrow =
+                |write: &Write| !matches!(write, Write::Credit { count: CREDIT_ACCOUNTS_MAX.., .. });
+            std::iter::from_fn(|| writes.next_if(is_narrow)).for_each(|write| leased.apply(&write));
+            ahead.end_step(leased);
         }
-        let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());
-        ahead.abandon();
-        writes.for_each(|write| leased.apply(&write));
-        ahead.end_step(leased);
+        if !is_split || writes.peek().is_some() {
+            book.whole_mut().apply_all(writes);
+        }
     }
 
     /// Runs the next costly rules side by side, and files their traces for the serial pass to validate. Returns the

@@ -78,7 +78,7 @@ impl Settings {
     /// The state is split once half as many transactions wait as are worth decoding in parallel.
     pub(crate) fn sharding(&self) -> Sharding {
         let waiting_min = self.parallel_transactions_min / 2;
-        Sharding::new((waiting_min / 4).clamp(8, 256), waiting_min, self.sharded_bytes_min)
+        Sharding::new((waiting_min / 4).clamp(8, 256), waiting_min, self.sharded_bytes_min).loading_whole()
     }
 
     /// Threads for a resolver that will run on the calling thread.

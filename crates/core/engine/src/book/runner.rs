@@ -8,8 +8,8 @@ use std::cell::{Cell, RefCell};
 use foldhash::HashSet;
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Instruction,
-    InstructionId, Leg, Mandate, Outcome, Packer, RowKey, RuleId, Rules, Seq, Status, Transaction, View,
-    Write, answer, execute_in_detail,
+    InstructionId, Leg, Mandate, Outcome, Packer, Ranges, Reach, RowKey, RuleId, Rules, Scope, Seq, Status,
+    Touch, Transaction, View, Write, answer, execute_in_detail,
 };
 use keelhaul_protocol::brokers::Brokers;
 use keelhaul_rules::{Arguments, Module, Verdict};
@@ -122,6 +122,9 @@ impl Recorder<'_> {
         let is_blind = self.scratch.is_blind.take()
             | std::mem::take(&mut verdicts.has_guessed)
             | (std::mem::take(&mut self.has_undone) & is_ok);
+        if !is_ok && transaction.operation.scope() == Scope::Search {
+            self.bring_footprint(transaction);
+        }
         if is_blind || !is_ok {
             self.effects.truncate(self.start.effects as usize);
         }
@@ -133,6 +136,23 @@ impl Recorder<'_> {
             brokers: self.brokers.len() as u32,
         };
         Plan { end: self.start, steps: transaction.operation.steps(), is_blind, outcome, detail }
+    }
+
+    /// What failed here may get further in its turn, as when an earlier batch declares the event that it pays.
+    /// A range of accounts would then take a far read for each.
+    #[cold]
+    fn bring_footprint(&self, transaction: &Transaction) {
+        let scratch = &self.scratch;
+        let bring = |Touch { accounts, asset, reach, .. }| {
+            let terms = scratch.asset(asset).and_then(|record| record.listing.security);
+            for account in accounts {
+                scratch.account(account);
+                let cash = terms.filter(|_| reach >= Reach::Cash).map(|terms| terms.cash);
+                let held = (reach >= Reach::Balances).then_some(asset);
+                held.into_iter().chain(cash).for_each(|asset| _ = scratch.cell(account, asset));
+            }
+        };
+        transaction.for_each_touch(Ranges::Whole, |key| scratch.row(key), bring);
     }
 
     fn go_blind(&self) {

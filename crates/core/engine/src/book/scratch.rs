@@ -198,8 +198,12 @@ impl<'a> Scratch<'a> {
         match self.pad.rows.written.get(&key) {
             Some((writer, value)) => (Some(&value[..]).filter(|it| !it.is_empty()), Origin::Batch(*writer)),
             None => {
-                let (row, mut found) = (self.prepared.reader().row(key), self.pad.rows.found.borrow_mut());
-                (row, Origin::State(Kind::Row.at(found.place_or_add(key, || row.unwrap_or_default().into()))))
+                let (reader, mut found, mut row) =
+                    (self.prepared.reader(), self.pad.rows.found.borrow_mut(), None);
+                let place =
+                    found.place_or_add(key, || row.insert(reader.row(key)).unwrap_or_default().into());
+                let again = || if found.values[place].is_empty() { None } else { reader.row(key) };
+                (row.unwrap_or_else(again), Origin::State(Kind::Row.at(place)))
             }
         }
     }

@@ -4,7 +4,7 @@ use keelhaul_clearing::{BrokerId, Seq, Status, Transaction, json};
 use keelhaul_engine::{Book, Engine, Sharding, Totals, Waiting, Workers};
 use keelhaul_state::Serial;
 
-use crate::differential::pack;
+use crate::differential::{genesis, pack};
 
 const SETUP: &str = r#"
     {"op":"set_date","date":"2030-01-01"}
@@ -65,6 +65,20 @@ fn a_groups_trades_together_must_fit_what_is_left_of_a_limit() {
     for (earlier, status, planned) in [(20, Status::Ok, 2), (21, Status::OverLimit, 1)] {
         let (statuses, totals) = run(SETUP, &[trade(r#""by":1,"#, earlier), group.clone()], 1);
         assert_eq!((statuses, totals.planned), (vec![Status::Ok, status], planned));
+    }
+}
+
+#[test]
+fn only_the_venues_loading_keeps_the_book_whole() {
+    for (by, is_split) in [(0, false), (1, true)] {
+        let open =
+            |first| format!(r#"{{"op":"open_accounts","by":{by},"first":{first},"count":1,"broker":1}}"#);
+        let (mut book, mut waiting) = (genesis(), Waiting::after(Seq(0)));
+        waiting.push(parse(&Vec::from_iter((1..300).map(open)).join("\n")));
+        let mut engine = Engine::new(Workers::simulated(4.try_into().unwrap(), 0));
+        engine.sharding = Sharding::new(16, 0, 0).loading_whole();
+        engine.expect(&mut book, &waiting, Seq(u64::MAX));
+        assert_eq!(book.is_split(), is_split);
     }
 }
 
