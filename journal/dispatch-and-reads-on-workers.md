@@ -43,12 +43,26 @@ Traces are now compared and clipped as bytes. Before, one honest difference had 
 
 `benchmarks/resolver.py national PROGRAM --accounts 3000000 --cores 12 --rates 600000`, with one profile of the ordered thread for each, on a crowded machine.
 
-At 382d5ffe, with the filter still on that thread, it took 950 ns a transaction. Of that, cutting and sending took 90, learning the rules' costs 13, and reads 23.
-The first profile had fewer cores and a lower rate, so its shares cannot be set beside these. No step was timed by itself.
+| ns a transaction, at 600,000 a second | the thread | cutting and sending | learning costs | reads | capacity, /s |
+|---|--:|--:|--:|--:|--:|
+| 382d5ffe, the filter on that thread | 950 | 90 | 13 | 23 | 557,000 |
+| 08380ed9, the filter in the decoding | 830 | 85 | 15 | 25 | 690,000 |
+
+**The sieve gained almost nothing in dispatch,** and the other changes between those commits explain the rest. Its 41 ns went, but the scan had also been fetching the kept transactions into the cache.
+Each of those now costs a chain of misses: itself, a group's members, the asset and its estimate. Sixteen are loaded together, which overlaps too little. We kept the sieve, since only with it can that chain leave the thread too.
+
+So the two take about 125 ns, five times their floor. The first profile had fewer cores and a lower rate, so its shares cannot be set beside these. No other step was timed by itself.
+
+`keelhaul attack` on four shared cores, once each for 6 s, beside 1,000 honest transactions a second. None of those was missed. Their p99, in ms:
+
+| | none | decoy | two-faced | costly-groups | sleeper | large-reads |
+|---|--:|--:|--:|--:|--:|--:|
+| aacc7161 | 11 | 897 | 153 | 145 | 2,327 | 132 |
+| 08380ed9 | 7 | 598 | 158 | 92 | 2,785 | 109 |
 
 ## What is left
 
-- The cost of each kept transaction is still estimated on the ordered thread, with cache misses in the catalog and the estimator.
+- The cost of each kept transaction is still estimated on the ordered thread, which is three quarters of dispatch. The decoding job could list each kept call's asset and kind, so that this thread reads only the estimate.
 - For a `settle` or a `capture` that thread reads each row once, to learn its asset. `depository` was not profiled.
 - Dry runs and listings of instructions wait for the workers' writes, at most every 10 ms. On a worker they would hold up those writes for as long, since one call may take 12 ms.
 - While reads are predicted, the forecast runs on the ordered thread, on the whole state.
