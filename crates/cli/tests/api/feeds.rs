@@ -100,3 +100,40 @@ async fn a_new_feed_gives_what_was_acknowledged_before_it_says_that_it_has_caugh
         assert!(!first.caught_up(), "it lacks transaction {seq}");
     }
 }
+
+#[tokio::test]
+async fn a_feed_that_is_behind_gets_large_batches_with_each_of_its_entries_and_none_of_anothers() {
+    let (venue, mut due) = (Venue::funded().await, Vec::new());
+    for number in 1..=6 {
+        for (broker, first) in [(1, 10), (2, 20)] {
+            let both_ways = (0..1_000).map(|place| transfer(first + place % 2, first + 1 - place % 2, 1));
+            let reply = venue
+                .broker(broker, 0)
+                .submit("desk", 1_000 * number - 999, both_ways.collect())
+                .await
+                .unwrap();
+            let seqs = reply["results"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|it| it["seq"].as_str().unwrap().parse::<u64>().unwrap());
+            due.extend(seqs.filter(|_| broker == 1));
+        }
+    }
+    let broker = venue.broker(1, 0);
+    let mut client = KeelhaulClient::connect(broker.url.clone()).await.unwrap();
+    let request = || broker.grpc(FeedRequest { from: due[0], ..Default::default() });
+    let (mut feed, mut batches) =
+        (until(async || client.feed(request()).await.ok()).await.into_inner(), Vec::new());
+    while batches.iter().map(Vec::len).sum::<usize>() < due.len() {
+        batches.push(Vec::from_iter(
+            feed.message().await.unwrap().unwrap().entries.iter().map(|entry| entry.seq),
+        ));
+    }
+    assert_eq!(batches.concat(), due);
+    assert!(
+        batches.iter().any(|batch| batch.len() > 1_000),
+        "{:?}",
+        Vec::from_iter(batches.iter().map(Vec::len))
+    );
+}
