@@ -58,3 +58,22 @@ A file now ends by the *weight* of its transactions, which needs no terms, and n
 The tables are kept for good, so we paid 0.4 µs for a fifth of the bytes. The store still grows by about 7%. Zstandard's level -1 saved 0.2 µs, and made `transactions/` a third larger, as it leaves the ids' hexadecimal digits alone.
 
 We expected Zstandard to be most of the cost. It was a fifth, and the rest was spread over forty functions.
+
+## Statements
+
+In the burst 100 statements a second took 7 ms each, and on S3 about 2 MB. They were sent again to the other archives after 150 ms, so an overload tripled them.
+
+| cost | now |
+|---|---|
+| A row group was read in every run, and most had nothing for the account. | Runs of the two lowest levels have a Bloom filter for each row group, of 10 bits an account. One absent account in 50 passes. Older runs have none. |
+| The first statement sorted the legs of every bundle in the tail, on each archive that was asked. | It lists each bundle's accounts, and sorts only the bundles that have its own. |
+| Every statement then walked over ten thousand bundles, several times. That was a fifth of the readers' time once the sorting was gone. | Sixteen bundles share one filter. |
+| A busy archive's statement went to the next. | It stays for a second while that archive's heartbeats come. |
+
+The first version fetched a file's footer again whenever its filters had been pushed out of memory. A book of full size has more filters than fit, and a footer is ten times as large as the row group that it saves. So a dropped filter now stays dropped.
+
+## What was left alone
+
+- **All three archives still make their own images and layers,** at about 2 µs together. A checkpoint's files must have the same bytes on each, so only the sort and the catalog's merge were made cheaper, and not timed. To make an image once, archives would have to fetch and check each other's.
+- **An archive's own thread takes 0.7 to 0.8 µs.** Its profile is flat: a tenth is copies, a tenth the registry of ids, and the rest decoding and encoding requests. It fills at about 1,300,000 a second.
+- **An idle venue still writes its lease** every 5 s. That write is how `recover` sees that the venue runs, and what its wait counts from: see [the bill](an-idle-venues-bill.md#the-lease).

@@ -27,3 +27,10 @@ The archive only leaves entries out. The gateway still applies every rule of who
 Both find an entry's parties with one function. A test compares each page with serial execution while accounts open and move, and a planted bug shows that it notices a stale catalog.
 
 A broker stays on its gateway's list for a minute after its last follower has left. A long poll, or a submission that wants its legs, makes a new follower for each call, when the log may be on its way already.
+
+## The largest broker
+
+The split alone left the p99 of a feed at 8 to 11 s, with a median of 70 ms. The largest broker sees some 135,000 entries a second. Its feed made batches of about 280, on a thread that serves thousands of connections, and got one batch in each pass through them.
+A feed that fills a batch now makes the next eight times as large, and shows and encodes it on another thread. Its bandwidth is still [64 MB a second](../docs/reference/gateway-budgets.md), which we estimate at 190,000 such entries.
+
+Gateways first asked whichever archive had answered last, so up to three split the same bundles. Those of one site now ask the same one while it is heard.
