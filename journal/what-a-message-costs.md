@@ -3,7 +3,7 @@
 **The problem.** In [the burst](the-first-shards-timed.md) the gateways took 17 µs a transaction and the load 19, together 40% of the machine. One thread of each gateway ran its state machine beside a quarter of its connections, and would fill at 400,000 a second.
 
 Every figure here is from one virtual machine of 32 AMD EPYC cores, on which other builds and venues ran, with a load average of 50 to 300. Waits say nothing, and the same program's processor time differed by a third from one run to the next.
-So most comparisons are *paired*: one venue with 3,000 brokers has a gateway of each kind, and two loads, one of each kind, offer it 50,000 a second each at the same time. Two like loads then agree within 3%. So do the gateways in *split* pairs, where each load uses only one of them. In the others the largest broker lives at one, and their figures are rough. No run was checked against `replay`.
+So most comparisons are *paired*: one venue with 3,000 brokers has a gateway of each kind, and two loads, one of each kind, offer it 50,000 a second each at the same time. Two like loads then agree within 3%. So do the gateways in *split* pairs, where each load uses only one of them. In the others the largest broker lives at one, and their figures are rough. No pair was checked against serial execution.
 
 ## The unit is a message
 
@@ -37,7 +37,15 @@ No function has over 4%, and the largest are all first touches of some allocatio
 | A page of assets is decoded off the serving threads, a connection gives way after 128 KiB, and a lone slice goes by `send`. | not measured | |
 | Threads nap for half a bundle's period, up to 1 ms, where they napped for 250 µs. | 3%, for 0.3 ms of a median of 16 | one split pair |
 
-In the burst, from a commit with the first two rows to one with all but the last two rows, the gateways went from 16.1 to 14.0 µs and the load from 14.7 to 12.2. Those runs refused 15% and nothing, and other roles changed between them too.
+Three bursts of 15 s, in µs a transaction. Other roles changed between them too, and the feeds left the gateways before the last. Only that one was checked, and its 12,193,759 transactions equal serial execution.
+
+| with | refused | median, ms | gateways | their busiest thread | load |
+|---|--:|--:|--:|--:|--:|
+| the first two rows | 15% | 224 | 16.1 | 1.47 | 14.7 |
+| the first five | 0 | 65 | 14.0 | 1.24 | 12.2 |
+| all, at 263fc7ab | 0 | 84 | 12.7 | 1.29 | 12.6 |
+
+**These flatter the gateways,** since clients linger while a venue is slow. On a quiet machine e3585f49, which has the first two rows, had a median of 26 ms, and its gateways took 20.1 µs.
 
 A message of the old client passed through the driver, a link's task, hyper's task for the request's body, and two for the connection. To leave tonic's channel meant doing TLS, the proxy's tunnel, keep-alives and redialling ourselves, in 320 lines. The generated stubs still make every other call, on the same connection.
 
@@ -56,11 +64,11 @@ So a thread costs 5 to 7% of a core just by waking, some 1,200 times a second, a
 
 ## What did not help
 
-[The experiment](../experiments/recent-blocks/README.md) has both switches.
+The first two are [switches in one patch](../experiments/recent-blocks/README.md).
 
 - **Huge pages.** They cut a miss from 450 to 250 ns, so we expected a fifth. The load took 14 and 13% less in two pairs on four cores, and then the same in three more pairs. The gateways' pairs showed nothing beyond their noise. We did not check that every run got its pages. They also [stop a thread](cheaper-transactions.md) when first touched.
 - **A cache of freed blocks** in front of mimalloc, which hands out the coldest block of a page and is the largest function of the profile. The load took 3 and 6% less, and a gateway 2%. That does not pay for an allocator of our own.
-- **A heap of timers for hedged queries,** which are all scanned every 4 ms, at up to 3% of an overloaded gateway. With it, two simulations of overload missed their limits by 2 and 4%. It only removed turns in which the gateway seemed to have nothing to do. We did not find why they matter, and left it out.
+- **[A heap of timers](../experiments/query-timers/README.md) for hedged queries,** which are all scanned every 4 ms, at up to 3% of an overloaded gateway. With it, two simulations of overload missed their limits by 2 and 4%. It only removed turns in which the gateway seemed to have nothing to do. We did not find why they matter, and left it out.
 - **Timing on four cores.** A whole venue beside other work was soon overloaded, and an overload changes the work: clients linger, ping and move.
 - **Dividing by writes.** A gateway's calls of `write` include its threads' wake-ups, so the extra thread first looked like a gain.
 
