@@ -1,6 +1,6 @@
 # Shards and leases
 
-[The internals](../docs/internals/shards-and-leases.md) describe the design. Times here are nanoseconds a transaction.
+This is the design of aacc7161, which [the runners](the-runners.md) have since replaced. Times here are nanoseconds a transaction.
 
 ## The problem
 
@@ -73,7 +73,7 @@ The engine's swarm runs levels 1, 2 and 4 on seeded schedules, and on real threa
 It holds every block, and the book's answers after each step, to serial execution. It caught each of six planted bugs. The simulation splits the book too.
 The scheduler is model-checked by itself, and the leases are not.
 
-## What is left
+## What was left
 
 1. **The buckets still miss.** A third of the samples in the code for legs are on the first load of a bucket that was admitted just before. Smaller batches, or huge pages for the buckets, are untried.
 2. **Each waiting transaction is cloned** for its router, and freed twice. Shared batches would end that.

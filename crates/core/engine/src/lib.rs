@@ -4,9 +4,9 @@
 //! asset's rule. An executor has usually run that call already, and has sent a *trace*: what it read, and its verdict.
 //!
 //! With the rules taken care of, a transaction takes a fraction of a microsecond, and most of that is waiting for its
-//! balances to come from memory. So one core executes every transaction, in the `serial_pass`. Under a backlog the
-//! other cores, the `workers`, take all other work off it. They fetch and store the state of a split `book`, and pack the
-//! `journal` of the step before into blocks.
+//! balances to come from memory. So one core can execute every transaction, in the `serial_pass`. Under load the `book` is
+//! split: the other cores, the `workers`, execute batches ahead of their turn, and that core only commits them in order.
+//! Either way it writes a `journal`, which any thread packs into blocks.
 //!
 //! The pass runs any rule that has no valid trace. While that is most of its work, `lookahead` runs them side by side
 //! instead, on a `forecast` of the balances. That only makes more traces, so

@@ -84,8 +84,7 @@ impl<K: Copy + Eq + Hash, V> Column<K, V> {
     }
 }
 
-/// Memory that another core has used is slow to write piecemeal: that took a quarter of a runner's time. So a runner keeps its lists,
-/// and hands out copies.
+/// Memory that another core has used is slow to write piecemeal. So a runner keeps its lists, and hands out copies.
 pub(super) fn move_out<T>(list: &mut Vec<T>) -> Vec<T> {
     let mut moved = Vec::with_capacity(list.len());
     moved.append(list);

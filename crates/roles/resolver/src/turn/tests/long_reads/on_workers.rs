@@ -19,7 +19,11 @@ impl Venue {
         }
         venue.resolver.validator.engine.sharding = keelhaul_engine::Sharding::new(256, 1_024, 0);
         venue.gateway.tick = Duration::from_micros(200);
-        (0..3).for_each(|turn| venue.take_busy_turn(turn));
+        for turn in 0..3 {
+            venue.take_busy_turn(turn);
+            // Otherwise the simulated workers might not have decoded any entry by the end.
+            venue.resolver.validator.engine.workers.scheduler().run_here();
+        }
         venue
     }
 
