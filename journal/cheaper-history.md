@@ -77,3 +77,18 @@ The first version fetched a file's footer again whenever its filters had been pu
 - **All three archives still make their own images and layers,** at about 2 µs together. A checkpoint's files must have the same bytes on each, so only the sort and the catalog's merge were made cheaper, and not timed. To make an image once, archives would have to fetch and check each other's.
 - **An archive's own thread takes 0.7 to 0.8 µs.** Its profile is flat: a tenth is copies, a tenth the registry of ids, and the rest decoding and encoding requests. It fills at about 1,300,000 a second.
 - **An idle venue still writes its lease** every 5 s. That write is how `recover` sees that the venue runs, and what its wait counts from: see [the bill](an-idle-venues-bill.md#the-lease).
+
+## In the burst
+
+One run of 40 s at f49f010d, beside one of 15 s from before these changes. Both were on 32 cores that compilers shared, and the runs differ in much else.
+
+| µs a transaction | before | after |
+|---|--:|--:|
+| writing, on all its threads | 5.7 | 3.1 |
+| answering 100 statements a second | 4.1 | 2.0 |
+| the three archives' own threads | 3.1 | 2.0 |
+| their checkpoints | 2.4 | 1.4 |
+| all of the archives, with the feeds' new splitter | 13.6 | 10.9 |
+
+Writing is still three times its estimated least, and its profile is flat. **`stored` still fell behind,** from 13 s to 23, since the writer yields to trading until it is a slot late and the machine was full.
+The tail was then full too, and the statements' p99 was 1.6 s.

@@ -34,3 +34,19 @@ The split alone left the p99 of a feed at 8 to 11 s, with a median of 70 ms. The
 A feed that fills a batch now makes the next eight times as large, and shows and encodes it on another thread. Its bandwidth is still [64 MB a second](../docs/reference/gateway-budgets.md), which we estimate at 190,000 such entries.
 
 Gateways first asked whichever archive had answered last, so up to three split the same bundles. Those of one site now ask the same one while it is heard.
+
+## Measured, and what still stands in the way
+
+One burst of 40 s at f49f010d, beside one of 15 s from before the split. Both were on 32 cores that compilers shared, so threads waited for a core for up to half of the time. Only processor times mean much.
+
+| µs a transaction | before | after |
+|---|--:|--:|
+| both gateways' feed threads | 2.1 | 1.3 |
+| their state machines, of which the log's pages were a quarter | 2.7 | 2.0 |
+| the archive's splitter | | 1.1 |
+
+So with two gateways the total is about the same, and the gain is only in what no longer grows with their number. The splitter took over three times our estimate, partly as it split again for a feed that was late.
+
+**The feeds' p99 was still 17 s,** with a median of 154 ms. We believe that it is the largest broker's feed, but have no figure by broker. A feed that has left the gateway's memory fetches a page, shows it, and only then fetches the next.
+From the archive's disk a page was 5,000 transactions, which cannot follow 300,000 a second unless a round trip takes under 16 ms. Such pages are now four times as large, which has not been timed.
+The next steps are to fetch a late feed's next page while it shows the last, and to read those pages off the archive's own thread.

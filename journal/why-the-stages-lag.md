@@ -22,7 +22,7 @@ The referee begins a batch only once that is anchored. So it gets a slot's trans
 | 4, twice | 448,000 and 430,000 | 5.0 and 4.9 |
 | 4, with the machine's load average at 350 | 218,000 | 6.1 |
 
-So it follows the burst if it has about two cores, and does not follow 1,200,000 a second. On a full machine it yields to trading, as it should. In its first seconds it also interprets rules that it has not compiled yet, which was half of its time in a short burst.
+So it follows the burst if it has about two cores, and does not follow 1,200,000 a second. On a full machine it yields to trading: in 40 s of the burst beside compilers, `anchored` ended 25 s behind, and `checked` went from 19 s behind to 36. In its first seconds it also interprets rules that it has not compiled yet, which was half of its time in a short burst.
 
 ## Why it does not use the resolver's engine
 

@@ -23,6 +23,8 @@ const ANSWER_BYTES: u64 = 512 << 10;
 /// The same for blocks. An archive that has been refilled lacks millions of transactions, and gets one answer in each
 /// round trip.
 const BLOCKS_BYTES: u64 = 3 * ANSWER_BYTES;
+/// The same for a feed, of whose bytes a gateway gets only some.
+const FEED_BYTES: u64 = 4 * ANSWER_BYTES;
 /// More than most transactions take of a history file.
 const TRANSACTION_BYTES: u64 = 128;
 
@@ -90,16 +92,21 @@ fn recent_bundles(storage: &Storage, from: Seq) -> Option<impl Iterator<Item = &
     are_recent.then(|| later.filter_map(|block| block.bundle.as_ref()))
 }
 
-/// As [`bundles`], for a gateway's feeds. That gets only a part of them, and must keep up with one answer in each round trip.
+/// As [`bundles`], for a gateway's feeds. That must keep up with one answer in each round trip.
 pub(crate) fn feed_bundles(
     storage: &Storage,
     files: &mut Files,
     from: Seq,
 ) -> Result<Vec<ExecutedBundle>, ReadError> {
-    match recent_bundles(storage, from) {
-        Some(later) => Ok(metered(later, |bundle| bundle.size_bytes() as u64, 4 * ANSWER_BYTES, files)),
-        None => bundles(storage, files, from, u32::MAX),
+    if let Some(later) = recent_bundles(storage, from) {
+        return Ok(metered(later, |bundle| bundle.size_bytes() as u64, FEED_BYTES, files));
     }
+    let (mut found, mut next, limit) = (Vec::new(), from, files.read_bytes + FEED_BYTES);
+    while next <= storage.position().seq && files.read_bytes < limit {
+        found.extend(bundles(storage, files, next, u32::MAX)?);
+        next = Seq(found.last().expect("the transaction is executed").last().0 + 1);
+    }
+    Ok(found)
 }
 
 /// Whole bundles from the one that holds a transaction that is not pruned: at least one if there is any, and
