@@ -80,7 +80,7 @@ The first version fetched a file's footer again whenever its filters had been pu
 
 ## In the burst
 
-One run of 40 s at f49f010d, beside one of 15 s from before these changes. Both were on 32 cores that compilers shared, and the runs differ in much else.
+One run of 40 s at f49f010d, beside one of 15 s from before these changes. Both were on 32 cores that compilers shared, and the earlier run refused a seventh of its load, so the gains are overstated.
 
 | µs a transaction | before | after |
 |---|--:|--:|
