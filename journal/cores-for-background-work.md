@@ -42,3 +42,8 @@ d04d7a21 and a build with this and [the shared check of lone roots](sharing-the-
 | it is healthy after | 6.1 s | 6.8 s |
 
 On a machine that compilers kept full, no policy helped: the venue used 16 cores, and its median was 110 to 250 ms under each.
+
+## What it costs
+
+When other programs fill the machine too, the quarter is short. In one such run at 200,000 a second, a returning resolver took 20 s to load, where it takes 4 to 7. Executors' hashes were over 2 s late meanwhile, so the archives began to check lone roots on those same cores, which adds to the shortage.
+Nobody was refused, and the p99 was 97 ms. But the venue had one resolver for that much longer. A check could wait while the late executor is still heard, and that is not built.

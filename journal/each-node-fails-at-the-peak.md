@@ -39,7 +39,7 @@ It now offers itself once that is done. On a busy machine at 200,000 a second, t
 
 ## What still stands in the way
 
-- **A resolver that returns** once gave three seconds with a p99 of 0.9 to 1.6 s, beginning as it became healthy. Reads stayed quick, so the other resolver's thread was not stopped. An earlier run at 230,000 a second had no wait over 257 ms.
+- **A resolver that returns** once gave three seconds with a p99 of 0.9 to 1.6 s, beginning as it became healthy. Reads stayed quick, so the other resolver's thread was not stopped. An earlier run at 230,000 a second had no wait over 257 ms, and two on a busy machine ended before that moment.
   The cause is unknown. It was the preferred resolver, which takes the sending of chunks back while it is still cold, so look there first.
 - **While an executor is down,** the slowest requests spend 20 to 50 ms with the executors, as one copy serves all reads of that shard.
 - **A gateway's clients** take about three seconds to settle at the other one, with a p99 of 90 to 220 ms in each. That gateway then has the whole load.
