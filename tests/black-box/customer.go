@@ -80,7 +80,7 @@ func (o *operator) awaitLastVictim() {
 	name := o.record.Faults[len(o.record.Faults)-1].Nodes[0]
 	victim := o.all[slices.IndexFunc(o.all, func(p *process) bool { return p.Name == name })]
 	if !eventually(recoveryLimit, func() bool { return o.healthy(victim) }) {
-		o.fail("%s is not healthy %v after its fault", name, recoveryLimit)
+		o.fail("%s is not healthy %v after its fault: %s", name, recoveryLimit, victim.excuse())
 	}
 }
 

@@ -333,7 +333,7 @@ func (s *saboteur) awaitHealth() bool {
 			s.expectAlive(s.all)
 			return s.exchange(p.URL+"/health", "", nil, nil).HTTP == 200
 		}) {
-			s.fail("%s is not healthy %v after the last fault", p.Name, recoveryLimit)
+			s.fail("%s is not healthy %v after the last fault: %s", p.Name, recoveryLimit, p.excuse())
 			return false
 		}
 	}

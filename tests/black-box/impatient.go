@@ -95,7 +95,11 @@ func (o *operator) inTurn(kind string, nodes []*process, damage func(*process)) 
 				touched = true
 			})
 		}
-		if !o.observe("operator: a node that is restarted or emptied in its turn becomes healthy", healthy, "%s", p.Name) {
+		excuse := ""
+		if !healthy {
+			excuse = p.excuse()
+		}
+		if !o.observe("operator: a node that is restarted or emptied in its turn becomes healthy", healthy, "%s: %s", p.Name, excuse) {
 			return
 		}
 	}

@@ -179,7 +179,7 @@ func remote() (bool, error) {
 	r.followLogDuring(func() { r.load(*rate, awaitFaults) })
 	for _, n := range r.Nodes {
 		if !eventually(recoveryLimit, func() bool { return r.exchange(n.URL+"/health", "", nil, nil).HTTP == 200 }) {
-			r.fail("%s is not healthy %v after the last fault", n.Name, recoveryLimit)
+			r.fail("%s is not healthy %v after the last fault: %s", n.Name, recoveryLimit, n.excuse())
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"flag"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -143,6 +144,17 @@ func (o *operator) healthy(p *process) bool {
 
 // credulous trusts any certificate, as a stranger's metrics are read too.
 var credulous = http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
+
+// excuse is what a node's /health says now, for the message of a failure.
+func (n *node) excuse() string {
+	response, err := credulous.Get(n.URL + "/health")
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	return string(text)
+}
 
 // metric reads a node's own page, and gives 0 if it cannot.
 func (n *node) metric(name string) (value uint64) {
