@@ -77,3 +77,8 @@ While loading, no role but the resolvers and the archives used a whole core. Whi
 
 At 200,000 a second, a paused leader, a killed gateway and a killed executor left each second's p99 within 225 ms. **A killed resolver got 977,000 transactions refused, over 20 s.**
 The other one's thread was then 93% busy at 130,000 a second, while a gateway sent 22,000 messages a second in place of 1,700. We take those for reads that were sent again because their answers were slow.
+
+## The question again
+
+The resolver now executes on several threads, and alone it takes over 1,000,000 a second. An archive cuts each executor's deltas apart, and feeds are split once.
+On one machine the burst still needs 24 of the 32 cores. So we ask the reference cluster, with its 64 executors this time, whether the book loads, and what has taken the place of the resolver's thread.
