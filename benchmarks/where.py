@@ -37,6 +37,8 @@ STEPS = {
 }
 # A node differs from its peers from this ratio on, and is full from this share of the time.
 DIFFERS, FULL = 1.25, 0.8
+# A machine is slower if its host steals more of its time.
+STOLEN = 0.15
 CORES_MIN = 0.02
 BESIDE = ("load", "minio")
 
@@ -74,6 +76,7 @@ class Run:
         top = max(own, key=lambda it: it.ran, default=ThreadTime(last, "none"))
         causes = {
             "a restart": self.metrics[last].growth("uptime_seconds", span) < 0,
+            "a slower machine": home.share("stolen", span) > STOLEN,
             "more work": more_work > DIFFERS,
             "dearer work": more_time > DIFFERS * more_work,
             "a full thread": top.ran + top.waited > FULL * span.seconds,
