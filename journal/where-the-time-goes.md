@@ -82,3 +82,79 @@ The other one's thread was then 93% busy at 130,000 a second, while a gateway se
 
 The resolver now executes on several threads, and alone it takes over 1,000,000 a second. An archive cuts each executor's deltas apart, and feeds are split once.
 On one machine the burst still needs 24 of the 32 cores. So we ask the reference cluster, with its 64 executors this time, whether the book loads, and what has taken the place of the resolver's thread.
+
+## The table, for b8e58930
+
+The machines were of the same kinds, but with 64 executors of one core, and five machines made the load. [The raw results](../benchmarks/results/where/b8e58930.txt) have every run.
+**These hosts stole more:** 30% from the leader's machine, and 28% from one resolver's. So the two tables are no fair pair. Neither build had link-time optimization across crates, and `cross_check` was on in both.
+Serial execution of the first 48,592,826 transactions again gave the same root and answers. The later runs of both clusters, with overload and faults, were not checked.
+
+**The book now loads, and the burst was confirmed in full, with a p99 of 203 ms.** That is 27 times the limit, and just short of *carried*.
+
+| phase | limit | typical | slowest 1% | half of the machines had finished | 90% | the last | why it was last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| **a request,** ms | 7.6 | 46 | 203 | | | | |
+| from the gateway and back to it | 5.6 | 34 | 147 | 145 | 158 | 158 | waiting for others |
+| `queue` | 0 | 0.9 | 4.7 | 4.4 | 6.0 | 6.0 | more work, 1.4 times, and a slower machine, with 27% stolen |
+| `commit` | 4.6 | 10 | **96** | 96 | 104 | 104 | all alike: the leader lost up to half its time, and there were three elections |
+| `executors` | 0 | 8.0 | 48 | 48 | 52 | 52 | all alike: a chunk waits for any executor's host, and the worst stole 54% |
+| `resolver` | 0 | 6.4 | 48 | 47 | 49 | 49 | all alike |
+| `delivery` | 1.0 | 3.3 | 19 | 19 | 23 | 23 | a slower machine, with 23% stolen |
+| **draining,** s from the burst's end | | | | | | | |
+| executed, applied, on the archives' disks, backed up | 0.01 | | | 1 | 1 | 1 | within one reading |
+| hashed | 2, for the seal | | | 2 | 2 | 2 | waiting for the seal |
+| in the store's history | | | | 13 | 16 | 16 | waiting for the archive that writes it |
+| **loading the book,** s | about 10 | | | | | | |
+| executed, applied, backed up, hashed | | | | 214 | 216 | 216 | all wait for the resolver, whose thread ran for 147 s |
+| in the store's history | | | | 220 | 220 | 220 | waiting for one archive |
+
+| role | cores each: computing | sending | on disk | idle or stolen | µs a transaction | its busiest thread ran | waited for a core | slept for |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| gateway | 1.3 | 0.7 | 0 | 5.0 | 40 | 26% | 14% | timers 52%, messages 8% |
+| sequencer | 0.2 | 0.2 | 0.1 | 3.6 | 4.4 | 34% | 9% | messages 44%, timers 7% |
+| resolver | 2.0 | 0.4 | 0 | 5.6 | 16 | 42% | 13% | timers 32%, its other threads 9% |
+| executor | 0.1 | 0.02 | 0 | 0.9 | 23 | 4% | 21% | messages 75% |
+| archive | 1.6 | 0.4 | 0.1 | 6.0 | 20 | 39% | 14% | timers 33%, messages 11% |
+| referee | 1.1 | 0 | 0 | 6.8 | 3.9 | 37% | 0 | threads 43%, messages 20% |
+| MinIO | 1.1 | 0.3 | 0.2 | 4.3 | 5.6 | 8% | 19% | timers 55%, threads 19% |
+| the load | 1.2 | 0.8 | 0 | 6.0 | 33 | 45% | 7% | messages 48% |
+
+**No thread of the venue is half busy now, and the time is spent waiting.** The sleeps on timers are the naps that gather work into batches. We could not separate what those cost from what the hosts did.
+The tunnel's one thread, at up to 65%, was the busiest on the load's and the gateways' machines. Still, 39% of the statements were refused, and feeds had a p99 of 29 s. Both go through the store or the archives.
+
+### More load
+
+Each run took 10 s, with a fifth of the statements, while the check read the log. So 900,000 a second is **not carried**, and neither is 500,000.
+
+| offered a second | connections | confirmed a second | before, in 10 or 15 s | median in the gateways, ms | of which `resolver` |
+|--:|---|--:|--:|--:|--:|
+| 500,000 | each broker's own | 421,000 | | 182 | 118 |
+| 900,000 | the same | 390,000 | 336,000 | 229 | 132 |
+| 900,000 | shared | 522,000 | 361,000, of 500,000 | 90 | 50 |
+
+**The resolver still fills first, but none of its threads is full.** Its own thread ran for 50% of the time, and waited for a core for 16 to 23%. Each of its workers waited about 20%, on machines that were 55% busy and lost 10 to 25% to their hosts.
+Its threads take their steps together, so we think that each step waits for whichever of eight cores was just taken away. On a quiet host, with 16 cores, a seventh of the book and no real gateways, it takes 1,030,000 a second.
+These machines cannot say how much of the gap is the host's, the eight cores' or the larger book's.
+
+Next in line, with the brokers' own connections, are an archive's own thread at 76 to 88%, and the tunnels at 80%, which drop packets. With shared ones it is the feeds' splitter, at 68%.
+
+### Faults
+
+Each came once. The calm seconds had a p99 of 50 to 180 ms, so smaller effects cannot be seen.
+
+| rate | fault | refused | worst second's p99, ms |
+|--:|---|--:|--:|
+| 300,000 | an executor is killed, and returns; a gateway is | none | 141; 98 |
+| 300,000 | a resolver is killed | none | 159 |
+| | it returns, and after 14 s waits rise for four | none | 1,524 |
+| 100,000 | the first site is cut off for 10 s, with the far one 30 ms away | none | 504, and the longest wait 3,195 |
+| | it returns, and waits stay high for 12 s | none | 5,243 |
+
+A resolver's loss no longer collapses the other. But the one that returned was not ready until the load had ended, 38 s later. **Returns still hurt more than losses,** and we have not traced either.
+
+## What stands in the way
+
+- **Machines whose hosts steal a third cannot show a p99 of 25 ms.** The next measurement needs cores of its own, and a network that is not a tunnel.
+- **A resolver on eight cores** stops at about 500,000 a second here, with half of its machine idle.
+- **Statements on S3, and the largest feeds,** are late by seconds at the burst's rate.
+- **Loading** takes twenty times its estimate, on the resolver's one thread.
