@@ -80,7 +80,8 @@ def upset_the_agreement(venue: Venue, chance: random.Random) -> None:
 
 def strikes_through_faults(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
     """In the end every node dies amid strikes, and `recover` must find the same history in the sequencers' logs."""
-    venue.up_flags, brokers.marked_assets = ["--set=resolver.strike_after_us=200"], {1, FUND}
+    venue.up_flags.append("--set=resolver.strike_after_us=200")
+    brokers.marked_assets = {1, FUND}
     begin(venue, brokers, count=100)
     list_a_fund(venue, RULE)
     set_the_rule(venue, 300)
@@ -88,6 +89,8 @@ def strikes_through_faults(venue: Venue, brokers: Brokers, chance: random.Random
     for _ in range(25):
         upset_the_agreement(venue, chance)
         brokers.wait_for_more(50)
+        leased = (int(venue.metric(name, "leased_total")) for name in venue.named("resolver"))
+        venue.deeds["most leased"] = max(venue.deeds["most leased"], *leased)
     venue.stop()
     brokers.stop()
     logs = [venue.work / "stderr.txt", *venue.dir.glob("logs/resolver-*.log")]
@@ -100,4 +103,12 @@ def strikes_through_faults(venue: Venue, brokers: Brokers, chance: random.Random
     require(venue.deeds["strikes logged"] >= 20, f"too little was struck: {venue.deeds}")
 
 
-SCENARIOS = [strikes_through_faults]
+def strikes_on_leases(venue: Venue, brokers: Brokers, chance: random.Random) -> None:
+    """The same, with resolvers that split even this small state, so that a strike undoes what runners have planned."""
+    settings = ["cores=4", "sharded_bytes_min=0", "parallel_transactions_min=1"]
+    venue.up_flags += [f"--set=resolver.{setting}" for setting in settings]
+    strikes_through_faults(venue, brokers, chance)
+    require(venue.deeds["most leased"] >= 1000, f"too little was leased: {venue.deeds}")
+
+
+SCENARIOS = [strikes_through_faults, strikes_on_leases]
