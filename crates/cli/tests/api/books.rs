@@ -302,30 +302,33 @@ async fn a_broker_with_few_entries_gets_them_all_without_the_log_being_read_in_b
     let venue = Venue::funded().await;
     let (operator, broker) = (venue.broker(0, 0), venue.broker(2, 0));
     let mut expected = vec![2, 3, 4];
-    for request in 0..10 {
+    // A feed asks the index only after a page without an entry, and a page has tens of thousands of such transfers.
+    for request in 0..40 {
         let mut txs = vec![transfer(10, 11, 1); 8_000];
         let first = 5 + 8_000 * request;
-        if [7, 9].contains(&request) {
+        if [37, 39].contains(&request) {
             txs[7_000] = transfer(12, 20, 1);
             expected.push(first + 7_000);
         }
         operator.submit("set-up", first, json!(txs)).await.unwrap();
     }
     let status = async || operator.get("/v1/status").await.unwrap();
-    until(async || (status().await["stored"] == "80004").then_some(())).await;
+    until(async || (status().await["stored"] == "320004").then_some(())).await;
     // The archives have pruned nothing, so the index is all that a historian can be asked about.
     let index_answers = async || -> f64 {
         let nodes = status().await["nodes"].as_array().unwrap().clone();
         nodes.iter().filter_map(|node| node["metrics"]["history_answers_total"].as_f64()).sum()
     };
 
+    let log = operator.get("/v1/log?from=1&limit=1").await.unwrap();
+    assert_eq!((&log["next"], index_answers().await), (&json!("2"), 0.0));
     let mut feed = Events::open(&broker, "?from=1", None).await;
     for &seq in &expected {
         assert_eq!(feed.next().await.0, seq);
     }
     until(async || (index_answers().await > 0.0).then_some(())).await;
     let (mut found, mut next) = (Vec::new(), 1);
-    while next <= 80_004 {
+    while next <= 320_004 {
         let page = broker.get(&format!("/v1/log?from={next}")).await.unwrap();
         let number = |text: &Value| text.as_str().unwrap().parse::<u64>().unwrap();
         found.extend(page["entries"].as_array().unwrap().iter().map(|entry| number(&entry["seq"])));
