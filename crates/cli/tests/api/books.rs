@@ -302,7 +302,7 @@ async fn a_broker_with_few_entries_gets_them_all_without_the_log_being_read_in_b
     let venue = Venue::funded().await;
     let (operator, broker) = (venue.broker(0, 0), venue.broker(2, 0));
     let mut expected = vec![2, 3, 4];
-    // A feed asks the index only after a page without an entry, and a page has tens of thousands of such transfers.
+    // The gap must be longer than a feed's first page.
     for request in 0..40 {
         let mut txs = vec![transfer(10, 11, 1); 8_000];
         let first = 5 + 8_000 * request;

@@ -24,7 +24,7 @@ const PAUSE_AFTER_FAILURE: Duration = WAIT_MAX.saturating_mul(10);
 #[derive(Clone, Copy)]
 pub struct Skipper {
     broker: BrokerId,
-    /// Whether the last stretch had nothing for the broker. One that finds something in each never asks.
+    /// Whether the end of the last stretch had nothing for the broker. One that finds something in each never asks.
     found_nothing: bool,
     paused_until: Instant,
 }
@@ -36,7 +36,9 @@ impl Skipper {
 
     /// Takes note of the stretch that the reader is given.
     pub fn note(&mut self, stretch: &Stretch) {
-        self.found_nothing = stretch.next_visible(self.broker, Seq(0)).is_none();
+        // A feed's page can cover 190,000 transactions, so one without any entry would be a costly hint.
+        let last_part = Seq(stretch.end().0.saturating_sub(STRETCH_ENTRIES_MAX));
+        self.found_nothing = stretch.next_visible(self.broker, last_part).is_none();
     }
 
     /// Where to read on: at `from`, or later, but not after `end`, which is executed.
