@@ -41,6 +41,7 @@ If you read only a few, read these, in this order:
 - [A CSV row is a JSON object, spelled for people](csv-rows-are-json-objects.md)
 - [Deltas for one shard](deltas-for-one-shard.md)
 - [Dispatch and reads leave the ordered thread](dispatch-and-reads-on-workers.md)
+- [Each node fails at the peak](each-node-fails-at-the-peak.md)
 - [Epochs and floors](epochs-and-floors.md)
 - [Executors whose helpers sleep](executors-that-sleep.md)
 - [Feature level 4 in the core](feature-level-4-in-the-core.md)
@@ -62,9 +63,11 @@ If you read only a few, read these, in this order:
 - [The block's format](the-blocks-format.md)
 - [The first shards, timed](the-first-shards-timed.md)
 - [The main job at level 4](the-main-job-at-level-4.md)
+- [The runners](the-runners.md)
 - [Versions of the store's key](versions-of-the-stores-key.md)
 - [What a message costs](what-a-message-costs.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Why `anchored` and `checked` lag](why-the-stages-lag.md)
 
 **The decisions of version 0.5**
 
