@@ -116,7 +116,7 @@ impl Entry<'_> {
             Operation::Atomic(_) | Operation::Settle { .. } | Operation::Instruct { .. }
         );
         let is_shared = self.outcome.status == Status::Ok && !is_private;
-        self.transaction.named_accounts().take_while(move |_| is_shared)
+        is_shared.then_some(self.transaction.named_accounts()).into_iter().flatten()
     }
 
     /// Gives `visit` each of its legs. `terms` must know the assets that it moved.
