@@ -1,7 +1,7 @@
 //! Batches whose runners all read the state from before the first, in cases that random traffic seldom makes.
 
 use keelhaul_clearing::{BrokerId, Seq, Status, Transaction, json};
-use keelhaul_engine::{Book, Engine, Sharding, Totals, Waiting, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Sharding, Totals, Waiting, Workers};
 use keelhaul_state::Serial;
 
 use crate::differential::{genesis, pack};
@@ -25,24 +25,35 @@ fn parse(lines: &str) -> Vec<Transaction> {
         .collect()
 }
 
-/// Holds traffic to serial execution, in batches of a size. Returns each one's status.
-fn run(setup: &str, traffic: &[String], batch_size: usize) -> (Vec<Status>, Totals) {
-    let (mut serial, traffic) = (Serial::new(), parse(&traffic.join("\n")));
-    assert!(serial.execute_all(&parse(setup)).iter().all(|outcome| outcome.status == Status::Ok));
-    let (mut book, mut waiting) = (Book::new(serial.state().clone()), Waiting::after(Seq(0)));
+/// Executes traffic on a book, which is split if batches have a size.
+fn execute(book: &mut Book, traffic: &[Transaction], batch_size: Option<usize>) -> (Executed, Totals) {
+    let mut waiting = Waiting::after(Seq(0));
     let mut engine = Engine::new(Workers::simulated(9.try_into().unwrap(), 0));
-    engine.sharding = Sharding::new(batch_size, 0, 0);
-    waiting.push(traffic.clone());
+    (engine.switched_at, engine.blocks_switched_at) = (Some(Seq(0)), Some(Seq(0)));
+    engine.sharding = batch_size.map_or_else(Sharding::default, |size| Sharding::new(size, 0, 0));
+    waiting.push(traffic.to_vec());
     while !waiting.front().is_empty() {
-        engine.expect(&mut book, &waiting, Seq(u64::MAX));
+        engine.expect(book, &waiting, Seq(u64::MAX));
         let first = waiting.seqs().start;
-        let executed = engine.step(&mut book, first, waiting.front()).executed as u64;
+        let executed = engine.step(book, first, waiting.front()).executed as u64;
         waiting.pass(Seq(first.0 + executed - 1), &mut Vec::new());
     }
-    let outcomes = Vec::from_iter(pack(&mut engine, &[traffic.len()])[0].outcomes.iter());
-    assert_eq!(outcomes, serial.execute_all(&traffic));
-    assert!(book.whole().writes().eq(serial.state().writes()));
-    (outcomes.iter().map(|outcome| outcome.status).collect(), engine.totals())
+    // The workers end with the engine.
+    book.whole_mut();
+    (pack(&mut engine, &[traffic.len()]).remove(0), engine.totals())
+}
+
+/// Holds traffic to serial execution, in batches of a size, and its block to that of a whole book. Returns each one's status.
+fn run(setup: &str, lines: &[String], batch_size: usize) -> (Vec<Status>, Totals) {
+    let (mut serial, traffic) = (Serial::new(), parse(&lines.join("\n")));
+    assert!(serial.execute_all(&parse(setup)).iter().all(|outcome| outcome.status == Status::Ok));
+    let [mut book, mut whole] = [(); 2].map(|()| Book::new(serial.state().clone()));
+    let (block, totals) = execute(&mut book, &traffic, Some(batch_size));
+    let outcomes = Vec::from_iter(block.outcomes.iter());
+    assert_eq!(outcomes, serial.execute_all(&traffic), "{lines:#?}");
+    assert!(book.whole().writes().eq(serial.state().writes()), "{lines:#?}");
+    assert!(block == execute(&mut whole, &traffic, None).0, "{lines:#?}");
+    (outcomes.iter().map(|outcome| outcome.status).collect(), totals)
 }
 
 fn trade(by: &str, quantity: u32) -> String {
@@ -103,4 +114,34 @@ fn a_busy_balance_limit_or_count_spoils_no_plan_until_it_runs_out() {
 
     let (statuses, _) = run(&setup, &traffic(120), 16);
     assert_eq!(statuses.iter().filter(|&&status| status == Status::OverLimit).count(), 20 + 30);
+}
+
+#[test]
+fn no_plan_outlives_a_rare_change_that_comes_just_before_it() {
+    let before_level_4 = SETUP.replace(r#""level":4"#, r#""level":3"#);
+    let wasm = "AGFzbQEAAAABDAFgB35+fn5+fn4BfgMCAQAHCQEFY2hlY2sAAAoGAQQAQgAL";
+    let lines = format!(
+        r#"{{"op":"install_rule","rule":1,"wasm":"{wasm}"}}
+        {{"op":"set_rule","asset":2,"rule":1}}
+        {{"op":"list_asset","asset":3,"symbol":"X","kind":"cash"}}
+        {{"op":"list_asset","asset":4,"symbol":"X","kind":"cash"}}
+        {{"op":"set_feature_level","level":4}}
+        {{"op":"set_date_limit","days":1}}
+        {{"op":"set_date","date":"2030-01-03"}}
+        {{"op":"close_day","date":"2030-01-01"}}
+        {{"op":"set_account","account":1,"broker":2}}
+        {{"op":"set_account","account":5,"broker":2}}
+        {{"op":"open_accounts","first":5,"count":1,"broker":1}}
+        {{"op":"set_authority","account":1,"broker":3,"allowed":true}}
+        {{"op":"set_authority","account":4,"broker":1,"allowed":false}}
+        {{"op":"issue","asset":1,"first":5,"amount":1}}
+        {{"op":"retire","asset":1,"account":1,"amount":1000}}"#
+    );
+    let others = [trade(r#""by":1,"#, 60), transfer(2, 1, 1), instruct(0, 1), instruct(1, 1)];
+    let kinds = Vec::from_iter(lines.lines().map(str::to_owned).chain(others));
+    for (first, second) in kinds.iter().flat_map(|first| kinds.iter().map(move |second| (first, second))) {
+        for (setup, batch_size) in [(SETUP, 1), (SETUP, 2), (&before_level_4, 1)] {
+            run(setup, &[first.clone(), second.clone()], batch_size);
+        }
+    }
 }

@@ -1,6 +1,6 @@
 //! Swarm testing: each seed has its own mix of transactions, ids, rules, traces, workers and interruptions.
 //!
-//! `SWARM_SEEDS=100000 cargo test --release -p keelhaul-engine swarm` is a long run.
+//! `SWARM_SEEDS=100000 cargo test --release -p keelhaul-engine swarm` is a long run. `SWARM_FROM` gives its first seed.
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Coupon, Date, Listing, Movement, Operation, Price, RuleId,
@@ -400,8 +400,9 @@ fn run(seed: u64, log: Vec<Transaction>, is_disturbed: bool) -> Totals {
 
 /// Runs so many seeds, unless the environment says how many, each calm and disturbed, and gives each run's totals.
 fn swarm(seeds: u64, log: fn(u64) -> Vec<Transaction>) -> Vec<Totals> {
-    let seeds = std::env::var("SWARM_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
-    let totals = Vec::from_iter((0..seeds).flat_map(|seed| [(seed, false), (seed, true)]).map(
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let (first, seeds) = (setting("SWARM_FROM", 0), setting("SWARM_SEEDS", seeds));
+    let totals = Vec::from_iter((first..first + seeds).flat_map(|seed| [(seed, false), (seed, true)]).map(
         |(seed, is_disturbed)| {
             // A pool of workers takes over the thread that makes it, and a panic gives the thread's name.
             let thread = std::thread::Builder::new().name(format!("seed {seed}, disturbed: {is_disturbed}"));

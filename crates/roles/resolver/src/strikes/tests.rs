@@ -1,5 +1,7 @@
 //! One resolver, with a log and a peer that are played by hand.
 
+mod on_runners;
+
 use std::{cell::Cell, num::NonZero};
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Notes, Seq};
@@ -64,11 +66,14 @@ impl Venue {
     }
 
     fn with(settings: Settings) -> Self {
+        Self::on(Workers::simulated(NonZero::<usize>::MIN, 1), settings)
+    }
+
+    fn on(workers: Workers, settings: Settings) -> Self {
         keelhaul_engine::simulate_slow_calls(true);
         let keys = [(KeyProof::of("venue").key_id(), KeyGrant::full(BrokerId::VENUE))].into();
         let topology =
             Topology { nodes: vec![GATEWAY, SEQUENCER, RESOLVER, PEER.resolver], ..Topology::default() };
-        let workers = Workers::simulated(NonZero::<usize>::MIN, 1);
         let mut resolver = Resolver::new(RESOLVER, &topology, settings, keys, workers);
         resolver.readiness = Readiness::Current;
         let mut venue = Self { resolver, outside: Outside::default(), bundle_count: 0 };
