@@ -8,5 +8,6 @@ mod level_4;
 mod model;
 mod properties;
 mod row_proofs;
+mod set_balances;
 mod unopened;
 mod vectors;
