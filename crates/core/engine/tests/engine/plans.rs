@@ -128,6 +128,8 @@ fn no_plan_outlives_a_rare_change_that_comes_just_before_it() {
         {{"op":"set_feature_level","level":4}}
         {{"op":"set_date_limit","days":1}}
         {{"op":"set_date","date":"2030-01-03"}}
+        {{"op":"set_date_limit","days":60}}
+        {{"op":"set_date","date":"2030-02-15"}}
         {{"op":"close_day","date":"2030-01-01"}}
         {{"op":"set_account","account":1,"broker":2}}
         {{"op":"set_account","account":5,"broker":2}}

@@ -32,6 +32,8 @@ impl Play {
         let engine = &mut venue.resolver.validator.engine;
         engine.sharding = keelhaul_engine::Sharding::new(*[1, 3, 8].choose(&mut random).unwrap(), 0, 0);
         engine.workers.size_min = *[1, 1, 40].choose(&mut random).unwrap();
+        // With a clock that moves, a turn ends while runners have plans at hand and writes are under way.
+        venue.outside.starvation = [None, Some(Duration::from_micros(700))][random.random_range(0..2)];
         Self { venue, random, read_count: 0, log: Vec::new() }
     }
 
@@ -52,6 +54,11 @@ impl Play {
             resolver.receive(GATEWAY, read.into(), outside).unwrap();
         }
         *outside.now.get_mut() += Duration::from_millis(5);
+        // Other work keeps the simulated workers from the book, whose state then falls several steps behind.
+        let workers = &resolver.validator.engine.workers;
+        if self.random.random_ratio(1, 12) {
+            (0..30).for_each(|_| workers.scheduler().push(|| ()));
+        }
         let level = Heartbeat { finished: resolver.pipeline.finished(), ..Heartbeat::default() };
         resolver.receive(PEER.resolver, SpeculationMessage::Heartbeat(level).into(), outside).unwrap();
         resolver.advance(outside).unwrap();
