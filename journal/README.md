@@ -36,6 +36,7 @@ If you read only a few, read these, in this order:
 - [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
 - [Cheaper history](cheaper-history.md)
 - [Checking level 4 where things meet](checking-level-4.md)
+- [Checking the runners](checking-the-runners.md)
 - [CI in 15 minutes](ci-in-15-minutes.md)
 - [Cores for background work](cores-for-background-work.md)
 - [A CSV row is a JSON object, spelled for people](csv-rows-are-json-objects.md)
@@ -48,6 +49,7 @@ If you read only a few, read these, in this order:
 - [Feeds by broker](feeds-by-broker.md)
 - [Gentle returns](gentle-returns.md)
 - [An independent check of changed tests](independent-check-of-changed-tests.md)
+- [An independent check of the runners and the split feeds](independent-check-of-the-runners-and-split-feeds.md)
 - [A scheduler of lanes, and the intake on it](lanes-and-the-intake.md)
 - [Taking everything but execution off the ordered thread](off-the-ordered-thread.md)
 - [One command for a host](one-command-for-a-host.md)
