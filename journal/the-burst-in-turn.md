@@ -52,7 +52,7 @@ No thread is over half busy, but each role's busiest waits for a core for up to 
 | at 800,000 a second: p99, ms | | 78, 37, 42 |
 
 - `market`'s p99 rose by 13, 11 and 6%. A tenth is the most that we allow ourselves, so that is at the limit or over it.
-- **Cash transfers are three to seven times as slow at the p99,** with almost nothing stolen. It came with the shards or before: aacc7161 had 311 ms in one run on another such machine, and 7100e135 had 1,417. [One cure was tried](off-the-ordered-thread.md).
+- **Cash transfers are three to seven times as slow at the p99,** with almost nothing stolen. It came with the shards or before: aacc7161 had 311 ms in one run on another such machine, and 7100e135 had 1,417. [On another machine](off-the-ordered-thread.md#four-shared-cores), 46319fcc had only 27 and 44, and we do not know why they differ.
 - The kill is one pair, with 3 s stolen from each. Another run, of 7100e135, had 32 and 52.
 - 998d44d5 has no stand-ins, so its resolver was not timed alone. The first shards took [556,000 to 619,000 a second](the-first-shards-timed.md), and aacc7161 499,000 in a run in turn with 7100e135, which took 873,000.
 
