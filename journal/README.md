@@ -63,6 +63,7 @@ If you read only a few, read these, in this order:
 - [Sharing the check of a lone root](sharing-the-check-of-a-lone-root.md)
 - [The annexes' key follows the log](the-annexes-key-follows-the-log.md)
 - [The block's format](the-blocks-format.md)
+- [The burst, old and new in turn](the-burst-in-turn.md)
 - [The first shards, timed](the-first-shards-timed.md)
 - [The main job at level 4](the-main-job-at-level-4.md)
 - [The runners](the-runners.md)
