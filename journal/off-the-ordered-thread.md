@@ -73,6 +73,18 @@ A resolver with four cores counts as able to share its work, though other nodes 
 
 Splitting costs about 0.9 µs here and gains nothing that shows. But the defaults carried the rate, and we do not know why two runs collapsed, so nothing was changed.
 
+We repeated that at f3c92261, with a full release build, on the same machine when nothing else ran: three seeds of 4 s, the variants in turn. No run was checked against serial execution.
+
+| | median, ms | p99 | the resolvers waited for a core, s |
+|---|--:|--:|--:|
+| defaults | 6.2, 7.4, 7.4 | 21.0, 21.4, 19.1 | 2.9, 3.6, 4.8 |
+| never split | 6.2, 6.2, 6.1 | 18.8, 16.5, 12.9 | 1.0, 1.1, 1.0 |
+| `cores=1` | 3.9, 4.5, 8.1 | 9.4, 14.7, 27.4 | 0.3, 0.1, 0.4 |
+
+The last run of `cores=1` had 3 s stolen, and the others about 1 s or less. So never splitting won every pair, and sharing nothing was best while the host was calm.
+[The machine on which the p99 was 232 to 324 ms](the-burst-in-turn.md) may only be slower, so that the extra processor time fills its four cores. That is a guess.
+The next thing to try is to share work out by how busy the node's own thread is, and not by the rate of transactions, since a cash transfer on a small book costs a fraction of one of `national`.
+
 ## What failed, and wrong guesses
 
 - **No early dispatch while busy.** It decodes entries on the ordered thread, so we switched it off under load. The simulated test of stalling executors then failed, with a p99 of 60.6 ms against its limit of 60. Early dispatch is back: it stops by itself once 2,000 transactions wait.
