@@ -1,4 +1,4 @@
-# docs/operators/installing.md says how to run this image.
+# docs/operators/operations.md#running-a-host says how to run this image.
 FROM rust:1.95.0-bookworm AS build
 WORKDIR /source
 COPY . .

@@ -7,6 +7,7 @@
 
 The same seed gives each the same transfers, which are sent once a millisecond. The READMEs of experiments/aeron and
 experiments/tigerbeetle say what those need, and what each system does that the others do not.
+benchmarks/plot.py draws what this prints.
 """
 
 import argparse
@@ -44,8 +45,11 @@ def serving(machines: list[Machine], commands: list[list[object]], log: Path) ->
 
 @contextmanager
 def keelhaul(flags: argparse.Namespace, machines: list[Machine], folder: Path) -> Iterator[Offer]:
-    load = ["--reads", 0, "--tick-ms", 1, "--shared-connections", *["--check"] * flags.check]
-    with PinnedVenue(machines, build(flags.programs[0]), folder, None, load) as venue:
+    program, load = build(flags.programs[0]), ["--reads", 0, "--tick-ms", 1, *["--check"] * flags.check]
+    # The first version always shared them.
+    if "--shared-connections" in subprocess.check_output([program, "bench", "--help"], text=True):
+        load.append("--shared-connections")
+    with PinnedVenue(machines, program, folder, None, load) as venue:
         venue.launch(*SMALL_FLAGS)
         yield lambda file, rate, seconds: venue.bench("--file", file, "--rate", rate, "--seconds", seconds)
 

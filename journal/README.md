@@ -22,9 +22,13 @@ If you read only a few, read these, in this order:
 - [A back office tries CSV and references](a-back-office-tries-csv-and-references.md)
 - [A benchmark that can be believed](a-benchmark-to-believe.md)
 - [Opening a day without reading history](a-day-without-history.md)
+- [A feed that keeps up](a-feed-that-keeps-up.md)
 - [A file is its name](a-file-is-its-name.md)
 - [A floor with a hash](a-floor-with-a-hash.md)
+- [A guided build](a-guided-build.md)
+- [A manual of tasks, and why it is not half the size](a-manual-of-tasks.md)
 - [Coming back without the base ledger](a-new-ledger.md)
+- [A newcomer to 0.6, and a second reading of the manual](a-newcomer-to-0-6.md)
 - [A stall is not an overload](a-stall-is-not-an-overload.md)
 - [A store has an id](a-store-has-an-id.md)
 - [An attack on the sharded resolver](an-attack-on-the-sharded-resolver.md)
@@ -34,11 +38,14 @@ If you read only a few, read these, in this order:
 - [An instruction's life](an-instructions-life.md)
 - [An upgrade is one stop](an-upgrade-is-one-stop.md)
 - [Where no source can show it, `recover` asks](ask-after-a-recovery.md)
+- [Asking again on a slow link](asking-again-on-a-slow-link.md)
+- [Attacking `iso20022`](attacking-iso-20022.md)
 - [Cheaper history](cheaper-history.md)
 - [Checking level 4 where things meet](checking-level-4.md)
 - [Checking the runners](checking-the-runners.md)
 - [CI in 15 minutes](ci-in-15-minutes.md)
 - [Cores for background work](cores-for-background-work.md)
+- [Counting what a request costs](counting-what-a-request-costs.md)
 - [A CSV row is a JSON object, spelled for people](csv-rows-are-json-objects.md)
 - [Deltas for one shard](deltas-for-one-shard.md)
 - [Dispatch and reads leave the ordered thread](dispatch-and-reads-on-workers.md)
@@ -50,6 +57,7 @@ If you read only a few, read these, in this order:
 - [Gentle returns](gentle-returns.md)
 - [An independent check of changed tests](independent-check-of-changed-tests.md)
 - [An independent check of the runners and the split feeds](independent-check-of-the-runners-and-split-feeds.md)
+- [ISO 20022 between two folders](iso-20022.md)
 - [A scheduler of lanes, and the intake on it](lanes-and-the-intake.md)
 - [Taking everything but execution off the ordered thread](off-the-ordered-thread.md)
 - [One command for a host](one-command-for-a-host.md)
@@ -60,15 +68,22 @@ If you read only a few, read these, in this order:
 - [References and memos](references-and-memos.md)
 - [Replacing a file](replacing-a-file.md)
 - [Shards and leases](shards-and-leases.md)
+- [Sharing work out only when the thread is full](sharing-only-when-full.md)
 - [Sharing the check of a lone root](sharing-the-check-of-a-lone-root.md)
+- [What the burst waits for: surges of rules, and cores that look busy](surges-of-rules.md)
 - [The annexes' key follows the log](the-annexes-key-follows-the-log.md)
 - [The block's format](the-blocks-format.md)
 - [The burst, old and new in turn](the-burst-in-turn.md)
+- [The check of 0.6](the-check-of-0-6.md)
+- [The figures of 0.6](the-figures-of-0.6.md)
 - [The first shards, timed](the-first-shards-timed.md)
 - [The main job at level 4](the-main-job-at-level-4.md)
+- [The operator's check of 0.6](the-operators-check-of-0.6.md)
 - [The runners](the-runners.md)
 - [Versions of the store's key](versions-of-the-stores-key.md)
+- [What 0.6 left out, and why](what-0-6-left-out.md)
 - [What a message costs](what-a-message-costs.md)
+- [What the archives still cost](what-the-archives-still-cost.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Why `anchored` and `checked` lag](why-the-stages-lag.md)
 

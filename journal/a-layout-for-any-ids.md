@@ -32,7 +32,7 @@ Only the last was built. The others' sizes are arithmetic.
 | a hash table for wide accounts, with an ordered set of assets | 0.7 more | It might save 50 ns a transaction, but a page or a root pays a miss for each balance. |
 | **slots of 16 bytes in a trie, and one kind of B+-tree for balances, authorities and rows** | 10.7, measured | four misses where there were two, and our own allocator |
 
-[The state in memory](../docs/internals/state-layout.md) describes it. The general allocator would have spared us much `unsafe` code, but it cannot be made to touch huge pages ahead, nor free a partition without visiting every account.
+[The state in memory](../crates/core/state/README.md#the-state-in-memory) describes it. The general allocator would have spared us much `unsafe` code, but it cannot be made to touch huge pages ahead, nor free a partition without visiting every account.
 
 ## What came of it
 

@@ -20,7 +20,7 @@ Three tests of the simulation showed the first, and were kept as expected failur
 | A new kind of signed entry | A rewrite can take it, so it must be followed until it is final, and it competes with bodies for a slot. |
 | **A note on the ledger's board** | Taken. A note is final at once, and no audit need read it. |
 
-The note is [a postscript](../docs/internals/annex.md#changes-that-no-transaction-follows). It looks like 0.4's memos, which we deleted, and differs in the two things that made those harmful. It is sealed with the annexes' key, so a poster cannot forge one.
+The note is [a postscript](../crates/core/sequencing/README.md#changes-that-no-transaction-follows). It looks like 0.4's memos, which we deleted, and differs in the two things that made those harmful. It is sealed with the annexes' key, so a poster cannot forge one.
 And a recovery draws no conclusion from its absence, so nothing has to guess. It says only what is true for ever, so order and repeats do not matter.
 
 A note is never pruned, and any broker can have an id called too old. So ids [have a budget](#expired-in-a-trading-venue). Revocations need the venue's key, and each gets onto the board.

@@ -54,7 +54,7 @@ When the three archives lost their disks at 891 s, trading went on. For 17 s, un
 
 The judge allows any documented error once several machines are down, so we read the load's report as well. It shows three things that a broker would not like.
 
-1. **After each loss of power on every node, honest requests were refused as `overloaded` for four to seven seconds, and 288 copies as `too_large`.** [The rules for admission](../docs/operators/shares.md#will-my-request-be-taken) allow both.
+1. **After each loss of power on every node, honest requests were refused as `overloaded` for four to seven seconds, and 288 copies as `too_large`.** [The rules for admission](../docs/operators/overload.md#will-my-request-be-taken) allow both.
    The resends of the outage were several times the usual rate, and a gateway that has just started knows no broker's usual rate. A refusal restrains a broker, and a restrained broker's request may take only 12 ms.
    So the promise that nobody is refused holds only while the venue keeps up, and not in the first seconds after an outage.
 2. **When the majority was lost at 632 s, the first refusals said `overloaded`,** and only later ones `unavailable`. That is allowed for a request that has waited 1.3 s, and it is explicit and true to its guarantee, but it names the wrong cause.

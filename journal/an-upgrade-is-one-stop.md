@@ -49,7 +49,7 @@ The log's doubted end went too. It told a damaged end from a sound one in a log 
 0.4 did not record which accounts of a failed transaction were open, so [brokers were not shown some](bugs/gateway-older-failures-are-hidden.md). Only execution can tell. The design had put this down as a limit.
 But a correction already sets the tables aside from some batch on, and has the archives store what a new execution gives. A recovery with `--folders current` now does the same from the first such entry. In the test, a broker saw 3 of its 7 entries before, and all 7 after.
 
-It is left out without that flag, since a recovery after a disaster should not execute old history. It is also left out beyond 50 million transactions, where `recover` already [gives up on reading every file](../docs/internals/recovery.md#old-files-of-the-tables).
+It is left out without that flag, since a recovery after a disaster should not execute old history. It is also left out beyond 50 million transactions, where `recover` already [gives up on reading every file](../crates/server/recovery/README.md#old-files-of-the-tables).
 That many take about 20 minutes on one core, the history is executed twice, and the venue is down meanwhile. The entries moved nothing, and the venue's key still shows them.
 
 ## What stayed

@@ -46,4 +46,4 @@ A resend then got `outcome_unknown` until the timeout, so the test has a stand-i
 - A finished file with a line changed or removed is a new file.
 - In a venue that never sets the date, tomorrow's equal file is today's again. `submit` says that it applied nothing, but exits with 0.
 - So it does if yesterday's file was finished only today, and today's equals it.
-- [The guide](../docs/brokers/submitting-files.md#limits) says how far back it sees, and [a later entry](when-submit-cannot-tell.md) what it does beyond that.
+- [The guide](../docs/brokers/submitting-files.md) says how far back it sees, and [a later entry](when-submit-cannot-tell.md) what it does beyond that.

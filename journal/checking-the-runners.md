@@ -1,6 +1,6 @@
 # Checking the runners
 
-A model that wrote none of it checked the resolver after it gained [runners](../docs/internals/shards-and-leases.md), lanes, and reads on workers.
+A model that wrote none of it checked the resolver after it gained [runners](../docs/internals/execution.md#runners-shards-and-leases), lanes, and reads on workers.
 It read the code at 1a5231a3 for results that could depend on timing. It found no fork, loss or wrong answer.
 
 | run | result |

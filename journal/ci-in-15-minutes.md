@@ -60,3 +60,16 @@ A new machine also builds `cargo-nextest` (6 minutes of a core), `s3s-fs` (4), `
 ## On idle cores
 
 A fresh clone of d5981e07 took about 10 minutes: 171 s to build, 342 s for 2,134 tests, and 120 s for the samples. The tools were installed already. Three tests, a scenario and the check of types failed in that run.
+
+## At the release of 0.6
+
+| run | beside it | outcome |
+|---|---|---|
+| 6dbdb746 | compilers and fault tests, at a load of 350 to 750 | Stopped after 20 minutes, with 411 tests run. Two failed by races in their own set-up, which are mended. |
+| 2b06ae5a | the planted bugs, at a load of up to about 200 | 822 s. One test of 2,317 failed, as it counted the nodes of an example that had gained a referee. |
+
+All 170 planted bugs were then run for the first time since the runners. 167 were caught, and every search passed with no bug.
+Two in the fold of signed entries were missed: one test used unsigned entries, and the other's entries were skipped for their generation anyway. Each now has a test that catches it.
+`keep-a-far-read` aborts its test's process, which the script does not count as caught.
+
+500 new seeds passed on 2b06ae5a, 100 each from 7,710,000, 1,507,710,000, 2,757,710,000, 3,257,710,000 and 4,257,710,000.

@@ -1,6 +1,6 @@
 # Clerks
 
-A clerk must know within a second that an instruction can settle, among 10,000,000 open ones and 500,000,000 balances. It may neither hold the state nor use much of the resolver's thread. [How clerks work](../docs/internals/clerks.md) describes what we built. The options that lost were reasoned about and not built, so their figures are estimates.
+A clerk must know within a second that an instruction can settle, among 10,000,000 open ones and 500,000,000 balances. It may neither hold the state nor use much of the resolver's thread. [How clerks work](../crates/roles/clerk/README.md) describes what we built. The options that lost were reasoned about and not built, so their figures are estimates.
 
 ## Knowing what can settle
 

@@ -16,7 +16,7 @@ The floor is what must be decided in order: for a chunk its executors, and for a
 
 ## Reads
 
-Once [the runners](../docs/internals/shards-and-leases.md) let a worker see the whole state after one transaction, any read that runs no rule became one function of the state. Dealing items out to shards went.
+Once [the runners](../docs/internals/execution.md#runners-shards-and-leases) let a worker see the whole state after one transaction, any read that runs no rule became one function of the state. Dealing items out to shards went.
 
 | how a read is paid for | verdict |
 |---|---|

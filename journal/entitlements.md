@@ -24,7 +24,7 @@ Garbage is listed across all assets, because a redeemed bond never has another e
 ## What it costs
 
 The root now depends on the order of transactions: on whether a balance changed during an event, and on how far collection has come. Auditors execute the same sequence, so nothing relied on that,
-but an outside implementation of the root must follow [the rules](../docs/reference/rows.md#entitlements) to the letter. Writing the script for it showed that "when a balance first changes" was not exact enough.
+but an outside implementation of the root must follow [the rules](../docs/reference/state-root.md#entitlements) to the letter. Writing the script for it showed that "when a balance first changes" was not exact enough.
 A group that moved a bond away and back saved an entitlement, and a ring in a `settle` did not. Both now go by the net change.
 
 Paying takes 82 ns a holder when nobody has traded, as it then touches no row for any holder, and 439 ns after as many trades as there are holders ([the runs](keyed-rows.md#what-the-operations-take)).

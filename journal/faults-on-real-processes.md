@@ -3,7 +3,7 @@
 *The choices stand. The measurements are of version 0.1.*
 
 **Problem.** The simulation runs the roles, but not the sockets, files, threads and client around them, nor the time
-that work takes. [`keelhaul chaos`](../docs/internals/chaos.md) has to cover those, for anyone, with no privileges.
+that work takes. [`keelhaul chaos`](../tests/black-box/chaos.md) has to cover those, for anyone, with no privileges.
 
 **Choices.**
 

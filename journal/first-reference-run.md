@@ -28,7 +28,7 @@ The commits were `de846ad` for the alternating runs and TigerBeetle, `077f6a9` f
 | `heavy`: median | 14.5, 19.5, 16.9 | 24.8, 23.3, 25.3 |
 | `heavy`: p99 of the worst second | **208, 161**, 47 | 47, 54, 58 |
 
-`heavy` has become worse at its worst. In the first run the venue's own trades waited 225 ms for [its window](../docs/operators/shares.md), which has been widened since; that was not measured again.
+`heavy` has become worse at its worst. In the first run the venue's own trades waited 225 ms for [its window](../docs/operators/overload.md), which has been widened since; that was not measured again.
 In the second, the time went to the executors and the resolver.
 
 With all 200 brokers listening to their feeds, an entry came 9 ms after its result at the median, 18 ms at p99 and 28 ms at most. The transactions' own p99 in that run was 96 ms,
@@ -68,7 +68,7 @@ while brokers' windows open gradually.
 ## One broker against the rest
 
 One attacker for 6 s, while honest brokers sent 80,000 a second. None of their transactions was refused, and the venue needed at most 223 ms to freeze an account,
-take off a rule or revoke the key. [Brokers' shares](../docs/operators/shares.md) says what a rule can still do at the default `cost_max`, which is worse than these.
+take off a rule or revoke the key. [Brokers' shares](../docs/operators/overload.md) says what a rule can still do at the default `cost_max`, which is worse than these.
 
 | the honest brokers' wait, in ms | p99 | longest |
 |---|---|---|

@@ -1,6 +1,6 @@
 # How much of a gridlock the clerks settle
 
-Choosing the most valuable set of instructions whose net is covered is an integer program, and NP-hard. A clerk must answer in milliseconds, prefers the oldest, and can put only 256 items in one `settle`. So it has [a greedy search](../docs/internals/clerks.md#instructions), and we measured what that leaves behind.
+Choosing the most valuable set of instructions whose net is covered is an integer program, and NP-hard. A clerk must answer in milliseconds, prefers the oldest, and can put only 256 items in one `settle`. So it has [a greedy search](../crates/roles/clerk/README.md#instructions), and we measured what that leaves behind.
 
 ## Against an exact solver
 

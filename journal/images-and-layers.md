@@ -20,7 +20,7 @@ Only the last was built. The others' figures are estimates.
 | One archive merges, and the others download its image | Saves two thirds of the merging. But no archive checks a root, so one with a bad memory chip would spoil every copy. |
 | **One image, and a layer for each segment** | |
 
-The log alone cuts segments, so a layer is a pure function of it, and so is an image at any entry. Only the choice of image is an archive's own. [Checkpoints and snapshots](../docs/internals/checkpoints.md) describes the result.
+The log alone cuts segments, so a layer is a pure function of it, and so is an image at any entry. Only the choice of image is an archive's own. [Checkpoints and snapshots](../crates/core/image/README.md) describes the result.
 
 A layer is the segment's writes, sorted by partition with the code that already fed the executors. We did not sort or compress them further: a `Credit` of a range is smaller than its balances, and the ids are random.
 

@@ -7,7 +7,7 @@ All runs used the profile `dev`, on one machine that others were using. Builds: 
 
 At `1a2ecd4f` three scenarios found an archive unhealthy for two minutes, four times in all. The check did not record the node's reason, and now does. So the cause is inferred.
 
-Each time that archive had just been restarted, and where we read the record, `backed_up`, `anchored` and `stored` kept moving. A restarted archive [compresses its open segment again](../docs/internals/posting.md), and is unhealthy until it has drawn level.
+Each time that archive had just been restarted, and where we read the record, `backed_up`, `anchored` and `stored` kept moving. A restarted archive [compresses its open segment again](../crates/roles/poster/README.md), and is unhealthy until it has drawn level.
 That takes 7 µs a transaction, in code that has not changed. To draw level in two minutes it needed a tenth of a core, at a load average of about 200.
 
 | where | to draw level | |

@@ -100,7 +100,7 @@ A cut stays in force until the venue has served and settled in spite of it, or 3
 | `ca88307` | `disasters` | After an earlier copy was put back, repeats got their results although `/health` said that the ledger held more, and reads with `min_seq` were answered before the comparison was made. The answers were true, but after a fork they would not be. | The system was wrong. Fixed in `06e6986`. |
 | `1e477a7` | `backlog` | For a quarter of a second after a restart of everything with a full backlog, repeats got `settlement_backlog`, which reads as "not applied". The fix above had brought this in. | The system was wrong. They now get `unavailable`, since `320702e`. |
 | `1e477a7` | `pruning` | Twice, a gateway that had run for under 20 ms answered a repeat with `too_large`. Nothing was lost or applied twice. | The system was wrong. At `9a5e1c3` a gateway whose site was cut off did the same. Fixed in `11782a2`, and not seen since. |
-| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/operators/shares.md) says, but not its promise that nobody else is refused. | The system was wrong. A broker may now [always hold an eighth of what the others do](retired/brokers-shares.md#the-ledger-and-the-state), and it has not been seen since. |
+| `11782a2` | `backlog` | With the budget about 98% full of others' bytes, the modest broker, which held under 1% of it, was told ten times that it was over its share of the ledger. That is what the table in [shares](../docs/operators/overload.md) says, but not its promise that nobody else is refused. | The system was wrong. A broker may now [always hold an eighth of what the others do](retired/brokers-shares.md#the-ledger-and-the-state), and it has not been seen since. |
 | `11782a2` | `sites` | A request got no answer from a gateway that died, and then `too_large` 901 times from the other. The API's page said to keep sending it until its results come, which they never do. | The page was incomplete: such a request has to go in pieces under the same numbers. The check's writers now do that. |
 | `581fc9f` | separate machines | A gateway that had no fault answered one request after 5.13 s. With no record of that size, we reproduced the same answer on one machine: a broker that is slowed down for its feeds could wait without bound. The new scenario `catchup` had 15 such calls. | The system was wrong. [Fixed](retired/brokers-shares.md#a-gateways-threads-and-bandwidth) in `7806420`. |
 | `581fc9f`, `7806420` | `absence` | In a venue without a store, an archive that returned after its peers had pruned stopped on an assertion, in one run 17 times. History that it took from its peers overlapped. | The system was wrong. Fixed in `2eacecf`. |
@@ -125,7 +125,7 @@ Each of these failed a run. None was mended by changing a seed, a rate or a limi
 | flooded a gateway with requests of 4,000 transactions | They are now `too_large`, so nothing was overloaded. | As many transactions go in smaller requests. |
 | forbade `too_large` for a repeat while both resolvers were dead | A repeat is promised its results only with a resolver in reach. | The claim has that condition. |
 | had two forgeries that could pick an unfit target | One needs a request with two results, and one a batch that changes the root. | Mended. |
-| took one of the forty ordinary brokers for the one that asks for little during a flood | In `absence` that broker also has its part of the load. Once, at `0275839`, it was refused 10 times in 20, like its peers, while the cast's modest broker was never refused at that gateway. We first blamed two bursts of its own. A second reader found that each refusal overlapped its ordinary requests, and that a burst of the whole market had probably begun the overload. | The modest broker sends those requests. The flood and the threshold are the same, but the test is easier to pass, and no longer sees that [ordinary brokers are shed](../docs/operators/shares.md) beside a flooder. Neither form of it notices a gateway that no longer spares small brokers, since the flooder meets its own share first. A test of the gateway now does. |
+| took one of the forty ordinary brokers for the one that asks for little during a flood | In `absence` that broker also has its part of the load. Once, at `0275839`, it was refused 10 times in 20, like its peers, while the cast's modest broker was never refused at that gateway. We first blamed two bursts of its own. A second reader found that each refusal overlapped its ordinary requests, and that a burst of the whole market had probably begun the overload. | The modest broker sends those requests. The flood and the threshold are the same, but the test is easier to pass, and no longer sees that [ordinary brokers are shed](../docs/operators/overload.md) beside a flooder. Neither form of it notices a gateway that no longer spares small brokers, since the flooder meets its own share first. A test of the gateway now does. |
 
 ## The runs on the way
 

@@ -4,7 +4,7 @@
 
 Level 2 needs nine new kinds of state. In 0.4 each would have been a variant of `Write`, with an arm in the state, the root, the archives' splitter, the snapshot's check and the dry run's overlay.
 The last kind that was added, authorities, also shows what not to copy: an account's are hashed flat, so one change costs as much as all of them. That is bearable at 65,536, but a market maker may have millions of instructions.
-And whatever goes into the root stays for good. [Keyed rows](../docs/reference/rows.md) has the bytes.
+And whatever goes into the root stays for good. [Keyed rows](../docs/reference/state-root.md#keyed-rows) has the bytes.
 
 ## Where the rows join the root
 

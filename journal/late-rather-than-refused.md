@@ -13,7 +13,7 @@ so we built each suspected cause into the gateway's model of the cluster, and ra
 | A large honest broker has more than a max-min share. | When a flood began, 50,310 of its transactions were refused. | Blame goes by the excess over what is usual, from the largest down. |
 
 The model also showed a cold cluster being taken for an overloaded one, though no wait reached 190 ms. So nobody is now refused until some request has really waited 200 ms, unless the backlog is twice the limit.
-[Brokers' shares](../docs/operators/shares.md) has the whole design. **It is not simpler than the last:** admission grew by about 140 lines and three constants.
+[Brokers' shares](../docs/operators/overload.md) has the whole design. **It is not simpler than the last:** admission grew by about 140 lines and three constants.
 
 ## What we tried on the way
 

@@ -50,6 +50,6 @@ Of 57 variants of a calendar, as people and spreadsheets save it, 50 gave the cl
 
 ## What still stands in the way
 
-- **Totals and payments come from one pass over the day's log,** so a report grows with the day's entries that its reader sees. The venue's own report of a day of a billion would take hours. It should query [the store's tables](../docs/brokers/history.md) instead.
+- **Totals and payments come from one pass over the day's log,** so a report grows with the day's entries that its reader sees. The venue's own report of a day of a billion would take hours. It should query [the store's tables](../docs/brokers/reports.md#querying-history-with-sql) instead.
 - **200,000,000 accounts were not tried.** An archive decompresses every account to pick out a few.
 - **A rule that reads another account for each instruction** costs a pass over a partition each time.

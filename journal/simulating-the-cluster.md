@@ -4,7 +4,7 @@
 overlap, was untested, and on real processes a failure cannot be replayed.
 
 **Choice.** Every role is a state machine with no sockets, clock or threads, so the real code runs in one thread on a
-seeded network and disk. [The manual](../docs/internals/simulation.md) describes it. This entry has the decisions.
+seeded network and disk. [The manual](../crates/testing/sim-cluster/README.md) describes it. This entry has the decisions.
 
 ## A checker that hardly searches
 

@@ -1,7 +1,7 @@
 # Striking slow requests
 
 **The problem.** One request of 200 calls to a rule that had turned slow held another broker's payment for 36 s. Nothing before the log can tell: a rule can turn slow on the state at its turn,
-and a unit of cost takes from 0.11 to 12 ns. [An earlier attempt](admission-by-measurement.md#a-hostile-rule) forked when a resolver restarted. [The design](../docs/internals/strikes.md) is in the docs.
+and a unit of cost takes from 0.11 to 12 ns. [An earlier attempt](admission-by-measurement.md#a-hostile-rule) forked when a resolver restarted. [The design](../crates/roles/resolver/README.md#striking-slow-requests) is in the docs.
 
 ## The options
 

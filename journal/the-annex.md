@@ -5,7 +5,7 @@
 The base ledger held only transactions. A recovery from it lost every id, stream, run of `submit` and change of a key. Version 0.4 guessed at them: posters left memos, clocks cast doubt where a memo might be missing,
 and a Bloom filter of the gap's transactions refused what looked like a resend. Each guess had needed another, and twenty entries in [bugs/](bugs/README.md) are about them. Six known issues were left, of which two paid twice, and three limits.
 
-The cause was that a transaction could be published without the facts that make it apply only once. So those facts now travel with it, in [an annex](../docs/internals/annex.md).
+The cause was that a transaction could be published without the facts that make it apply only once. So those facts now travel with it, in [an annex](../crates/core/sequencing/README.md).
 
 ## What it should say of streams
 

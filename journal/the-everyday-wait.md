@@ -7,7 +7,7 @@ account for about 10. Its slow seconds were put down to the machines, but nothin
 
 ## First, a way to see
 
-Each request's wait is now divided into [five stages](../docs/operators/latency.md), which add up to the whole. No clocks are compared: the
+Each request's wait is now divided into [five stages](../docs/operators/monitoring.md#finding-the-cause-of-high-latency), which add up to the whole. No clocks are compared: the
 gateway knows when it proposed a bundle, heard of its commit and got its result, and the resolver says how long it had the entry, and how long it waited for executors.
 Histograms of the stages do not say what made a *slow* request slow, so the stages of those are summed separately. `benchmarks/trace-waits.py` prints both.
 

@@ -5,7 +5,7 @@ Its author read no execution code.
 
 ## The model
 
-It was written from [the level's page](../docs/reference/level-4.md) and [the rows'](../docs/reference/rows.md), and gave the vectors' files and both documented roots at the first try. It pays from a plain list of every holder, and adds up a claim coupon by coupon, where the engine does neither.
+It was written from [the level's page](../docs/reference/level-4.md) and [the rows'](../docs/reference/state-root.md#keyed-rows), and gave the vectors' files and both documented roots at the first try. It pays from a plain list of every holder, and adds up a claim coupon by coupon, where the engine does neither.
 Two pages were too thin: a day's statement ends at its `close_day`, and no broker sees a `pay_holders` that failed.
 
 ## Why the check was slow

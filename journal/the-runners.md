@@ -1,6 +1,6 @@
 # The runners
 
-[The internals](../docs/internals/shards-and-leases.md) describe the design. Times are nanoseconds a transaction unless marked.
+[The internals](../docs/internals/execution.md#runners-shards-and-leases) describe the design. Times are nanoseconds a transaction unless marked.
 
 ## The problem
 

@@ -13,7 +13,7 @@ A server on nghttp2 took 6 µs, but puts C at the public port.
 
 ## The design
 
-[The port](../docs/internals/port.md) describes it. These were the choices.
+[The port](../crates/roles/gateway/README.md#the-port) describes it. These were the choices.
 
 | question | chosen | not chosen |
 |---|---|---|

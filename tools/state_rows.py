@@ -1,4 +1,4 @@
-"""The keyed rows of docs/reference/rows.md, worked out from the transactions that took effect and their legs.
+"""The keyed rows of docs/reference/state-root.md, worked out from the transactions that took effect and their legs.
 
 state_root.py hashes them. Like it, this checks nothing and shares no code with Keelhaul.
 """

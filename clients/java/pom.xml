@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>keelhaul</groupId>
   <artifactId>keelhaul-client</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <description>A client of the Keelhaul clearing engine</description>
   <licenses>
     <license><name>Apache-2.0</name></license>

@@ -5,7 +5,7 @@
 **Cause.** A gateway prices calls by their time, and so let all of them in. A resolver allowed each call time in proportion to its broker's usual *cost*, and a failed call costs its whole `cost_max`.
 Calls that fill memory are dear and quick too, so to mend the cost of failures would not have been enough. And calls that ran on executors counted only by their cost, whatever they took.
 
-**Fix.** A broker's *stall* is [now bounded](../../docs/internals/strikes.md#what-is-too-slow) at 750 ms, with no allowance and no regard to cost. It is made of processor times, which executors report for each transaction.
+**Fix.** A broker's *stall* is [now bounded](../../crates/roles/resolver/README.md#what-is-too-slow) at 750 ms, with no allowance and no regard to cost. It is made of processor times, which executors report for each transaction.
 
 | how a resolver might learn the executors' times | verdict, by reasoning |
 |---|---|

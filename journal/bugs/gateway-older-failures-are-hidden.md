@@ -15,4 +15,4 @@ One question for a whole stretch would be quicker only if its accounts lie toget
 **Test.** `the_migration_completes_the_failures_of_0_4`.
 
 **Why the rest is a limit.** A second reader checked the argument. Only executing the history from its start tells which accounts were open, and to show such an entry without knowing would leak it to a broker who opened the account later.
-The entries moved nothing, the venue's key shows them, and [the rule for them](../../docs/brokers/what-you-see.md#which-entries) is stated. Beyond 50 million transactions the venue would be down for hours to complete them.
+The entries moved nothing, the venue's key shows them, and [the rule for them](../../docs/brokers/feed.md#what-a-broker-sees) is stated. Beyond 50 million transactions the venue would be down for hours to complete them.

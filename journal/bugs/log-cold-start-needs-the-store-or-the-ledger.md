@@ -9,7 +9,7 @@ Both cases below were settled by reasoning. Each has two runs that no node can t
 1. All nodes stop for an hour, and start with right clocks.
 2. All nodes stop for a second, and start with clocks that their shared time server has put an hour ahead.
 
-After a reboot, the disks, the clocks and the messages are the same in both. To serve in the first is to stamp the false time in the second, and [that cannot be undone](../../docs/operators/clocks.md#if-a-wrong-time-was-believed): keys stay expired, and valid ids get `expired`.
+After a reboot, the disks, the clocks and the messages are the same in both. To serve in the first is to stamp the false time in the second, and [that cannot be undone](../../docs/operators/starting.md#if-a-wrong-time-was-believed): keys stay expired, and valid ids get `expired`.
 
 | idea | why not |
 |---|---|

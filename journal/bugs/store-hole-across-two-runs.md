@@ -4,7 +4,7 @@
 In a long history that had lost the second run's manifest too, the archives stored nothing more after the recovery, and were unhealthy.
 
 **Cause.** `recover` sets aside the runs of the index that hold a hole, so that the archives store that stretch again before they prune it. It knew only where each hole began. A later run within the same hole stayed, and vouched for files that were not there.
-For the same reason, in [a long history](../../docs/internals/recovery.md#old-files-of-the-tables), it passed over all of a hole that began earlier than it mends, even the part that the backup still had or the index needed.
+For the same reason, in [a long history](../../crates/server/recovery/README.md#old-files-of-the-tables), it passed over all of a hole that began earlier than it mends, even the part that the backup still had or the index needed.
 
 **Fix.** A hole lasts until the next file, and every run that it reaches is set aside. One that begins too early is mended from where `recover` mends any other.
 

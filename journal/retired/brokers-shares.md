@@ -4,7 +4,7 @@
 
 **The problem.** One key could stop the venue. Admission counted transactions, while the scarce things are execution time, ledger
 bytes, state and the resolver's thread. We knew from attacks on version 0.1, which `keelhaul attack` now repeats.
-[The guide](../../docs/operators/shares.md) says what was built, and defines a broker's *window*, *pace* and *overrun*. This is why it was built so. *The model* below is the gateway's real code in front of a simulated cluster.
+[The guide](../../docs/operators/overload.md) says what was built, and defines a broker's *window*, *pace* and *overrun*. This is why it was built so. *The model* below is the gateway's real code in front of a simulated cluster.
 
 ## Execution
 

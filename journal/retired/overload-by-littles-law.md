@@ -79,7 +79,7 @@ of the 30,000,000 offered. The model could not show this, since its clients neve
    and where refusals are reported, what waits behind a refusal is refused too. With these two, the same load had 2,253,000, 2,272,000, 2,570,000 and 3,190,000 in time.
 3. **Gateways could not refuse fast enough.** At 9,000,000 a second on two gateways, refusals took a second and almost nothing was in time, in six runs of six. We take it that the queue stood in front of admission,
    which cannot see it. Pings stand in it too, so the Rust client now refuses by itself while a gateway both says `overloaded` and lets pings wait 40 ms.
-   That does nothing against a client that ignores it, for which there are [the shares](../../docs/operators/shares.md).
+   That does nothing against a client that ignores it, for which there are [the shares](../../docs/operators/overload.md).
 
 A fourth loop showed on a starved machine. Each refusal for a share or an outage asks a resolver whether the request is a repeat. Those reads drowned the resolvers, which made an outage. They are now
 bounded for all brokers together, and the resolvers' messages in such a run fell from 1,107,000 to 19,000 for each second of load.

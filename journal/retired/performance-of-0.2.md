@@ -124,7 +124,7 @@ take off a rule or revoke the key.
 | a rule that hides its slowness from a trial | **143** | 164 |
 
 On eight machines, that last rule cost 281 ms, and **five attackers together kept the others waiting for up to 1.2 s,** and once got 1,089 of their transactions refused.
-[The journal](../../journal/retired/brokers-shares.md#what-the-others-saw) has those runs, and [Brokers' shares](../../docs/operators/shares.md) says what a venue can do about it.
+[The journal](../../journal/retired/brokers-shares.md#what-the-others-saw) has those runs, and [Brokers' shares](../../docs/operators/overload.md) says what a venue can do about it.
 
 ## Against TigerBeetle and Aeron
 

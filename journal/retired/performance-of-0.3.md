@@ -98,7 +98,7 @@ Five attackers then met `market` at 40,000 a second. The target for the others i
 | longest | 143 | **330** | **395** | **453** | **930** |
 
 A gateway [cannot tell an attacker's first requests from an honest basket](../late-rather-than-refused.md#attackers), and where the two conflict, the honest broker wins.
-Of two hostile rules, `two-faced` delayed the others by at most 285 ms. But `sleeper` got 120,127 of about 200,000 transactions refused and left 1,109 unknown, since that version could not [strike slow requests](../../docs/operators/slow-rules.md).
+Of two hostile rules, `two-faced` delayed the others by at most 285 ms. But `sleeper` got 120,127 of about 200,000 transactions refused and left 1,109 unknown, since that version could not [strike slow requests](../../docs/operators/overload.md#slow-rules).
 
 ## The highest rates
 

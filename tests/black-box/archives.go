@@ -1,6 +1,6 @@
 package main
 
-// More of the archives' disks are lost or damaged than a minority, which docs/operators/disks.md says they mend by themselves.
+// More of the archives' disks are lost or damaged than a minority, which docs/operators/storage.md says they mend by themselves.
 
 func archives() (bool, error) {
 	const claim = "archives: they refill and mend themselves, though most or all are empty or damaged"

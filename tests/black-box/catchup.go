@@ -1,6 +1,6 @@
 package main
 
-// Brokers that read the past as fast as they can are slowed down, as docs/operators/shares.md says. Their other calls must be answered in time all the same.
+// Brokers that read the past as fast as they can are slowed down, as docs/operators/overload.md says. Their other calls must be answered in time all the same.
 
 import (
 	"context"

@@ -206,6 +206,9 @@ func (b *books) closeView(v *view) {
 // excerpt is an entry as it is due to a broker that did not submit it, but for its legs and its reference.
 func excerpt(entry Entry, s step, broker uint32, day string, carrierOf carriers) *Entry {
 	shown := *s.tx
+	if shown.Reference != "" && !showsNotes(s.tx, entry.Status.String() == "ok", broker, carrierOf) {
+		shown.Reference, shown.Memo = "", ""
+	}
 	switch s.tx.Op {
 	case "atomic":
 		shown.Txs = nil
@@ -249,7 +252,9 @@ func excerpt(entry Entry, s step, broker uint32, day string, carrierOf carriers)
 			}
 		}
 	default:
-		return &entry
+		if shown.Reference == s.tx.Reference {
+			return &entry
+		}
 	}
 	entry.Fingerprint = model.Fingerprint(shown.AppendJSON(nil, true))
 	return &entry

@@ -315,7 +315,7 @@ func (c *checker) checkShares() {
 	}
 }
 
-// checkChanges looks at the times when the cluster was being changed as docs/operators/operations.md says, and nothing else was wrong.
+// checkChanges looks at the times when the cluster was being changed as docs/operators/changes.md says, and nothing else was wrong.
 func (c *checker) checkChanges() {
 	for _, fault := range c.Faults {
 		if !strings.HasPrefix(fault.Kind, "change-") {

@@ -107,7 +107,7 @@ func newRun(path string) (*run, error) {
 	multiplexed.Protocols.SetHTTP2(true)
 	multiplexed.Protocols.SetUnencryptedHTTP2(true)
 	r.http2 = &http.Client{Transport: multiplexed}
-	r.record = &Record{World: World{*seed, uint32(max(*accounts/20000, 1) * 500), *level == 4}, Pruning: *pruning, Honest: *workload != "",
+	r.record = &Record{World: World{Seed: *seed, PerBroker: uint32(max(*accounts/20000, 1) * 500), HasCalendar: *level == 4}, Pruning: *pruning, Honest: *workload != "",
 		Began: time.Now(), Seen: map[[32]byte]LedgerEntry{}, Absences: map[int][]Span{}, Peaks: map[string]int{}, Pieces: map[int][]int{}}
 	return r, nil
 }

@@ -64,7 +64,7 @@ func disasters() (bool, error) {
 	})
 }
 
-// statedFolders tells `recover` the truth about the sequencers' folders, as docs/operators/old-copies.md asks.
+// statedFolders tells `recover` the truth about the sequencers' folders, as docs/operators/recovery.md#folders-that-may-be-old asks.
 func statedFolders() (bool, error) {
 	o, err := newOperator(firstMachines, func(*process) {})
 	if err != nil {

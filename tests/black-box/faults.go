@@ -310,7 +310,7 @@ func (s *saboteur) lesserFault(role string, draw int) {
 }
 
 // expectAlive fails the run if a node has ended by itself, unless its files were corrupted.
-// For that, docs/operators/disks.md says to empty its folder.
+// For that, docs/operators/storage.md says to empty its folder.
 func (s *saboteur) expectAlive(nodes []*process) {
 	for _, p := range nodes {
 		if p.alive() {

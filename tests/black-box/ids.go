@@ -1,6 +1,6 @@
 package main
 
-// Requests with ids. They are sent as docs/brokers/own-client.md says, except that one is given up
+// Requests with ids. They are sent as docs/brokers/connecting.md#writing-your-own-client says, except that one is given up
 // once every gateway has refused it, so that the log can show whether the refusals were true.
 
 import (
@@ -112,7 +112,11 @@ func (r *run) writeWithIDs(calls *sync.WaitGroup, rate float64) {
 					})
 				}
 			}
-			if c.deliver(request).Code != "ok" || !isEcho {
+			answer := c.deliver(request)
+			if answer.Code == "ok" && r.record.HasNotes && rand.IntN(10) == 0 {
+				r.findReference(request, answer)
+			}
+			if answer.Code != "ok" || !isEcho {
 				return
 			}
 			lock.Lock()

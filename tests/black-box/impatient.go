@@ -1,6 +1,6 @@
 package main
 
-// An operator who follows docs/operators/operations.md to the letter: the instant that a node's /health says 200, the next is touched.
+// An operator who follows docs/operators/changes.md to the letter: the instant that a node's /health says 200, the next is touched.
 // Other nodes are killed, paused and cut off meanwhile, and the record shows whether anything was lost.
 
 import (

@@ -16,7 +16,7 @@ import (
 
 const usage = `usage: independent-check local --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check remote --cluster FILE --seconds S --quiet S [--keelhaul PROGRAM]
-       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|folders|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers|recoveries --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
+       independent-check operations|endurance|cuts|sites|impatient|upgrade|disasters|folders|surges|bucket|archives|halt|catchup|stranded|overload|thefts|sessions|markers|recoveries|together --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul init]
        independent-check chaos|customer|surface|limits|false-root --keelhaul PROGRAM --dir NEW_FOLDER [-- FLAGS OF keelhaul up]
        independent-check recheck --record FILE
        independent-check tamper --record FILE
@@ -56,7 +56,7 @@ func main() {
 		"operations": operations, "endurance": endurance, "cuts": cuts, "sites": sites, "impatient": impatient, "upgrade": upgrade, "disasters": disasters, "folders": statedFolders,
 		"archives": archives, "halt": haltAmidRotation, "surges": surging, "bucket": failingBucket, "catchup": catchingUp,
 		"stranded": strandedReads, "overload": overloadOfPlainCalls, "thefts": thefts, "sessions": pausedSessions, "markers": folderMarkers,
-		"chaos": chaos, "recoveries": recoveries, "customer": customer,
+		"chaos": chaos, "together": together, "recoveries": recoveries, "customer": customer,
 		"tamper": func() (bool, error) { return tamper(*recordPath), nil }}
 	if len(os.Args) < 2 || modes[os.Args[1]] == nil {
 		fmt.Println(usage)

@@ -1,6 +1,6 @@
 package main
 
-// The means to hurt a local cluster: signals, files, and the [faults] table of docs/operators/rehearsing.md.
+// The means to hurt a local cluster: signals, files, and the [faults] table of docs/operators/recovery.md#drills.
 
 import (
 	"bytes"
@@ -28,6 +28,7 @@ type process struct {
 	log     string     // where its standard error goes, if not to ours
 	cuts    map[string]int
 	rough   int
+	machine *os.Process // if `keelhaul machine` runs it
 }
 
 func (p *process) configPath() string { return p.Command[slices.Index(p.Command, "--config")+1] }
@@ -50,6 +51,7 @@ func (p *process) signal(signal syscall.Signal) {
 
 func kill(victims ...*process) {
 	for _, p := range victims {
+		p.endMachine()
 		p.signal(syscall.SIGKILL)
 	}
 	for _, p := range victims {
@@ -72,9 +74,19 @@ func start(nodes ...*process) {
 			defer log.Close()
 			command.Stderr = log
 		}
+		p.endMachine()
 		must(command.Start())
-		p.Pid = command.Process.Pid
+		if p.isUnderMachine() {
+			p.machine = command.Process
+		} else {
+			p.Pid = command.Process.Pid
+		}
 		go command.Wait()
+	}
+	for _, p := range nodes {
+		if p.isUnderMachine() {
+			p.adoptChild()
+		}
 	}
 }
 
@@ -205,6 +217,9 @@ func (p *process) truncateFiles() {
 
 func (p *process) writeFaults() {
 	table := "\n[faults]\n"
+	if p.isUnderMachine() {
+		table = fmt.Sprintf("\n[nodes.%s.faults]\n", p.Name)
+	}
 	if p.rough > 0 {
 		table += "delay_ms = 2\njitter_ms = 20\ndrop_percent = 3\nrepeat_percent = 10\n"
 	}

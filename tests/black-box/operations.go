@@ -1,6 +1,6 @@
 package main
 
-// "Changes without stopping" of docs/operators/operations.md, under load.
+// The table of docs/operators/changes.md, under load.
 
 import (
 	"fmt"

@@ -192,7 +192,7 @@ func (o *operator) becomesFinal(target uint64, limit time.Duration) bool {
 	})
 }
 
-// settlingLimit is longer only while every node that compresses is still encoding again what was published before it restarted (docs/internals/posting.md).
+// settlingLimit is longer only while every node that compresses is still encoding again what was published before it restarted (crates/roles/poster/README.md).
 func (o *operator) settlingLimit() time.Duration {
 	published := o.readStatus().Published
 	if slices.ContainsFunc(o.all, func(p *process) bool {

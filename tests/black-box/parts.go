@@ -1,6 +1,6 @@
 package main
 
-// Queries for a part of an account, as docs/brokers/reading-balances.md describes them.
+// Queries for a part of an account, as docs/brokers/reading.md#balances describes them.
 
 import (
 	"encoding/json"

@@ -1,6 +1,6 @@
 package main
 
-// The rows "renew the certificates" and "replace the secrets" of docs/operators/operations.md, under load.
+// The rows "renew the certificates" and "replace the secrets" of docs/operators/changes.md, under load.
 
 import (
 	"path/filepath"

@@ -1,6 +1,6 @@
 package main
 
-// "Between nodes" of docs/internals/authentication.md, under load, on a cluster with TLS.
+// "Between nodes" of crates/platform/runtime/README.md, under load, on a cluster with TLS.
 
 import (
 	"crypto/ed25519"

@@ -1,6 +1,6 @@
 package main
 
-// "If a node's file is stolen" of docs/operators/secrets.md and "Clients" of docs/internals/authentication.md, under load. The victim is a gateway that the load does not use.
+// "If a node's file is stolen" of docs/operators/security.md and "Clients" of crates/platform/runtime/README.md, under load. The victim is a gateway that the load does not use.
 
 import (
 	"context"

@@ -37,6 +37,7 @@ type World struct {
 	Seed        uint64
 	PerBroker   uint32 // accounts; a multiple of 500
 	HasCalendar bool   // it leaves level 1, and only the calendar moves the date
+	HasNotes    bool   // requests with ids carry references and memos
 }
 
 // Each broker's first account is hot, and nearly empty.
@@ -181,6 +182,9 @@ func (w World) transactions(id int, c *Chunk) []tx {
 		}
 		t.By = by
 		txs = append(txs, t)
+	}
+	if w.HasNotes && c.ID != "" {
+		annotate(id, txs)
 	}
 	return txs
 }

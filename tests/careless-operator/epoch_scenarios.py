@@ -10,7 +10,7 @@ from collections.abc import Callable
 import runbook_scenarios as runbook
 from brokers import Brokers
 from finality import Public
-from operator_steps import must_refuse_old_ledgers
+from operator_steps import make_unreadable, must_refuse_old_ledgers
 from venue import Venue, call, require, wait_for
 from verdict import judge
 
@@ -56,6 +56,9 @@ def left_out(role: str, disk: str, archives: str) -> Callable:
         venue.kill(*readers)
         if archives == "emptied":
             venue.empty(*venue.named("archive"))
+        if archives == "unable_to_read_their_copies":
+            for copy in require(venue.objects("backup/0/epochs"), "the store has no copy of the epochs"):
+                make_unreadable(copy)
         venue.cut([])
         venue.signal(b, signal.SIGCONT)
         venue.start(a, *(name for name in readers if archives != "down" or "archive" not in name))
@@ -258,7 +261,12 @@ SCENARIOS = [
     *(
         left_out(role, disk, archives)
         for role in ("sequencer", "ledger")
-        for disk, archives in (("old", "down"), ("old", "emptied"), ("empty", "down"))
+        for disk, archives in (
+            ("old", "down"),
+            ("old", "emptied"),
+            ("old", "unable_to_read_their_copies"),
+            ("empty", "down"),
+        )
     ),
     resumes_amid_faults,
     recovered_between_resumes,

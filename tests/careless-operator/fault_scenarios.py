@@ -255,9 +255,11 @@ def falsified_record(venue, brokers, chance):
         record.reads = []
         request.copies.append(Exchange(time.monotonic(), time.monotonic(), 400, {"error": {"code": "malformed"}}))
 
+    def call_a_fresh_id_expired(record, log):
+        record.new_request().copies.append(Exchange(time.monotonic(), time.monotonic(), 410, expiry.body))
+
     refusal = Exchange(0, 0, 503, {"error": {"code": "unavailable"}})
     expiry = Exchange(0, 0, 410, {"error": {"code": "expired"}})
-    expiry_now = Exchange(time.monotonic(), time.monotonic(), 410, expiry.body)
     lies = {
         "a lost transaction": lambda record, log: log.pop(),
         "a second payment": pay_twice,
@@ -265,7 +267,7 @@ def falsified_record(venue, brokers, chance):
         "a wrong result": lambda record, log: log[-1].update(amount="1234567891"),
         "a refusal that was applied": lambda record, log: setattr(acknowledged(record), "copies", [refusal]),
         "an expiry that was applied": lambda record, log: acknowledged(record).copies.append(expiry),
-        "a fresh id that expired": lambda record, log: record.new_request().copies.append(expiry_now),
+        "a fresh id that expired": call_a_fresh_id_expired,
         "a repeat that was malformed, as its id was ahead": call_a_repeat_malformed,
         "a time that stands still": lambda record, log: [entry.update(time=log[0]["time"]) for entry in log],
         "a stale query": lambda record, log: read(record, "query").update(seq="6"),

@@ -13,7 +13,7 @@ from verdict import judge
 
 
 def replace_the_ledger(venue: Venue, brokers: Brokers, at_least: int) -> None:
-    """The steps of docs/operators/new-ledger.md for stopped machines, none of which runs a ledger."""
+    """The steps of docs/operators/recovery-cases.md for stopped machines, none of which runs a ledger."""
     done = venue.operate("recover", "--new-ledger", "--confirm", "--json")
     require(done.returncode == 0, f"recover --new-ledger failed: {done.stdout[-300:]}{done.stderr}")
     report = json.loads(done.stdout)

@@ -44,13 +44,15 @@ class Market:
     def send(self, txs: list[Json]) -> None:
         size, deadline = REQUEST_MAX, time.monotonic() + 150
         while txs:
-            self.brokers.requests.append(request := Request(txs[0]["by"], {"id": new_id()}, txs[:size]))
+            # From level 4 on, a `set_date` must begin its request.
+            taken = [txs[0], *itertools.takewhile(lambda tx: tx["op"] != "set_date", txs[1:size])]
+            self.brokers.requests.append(request := Request(txs[0]["by"], {"id": new_id()}, taken))
             if random.random() < 0.05:
                 self.brokers.send_to_all(request)
             wait_for("a last answer", lambda request=request: self.is_settled_by_a_copy(request), 150)
             if request.acknowledgements():
                 self.read_back(request.txs[0])
-                txs = txs[size:]
+                txs = txs[len(taken) :]
             elif code_of(answer := request.copies[-1].body) == "too_large":
                 size = answer["error"]["fits"]
             else:

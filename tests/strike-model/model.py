@@ -9,7 +9,8 @@ pause or death, and it may copy any block that another has made. Any roster may 
 may reach the leader at any later time, or never.
 
 The fault is to show a state that is no prefix of what `recover` would make of the log. It exits with 0 if the design
-holds, can strike and undo, and fails without each of its conditions. docs/internals/strikes.md describes the design.
+holds, can strike and undo, and fails without each of its conditions.
+crates/roles/resolver/README.md#striking-slow-requests describes the design.
 """
 
 import argparse

@@ -571,7 +571,7 @@ fn a_venue_that_forked_while_the_ledger_was_away_stops_when_it_returns() {
     venue.assert_refuses("contradicts the base ledger", other_history[0].clone());
 }
 
-/// As docs/operators/operations.md says: the operator needs that record, to tell the brokers what will be undone.
+/// The operator needs that record, to tell the brokers what will be undone.
 #[test]
 fn what_a_forked_venue_acknowledged_can_be_exported_while_the_ledger_is_out_of_reach() {
     let (mut venue, workload) =

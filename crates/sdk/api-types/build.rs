@@ -127,6 +127,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(PathBuf::from(env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
 
     let mut builder = tonic_prost_build::configure()
+        .codec_path("crate::stub_codec::StubCodec")
         .bytes(".")
         .btree_map(".")
         .extern_path(".keelhaul.v1.QueryReply", "crate::QueryReply")

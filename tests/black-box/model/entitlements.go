@@ -1,6 +1,6 @@
 package model
 
-// "Entitlements" of docs/reference/rows.md. The model pays from its own list of every holder, so all this shows only in the root.
+// "Entitlements" of docs/reference/state-root.md#keyed-rows. The model pays from its own list of every holder, so all this shows only in the root.
 
 import (
 	"cmp"

@@ -1,6 +1,6 @@
 package model
 
-// docs/reference/rows.md. The rows are made anew from the state for each root.
+// docs/reference/state-root.md#keyed-rows. The rows are made anew from the state for each root.
 
 import (
 	"cmp"

@@ -11,6 +11,7 @@ import (
 // Tx has the fields of every operation. Each operation uses a few.
 type Tx struct {
 	Op, Symbol, Kind, Wasm                           string
+	Reference, Memo                                  string // no result depends on them
 	By, Broker, Class, First, Count, Account         uint32
 	From, To, Buyer, Seller, Asset, Cash, Issuer     uint32
 	Rule, BandBps, FeeBps, CouponBps, Frequency      uint32
@@ -71,6 +72,12 @@ func (t *Tx) AppendJSON(out []byte, withBy bool) []byte {
 	if withBy {
 		field(`"by":`, uint64(t.By))
 		out = append(out, ',')
+	}
+	if t.Reference != "" {
+		put(`"reference":%q,`, t.Reference)
+	}
+	if t.Memo != "" {
+		put(`"memo":%q,`, t.Memo)
 	}
 	switch t.Op {
 	case "transfer":

@@ -28,7 +28,7 @@ const MARK_FILE: &str = "demo";
 
 /// Starts a funded venue with live traffic on this machine, and a console to watch it with
 ///
-/// This is `up` at feature level 2, with 100,000 funded accounts, and a base ledger whose slot is 3000 ms. On its own folder it
+/// This is `up` at feature level 4, with 100,000 funded accounts, and a base ledger whose slot is 3000 ms. On its own folder it
 /// resumes.
 #[derive(clap::Args)]
 #[group(skip)]

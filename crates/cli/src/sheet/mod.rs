@@ -19,7 +19,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use accounts::Accounts;
+pub use accounts::Accounts;
 use anyhow::Context;
 pub use books::{Books, read_books};
 pub use calendar::Calendar;

@@ -10,7 +10,6 @@ use keelhaul_clearing::{
     json::{self, FieldKind},
 };
 use serde_json::{Map, Value};
-use sha2::{Digest, Sha256};
 
 use super::{
     Names,
@@ -19,7 +18,7 @@ use super::{
     rows::{Rows, keyword},
     spills,
 };
-use crate::amounts::{Catalog, Measure, Notation, parse_number};
+use crate::amounts::{Catalog, Measure, Notation, common_ref, parse_number};
 
 /// A column that stands for `ref`.
 const COMMON_REF: &str = "common_ref";
@@ -61,12 +60,6 @@ pub fn read<'a>(
         Ok(Some(Line { number: rows.line, transaction, note }))
     };
     Ok(std::iter::from_fn(move || next().transpose()))
-}
-
-/// The `ref` that two brokers get from the text that both have for a trade.
-fn common_ref(text: &str) -> u64 {
-    let digest = Sha256::digest(text);
-    u64::from_be_bytes(*digest.first_chunk().expect("a digest has 32 bytes")) & (u64::MAX >> 1)
 }
 
 /// Writes cells as JSON.

@@ -137,3 +137,39 @@ async fn a_feed_that_is_behind_gets_large_batches_with_each_of_its_entries_and_n
         Vec::from_iter(batches.iter().map(Vec::len))
     );
 }
+
+#[tokio::test]
+async fn feeds_that_are_many_pages_behind_catch_up_with_a_growing_log_and_neither_skip_nor_repeat() {
+    let venue = Venue::funded().await;
+    let submit = async |broker: u16, rounds: std::ops::Range<u64>| {
+        let (first, mut seqs) = (10 * u32::from(broker), Vec::new());
+        for round in rounds {
+            let both_ways = (0..1_000).map(|place| transfer(first + place % 2, first + 1 - place % 2, 1));
+            let caller = venue.broker(broker, 0);
+            let reply = caller.submit("desk", 1_000 * round + 1, both_ways.collect()).await.unwrap();
+            let results = reply["results"].as_array().unwrap().iter();
+            seqs.extend(results.map(|it| it["seq"].as_str().unwrap().parse::<u64>().unwrap()));
+        }
+        seqs
+    };
+    let listen = async |broker: u16, from: u64, count: usize| {
+        let caller = venue.broker(broker, 0);
+        let mut client = KeelhaulClient::connect(caller.url.clone()).await.unwrap();
+        let request = || caller.grpc(FeedRequest { from, ..Default::default() });
+        let (mut feed, mut seqs) =
+            (until(async || client.feed(request()).await.ok()).await.into_inner(), Vec::new());
+        while seqs.len() < count {
+            seqs.extend(feed.message().await.unwrap().unwrap().entries.iter().map(|entry| entry.seq));
+        }
+        seqs
+    };
+    let (first, second) = tokio::join!(submit(1, 0..100), submit(2, 0..40));
+    let (whole, half, other, later) = tokio::join!(
+        listen(1, first[0], 110_000),
+        listen(1, first[50_500], 59_500),
+        listen(2, second[0], 40_000),
+        submit(1, 100..110)
+    );
+    let due = [first, later].concat();
+    assert!(whole == due && half == due[50_500..] && other == second);
+}

@@ -27,7 +27,7 @@ fn address_of(venue: &Venue) -> &str {
     venue.manifest.gateways[0].split_once("://").unwrap().1
 }
 
-/// As docs/operators/proxies.md has them.
+/// As docs/operators/operations.md#behind-a-reverse-proxy has them.
 fn locations(venue: &Venue) -> String {
     let (url, grpc) = (
         venue.manifest.gateways[0].replace("localhost", "127.0.0.1"),
@@ -216,7 +216,7 @@ async fn a_payment_whose_time_ends_in_a_handshake_that_fails_like_the_last_is_re
 #[tokio::test(flavor = "multi_thread")]
 async fn the_guides_nginx_finds_a_stream_whose_name_has_a_slash() {
     let (port, venue) = (free_ports(), Venue::start(1, false));
-    let guide = include_str!("../../../../docs/operators/proxies.md");
+    let guide = include_str!("../../../../docs/operators/operations.md");
     let lines = &guide[guide.find("    location").unwrap()..guide.find("\n}\n").unwrap()];
     let lines = lines.replace("127.0.0.1:7400", address_of(&venue));
     let Some(nginx) = Front::new().nginx(&[(port, "good.pem", &lines)]).await else { return };

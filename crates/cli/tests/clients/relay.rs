@@ -2,7 +2,7 @@
 //!
 //! A session's submissions are handed over one by one, as plain calls.
 
-use std::{future::poll_fn, io, time::Duration};
+use std::{error::Error, future::poll_fn, io, time::Duration};
 
 use axum::{
     Json, Router,
@@ -155,7 +155,7 @@ impl Call {
     /// Repeats it for as long as the cluster is too busy for it.
     pub async fn deliver(&self) -> Response {
         loop {
-            let response = self.deliver_once().await;
+            let Some(response) = self.deliver_once().await else { continue };
             let code = response.headers().get("keelhaul-code").map_or("", |code| code.to_str().unwrap());
             let status = code.parse::<Code>().map_or(response.status().as_u16(), Code::http_status);
             if ![429, 503, 504].contains(&status) {
@@ -165,18 +165,22 @@ impl Call {
         }
     }
 
-    async fn deliver_once(&self) -> Response {
+    /// Gives nothing if the call's own deadline passes first.
+    async fn deliver_once(&self) -> Option<Response> {
         if self.is_grpc() {
             let mut channel = Endpoint::new(self.gateway.clone()).unwrap().connect().await.unwrap();
             poll_fn(|context| GrpcService::poll_ready(&mut channel, context)).await.unwrap();
             let body = tonic::body::Body::new(Body::from(self.body.clone()));
-            return channel.call(Request::from_parts(self.head.clone(), body)).await.unwrap().map(Body::new);
+            return match channel.call(Request::from_parts(self.head.clone(), body)).await {
+                Err(error) if error.source().is_some_and(|it| it.is::<tonic::TimeoutExpired>()) => None,
+                response => Some(response.unwrap().map(Body::new)),
+            };
         }
         let request = reqwest::Client::new()
             .request(self.head.method.clone(), format!("{}{}", self.gateway, self.head.uri));
         let response =
             request.headers(self.head.headers.clone()).body(self.body.clone()).send().await.unwrap();
-        Response::<reqwest::Body>::from(response).map(Body::new)
+        Some(Response::<reqwest::Body>::from(response).map(Body::new))
     }
 }
 

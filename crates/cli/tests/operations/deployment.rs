@@ -53,7 +53,7 @@ fn the_guides_commands_work_on_its_list_of_machines() {
         lines.filter(|line| line.contains("venue")).map(|line| line.replace("file:///mnt/", "file://"));
     lines.for_each(|line| succeed(keelhaul(dir.path(), &line)));
 
-    assert_eq!(Manifest::read(&dir.path().join("venue/cluster.json")).unwrap().nodes.len(), 84);
+    assert_eq!(Manifest::read(&dir.path().join("venue/cluster.json")).unwrap().nodes.len(), 85);
     assert!(failure(&mut keelhaul(dir.path(), "up --dir venue")).contains("for other machines"));
 }
 

@@ -1,4 +1,4 @@
-//! docs/operators/far-site.md, done as it is written there, after both near sites were lost under load.
+//! docs/operators/recovery-cases.md#both-near-sites-are-lost, done as it is written there, under load.
 
 use std::{
     fs,

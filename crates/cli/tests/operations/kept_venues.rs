@@ -228,6 +228,7 @@ kept! {
     of_0_5: "venue-0.5.0.tar.gz",
     of_998d44d5: "venue-998d44d5.tar.xz",
     of_998d44d5_with_a_backlog: "venue-998d44d5-backlog.tar.xz",
+    of_0_6: "venue-0.6.0.tar.gz",
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Every procedure in the table of docs/operators/operations.md, done as it is written there, under load.
+//! Every procedure in the table of docs/operators/changes.md, done as it is written there, under load.
 //!
 //! Each waits for what the guide says to wait for, and for nothing else. They begin only once the log has been
 //! pruned, since until then any mistake can be made good by executing it again.
@@ -208,7 +208,7 @@ fn recover_from_a_disaster(operator: &mut Operator) {
 
 #[test]
 fn every_procedure_in_the_guide_loses_nothing_when_it_is_followed_to_the_letter() {
-    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operators/operations.md")).unwrap();
+    let guide = fs::read_to_string(format!("{REPOSITORY}/docs/operators/changes.md")).unwrap();
     let rows = guide.lines().skip_while(|&line| line != "| to | do |").skip(2);
     let titles: Vec<_> = rows.map_while(|row| Some(row.strip_prefix("| ")?.split_once(" | ")?.0)).collect();
     assert_eq!(

@@ -419,6 +419,6 @@ assert len(queries) == 3 and all(duckdb.sql(query).fetchall() for query in queri
     let mut command = Command::new("python3");
     command.current_dir(store).args(["-c", script]).arg(dir.path());
     let output =
-        command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/brokers/history.md")).output().unwrap();
+        command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/brokers/reports.md")).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }

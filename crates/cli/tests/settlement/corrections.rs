@@ -1,4 +1,4 @@
-//! Lifting a halt through the command line, as docs/operators/correcting.md says.
+//! Lifting a halt through the command line, as docs/operators/recovery-cases.md#lifting-a-halt says.
 
 mod verdicts;
 

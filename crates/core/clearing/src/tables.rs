@@ -1,7 +1,7 @@
 //! What the rows of each [`Table`] mean.
 //!
 //! A row's bytes are its record in postcard, and the state root hashes them. So what is stored never changes: a later
-//! level adds a table, or a field that takes no bytes while it is absent. docs/reference/rows.md lists them for those who recompute the root.
+//! level adds a table, or a field that takes no bytes while it is absent. docs/reference/state-root.md#keyed-rows lists them for those who recompute the root.
 
 use std::num::NonZeroU64;
 

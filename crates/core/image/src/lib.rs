@@ -3,7 +3,7 @@
 //! A section is a list of [`Piece`]s. Its *image* is the one list that equal states give, and any writes may follow
 //! that. [`Split`] sorts writes by section, [`merge`] makes an image of any list without building a state, and a
 //! [`Builder`] makes a state of all the sections, on several threads. A [`Spool`] lists a state's balances without
-//! holding them in memory. docs/internals/checkpoints.md has the format.
+//! holding them in memory. crates/core/image/README.md has the format.
 
 mod accounts;
 mod builder;

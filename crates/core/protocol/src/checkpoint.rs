@@ -1,4 +1,4 @@
-//! The state in the parts in which it is stored and sent. docs/internals/checkpoints.md explains them.
+//! The state in the parts in which it is stored and sent. crates/core/image/README.md explains them.
 
 use bytes::Bytes;
 use derive_more::Add;

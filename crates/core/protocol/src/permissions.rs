@@ -7,7 +7,7 @@
 //! A gateway faces the public, so its rows also bound every size that it states.
 //!
 //! No match here may have a wildcard for a message, so that a new one does not compile until it has been entered.
-//! docs/operators/secrets.md says what each role can still do within its rows.
+//! docs/operators/security.md says what each role can still do within its rows.
 
 use std::fmt;
 

@@ -226,6 +226,8 @@ pub struct ExecutorStatus {
     pub head: Option<Seq>,
     /// Whether the archives have stopped feeding it, so that it makes no more roots for its shard.
     pub is_stalled: bool,
+    /// How many threads share its chunks.
+    pub threads: u8,
 }
 
 /// How far one resolver has come, for another that may want its blocks.

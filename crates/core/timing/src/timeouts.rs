@@ -101,6 +101,11 @@ assert_ascending!(
     HEALTHY_LAG_MAX
 );
 
+/// A node is far behind if it lacks so many entries, which are a quarter of a second of a busy log.
+pub const FAR_BEHIND_ENTRIES: u64 = 1024;
+/// Nobody waits for such a node, so it gives a source of blocks at least this long.
+pub const FAR_BEHIND_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A resolver renews its subscription to the log this often.
 pub const LOG_SUBSCRIPTION_PERIOD: Duration = millis(100);
 /// A sequencer forgets a subscriber after five missed renewals.

@@ -70,6 +70,9 @@ pub struct Budgets {
     /// A client whose machine takes nothing for this long is gone.
     #[default(Duration::from_secs(60))]
     pub silence: Duration,
+    /// It is told how many owners have connected so far, whenever a connection has shown its key. It must be quick.
+    #[default(drop as fn(usize))]
+    pub note_owners: fn(usize),
 }
 
 impl Budgets {
@@ -165,6 +168,7 @@ impl Connections {
             return false;
         }
         connection.set_owner(Some((owner, open.accounts.entry(owner).or_default().clone())));
+        (self.budgets.note_owners)(open.accounts.len());
         open.anonymous.remove(connection);
         open.kept.insert(owner, connection.clone(), now);
         if let Some(revoked) = largest.and_then(|(_, largest)| open.find_revoked(largest)) {

@@ -81,11 +81,6 @@ pub trait Routes: Send + Sync + 'static {
         async {}
     }
 
-    /// How long a thread that is woken often may now let its work gather.
-    fn wake_period(&self) -> Duration {
-        Duration::ZERO
-    }
-
     /// A task that takes no turns. Each of its steps must be quick, as it may share the port's first thread.
     fn resident(&self) -> impl Future<Output = ()> + Send {
         async {}
@@ -115,11 +110,7 @@ pub async fn serve<R: Routes>(
     let threads =
         (0..budgets.threads).map(|_| start_serving(routes.clone())).collect::<io::Result<Vec<_>>>()?;
     let own_routes = routes.clone();
-    let home = if budgets.is_resident_alone {
-        start_thread("resident", routes.clone())?
-    } else {
-        threads[0].0.clone()
-    };
+    let home = if budgets.is_resident_alone { start_thread("resident")? } else { threads[0].0.clone() };
     home.spawn(async move { own_routes.resident().await });
     // An evicted connection keeps its file until its task has ended.
     let files = Arc::new(Semaphore::new(budgets.files));

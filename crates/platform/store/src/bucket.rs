@@ -193,4 +193,8 @@ impl Store for Bucket {
     fn is_simulated(&self) -> bool {
         false
     }
+
+    fn is_distant(&self) -> bool {
+        true
+    }
 }

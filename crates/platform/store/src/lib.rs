@@ -82,6 +82,10 @@ pub trait Store: Send + Sync {
     }
     /// Whether it belongs to a simulation, in which nothing may happen on another thread.
     fn is_simulated(&self) -> bool;
+    /// Whether each call crosses a network, so that its caller mostly waits.
+    fn is_distant(&self) -> bool {
+        false
+    }
 }
 
 /// Opens a store. Nothing is read or written yet, so this succeeds while the store is away.

@@ -107,4 +107,8 @@ impl Store for Retrying {
     fn is_simulated(&self) -> bool {
         self.objects.is_simulated()
     }
+
+    fn is_distant(&self) -> bool {
+        self.objects.is_distant()
+    }
 }

@@ -432,6 +432,10 @@ impl Store for VenueStore {
     fn is_simulated(&self) -> bool {
         self.objects.is_simulated()
     }
+
+    fn is_distant(&self) -> bool {
+        self.objects.is_distant()
+    }
 }
 
 /// Objects that each end with their proof, which callers never see.
@@ -492,5 +496,9 @@ impl Store for Private {
 
     fn is_simulated(&self) -> bool {
         self.store.is_simulated()
+    }
+
+    fn is_distant(&self) -> bool {
+        self.store.is_distant()
     }
 }

@@ -1,7 +1,7 @@
 //! The clerk, which does the venue's routine work at feature level 2: `settle`, `pay_holders` and `fill_orders`.
 //!
 //! It keeps nothing that matters, and its transactions are checked like any others, so a wrong plan only wastes an attempt.
-//! Start reading at `desk`. docs/internals/clerks.md has the design.
+//! Start reading at `desk`. crates/roles/clerk/README.md has the design.
 //!
 //! | module | does |
 //! |---|---|

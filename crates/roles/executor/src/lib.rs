@@ -42,7 +42,7 @@ const UPKEEP_DELAY_MAX: Duration = Duration::from_millis(200);
 /// A chunk that starts at once and costs no more is done within some 2 ms, so its traces will do for a claim.
 const UNCLAIMED_COST_MAX: u64 = 8_000_000;
 /// More than the resolvers give one executor at a time.
-const RUNS_MAX: usize = 8;
+const RUNS_MAX: usize = 12;
 /// How often an executor goes back to its preferred archive, so that the load stays spread over them.
 const REBALANCE_PERIOD: Duration = Duration::from_secs(20);
 
@@ -143,7 +143,8 @@ impl Executor {
             ArchiveMessage::Page(..) => self.shard_follower.on_page(from, message, io.now())?,
             // An archive that is itself behind does not know where the head is.
             ArchiveMessage::Status(status) if status.is_current => {
-                self.shard_follower.rooted = status.rooted;
+                (self.shard_follower.rooted, self.shard_follower.archived) =
+                    (status.rooted, status.stored.index);
                 self.catch_up.hear(status.stored, io.now())
             }
             ArchiveMessage::Deltas { shard, after, deltas } => {
@@ -269,6 +270,7 @@ impl Node for Executor {
                 shard: self.shard_follower.shard(),
                 head,
                 is_stalled,
+                threads: self.shard_follower.helpers.threads(),
             });
             self.resolvers.iter().for_each(|&resolver| io.send(resolver, status.clone().into()));
         }

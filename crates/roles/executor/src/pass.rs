@@ -46,6 +46,11 @@ impl Helpers {
         Ok(Self { pool: Pool::threads(count, || ())?, count })
     }
 
+    /// How many they are with the node's own.
+    pub fn threads(&self) -> u8 {
+        u8::try_from(1 + self.count).unwrap_or(u8::MAX)
+    }
+
     pub fn are_any(&self) -> bool {
         self.count > 0
     }

@@ -8,6 +8,7 @@ use keelhaul_protocol::{
     chain::Fork,
     log::LogIndex,
     settlement::BatchNumber,
+    timing::Patience,
 };
 use keelhaul_speculation::{CheckpointLoader, Loaded};
 use keelhaul_state::State;
@@ -29,6 +30,9 @@ pub(crate) struct ShardFollower {
     preferred: Option<NodeId>,
     /// The archive that last fed it, and so has pinned what follows, and when it was last reminded of that.
     pin: Option<(NodeId, Time)>,
+    patience: Patience,
+    /// How far an archive that keeps up last said it has come.
+    pub archived: LogIndex,
     loader: Option<CheckpointLoader>,
     shard: VersionedShard,
     /// The last batch that an archive said has its root.
@@ -49,6 +53,8 @@ impl ShardFollower {
             loader: Some(CheckpointLoader::new(shard, archives.clone(), true, Time::ZERO)),
             preferred: archives.current(),
             pin: None,
+            patience: Patience::default(),
+            archived: LogIndex(0),
             archives,
             shard: VersionedShard::new(State::genesis(shard), Default::default(), BatchNumber(0), true),
             rooted: BatchNumber(0),
@@ -137,7 +143,7 @@ impl ShardFollower {
         self.shard.note();
         let bytes: usize = deltas.iter().map(|delta| delta.writes.bytes().len()).sum();
         self.archives.ask_again_at(if bytes > BEHIND_BYTES { now } else { now + DELTA_PERIOD });
-        self.fed_at = now;
+        self.patience.on_reply(now - std::mem::replace(&mut self.fed_at, now));
         Ok(())
     }
 
@@ -167,6 +173,10 @@ impl ShardFollower {
             // Hashing makes room, and that keeps the executor awake.
             return Time::MAX;
         }
+        if self.archives.is_overdue(io.now()) && self.archived > after {
+            self.patience.on_timeout(DELTA_TIMEOUT);
+        }
+        self.archives.timeout = self.patience.timeout(DELTA_TIMEOUT);
         self.archives.poll(io, |_| ArchiveMessage::GetDeltas { shard, after })
     }
 }

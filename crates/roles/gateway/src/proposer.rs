@@ -148,7 +148,7 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
-    pub fn bundle_period(&self) -> Duration {
+    fn bundle_period(&self) -> Duration {
         (seconds(self.commit_time) / BUNDLES_PER_COMMIT).clamp(BUNDLE_PERIOD_MIN, BUNDLE_PERIOD_MAX)
     }
 

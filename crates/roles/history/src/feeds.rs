@@ -60,8 +60,8 @@ impl Directory {
         self.catalog.carriers.of(account, seq).filter(|_| is_known)
     }
 
-    /// Finds an entry's facts, and says whether they include the broker of each of its parties.
-    fn describe(&self, entry: &Entry, named: &Brokers, Facts { carriers, terms }: &mut Facts) -> bool {
+    /// Finds an entry's facts.
+    fn describe(&self, entry: &Entry, named: &Brokers, Facts { carriers, terms, is_whole }: &mut Facts) {
         carriers.clear();
         terms.clear();
         let moved = entry.transaction.movements().iter().filter(|_| entry.outcome.status == Status::Ok);
@@ -73,17 +73,17 @@ impl Directory {
         named.by_account(&entry.transaction).for_each(|carrier| carriers.push(carrier));
         carriers.sort_unstable();
         let terms = |asset| terms.iter().find(|it| it.0 == asset).map(|it| it.1);
-        let (named_count, mut is_whole) = (carriers.len(), entry.has_legs_by(terms));
-        if is_whole {
+        let named_count = carriers.len();
+        *is_whole = entry.has_legs_by(terms);
+        if *is_whole {
             entry.for_each_party(terms, |(account, count)| {
                 if count != 1 || carriers[..named_count].binary_search_by_key(&account, |it| it.0).is_err() {
                     let broker = self.carrier(account, entry.seq).filter(|_| count == 1);
                     carriers.extend(broker.map(|broker| (account, broker)));
-                    is_whole &= broker.is_some();
+                    *is_whole &= broker.is_some();
                 }
             });
         }
-        is_whole
     }
 }
 
@@ -104,9 +104,10 @@ impl SplitBundle {
         let (mut named, mut facts, mut ends) =
             (bundle.brokers.iter(), Facts::default(), Vec::with_capacity(count));
         bundle.entries().for_each(|entry| {
-            let is_whole = directory.describe(&entry, &named.next().unwrap_or_default(), &mut facts);
+            directory.describe(&entry, &named.next().unwrap_or_default(), &mut facts);
             let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
-            if is_whole && !is_mark && entry.moved().is_none() && entry.audience() != Audience::Everyone {
+            if facts.is_whole && !is_mark && entry.moved().is_none() && entry.audience() != Audience::Everyone
+            {
                 let all = facts.carriers.iter().map(|&(_, broker)| broker).chain([entry.transaction.by]);
                 brokers.extend(all.filter(|&broker| broker != BrokerId::VENUE));
             } else {

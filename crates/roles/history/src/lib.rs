@@ -5,7 +5,7 @@
 //!
 //! | module | does |
 //! |---|---|
-//! | `tail`, `tail_legs`, `tail_view`, `annexes` | hold what is executed and not yet stored |
+//! | `tail`, `tail_legs`, `tail_parties`, `tail_view`, `annexes` | hold what is executed and not yet stored |
 //! | `writer`, `append`, `draft` | decide when to store the next range, store it, and encode it |
 //! | `tables` | the files that SQL engines read |
 //! | `index`, `merger` | the same history sorted by account, by asset, by reference and by broker, and its upkeep |
@@ -42,6 +42,7 @@ mod subjects;
 mod tables;
 mod tail;
 mod tail_legs;
+mod tail_parties;
 mod tail_view;
 mod view;
 mod writer;
@@ -60,7 +61,7 @@ use keelhaul_protocol::{
     history::{ExecutedBundle, Move, moment::MomentQuery},
     timing::log_limited,
 };
-use keelhaul_store::{PARALLEL_CALLS, Store, VenueStore};
+use keelhaul_store::{PARALLEL_CALLS, VenueStore};
 pub use parquet_file::proofs_in;
 pub use readers::Asker;
 pub use salvage::{FileRole, Tables};
@@ -103,8 +104,8 @@ impl Historian {
             writer: StoreWriter::new(files.clone(), rank, slot),
             merger: Merger::new(files.clone(), slot),
             checker: TableChecker::new(files.clone()),
-            readers: Readers::new("history-reader", files.store.is_simulated(), false),
-            scanners: Readers::new("history-scanner", files.store.is_simulated(), true),
+            readers: Readers::new("history-reader", &files.store, false),
+            scanners: Readers::new("history-scanner", &files.store, true),
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
             tail: Tail::default(),

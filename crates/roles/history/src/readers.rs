@@ -17,11 +17,13 @@ use keelhaul_protocol::{
     log::Reference,
     timing::{GATEWAY_CALL_TIMEOUT, log_limited},
 };
-use keelhaul_store::is_damage;
+use keelhaul_store::{Store, is_damage};
 
 use crate::{by_reference, moment, statement::statement, view::HistoryView};
 
 const WORKERS: usize = 3;
+/// A statement waits for a distant store ten times as long as it computes, so three workers would answer only 100 a second.
+const DISTANT_WORKERS: usize = 24;
 /// An answer from the store stops at this many transactions, whatever was asked for.
 const ENTRIES_MAX: u32 = 8_192;
 /// Ids are looked for together if their times are this close, which keeps one search to a few dozen row groups.
@@ -37,7 +39,7 @@ type Reader = Task<io::Result<Vec<LookupResult>>>;
 
 pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
-    workers: [(Reader, Vec<Asker>); WORKERS],
+    workers: Vec<(Reader, Vec<Asker>)>,
     waiting: VecDeque<(Asker, Lookup, Time)>,
     /// When a worker last began on each broker's question, and on one that names no broker.
     turns: BTreeMap<Option<BrokerId>, u64>,
@@ -67,6 +69,7 @@ fn broker_of(lookup: &Lookup) -> Option<BrokerId> {
         Lookup::Recall { stream, .. } => Some(stream.broker),
         Lookup::Entries { repeater, .. } => *repeater,
         Lookup::Moment { reader, .. } => Some(*reader),
+        Lookup::Statement(query) => Some(query.reader),
         Lookup::ByReference(query) => Some(query.reader),
         _ => None,
     }
@@ -131,8 +134,11 @@ fn answer(view: &HistoryView, lookups: &[Lookup]) -> io::Result<Vec<LookupResult
 
 impl Readers {
     /// Its threads have this name, and give way to the node's main job if it `yields`.
-    pub fn new(name: &'static str, is_simulated: bool, yields: bool) -> Self {
-        let mut workers = std::array::from_fn(|_| (Task::new(name, is_simulated), Vec::new()));
+    pub fn new(name: &'static str, store: &dyn Store, yields: bool) -> Self {
+        // A page of the whole book makes its own calls side by side.
+        let count = if store.is_distant() && !yields { DISTANT_WORKERS } else { WORKERS };
+        let mut workers =
+            Vec::from_iter((0..count).map(|_| (Task::new(name, store.is_simulated()), Vec::new())));
         workers.iter_mut().for_each(|(worker, _)| worker.set_late(!yields));
         let (waiting, turns, answers) = Default::default();
         Self { workers, waiting, turns, turn_count: 0, answers, answer_count: 0 }

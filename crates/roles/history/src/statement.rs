@@ -215,26 +215,16 @@ fn first_page(view: &HistoryView, query: StatementQuery) -> io::Result<Page> {
         if unstored.bundle.first.max(Seq(stored.0 + 1)) > page.to {
             break;
         }
-        if !unstored.may_touch(query.account, terms) {
-            continue;
-        }
-        let mut take = |(seq, leg)| {
-            let sides = lines::sides(seq, unstored.bundle.time, leg);
-            for (_, line) in
-                sides.filter(|&(account, _)| account == query.account && stored < seq && seq <= to)
-            {
-                if line.seq < from {
-                    add(&mut page.sums, line.asset, line.amount);
-                } else {
-                    page.add(line);
+        for entry in unstored.entries_of(query.account, terms).filter(|it| stored < it.seq && it.seq <= to) {
+            entry.for_each_leg(terms, |leg| {
+                for (_, line) in lines::sides(entry.seq, entry.time, leg).filter(|it| it.0 == query.account) {
+                    if line.seq < from {
+                        add(&mut page.sums, line.asset, line.amount);
+                    } else {
+                        page.add(line);
+                    }
                 }
-            }
-        };
-        match unstored.legs(terms) {
-            Some(legs) => legs.of(query.account).for_each(take),
-            None => {
-                unstored.bundle.entries().for_each(|it| it.for_each_leg(terms, |leg| take((it.seq, leg))))
-            }
+            });
         }
     }
 

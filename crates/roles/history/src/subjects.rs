@@ -53,10 +53,9 @@ pub(crate) fn find(
                 .get(unstored.partition_point(|line| line.seq < first))
                 .is_some_and(|line| line.seq <= last)
         };
-        let entries = view.unstored_among(
-            |it| has_line(it.span.first, it.span.last),
-            |it| has_line(it.bundle.first, it.bundle.last()),
-        );
+        let bundles = view.tail.among(|it| has_line(it.span.first, it.span.last));
+        let bundles = bundles.filter(|it| has_line(it.bundle.first, it.bundle.last()));
+        let entries = bundles.flat_map(|it| it.entries_of(account, terms));
         for entry in entries.filter(|entry| has_line(entry.seq, entry.seq)) {
             entry.for_each_caused_leg(terms, |leg, cause, id| {
                 let own = lines::sides(entry.seq, entry.time, leg).filter(|&(its, _)| its == account);

@@ -14,7 +14,8 @@ use keelhaul_protocol::{
 
 use crate::{
     index::{Span, marks},
-    tail_legs::{LegsByAccount, Touched},
+    tail_legs::LegsByAccount,
+    tail_parties::Parties,
     tail_view::{GROUP_BUNDLES, Group, TailView},
 };
 
@@ -26,7 +27,8 @@ pub(crate) struct Unstored {
     offset: usize,
     /// The first question that passes over the bundle makes this, so that the others can skip it.
     digest: OnceLock<Digest>,
-    touched: OnceLock<Touched>,
+    /// When the oldest of its ids was made.
+    oldest_id_ms: OnceLock<Option<u64>>,
     legs: OnceLock<LegsByAccount>,
 }
 
@@ -35,10 +37,9 @@ struct Digest {
     is_administrative: bool,
     sets_marks: bool,
     has_instructions: bool,
-    /// When the oldest of its ids was made.
-    oldest_id_ms: Option<u64>,
     /// The [`weight`] of its entries.
     weight: u64,
+    parties: Parties,
 }
 
 /// About how many legs a transaction has, if it records none. It needs no terms, and is at least half of the truth.
@@ -57,7 +58,7 @@ impl Unstored {
     fn digest(&self) -> &Digest {
         self.digest.get_or_init(|| {
             let mut digest = Digest::default();
-            for transaction in self.bundle.transactions.iter() {
+            let parties = Parties::of(&self.bundle, |transaction, detail| {
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
                 digest.has_instructions |= matches!(
@@ -67,14 +68,10 @@ impl Unstored {
                         | Operation::Cancel { .. }
                         | Operation::Settle { .. }
                 );
-                digest.sets_marks |= marks::set_by(&transaction, self.bundle.first).is_some();
-                digest.weight += weight(&transaction);
-            }
-            let details = self.bundle.particulars.details.iter();
-            digest.weight += details.map(|(_, detail)| recorded_weight(&detail)).sum::<u64>();
-            let ids = self.bundle.requests().filter_map(|(.., reference)| reference?.id());
-            digest.oldest_id_ms = ids.map(RequestId::made_at_ms).min();
-            digest
+                digest.sets_marks |= marks::set_by(transaction, self.bundle.first).is_some();
+                digest.weight += weight(transaction) + detail.map_or(0, recorded_weight);
+            });
+            Digest { parties, ..digest }
         })
     }
 
@@ -100,16 +97,25 @@ impl Unstored {
 
     /// Whether it has an id that was made at this time or before.
     pub fn has_id_by(&self, time_ms: u64) -> bool {
-        self.digest().oldest_id_ms.is_some_and(|oldest| oldest <= time_ms)
+        let ids = || self.bundle.requests().filter_map(|(.., reference)| reference?.id());
+        self.oldest_id_ms
+            .get_or_init(|| ids().map(RequestId::made_at_ms).min())
+            .is_some_and(|oldest| oldest <= time_ms)
     }
 
-    /// Whether it may have a leg of an account.
-    pub fn may_touch(&self, account: AccountId, terms: impl Fn(AssetId) -> Option<Terms>) -> bool {
-        self.is_administrative() || self.touched(terms).has(account)
+    pub fn parties(&self) -> &Parties {
+        &self.digest().parties
     }
 
-    pub fn touched(&self, terms: impl Fn(AssetId) -> Option<Terms>) -> &Touched {
-        self.touched.get_or_init(|| Touched::new(&self.bundle, terms))
+    /// Entries among which are all that give an account a line. They may lack their requests' references.
+    pub fn entries_of(
+        &self,
+        account: AccountId,
+        terms: impl Fn(AssetId) -> Option<Terms>,
+    ) -> impl Iterator<Item = Entry<'_>> {
+        let (all, parties) = (self.is_administrative().then(|| self.bundle.entries()), self.parties());
+        let some = all.is_none().then(|| parties.entries_at(&self.bundle, parties.places_of(account, terms)));
+        all.into_iter().flatten().chain(some.into_iter().flatten())
     }
 
     /// Its legs, unless it is administrative: one `issue` can have thousands, which would be too many to keep.
@@ -187,7 +193,7 @@ impl Tail {
                 bundle,
                 offset,
                 digest: OnceLock::new(),
-                touched: OnceLock::new(),
+                oldest_id_ms: OnceLock::new(),
                 legs: OnceLock::new(),
             }));
             self.ungrouped_count += 1;

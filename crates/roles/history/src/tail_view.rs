@@ -31,14 +31,15 @@ impl Group {
         *self.is_administrative.get_or_init(|| self.bundles.iter().any(|it| it.is_administrative()))
     }
 
-    /// Whether [any of them](Unstored::may_touch) may. One that is not full lasts for one question, and is not worth a filter.
+    /// Whether any of them may give an account a line. One that is not full lasts for one question, and is not worth a filter.
     pub fn may_touch(&self, account: AccountId, terms: impl Fn(AssetId) -> Option<Terms>) -> bool {
         let filter = || {
-            let lists = Vec::from_iter(self.bundles.iter().map(|it| it.touched(&terms).accounts()));
+            let lists = Vec::from_iter(self.bundles.iter().flat_map(|it| it.parties().accounts(&terms)));
             let accounts = lists.iter().flat_map(|list| list.iter().map(|account| account.0.into()));
             Filter::of(accounts, lists.iter().map(|list| list.len()).sum())
         };
         self.bundles.len() < GROUP_BUNDLES
+            || account == AccountId::FEES
             || self.is_administrative()
             || self.accounts.get_or_init(filter).may_hold(account.0.into())
     }

@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     archive::{ArchiveMessage, ArchiveStatus},
     log::LogIndex,
     speculation::Heartbeat,
-    timing,
+    timing::{self, FAR_BEHIND_ENTRIES, FAR_BEHIND_TIMEOUT, Patience},
 };
 
 use crate::pipeline::Pipeline;
@@ -23,6 +23,9 @@ const LAG_MAX: Duration = timing::RESOLVER_HEARTBEAT_PERIOD;
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(100);
 /// If no source has brought anything for this long, the resolver stops counting on blocks and does the work itself.
 const SOURCES_TIMEOUT: Duration = REQUEST_TIMEOUT.saturating_mul(3);
+/// But one that is [spared](BlockFetcher::is_spared) waits this long. To do the work itself, it would have the leader read
+/// old entries from its disk, and the executors run old rules, while the venue waited for both.
+const SPARED_TIMEOUT: Duration = FAR_BEHIND_TIMEOUT.saturating_mul(2);
 /// One that is nearly level may be all that is left to answer the gateways. So it counts on blocks only while some have
 /// come this lately, or a heartbeat has.
 const SILENCE_MAX: Duration = LAG_MAX.saturating_mul(3).checked_div(2).unwrap();
@@ -31,8 +34,6 @@ const WAITING_BLOCKS_MAX: u64 = 2048;
 const WAITING_TRANSACTIONS_MAX: u64 = 100_000;
 /// An archive keeps blocks for this long after they were last asked for.
 const PIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// A quarter of a second of a busy log.
-const FAR_BEHIND_ENTRIES: u64 = 1024;
 
 #[derive(Clone, Copy)]
 struct Request {
@@ -53,6 +54,9 @@ pub(crate) struct BlockFetcher {
     heartbeat_at: Time,
     blocks_at: Time,
     request: Option<Request>,
+    patience: Patience,
+    /// Whether it is far behind both an archive and the other resolver, so that blocks can be had and nobody waits for it.
+    is_spared: bool,
     /// A source that let it down, and until when it is passed over.
     silent: Option<(NodeId, Time)>,
     /// The archive that last sent blocks or a checkpoint, and so has pinned what follows.
@@ -69,10 +73,19 @@ impl BlockFetcher {
         self.heartbeat_at = now;
     }
 
-    /// Notes that some blocks came.
-    pub fn on_blocks(&mut self, from: NodeId, now: Time) {
+    /// Notes that blocks came, from the `first` on. Those for an earlier request are no reason for another.
+    pub fn on_blocks(&mut self, from: NodeId, first: LogIndex, now: Time) {
+        self.request.take_if(|request| first > request.after);
+        self.patience.on_reply(now - self.blocks_at);
         (self.waiting_since, self.blocks_at) = (None, now);
         self.pinned_at = self.archives.contains_key(&from).then_some(from);
+    }
+
+    /// Notes that a source does not have the blocks, so that another is asked soon.
+    pub fn on_none(&mut self, from: NodeId, now: Time) {
+        if self.request.take_if(|request| request.source == from && self.is_spared).is_some() {
+            self.silent = Some((from, now + REQUEST_TIMEOUT));
+        }
     }
 
     /// The archives that were heard lately.
@@ -109,12 +122,12 @@ impl BlockFetcher {
 
     /// Whether blocks are coming for many more entries than those through `taken`.
     pub fn is_far_behind(&self, taken: LogIndex, now: Time) -> bool {
-        self.furthest(now).is_some_and(|furthest| furthest.0 > taken.0 + FAR_BEHIND_ENTRIES)
-            && !self.has_given_up(now)
+        self.furthest(now).is_some_and(|furthest| is_far_ahead(furthest, taken)) && !self.has_given_up(now)
     }
 
     fn has_given_up(&self, now: Time) -> bool {
-        self.waiting_since.is_some_and(|since| now > since + SOURCES_TIMEOUT)
+        let timeout = if self.is_spared { SPARED_TIMEOUT } else { SOURCES_TIMEOUT };
+        self.waiting_since.is_some_and(|since| now > since + timeout)
     }
 
     /// Whether it must load a checkpoint, now that an archive has said that the blocks asked for are gone.
@@ -127,22 +140,32 @@ impl BlockFetcher {
     }
 
     /// Asks for the next blocks if this resolver is behind. One that `is_stuck` does not wait to see if it draws level.
-    pub fn poll(&mut self, pipeline: &Pipeline, is_stuck: bool, io: &mut dyn Io) {
-        let (now, (after, last)) = (io.now(), pipeline.fetched_through());
+    /// The blocks through `coming` are in the intake, and the next ones travel meanwhile.
+    pub fn poll(&mut self, pipeline: &Pipeline, coming: LogIndex, is_stuck: bool, io: &mut dyn Io) {
+        let (now, (fetched, last)) = (io.now(), pipeline.fetched_through());
+        let after = fetched.max(coming);
+        // Their heartbeats may be queued behind their blocks.
+        self.is_spared = heard_lately(&self.peers, SPARED_TIMEOUT, now)
+            .any(|(_, it)| is_far_ahead(it.finished, after))
+            && heard_lately(&self.archives, SPARED_TIMEOUT, now).any(|(_, it)| it.stored.index > after);
         if !self.is_behind(after, is_stuck, now) {
             return;
         }
         self.waiting_since.get_or_insert(now);
         let [peer, archive] = self.sources(after, now);
         let Some(source) = peer.or(archive) else { return };
-        match self.request.filter(|request| (request.source, request.after) == (source, after)) {
-            Some(request) if now < request.sent_at + REQUEST_TIMEOUT => {}
-            Some(_) if archive.is_some() => {
-                self.silent = Some((source, now + REQUEST_TIMEOUT * 2));
+        if self.is_spared {
+            self.patience.raise_to(FAR_BEHIND_TIMEOUT);
+        }
+        match self.request {
+            Some(request) if now < request.sent_at + self.patience.timeout(REQUEST_TIMEOUT) => {}
+            Some(request) if request.after == after && archive.is_some() => {
+                self.patience.on_timeout(REQUEST_TIMEOUT);
+                self.silent = Some((request.source, now + self.patience.timeout(REQUEST_TIMEOUT)));
                 self.request = None;
             }
-            _ if after.0 > pipeline.finished().0 + WAITING_BLOCKS_MAX => {}
-            _ if last.0 > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX => {}
+            _ if after.0 > pipeline.finished().0 + WAITING_BLOCKS_MAX => self.waiting_since = None,
+            _ if last.0 > pipeline.executed().0 + WAITING_TRANSACTIONS_MAX => self.waiting_since = None,
             _ => {
                 io.send(source, ArchiveMessage::GetBlocks { after }.into());
                 self.request = Some(Request { source, after, sent_at: now });
@@ -154,17 +177,15 @@ impl BlockFetcher {
     fn sources(&self, after: LogIndex, now: Time) -> [Option<NodeId>; 2] {
         let is_passed_over =
             |source| self.silent.is_some_and(|(silent, until)| silent == source && now < until);
-        let is_new = |source| self.request.is_none_or(|request| request.source != source);
         let archives =
             self.archives(now).filter(|(_, held)| held.stored.index > after).map(|(archive, _)| archive);
         let archive = archives
             .filter(|&archive| !is_passed_over(archive))
-            .min_by_key(|&archive| (Some(archive) != self.pinned_at, is_new(archive)));
+            .min_by_key(|&archive| Some(archive) != self.pinned_at);
         // The other resolver is ahead of any archive, and serves from memory. But it may be the only one at work, so an
         // archive that is sure to have the blocks goes on sending them until this one is nearly level.
-        let has_many = |(it, held): (_, ArchiveStatus)| {
-            Some(it) == archive && held.stored.index.0 > after.0 + FAR_BEHIND_ENTRIES
-        };
+        let has_many =
+            |(it, held): (_, ArchiveStatus)| Some(it) == archive && is_far_ahead(held.stored.index, after);
         if archive == self.pinned_at && self.archives(now).any(has_many) {
             return [None, archive];
         }
@@ -176,7 +197,7 @@ impl BlockFetcher {
     /// Whether this resolver, with the blocks through `made` at hand, should copy more.
     fn is_behind(&mut self, made: LogIndex, is_stuck: bool, now: Time) -> bool {
         let Some(furthest) = self.furthest(now).filter(|&furthest| furthest > made) else {
-            self.behind = None;
+            (self.behind, self.patience) = Default::default();
             return false;
         };
         let (target, since) = *self.behind.get_or_insert((furthest, now));
@@ -186,6 +207,10 @@ impl BlockFetcher {
         }
         is_stuck || now >= since + LAG_MAX
     }
+}
+
+pub(crate) fn is_far_ahead(index: LogIndex, of: LogIndex) -> bool {
+    index.0 > of.0 + FAR_BEHIND_ENTRIES
 }
 
 fn heard_lately<T: Copy>(
@@ -207,7 +232,7 @@ fn a_resolver_that_returns_copies_from_its_archive_until_it_is_nearly_level() {
     let first =
         |fetcher: &BlockFetcher, after| fetcher.sources(LogIndex(after), now).into_iter().flatten().next();
     assert_eq!(first(&fetcher, 100), Some(peer), "an archive that has pinned nothing may have dropped them");
-    fetcher.on_blocks(archive, now);
+    fetcher.on_blocks(archive, LogIndex(1), now);
     assert_eq!([100, 4_500].map(|after| first(&fetcher, after)), [Some(archive), Some(peer)]);
     fetcher.silent = Some((archive, now + REQUEST_TIMEOUT));
     assert_eq!(first(&fetcher, 100), Some(peer));

@@ -37,6 +37,8 @@ const BATCH_GAP: Duration = Duration::from_millis(1);
 const COPIES_WEIGHT: usize = 2 * BATCH_WEIGHT;
 /// Enough for the workers while the node's thread is in a long step. A strike waits for all of them.
 const UNDER_WAY_MAX: usize = 32;
+/// The batches of one full reply of blocks. No other is taken while more are under way.
+const COPIES_MAX: usize = 48;
 /// The node's thread does so many itself between two steps, which is more than a step executes.
 const OWN_BATCHES_MAX: usize = 4;
 /// So many bytes of an entry take about as long as executing a transaction does.
@@ -66,6 +68,8 @@ pub(crate) struct Intake {
     lane: Lane<Authorizer>,
     /// How many of the batches under way are of blocks.
     copies_count: usize,
+    /// The end of the latest blocks, if they left no entry out.
+    copied_through: Option<LogIndex>,
     /// It must be dealt with before the next step.
     copied: VecDeque<Copied>,
     /// Why the resolver must stop, as when what came does not continue its history. Nothing beyond that is admitted.
@@ -103,6 +107,7 @@ impl Intake {
             next_batch_at: Time::ZERO,
             lane: scheduler.lane(Authorizer::new(initial_keys)),
             copies_count: 0,
+            copied_through: None,
             copied: VecDeque::new(),
             failure: None,
         }
@@ -124,14 +129,14 @@ impl Intake {
         pipeline: &mut Pipeline,
         workers: &Workers,
     ) {
-        // Only one reply is asked for at a time.
-        if self.copies_count > UNDER_WAY_MAX {
+        if self.copies_count > COPIES_MAX {
             return;
         }
         let next = self.received.front().map_or(self.last.max(pipeline.taken()).next(), |&(index, _)| index);
         let brought =
             blocks.iter().fold(next, |next, block| if block.index == next { next.next() } else { next });
         self.last = self.last.max(LogIndex(brought.0 - 1));
+        self.copied_through = blocks.last().map(|block| block.index).filter(|last| last.next() == brought);
         let weight_of = |block: &EncodedBlock| weight(block.bytes().len());
         let is_direct = self.under_way.is_empty() && !workers.pay_for(blocks.iter().map(weight_of).sum());
         let (mut blocks, taken) = (VecDeque::from(blocks), pipeline.taken());
@@ -152,9 +157,13 @@ impl Intake {
         }
     }
 
-    /// Whether any blocks have yet to come out.
-    pub fn has_copies(&self) -> bool {
-        self.copies_count > 0
+    /// If it can take more blocks: the last of those that have yet to come out, or 0 if none has.
+    pub fn room_for_copies(&self) -> Option<LogIndex> {
+        match self.copies_count {
+            0 => Some(LogIndex(0)),
+            1..=COPIES_MAX => self.copied_through,
+            _ => None,
+        }
     }
 
     /// The last entry that it was given, by itself or in a block.

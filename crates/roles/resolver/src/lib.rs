@@ -1,13 +1,15 @@
 //! The resolver: the one place where transactions meet in sequence order.
 //!
 //! A cluster has two, and both are active: each executes every entry and answers every gateway, and the first answer
-//! counts. So nothing has to notice when one fails. They share the executors' traces, so a rule still runs only once.
+//! counts. So nothing has to notice when one fails. They share the executors' traces, so a second resolver runs no rule again.
+//! A busy resolver gives the intake, the publisher, reads and most of executing to its workers, and only commits in order.
 //! Start reading at `turn`, which is one round of the loop. An entry of the log passes through these modules:
 //!
 //! | module | does |
 //! |---|---|
 //! | `subscription` | gets entries from the sequencers |
 //! | `intake` | decodes their requests, checks them against their keys, and numbers their transactions |
+//! | `sieve` | finds the few transactions that have anything to do with rules |
 //! | `pipeline` | queues them, and executes each on the exact state |
 //! | `strikes` | says which entries may be answered, and has the log strike requests whose rules are too slow |
 //! | `validator` | drives the engine, which takes a rule's verdict from a trace if that still holds, or else runs the rule |
@@ -22,6 +24,7 @@
 //! |---|---|
 //! | `dispatch` | which transactions go to which executor, and what is done when one is late |
 //! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
+//! | `load_gauge` | how much of its work the node's thread gives to the workers |
 //! | `holdups` | which brokers the gateways should restrain, for their slow calls to rules |
 
 mod archive_watch;
@@ -73,13 +76,14 @@ pub use self::settings::{Reads, Reruns, Settings};
 use self::{
     archive_watch::ArchiveWatch,
     block_buffer::BlockBuffer,
-    block_fetcher::BlockFetcher,
+    block_fetcher::{BlockFetcher, is_far_ahead},
     dispatch::Dispatcher,
     entry_timer::EntryTimer,
     fence::Fence,
     gateway_service::GatewayService,
     holdups::Holdups,
     intake::Intake,
+    load_gauge::LoadGauge,
     pipeline::Pipeline,
     publisher::Publisher,
     read_service::{PendingRead, ReadService},
@@ -91,6 +95,9 @@ use self::{
 
 /// A reload is given up after this long without a page, by when every archive has been asked.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// After a partition, links come back one by one. So long is given to those of the nodes that have the missing blocks.
+const RELINK_TIME: Duration = Duration::from_millis(300);
 
 /// What the slowest rule gets through in a microsecond, with room to spare. A step must end before a strike is due.
 const SLOWEST_COST_PER_US: u64 = 20;
@@ -105,6 +112,7 @@ pub struct Resolver {
     catch_up: CatchUp<LogIndex>,
     archive_watch: ArchiveWatch,
     timers: Timers,
+    load_gauge: LoadGauge,
     subscription: Subscription,
     fence: Fence,
     block_fetcher: BlockFetcher,
@@ -147,6 +155,7 @@ impl Resolver {
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::default(),
+            load_gauge: LoadGauge::new(&settings, engine.workers.count()),
             subscription: Subscription::new(id, topology),
             fence: Fence::default(),
             block_fetcher: BlockFetcher::default(),
@@ -215,7 +224,12 @@ impl Resolver {
     fn on_log(&mut self, from: NodeId, message: LogMessage, now: Time) {
         match message {
             LogMessage::Status(status) => {
+                let was_cut_off = self.subscription.committed(now).is_none();
                 self.subscription.on_status(from, &status, now);
+                let head = self.subscription.committed(now).filter(|_| was_cut_off && self.is_loaded());
+                if head.is_some_and(|head| is_far_ahead(head, self.received())) {
+                    self.timers.listening_until = now + RELINK_TIME;
+                }
                 if let Some(head) = status.head {
                     self.catch_up.hear(head, now);
                 }
@@ -249,10 +263,11 @@ impl Resolver {
                 if gone {
                     self.reload(from, "the blocks that it lacks are covered by a later checkpoint", now);
                 }
+                self.block_fetcher.on_none(from, now);
             }
             ArchiveMessage::Blocks(blocks, epoch) if epoch >= self.fence.epoch() => {
                 self.fence.note(epoch, None);
-                self.block_fetcher.on_blocks(from, now);
+                self.block_fetcher.on_blocks(from, blocks[0].index, now);
                 let workers = &self.validator.engine.workers;
                 self.intake.push_blocks((from, epoch), blocks, &mut self.pipeline, workers);
             }

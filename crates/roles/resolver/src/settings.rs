@@ -48,10 +48,11 @@ pub struct Settings {
     /// How many cores it uses. By default it is all that the machine has, up to 8.
     pub cores: Option<NonZero<usize>>,
     /// Fewer transactions than this are decoded and packed on one core, as that takes less time than waking the others.
-    /// While more come in every 25 ms, all work is shared out.
+    /// While more come in every 25 ms and the node's thread is full, that work is always shared out.
     #[default(4096)]
     pub parallel_transactions_min: usize,
-    /// A smaller state is never split among the cores, as it mostly stays in the cache.
+    /// A smaller state is never split among the cores, as it mostly stays in the cache. A larger one is split while the
+    /// node's thread is full, given six cores. With 0, any state is split whenever it has work, which is for tests.
     #[default(64 << 20)]
     pub sharded_bytes_min: u64,
     /// Who reads for a chunk.

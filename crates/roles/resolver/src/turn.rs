@@ -17,7 +17,6 @@ use super::{
     Resolver, Workers,
     entry::NumberedEntry,
     holdups::EntryTimes,
-    load_gauge::LoadGauge,
     publisher::{Published, rule_times},
     validator::Validator,
 };
@@ -30,8 +29,6 @@ const CATCH_UP_TIME_MAX: Duration = Duration::from_millis(500);
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 /// After a pause it asks for no entries and sends no chunks for this long, in which it hears how far the other has got.
 const LISTEN_TIME: Duration = timing::RESOLVER_HEARTBEAT_PERIOD.saturating_mul(2);
-/// With fewer cores, work is shared out only under a backlog, since handing it over costs more than they can spare.
-const SHARING_CORES_MIN: usize = 4;
 /// No more entries are asked for while this much waits.
 const WAITING_TRANSACTIONS_MAX: u64 = 1_000_000;
 const WAITING_ENTRIES_MAX: u64 = 50_000;
@@ -56,7 +53,6 @@ pub(crate) struct Timers {
     #[default(Periodic::new(timing::RESOLVER_PROGRESS_PERIOD))]
     progress: Periodic,
     last_turn: Option<Time>,
-    load: LoadGauge,
     pub listening_until: Time,
 }
 
@@ -65,22 +61,22 @@ impl Resolver {
         self.pipeline.book.feature_level().ensure_supported()?;
         let now = io.now();
         if self.timers.last_turn.replace(now).is_some_and(|last| now > last + PAUSE_MIN) {
-            self.timers.listening_until = now + LISTEN_TIME;
+            self.timers.listening_until = self.timers.listening_until.max(now + LISTEN_TIME);
             self.strikes.on_own_absence(now);
         }
         let ready =
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
         let workers = &mut self.validator.engine.workers;
         workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
-        workers.is_busy = workers.count() >= SHARING_CORES_MIN
-            && self.timers.load.is_busy(self.pipeline.sequenced(), workers.size_min, now);
+        self.load_gauge.note(self.pipeline.sequenced(), now, io);
+        (workers.is_busy, workers.may_split) = (self.load_gauge.is_busy(), self.load_gauge.may_split());
         self.intake.feed(&mut self.pipeline, &self.validator.engine.workers, now);
         self.obey_rulings(io);
         self.object_if_due(now, io);
         self.entry_timer.begin_turn(self.pipeline.finished(), self.received(), now);
         let is_stuck = now >= self.timers.listening_until && self.dispatcher.is_stuck(now);
-        if !self.intake.has_copies() {
-            self.block_fetcher.poll(&self.pipeline, is_stuck, io);
+        if let Some(coming) = self.intake.room_for_copies() {
+            self.block_fetcher.poll(&self.pipeline, coming, is_stuck, io);
         }
         self.subscription.poll(self.received(), self.wants_entries(now), io);
         self.dispatcher.look_ahead(self.subscription.tentative(self.pipeline.taken()), &self.pipeline, now);

@@ -19,7 +19,8 @@ pub fn encode(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut bytes = Vec::with_capacity(HEAD_BYTES + length);
     bytes.extend(head(length));
-    message.encode(&mut bytes).expect("encoding into memory cannot fail");
+    // `encode` would measure it again.
+    message.encode_raw(&mut bytes);
     bytes.into()
 }
 

@@ -9,6 +9,7 @@ pub mod framing;
 mod json;
 mod query_reply;
 mod reading;
+mod stub_codec;
 pub mod typed;
 
 #[expect(missing_docs, reason = "generated code")]

@@ -12,12 +12,15 @@ use prost::{
     },
 };
 
-use crate::AccountBalances;
+use crate::{AccountBalances, framing};
 
 /// The numbers of the fields of `QueryReply`, and that of `balances` in `AccountBalances`.
 const SEQ: u32 = 1;
 const ACCOUNTS: u32 = 2;
 const BALANCES: u32 = 2;
+/// An entry of `balances` has this key and a byte of length, and then two numbers with their keys.
+const ENTRY_KEY: u8 = (BALANCES as u8) << 3 | WireType::LengthDelimited as u8;
+const ENTRY_BYTES_MAX: usize = 2 + 6 + 11;
 
 /// The state after exactly `seq` transactions.
 #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, utoipa::ToSchema)]
@@ -38,8 +41,8 @@ struct Entry {
     amount: u64,
 }
 
-fn entries(account: &AccountBalances) -> impl Iterator<Item = Entry> {
-    account.balances.iter().map(|(&asset, &amount)| Entry { asset, amount })
+fn entries(account: &AccountBalances) -> impl Iterator<Item = (u32, u64)> {
+    account.balances.iter().map(|(&asset, &amount)| (asset, amount))
 }
 
 /// An account's fields before its balances, and those after them.
@@ -50,12 +53,22 @@ fn around(
     [before, AccountBalances { reserved: reserved.clone(), next: *next, ..AccountBalances::default() }]
 }
 
-fn encode_account(account: &AccountBalances, bytes: &mut Vec<u8>) {
+/// Encodes a field `accounts` with these balances in place of its own.
+fn encode_account(
+    account: &AccountBalances,
+    balances: impl Iterator<Item = (u32, u64)>,
+    scratch: &mut Vec<u8>,
+    buffer: &mut impl BufMut,
+) {
     let [before, after] = around(account);
-    before.encode_raw(bytes);
-    for Entry { asset, amount } in entries(account) {
-        // Two bytes of head, and two numbers with their keys. A 0 is left out.
-        let (mut entry, mut end) = ([0; 2 + 6 + 11], 2);
+    scratch.clear();
+    before.encode_raw(scratch);
+    scratch.reserve(balances.size_hint().0 * ENTRY_BYTES_MAX);
+    for (asset, amount) in balances {
+        let start = scratch.len();
+        scratch.extend_from_slice(&[0; ENTRY_BYTES_MAX]);
+        let (entry, mut end) = (&mut scratch[start..], 2);
+        // A 0 is left out.
         for (field, mut number) in [(1, asset.into()), (2, amount)].into_iter().filter(|&(_, it)| it != 0) {
             entry[end] = field << 3;
             while number >= 0x80 {
@@ -65,15 +78,38 @@ fn encode_account(account: &AccountBalances, bytes: &mut Vec<u8>) {
             entry[end + 1] = number as u8;
             end += 2;
         }
-        (entry[0], entry[1]) = ((BALANCES as u8) << 3 | WireType::LengthDelimited as u8, end as u8 - 2);
-        bytes.extend_from_slice(&entry[..end]);
+        (entry[0], entry[1]) = (ENTRY_KEY, end as u8 - 2);
+        scratch.truncate(start + end);
     }
-    after.encode_raw(bytes);
+    after.encode_raw(scratch);
+    encode_key(ACCOUNTS, WireType::LengthDelimited, buffer);
+    encode_varint(scratch.len() as u64, buffer);
+    buffer.put_slice(scratch);
+}
+
+/// The entry that these bytes begin with and what follows it, if it has the usual form: both numbers, in order.
+fn usual_entry(bytes: &[u8]) -> Option<((u32, u64), &[u8])> {
+    let [ENTRY_KEY, length @ ..0x80, rest @ ..] = bytes else { return None };
+    let (mut entry, rest) = rest.split_at_checked((*length).into())?;
+    let mut number = |field: u8| {
+        entry = entry.strip_prefix(&[field << 3])?;
+        // Nine bytes cannot overflow.
+        let (digits, others) = entry.split_at(entry.iter().take(9).position(|&byte| byte < 0x80)? + 1);
+        entry = others;
+        Some(digits.iter().rfold(0, |number, &byte| number << 7 | u64::from(byte & 0x7f)))
+    };
+    let balance = (number(1)?.try_into().ok()?, number(2)?);
+    entry.is_empty().then_some((balance, rest))
 }
 
 fn decode_account(mut bytes: &[u8], context: DecodeContext) -> Result<AccountBalances, DecodeError> {
     let (mut account, mut balances) = (AccountBalances::default(), Vec::new());
     while !bytes.is_empty() {
+        if let Some((balance, rest)) = usual_entry(bytes) {
+            balances.push(balance);
+            bytes = rest;
+            continue;
+        }
         match decode_key(&mut bytes)? {
             (BALANCES, kind) => {
                 let mut entry = Entry::default();
@@ -86,18 +122,30 @@ fn decode_account(mut bytes: &[u8], context: DecodeContext) -> Result<AccountBal
     Ok(AccountBalances { balances: balances.into_iter().collect(), ..account })
 }
 
+impl QueryReply {
+    /// What [`framing::encode`] gives for a reply, if each account had the balances beside it. No map is built.
+    pub fn encode_from<'a>(
+        seq: u64,
+        accounts: impl Iterator<Item = (&'a AccountBalances, impl Iterator<Item = (u32, u64)>)>,
+    ) -> Bytes {
+        let (mut bytes, mut scratch) = (framing::head(0).to_vec(), Vec::new());
+        Self { seq, accounts: Vec::new() }.encode_raw(&mut bytes);
+        accounts.for_each(|(account, balances)| encode_account(account, balances, &mut scratch, &mut bytes));
+        let head = framing::head(bytes.len() - framing::HEAD_BYTES);
+        bytes[..framing::HEAD_BYTES].copy_from_slice(&head);
+        // An answer counts against its caller by its length.
+        bytes.into_boxed_slice().into()
+    }
+}
+
 impl Message for QueryReply {
     fn encode_raw(&self, buffer: &mut impl BufMut) {
         if self.seq != 0 {
             uint64::encode(SEQ, &self.seq, buffer);
         }
-        let mut bytes = Vec::new();
+        let mut scratch = Vec::new();
         for account in &self.accounts {
-            bytes.clear();
-            encode_account(account, &mut bytes);
-            encode_key(ACCOUNTS, WireType::LengthDelimited, buffer);
-            encode_varint(bytes.len() as u64, buffer);
-            buffer.put_slice(&bytes);
+            encode_account(account, entries(account), &mut scratch, buffer);
         }
     }
 
@@ -123,7 +171,8 @@ impl Message for QueryReply {
         let seq = if self.seq == 0 { 0 } else { uint64::encoded_len(SEQ, &self.seq) };
         let account = |account: &AccountBalances| {
             let others = around(account).map(|part| part.encoded_len());
-            let length: usize = entries(account).map(|entry| 2 + entry.encoded_len()).chain(others).sum();
+            let lengths = entries(account).map(|(asset, amount)| 2 + Entry { asset, amount }.encoded_len());
+            let length: usize = lengths.chain(others).sum();
             1 + encoded_len_varint(length as u64) + length
         };
         seq + self.accounts.iter().map(account).sum::<usize>()
@@ -164,6 +213,8 @@ mod tests {
             let reply = QueryReply { seq, accounts };
             assert_eq!((reply.encode_to_vec(), reply.encoded_len()), (bytes.clone(), bytes.len()));
             assert_eq!(QueryReply::decode(&bytes[..]).unwrap(), reply);
+            let parts = reply.accounts.iter().map(|account| (account, entries(account)));
+            assert_eq!(QueryReply::encode_from(seq, parts), framing::encode(&reply));
         }
     }
 

@@ -1,13 +1,6 @@
 //! Makes connections to one gateway: through any proxy, with any TLS, and with HTTP/2 on top.
 
-use std::{
-    error::Error,
-    future::poll_fn,
-    pin::pin,
-    sync::{Arc, Mutex, PoisonError},
-    task::Poll,
-    time::Duration,
-};
+use std::{error::Error, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -31,8 +24,9 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
-use tokio_util::io::InspectReader;
 use tonic::codegen::{Service, StdError, http::Uri};
+
+use crate::socket::{LastHeard, Socket};
 
 /// A connection that brings nothing for this long is probed, and after as long again is made anew.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
@@ -65,13 +59,14 @@ impl Dialer {
     /// A new connection. Its task ends when it breaks, or nothing uses it any more.
     pub async fn dial(&self) -> Result<SendRequest<Bytes>, StdError> {
         let socket = timeout(KEEP_ALIVE, self.reach()).await.map_err(|_| "connecting timed out")??;
-        let Some((connector, name)) = &self.tls else { return start(socket).await };
+        let (socket, last_heard) = Socket::new(socket);
+        let Some((connector, name)) = &self.tls else { return start(socket, last_heard).await };
         let handshake = timeout(KEEP_ALIVE, connector.connect(name.clone(), socket));
         let socket = handshake.await.map_err(|_| "the TLS handshake timed out")??;
         if socket.get_ref().1.alpn_protocol() != Some(b"h2") {
             return Err(rustls::Error::NoApplicationProtocol.into());
         }
-        start(socket).await
+        start(socket, last_heard).await
     }
 
     async fn reach(&self) -> Result<TcpStream, StdError> {
@@ -115,27 +110,24 @@ pub fn proxy_for(uri: &Uri) -> Result<Option<Intercept>, &'static str> {
     Ok(matcher.map_err(|_| "HTTPS_PROXY is not a URL such as http://proxy:3128")?.intercept(uri))
 }
 
-trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
-impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
+trait Transport: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Transport for S {}
 
-async fn start(socket: impl Socket) -> Result<SendRequest<Bytes>, StdError> {
-    let heard_at = Arc::new(Mutex::new(Instant::now()));
-    let noted = heard_at.clone();
-    let note = move |_: &[u8]| *noted.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+async fn start(socket: impl Transport, last_heard: LastHeard) -> Result<SendRequest<Bytes>, StdError> {
     let (calls, connection) = Builder::new()
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
         .initial_max_send_streams(FIRST_STREAMS_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX)
         .enable_push(false)
-        .handshake(InspectReader::new(socket, note))
+        .handshake(socket)
         .await?;
-    tokio::spawn(keep_alive(connection, move || *heard_at.lock().unwrap_or_else(PoisonError::into_inner)));
+    tokio::spawn(keep_alive(connection, last_heard));
     Ok(calls)
 }
 
 /// Works a connection until it ends, or has been silent for too long. Its calls hear of either.
-async fn keep_alive(mut connection: Connection<impl Socket>, heard_at: impl Fn() -> Instant) {
+async fn keep_alive(mut connection: Connection<impl Transport>, last_heard: LastHeard) {
     let mut pings = connection.ping_pong().expect("it is taken only here");
     let (mut alarm, mut pinged_at) = (pin!(sleep(KEEP_ALIVE)), None);
     poll_fn(|context| {
@@ -144,7 +136,7 @@ async fn keep_alive(mut connection: Connection<impl Socket>, heard_at: impl Fn()
             if alarm.poll_unpin(context).is_pending() {
                 return Poll::Pending;
             }
-            let (now, heard_at) = (Instant::now(), heard_at());
+            let (now, heard_at) = (Instant::now(), last_heard.get());
             if pinged_at.take().is_some_and(|pinged_at| heard_at < pinged_at) {
                 break;
             } else if now < heard_at + KEEP_ALIVE {

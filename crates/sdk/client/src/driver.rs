@@ -101,6 +101,8 @@ pub struct Driver {
     /// By number, and so from the oldest.
     attempts: BTreeMap<u64, Attempt>,
     attempts_made: u64,
+    /// Whether a request had waited for [`UNSERVED_WAIT`] at the last tick. A copy of one that is answered does not count.
+    is_kept_waiting: bool,
     tick_at: Option<Instant>,
     /// Until then, what is ready lingers.
     flush_at: Instant,
@@ -130,6 +132,7 @@ impl Driver {
             busy_count: 0,
             attempts,
             attempts_made: 0,
+            is_kept_waiting: false,
             tick_at: None,
             flush_at: now,
         }
@@ -148,8 +151,7 @@ impl Driver {
 
     /// Whether it can do without the gateways that it has lost.
     pub fn is_served(&self, now: Instant) -> bool {
-        self.links.iter().flatten().any(|link| !link.has_failed(now))
-            && self.attempts.first_key_value().is_none_or(|(_, oldest)| now < oldest.sent_at + UNSERVED_WAIT)
+        self.links.iter().flatten().any(|link| !link.has_failed(now)) && !self.is_kept_waiting
     }
 
     /// Does what is due, and has each message sent by its link.
@@ -162,7 +164,7 @@ impl Driver {
             self.flush_at = now + self.flush(now, send).max(self.options.linger);
         }
         if self.busy_count == 0 {
-            self.tick_at = None;
+            (self.tick_at, self.is_kept_waiting) = (None, false);
         }
     }
 
@@ -285,6 +287,9 @@ impl Driver {
             self.answer(attempt, Err(Code::OutcomeUnknown.because("the gateway did not answer")), now);
         }
         self.tick_at = None;
+        let mut old = self.attempts.values().take_while(|it| now >= it.sent_at + UNSERVED_WAIT);
+        self.is_kept_waiting =
+            old.any(|it| self.queues.get(&it.queue).is_some_and(|routed| routed.requests.awaits(it.key)));
         let is_cut_off = !self.unreachable.is_empty() && self.links.iter().all(Option::is_none);
         let outage = is_cut_off.then(|| crate::transport::unanswered(self.unreachable.values()));
         self.queues.retain(|&queue, routed| {

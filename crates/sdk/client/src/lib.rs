@@ -30,6 +30,7 @@ mod queue;
 mod reads;
 mod results;
 mod session;
+mod socket;
 mod split_request;
 mod submission;
 mod transport;

@@ -193,6 +193,7 @@ fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }:
             for run in reply.packed {
                 results.reasons.extend(run.reasons.into_iter().map(|(seq, reason)| (Seq(seq), reason)));
                 let mut rest = &run.outcomes[..];
+                results.outcomes.reserve(rest.len().min(run.count as usize));
                 for seq in (run.first..).take(run.count as usize) {
                     let (outcome, tail) =
                         postcard::take_from_bytes::<Outcome>(rest).map_err(|_| garbled())?;

@@ -6,7 +6,6 @@ mod proxied;
 use std::{
     pin::pin,
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use axum::{
@@ -325,10 +324,6 @@ impl Routes for Api {
 
     fn room(&self) -> impl Future<Output = ()> + Send {
         self.service.inbox().room()
-    }
-
-    fn wake_period(&self) -> Duration {
-        *self.service.inbox().patience.lock()
     }
 
     fn resident(&self) -> impl Future<Output = ()> + Send {

@@ -33,6 +33,8 @@ const ACCOUNTS_MAX: u32 = 1_024;
 const PROOFS_MAX: u32 = 8;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
 const LOOKUPS_MAX: u32 = 2;
+/// One waits some 100 ms for a distant store, and the largest broker asks for tens a second. At the archives brokers take turns.
+const STATEMENTS_MAX: u32 = 6;
 /// Every feed is sent its own copy of the broker's entries.
 const FEEDS_MAX: u32 = 16;
 const VENUE_FACTOR: u32 = 8;
@@ -53,6 +55,8 @@ pub enum Work {
     Proving,
     /// Questions to the archives, one after another.
     Lookup,
+    /// The same, for a page of a statement.
+    Stating,
     /// Keeping a thread busy.
     Computing,
     /// Having a feed open.
@@ -101,6 +105,7 @@ pub struct BrokerQuota {
     reading_latest: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
+    statements: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
     /// The free bytes of [`SPARE_BYTES`], which all brokers share.
@@ -117,6 +122,7 @@ impl BrokerQuota {
             reading_latest: permits(ACCOUNTS_MAX),
             proofs: permits(PROOFS_MAX),
             lookups: permits(LOOKUPS_MAX),
+            statements: permits(STATEMENTS_MAX),
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
             spare: spare.clone(),
@@ -131,6 +137,7 @@ impl BrokerQuota {
             Work::ReadingLatest(accounts) => (&self.reading_latest, count_for(accounts)),
             Work::Proving => (&self.proofs, 1),
             Work::Lookup => (&self.lookups, 1),
+            Work::Stating => (&self.statements, 1),
             Work::Computing => (&self.threads, 1),
             Work::Listening => (&self.feeds, 1),
         };

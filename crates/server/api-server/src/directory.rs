@@ -91,6 +91,8 @@ impl Carriers {
     }
 }
 
+/// It is locked for writing only if there is news. A writer waits for readers that may have lost their cores, and
+/// meanwhile every thread that serves calls waits for it.
 #[derive(Default)]
 pub struct Directory(RwLock<Known>);
 
@@ -101,13 +103,23 @@ impl Directory {
 
     /// Keeps all the moves among some transactions, if those before them are known.
     pub fn add_moves(&self, span: RangeInclusive<Seq>, moves: impl Iterator<Item = Move>) {
-        self.0.write().moves.extend(span, moves);
+        let mut moves = moves.peekable();
+        if moves.peek().is_some() {
+            self.0.write().moves.extend(span, moves);
+        } else {
+            self.known().moves.pass(&span);
+        }
     }
 
     /// Keeps the terms of these assets. Those that are known stay, as entries that are at hand rely on them.
     pub fn add_terms(&self, terms: impl Iterator<Item = (AssetId, Option<Terms>)>) {
-        let known = &mut self.0.write().terms;
-        terms.for_each(|(asset, terms)| _ = known.entry(asset).or_insert(terms));
+        let known = self.known();
+        let new = Vec::from_iter(terms.filter(|(asset, _)| !known.terms.contains_key(asset)));
+        drop(known);
+        if !new.is_empty() {
+            let known = &mut self.0.write().terms;
+            new.into_iter().for_each(|(asset, terms)| _ = known.entry(asset).or_insert(terms));
+        }
     }
 
     /// The assets that these entries moved, and whose terms are not known.
@@ -131,6 +143,9 @@ impl Directory {
             entries,
             || self.known(),
             |known, entry| {
+                if named.is_whole(entry.seq) {
+                    return 0;
+                }
                 let mut range_count = 0;
                 entry.for_each_party(
                     |asset| known.terms(asset),
@@ -179,6 +194,9 @@ impl Directory {
         lacking: &[Accounts],
         brokers: &[Option<BrokerId>],
     ) {
+        if lacking.is_empty() {
+            return carriers.runs.shrink_to_fit();
+        }
         let mut brokers = brokers.iter();
         in_steps(
             lacking,

@@ -10,8 +10,9 @@ pub mod soundness;
 use std::sync::Arc;
 
 use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{BrokerId, Detail, Note, Notes, Operation, Seq, SettledLeg, Status, json};
+use keelhaul_clearing::{BrokerId, Date, Detail, Note, Notes, Operation, Seq, SettledLeg, Status, json};
 use keelhaul_protocol::{
+    Timestamp,
     history::{Audience, Entry, ExecutedBundle},
     log::Reference,
 };
@@ -49,6 +50,17 @@ pub struct Stretch {
     carriers: Carriers,
     /// How many accounts its entries name or touch, with repeats.
     party_count: usize,
+}
+
+/// The time and the date that were shown last, and their texts. Hundreds of entries in a row have the same.
+#[derive(Default)]
+pub struct Stamps(Option<((Timestamp, Date), (String, String))>);
+
+impl Stamps {
+    fn of(&mut self, &Entry { time, date, .. }: &Entry) -> (String, String) {
+        self.0.take_if(|(last, _)| *last != (time, date));
+        self.0.get_or_insert_with(|| ((time, date), (time.to_string(), date.to_string()))).1.clone()
+    }
 }
 
 /// The entries of these bundles from one on.
@@ -200,14 +212,27 @@ impl Stretch {
 
     /// One of its entries, for a broker that sees it.
     pub fn show(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
+        self.show_next(seq, broker, form, known, &mut Stamps::default())
+    }
+
+    /// The same, for one of many.
+    pub fn show_next(
+        &self,
+        seq: Seq,
+        broker: BrokerId,
+        form: Form,
+        known: &Known,
+        stamps: &mut Stamps,
+    ) -> rpc::LogEntry {
         let (entry, reference, _) = self.entry(seq);
+        let (time, date) = stamps.of(entry);
         let reference =
             reference.as_ref().filter(|reference| [BrokerId::VENUE, reference.broker()].contains(&broker));
         let stream = reference.and_then(Reference::stream);
         let excerpt = Excerpt::of(self.reader(seq, broker, known));
         rpc::LogEntry {
-            time: entry.time.to_string(),
-            date: entry.date.to_string(),
+            time,
+            date,
             legs: self.legs(seq, broker, known),
             id: reference.and_then(Reference::id).map(|id| id.to_string()),
             stream: stream.map(|(stream, _)| stream.name.clone()),

@@ -111,7 +111,7 @@ impl Page {
         let decodes = page.decode(&mut facts, |entry, facts| {
             soundness = soundness.clone().and_then(|()| soundness::ensure_form(&entry, next..page.end));
             if soundness.is_ok() {
-                named.push(entry.seq, facts.carriers.iter().copied());
+                named.push(entry.seq, facts.carriers.iter().copied(), facts.is_whole);
                 next = Seq(entry.seq.0 + 1);
                 entries.push(entry);
             }
@@ -223,7 +223,7 @@ async fn a_split_page_is_shown_without_a_resolver_and_only_to_its_brokers_and_a_
     let read = async |seqs: &[u64], spare_bytes, brokers: &[u16]| {
         let mut bytes = Vec::new();
         for &seq in seqs {
-            let facts = Facts { carriers: vec![(AccountId(7), BrokerId(seq as u16))], terms: Vec::new() };
+            let facts = Facts { carriers: vec![(AccountId(7), BrokerId(seq as u16))], ..Facts::default() };
             FeedEntry::encode(&Entry { seq: Seq(seq), ..crate::directory::issue(7, 1) }, &facts, &mut bytes);
         }
         bytes.resize(bytes.len() + spare_bytes, 0);

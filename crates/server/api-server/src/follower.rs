@@ -7,16 +7,17 @@
 //! Those stretches are shared too. Followers fall behind together, as when another gateway dies, and if each then
 //! read the log for itself, none would read it as fast as it grows.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     timing::FAILOVER_MAX,
 };
 use tokio::{
-    sync::{oneshot, watch},
+    runtime::Handle,
+    sync::{Mutex, oneshot, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -24,7 +25,7 @@ use crate::{
     broker_quota::Work,
     entries::{Stretch, soundness},
     fetch::{self, Page},
-    live_log::Shared,
+    live_log::{LiveLog, Shared},
     service::Service,
     skipper::Skipper,
 };
@@ -40,6 +41,8 @@ const STRETCH_PERIOD: Duration = Duration::from_millis(4);
 /// A stretch may take questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
 const BEHIND_ENTRIES: u64 = 4_096;
 const STRETCHES_AT_ONCE: usize = 8;
+/// How many older pages are fetched in a row for a busy feed. Twice as many must fit among the [`FETCHED_ENTRIES`].
+const PAGES_AHEAD: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A failure is passed on to followers only once it has lasted this long, so that a failover ends no feed.
 const FAILURE_TIME_MAX: Duration = FAILOVER_MAX.saturating_mul(2);
@@ -47,6 +50,7 @@ const FAILURE_TIME_MAX: Duration = FAILOVER_MAX.saturating_mul(2);
 /// The one task that follows the log for everybody.
 pub async fn run(service: Service) {
     let log = service.live_log();
+    log.home.get_or_init(Handle::current);
     loop {
         log.has_followers.notified().await;
         // What happened while nobody followed is skipped.
@@ -88,25 +92,36 @@ where
 async fn read_on(service: &Service) -> Result<(), Failure> {
     let log = service.live_log();
     let next = log.shared().next;
-    let fetches = stream::try_unfold(Some(next), |from| async move {
-        let Some(from) = from else { return Ok(None) };
-        let brokers = log.readers().brokers();
-        let page = fetch::page(service, from, Seq(0), &brokers).await?;
-        let end = page.end(from);
-        let is_behind = end.0 >= from.0 + BEHIND_ENTRIES;
-        Ok(Some((sort_out(service, page, from, brokers), is_behind.then_some(end))))
-    });
-    let mut stretches = fetches.take(STRETCHES_AT_ONCE).try_buffered(STRETCHES_AT_ONCE).boxed();
+    let is_behind = |span: Range<Seq>| span.end.0 >= span.start.0 + BEHIND_ENTRIES;
+    let mut stretches = stretches(service, next, Seq(0), STRETCHES_AT_ONCE, &is_behind).boxed();
     while let Some(stretch) = stretches.try_next().await? {
-        let mut shared = log.shared();
+        let (weight, mut shared) = (stretch.weight(), log.shared());
         (shared.next, shared.read_at) = (stretch.end(), Some(Instant::now()));
-        if stretch.len() > 0 {
-            shared.newest.push(Arc::new(stretch), NEWEST_ENTRIES);
-        }
+        let _dropped =
+            (stretch.len() > 0).then(|| shared.newest.push(stretch.into(), weight, NEWEST_ENTRIES));
         drop(shared);
         _ = log.news.send_replace(Ok(()));
     }
     Ok(())
+}
+
+/// Up to `count` consecutive stretches, for as long as each one's span says that it `goes_on`. The next is fetched while those
+/// before it are sorted out.
+fn stretches<'a>(
+    service: &'a Service,
+    from: Seq,
+    min_seq: Seq,
+    count: usize,
+    goes_on: &'a (impl Fn(Range<Seq>) -> bool + Sync),
+) -> impl Stream<Item = Result<Stretch, Failure>> + Send + 'a {
+    let fetches = stream::try_unfold(Some(from), move |from| async move {
+        let Some(from) = from else { return Ok(None) };
+        let brokers = service.live_log().readers().brokers();
+        let page = fetch::page(service, from, min_seq, &brokers).await?;
+        let end = page.end(from);
+        Ok(Some((sort_out(service, page, from, brokers), goes_on(from..end).then_some(end))))
+    });
+    fetches.take(count).try_buffered(count)
 }
 
 async fn sort_out(
@@ -169,12 +184,22 @@ impl Follower {
         Ok(stretch)
     }
 
+    /// Has the next older stretches fetched while this one is shown, if few are at hand. Otherwise the log could grow faster
+    /// than a busy feed fetches and shows it in turn.
+    pub fn read_ahead(&self, stretch: &Stretch) {
+        let (service, broker, log) = (self.service.clone(), self.broker, self.service.live_log());
+        let ends = std::iter::successors(Some(stretch.end()), |&end| Some(log.find(end, broker)?.end()));
+        if let Some(from) = ends.take(PAGES_AHEAD).find(|&end| log.lacks(end, broker)) {
+            log.spawn(async move { _ = fetch_ahead(&service, broker, from).await });
+        }
+    }
+
     /// A feed runs only while its listener reads, and while its broker has bandwidth. So a task of its own
     /// queues for the permit and the turn, and holds them.
     async fn fetch(&mut self, from: Seq) -> Result<Arc<Stretch>, Failure> {
         let (service, broker, mut skipper) = (self.service.clone(), self.broker, self.skipper);
         let (mut done, outcome) = oneshot::channel();
-        tokio::spawn(async move {
+        self.service.live_log().spawn(async move {
             let stretch = tokio::select! {
                 biased;
                 () = done.closed() => return,
@@ -194,6 +219,24 @@ impl Drop for Follower {
     }
 }
 
+fn turn_at(log: &LiveLog, from: Seq) -> &Mutex<()> {
+    &log.turns[usize::from(log.shared().next.0 - from.0 > NEAR_ENTRIES)]
+}
+
+/// It takes only a turn that nobody else wants. A failure is left for the follower to meet.
+async fn fetch_ahead(service: &Service, broker: BrokerId, from: Seq) -> Result<(), Failure> {
+    let log = service.live_log();
+    let Some(_turn) = turn_at(log, from).try_lock().ok().filter(|_| log.lacks(from, broker)) else {
+        return Ok(());
+    };
+    let goes_on = |span: Range<Seq>| !span.is_empty() && log.lacks(span.end, broker);
+    let mut stretches = stretches(service, from, from, PAGES_AHEAD, &goes_on).boxed();
+    while let Some(stretch) = stretches.try_next().await?.filter(|it| it.len() > 0) {
+        keep_fetched(log, stretch);
+    }
+    Ok(())
+}
+
 async fn fetch_in_turn(
     service: &Service,
     broker: BrokerId,
@@ -210,8 +253,7 @@ async fn fetch_in_turn(
     let log = service.live_log();
     let executed = Seq(log.shared().next.0 - 1);
     let from = skipper.skip(&service, from, executed).await;
-    let behind = log.shared().next.0 - from.0;
-    let _turn = log.turns[usize::from(behind > NEAR_ENTRIES)].lock().await;
+    let _turn = turn_at(log, from).lock().await;
     // Those ahead in the queue have often just fetched it.
     if let Some(stretch) = log.find(from, broker) {
         return Ok(stretch);
@@ -223,7 +265,11 @@ async fn fetch_in_turn(
             page => vouch(&service, page.into_stretch(&service, from, brokers).await?).await,
         }
     };
-    let stretch = Arc::new(with_retries(attempt).await?);
-    log.shared().fetched.push(stretch.clone(), FETCHED_ENTRIES);
-    Ok(stretch)
+    Ok(keep_fetched(log, with_retries(attempt).await?))
+}
+
+fn keep_fetched(log: &LiveLog, stretch: Stretch) -> Arc<Stretch> {
+    let (weight, stretch) = (stretch.weight(), Arc::new(stretch));
+    let _dropped = log.shared().fetched.push(stretch.clone(), weight, FETCHED_ENTRIES);
+    stretch
 }

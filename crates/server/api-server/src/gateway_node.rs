@@ -66,7 +66,6 @@ impl Node for GatewayNode {
         self.key_check.publish(self.gateway.key_progress());
         self.time.set_key_time(self.gateway.key_time());
         self.time.set_unreplaced_until(self.gateway.unreplaced_until());
-        *self.inbox.patience.lock() = self.gateway.bundle_period() / 2;
         deliver(self.gateway.take_replies());
         Ok(due)
     }

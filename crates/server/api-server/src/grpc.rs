@@ -92,10 +92,13 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     // Boxing each keeps small the future that every call needs.
     macro_rules! one {
         ($module:ident::$handler:ident) => {
+            one!($module::$handler, encode)
+        };
+        ($module:ident::$handler:ident, $encode:expr) => {
             async {
                 let request = decode(caller, bytes).await?;
                 let handler = || handlers::$module::$handler(caller, Clone::clone(&request));
-                caller.encode(vouched(caller, handler).await?, encode).await
+                caller.encode(vouched(caller, handler).await?, $encode).await
             }
             .boxed()
             .await?
@@ -114,15 +117,16 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     }
     let reply = match method {
         "Feed" => {
-            let batches = handlers::feed::open(caller, decode(caller, bytes).await?, |batch| encode(&batch));
-            return Ok(respond_each(batches.boxed().await?, caller.clone()));
+            let batches =
+                handlers::feed::open::<handlers::feed::Message>(caller, decode(caller, bytes).await?);
+            return Ok(respond_each(batches.boxed().await?.map(|it| it.map(Bytes::from)), caller.clone()));
         }
         "SubmitEach" => {
             let reply =
                 handlers::submit_each::submit_message(caller, decode(caller, bytes).await?).boxed().await?;
             handlers::submit_each::encode(reply, encode).await
         }
-        "Query" => one!(query::query),
+        "Query" => one!(query::query, handlers::query::Found::encode),
         "GetStream" => one!(reads::stream),
         "GetProof" => one!(reads::proof),
         "GetState" => one!(reads::state),

@@ -5,7 +5,7 @@
 use std::{
     sync::Arc,
     task::{Context, Poll},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use futures_util::task::AtomicWaker;
@@ -61,8 +61,6 @@ pub struct Inbox {
     calls: Mutex<Vec<QueuedCall>>,
     gateway: AtomicWaker,
     has_room: Notify,
-    /// How long calls and replies may wait for others to cross with.
-    pub patience: Mutex<Duration>,
 }
 
 impl Inbox {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -10,6 +10,7 @@ use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_http_server::lock;
 use keelhaul_protocol::{api::Failure, timing::FAILOVER_MAX};
 use tokio::{
+    runtime::Handle,
     sync::{Notify, watch},
     time::Instant,
 };
@@ -19,21 +20,33 @@ use crate::entries::Stretch;
 /// The stretches that were added last, up to some number of entries.
 #[derive(Default)]
 pub struct Stretches {
-    kept: VecDeque<Arc<Stretch>>,
+    /// Each with its [weight](Stretch::weight).
+    kept: VecDeque<(Arc<Stretch>, u64)>,
     entry_count: u64,
 }
 
 impl Stretches {
-    pub fn push(&mut self, stretch: Arc<Stretch>, entries_max: u64) {
-        self.entry_count += stretch.weight();
-        self.kept.push_back(stretch);
+    /// Gives those that have no room any more. To free them takes too long to do under a lock, and so does weighing.
+    #[must_use]
+    pub fn push(&mut self, stretch: Arc<Stretch>, weight: u64, entries_max: u64) -> Vec<Arc<Stretch>> {
+        self.entry_count += weight;
+        self.kept.push_back((stretch, weight));
+        let mut dropped = Vec::new();
         while self.entry_count > entries_max && self.kept.len() > 1 {
-            self.entry_count -= self.kept.pop_front().map_or(0, |oldest| oldest.weight());
+            let (oldest, weight) = self.kept.pop_front().expect("there are several");
+            self.entry_count -= weight;
+            dropped.push(oldest);
         }
+        dropped
     }
 
     fn find(&self, seq: Seq, broker: BrokerId) -> Option<Arc<Stretch>> {
-        self.kept.iter().rev().find(|stretch| stretch.holds(seq) && stretch.serves(broker)).cloned()
+        self.kept
+            .iter()
+            .rev()
+            .map(|(stretch, _)| stretch)
+            .find(|stretch| stretch.holds(seq) && stretch.serves(broker))
+            .cloned()
     }
 }
 
@@ -98,9 +111,16 @@ pub struct LiveLog {
     pub has_followers: Notify,
     /// One fetch at a time for those that are near the end, and one for those that are far from it.
     pub turns: [tokio::sync::Mutex<()>; 2],
+    /// The thread of the task that follows the log.
+    pub home: OnceLock<Handle>,
 }
 
 impl LiveLog {
+    /// Starts a task that sorts out older stretches. Each takes milliseconds, for which no thread that serves calls may stop.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.home.get().cloned().unwrap_or_else(Handle::current).spawn(task);
+    }
+
     pub fn shared(&self) -> MutexGuard<'_, Shared> {
         lock(&self.shared)
     }
@@ -113,6 +133,12 @@ impl LiveLog {
     pub fn ends_before(&self, seq: Seq) -> bool {
         let shared = self.shared();
         seq >= shared.next && shared.read_at.is_some_and(|read_at| read_at.elapsed() < FAILOVER_MAX)
+    }
+
+    /// Whether the log has been read past a transaction, and it must be fetched again for a broker.
+    pub fn lacks(&self, seq: Seq, broker: BrokerId) -> bool {
+        let is_past = seq < self.shared().next;
+        is_past && self.find(seq, broker).is_none()
     }
 
     /// A stretch that holds a transaction and serves a broker, if one is at hand.

@@ -1,6 +1,9 @@
 //! Every move of an account to another broker, by which a gateway knows who carried it at any moment.
 
-use std::ops::RangeInclusive;
+use std::{
+    ops::RangeInclusive,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use keelhaul_clearing::{AccountId, BrokerId, Seq};
 use keelhaul_protocol::history::Move;
@@ -10,21 +13,28 @@ use rustc_hash::FxHashMap;
 pub struct Moves {
     /// Each account's, in order. Only the venue chooses these keys.
     by_account: FxHashMap<AccountId, Vec<Move>>,
-    through: Seq,
+    through: AtomicU64,
 }
 
 impl Moves {
     /// The transaction up to which it has them all.
     pub fn through(&self) -> Seq {
-        self.through
+        Seq(self.through.load(Relaxed))
+    }
+
+    /// Notes that some transactions have no move that it lacks, unless that would leave a gap.
+    pub fn pass(&self, span: &RangeInclusive<Seq>) {
+        let end = |through| span.contains(&Seq(through + 1)).then_some(span.end().0);
+        _ = self.through.fetch_update(Relaxed, Relaxed, end);
     }
 
     /// Takes all the moves among some transactions, unless that would leave a gap.
     pub fn extend(&mut self, span: RangeInclusive<Seq>, moves: impl Iterator<Item = Move>) {
-        if span.contains(&Seq(self.through.0 + 1)) {
-            let new = moves.filter(|moved| moved.seq > self.through);
+        let through = self.through();
+        if span.contains(&Seq(through.0 + 1)) {
+            let new = moves.filter(|moved| moved.seq > through);
             new.for_each(|moved| self.by_account.entry(moved.account).or_default().push(moved));
-            self.through = *span.end();
+            self.pass(&span);
         }
     }
 
@@ -83,4 +93,13 @@ fn an_account_that_returns_with_the_next_transaction_was_its_brokers_throughout(
     let mut moves = Moves::default();
     moves.extend(Seq(1)..=Seq(6), all.into_iter());
     assert_eq!(moves.tenures(account, one, one), [Seq(1)..=Seq(u64::MAX)]);
+}
+
+#[test]
+fn transactions_without_a_move_are_passed_only_if_they_follow_what_is_known() {
+    let moves = Moves::default();
+    for (first, last, through) in [(2, 9, 0), (1, 6, 6), (1, 4, 6), (8, 9, 6), (5, 9, 9)] {
+        moves.pass(&(Seq(first)..=Seq(last)));
+        assert_eq!(moves.through(), Seq(through));
+    }
 }

@@ -1,4 +1,4 @@
-//! Hostile brokers, rules and strangers, to see what the honest ones notice of them. docs/internals/admission.md is the guide.
+//! Hostile brokers, rules and strangers, to see what the honest ones notice of them. crates/roles/gateway/README.md#admission is the guide.
 //!
 //! An [`Attack`] speaks only the public HTTP API, so it runs against any version of the cluster. Each has brokers,
 //! accounts and assets of its own, so that attacks can follow each other on one cluster. The attackers do not give up:

@@ -7,7 +7,7 @@ use std::{
 };
 
 use chrono::DateTime;
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{AssetId, Seq};
 use keelhaul_client::{Client, Failure, Options, rpc::StatementRequest};
 use tokio::time::{sleep, sleep_until, timeout_at};
 
@@ -91,7 +91,7 @@ async fn list_assets(client: Client, end: Instant, log: Arc<Log>) {
     sleep_until(log.start.into()).await;
     let list = async || {
         while Instant::now() < end {
-            if !timed("asset_lists", Instant::now(), &log, client.assets()).await {
+            if !timed("asset_lists", Instant::now(), &log, page_through_assets(&client)).await {
                 sleep(RETRY_DELAY).await;
             }
         }
@@ -102,6 +102,15 @@ async fn list_assets(client: Client, end: Instant, log: Arc<Log>) {
         _ = timeout_at(timed_from.into(), list()).await;
     }
     list().await;
+}
+
+/// Makes the calls of [`Client::assets`], but does not keep a million records.
+async fn page_through_assets(client: &Client) -> Result<(), Failure> {
+    let mut next = Some(0);
+    while let Some(from) = next {
+        next = client.assets_from(AssetId(from)).await?.next;
+    }
+    Ok(())
 }
 
 /// Counts each page by the age of its first entry, which takes this machine's clock to be the venue's.

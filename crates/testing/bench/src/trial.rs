@@ -25,6 +25,11 @@ use crate::{
 const REPORT_DELAY: Duration = Duration::from_millis(600);
 /// Time for every broker's sessions to open.
 const LEAD_IN: Duration = Duration::from_millis(600);
+/// With so many brokers' own connections, most of the load's time goes on single small messages.
+const MANY_BROKERS: u16 = 400;
+/// A thread of such sessions lets its work gather for this long before it sleeps, if ticks are several times as long.
+/// Otherwise nearly every answer would wake it, at a cost to the gateway's thread too.
+const NAP: Duration = Duration::from_micros(400);
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 
 /// One run of the load.
@@ -71,8 +76,9 @@ impl Trial<'_> {
     /// Offers the load, and returns once all of it has been answered or given up on.
     pub fn run(&self, progress: &ProgressBar) -> anyhow::Result<Record> {
         // Each new huge page would stop a thread for milliseconds on a virtual machine, and that would count as a wait.
+        // Many connections gain more by them, as they do in a gateway.
         #[cfg(target_os = "linux")]
-        let _ = rustix::thread::disable_transparent_huge_pages(true);
+        let _ = rustix::thread::disable_transparent_huge_pages(!self.has_many_connections());
         let before = self.status();
         let start = self.start()?;
         let log = |_| {
@@ -103,6 +109,10 @@ impl Trial<'_> {
         Ok(record)
     }
 
+    fn has_many_connections(&self) -> bool {
+        !self.shares_connections && self.source.last_broker() >= MANY_BROKERS
+    }
+
     /// A part that is late keeps to the agreed schedule, and its waits show it.
     fn start(&self) -> anyhow::Result<Instant> {
         match self.start_at.map_or(Ok(LEAD_IN), |start_at| start_at.duration_since(SystemTime::now())) {
@@ -125,15 +135,19 @@ impl Trial<'_> {
         executed: Seq,
         progress: &ProgressBar,
     ) -> anyhow::Result<Option<Host>> {
-        let with_threads = |count: u32| {
+        let with_threads = |count: u32, naps: bool| {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
+            if naps {
+                builder.on_thread_park(|| thread::sleep(NAP));
+            }
             builder.worker_threads(count as usize).thread_name("connections").enable_all().build()
         };
         // A message of a session passes through five tasks, which costs less if they stay on one thread.
         let has_own_sessions =
             !self.shares_connections && matches!(self.protocol, Protocol::Session | Protocol::Streams);
-        let homes = (0..self.workers).filter(|_| has_own_sessions).map(|_| with_threads(1));
-        let (homes, runtime) = (homes.collect::<Result<Vec<_>, _>>()?, with_threads(self.workers)?);
+        let naps = self.has_many_connections() && self.tick >= 4 * NAP;
+        let homes = (0..self.workers).filter(|_| has_own_sessions).map(|_| with_threads(1, naps));
+        let (homes, runtime) = (homes.collect::<Result<Vec<_>, _>>()?, with_threads(self.workers, false)?);
         let context = runtime.enter();
         let connections = Connections::of_lanes(self, &homes)?;
         if self.part.index == 0 {

@@ -57,7 +57,7 @@ pub async fn write(client: &Client, level: FeatureLevel, path: &Path) -> anyhow:
         );
     }
     say!(
-        "Correct it for any that were paid ahead or are in arrears, as docs/operators/opening-a-day.md says. Then run:"
+        "Correct it for any that were paid ahead or are in arrears, as docs/operators/upgrading.md says. Then run:"
     );
     say!("    keelhaul submit {name} --stream track-{} --strict", bonds.at);
     Ok(())

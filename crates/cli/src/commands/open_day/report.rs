@@ -40,7 +40,7 @@ pub fn after(plan: &Plan, assets: &Catalog) {
     say!("{} {state}. Payments declared now: {declared}.", plan.date);
     if !left.is_empty() {
         say!(
-            "Not declared: {}. docs/operators/opening-a-day.md says what to do about each state.",
+            "Not declared: {}. docs/operators/business-day.md says what to do about each state.",
             left.len()
         );
         print_payments(&left, assets);

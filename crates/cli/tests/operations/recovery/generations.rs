@@ -514,7 +514,8 @@ fn folders_on_another_file_system_are_left_there_and_the_recovery_finishes() {
     std::os::unix::fs::symlink(rescued.path().join("data"), venue.path("data")).unwrap();
     copy(&venue.path("data/sequencer-0"), &venue.path("data/saved"));
     let old = contents(&venue.path("data/sequencer-1/disk"));
-    assert_eq!(kept(&recover(&venue.dir, " --confirm --take-over")), last);
+    let folders = word_on_folders(&recover(&venue.dir, ""));
+    assert_eq!(kept(&recover(&venue.dir, &format!(" --confirm --take-over{folders}"))), last);
     assert!(contents(&venue.path("data/sequencer-1/recovery-1/disk")).into_values().eq(old.into_values()));
     assert_eq!(kept(&recover(&venue.dir, "")), last);
     venue.check(last);

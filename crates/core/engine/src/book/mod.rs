@@ -2,7 +2,7 @@
 //!
 //! While it is split, the workers have the state, and read or write it in `phases`. A `runner` executes a batch `ahead` of its turn
 //! and makes `plans`. The node's thread `commit`s those in order on `leased` values, and its `changes` go back to the state.
-//! docs/internals/shards-and-leases.md has a picture.
+//! docs/internals/execution.md has a picture.
 
 mod ahead;
 mod cells;

@@ -28,7 +28,7 @@ pub struct Sharding {
 
 impl Sharding {
     /// A state of at least so many bytes is split while the workers [are busy](Workers::is_busy). So it is once more than
-    /// `waiting_min` transactions could be executed, and until an eighth as many can.
+    /// `waiting_min` transactions could be executed, and until an eighth as many can. Both need [`Workers::may_split`].
     pub fn new(batch_size: usize, waiting_min: usize, bytes_min: u64) -> Self {
         Self { batch_size, waiting_min, bytes_min, loads_whole: false }
     }
@@ -57,7 +57,8 @@ impl Sharding {
     /// It is asked before each step, and before each block is applied.
     pub(crate) fn pays(&self, book: &Book, workers: &Workers, waiting: usize) -> bool {
         let has_work = |waiting_min| workers.is_busy || waiting > waiting_min;
-        workers.count() >= WORKERS_MIN
+        workers.may_split
+            && workers.count() >= WORKERS_MIN
             && if book.is_split() {
                 has_work(self.waiting_min / 8) && book.catalog().changed_apart() < CHANGED_ASSETS_MAX
             } else {

@@ -53,6 +53,8 @@ pub struct Facts {
     pub carriers: Vec<(AccountId, BrokerId)>,
     /// Of bonds and funds.
     pub terms: Vec<(AssetId, Terms)>,
+    /// Whether `carriers` has each of the entry's parties.
+    pub is_whole: bool,
 }
 
 impl FeedEntry<'_> {
@@ -60,7 +62,7 @@ impl FeedEntry<'_> {
     pub fn encode(entry: &Entry, facts: &Facts, bytes: &mut Vec<u8>) {
         let Entry { seq, time, date, transaction, outcome, detail, reference, note } = entry;
         let fields = (seq, time, date, transaction, outcome, detail, reference, note);
-        Packer::encode_onto(bytes, &(fields, &facts.carriers, &facts.terms));
+        Packer::encode_onto(bytes, &(fields, &facts.carriers, &facts.terms, facts.is_whole));
     }
 }
 
@@ -82,6 +84,7 @@ impl FeedPage {
             facts.carriers.clear();
             append(rest, &mut facts.carriers)?;
             append(rest, &mut facts.terms)?;
+            facts.is_whole = take(rest)?;
             visit(Entry { seq, time, date, transaction, outcome, detail, reference, note }, facts);
             Some(())
         };

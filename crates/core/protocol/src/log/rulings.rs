@@ -1,7 +1,7 @@
 //! How resolvers agree to *strike* requests whose rules are too slow, so that those get no numbers.
 //!
 //! Only the lives on the *roster* may answer an entry before the log says that it *stands*. So a request can be struck
-//! once all of them have promised not to answer it. docs/internals/strikes.md has the whole argument.
+//! once all of them have promised not to answer it. crates/roles/resolver/README.md#striking-slow-requests has the whole argument.
 
 use keelhaul_clearing::{BrokerId, RuleId};
 use serde::{Deserialize, Serialize};

@@ -1,4 +1,4 @@
-//! The containers that hold the state, and the memory beneath them. docs/internals/state-layout.md has a picture.
+//! The containers that hold the state, and the memory beneath them. The crate's README has a picture.
 //!
 //! `pages` gets huge pages from the kernel, and an [`Arena`] cuts them into small arrays. A [`Trie`] and a [`Tree`] are sorted
 //! maps made of such arrays, each just as long as its contents. So memory follows what is held, whatever the keys, and

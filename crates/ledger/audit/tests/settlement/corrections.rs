@@ -130,8 +130,19 @@ fn an_entry_that_was_signed_before_a_correction_does_not_count_after_it() {
     let (old, right) = (false_root(), entries_of(&honest()));
     let chain = &mut corrected(&old[..3], &right[..2]);
     append(chain, &archives_key(), GenerationName::default(), &old[3..]);
+    // Nothing is wrong with these but that their signatures know of no correction.
+    append(chain, &archives_key(), SUCCESSOR, &right[2..]);
     let tip = chain.standing().unwrap().tip;
     assert_eq!((tip.generation, tip.watermarks), (SUCCESSOR, right[1].watermarks));
+}
+
+#[test]
+fn no_reader_begins_at_a_signed_entry_that_none_continues() {
+    let mut entries = entries_of(&honest());
+    entries[2].watermarks.cursor.checksum ^= 1;
+    let chain = &mut signed_chain(&entries[..3]);
+    assert_eq!(chain.watermarks_at(Height(3)).unwrap(), entries[1].watermarks);
+    assert_eq!(chain.standing().unwrap().tip.watermarks, entries[1].watermarks);
 }
 
 #[test]

@@ -303,3 +303,13 @@ fn a_connection_stays_the_venues_while_any_key_that_it_has_shown_holds() {
     connection.note_request();
     assert_eq!(connection.owner(), Some(Owner::Venue));
 }
+
+#[test]
+fn only_a_new_owner_raises_the_count_that_is_noted() {
+    static NOTED: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    let port = Port::with(Budgets { note_owners: |count| lock(&NOTED).push(count), ..Budgets::default() });
+    for broker in [Some(7), None, Some(7), Some(8)] {
+        port.connect(1, broker);
+    }
+    assert_eq!(*lock(&NOTED), [1, 1, 2]);
+}

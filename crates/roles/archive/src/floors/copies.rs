@@ -101,6 +101,8 @@ pub struct Copies {
 
 impl Copies {
     pub fn open(id: NodeId, disk: Box<dyn Disk>, store: VenueStore) -> Self {
+        // Otherwise one copy on a bad sector would keep every archive from answering, and so the logs from starting.
+        let store = store.mending();
         let file = read_file(&*disk).ok().flatten();
         let kept = file.filter(|file| file.generation == generation(&store)).map(|file| file.kept);
         let place = |holds, is_simulated| Place {

@@ -7,7 +7,7 @@ use keelhaul_protocol::{
     NodeId, Role, Time,
     epochs::{Answer, Claim, Claimants, Epoch},
 };
-use keelhaul_store::VenueStore;
+use keelhaul_store::{Call, Fault, MemoryStore, Store, VenueStore};
 
 use super::FloorKeeper;
 
@@ -49,4 +49,23 @@ fn a_life_that_only_another_archive_has_promised_is_kept_too() {
     keeper.note_claimants(&claimants);
     keeper.advance(Time::ZERO);
     assert_eq!(promise(&mut open(&disk, &store), LEFT_OUT, 2).claimants.life_of(RESUMED), Some((3, 4)));
+}
+
+#[test]
+fn a_copy_on_a_bad_sector_only_knows_less_but_one_that_is_refused_is_waited_for() {
+    let (disk, memory) = (SimulatedDisk::new(), MemoryStore::default());
+    let store = VenueStore::simulated(&memory);
+    promise(&mut open(&disk, &store), RESUMED, 1);
+    let [object] = &memory.list("backup/0/epochs").unwrap()[..] else { panic!("one archive has one copy") };
+    let has_read_store = || {
+        let mut keeper = open(&disk, &store);
+        (0..100).for_each(|turn| _ = keeper.advance(Duration::from_millis(10 * turn)));
+        keeper.vouched().is_some()
+    };
+    memory.fail_when(|call, key| (call == Call::Read && key.contains("epochs")).then_some(Fault::Refused));
+    assert!(!has_read_store());
+    memory.fail_when(|_, _| None);
+    memory.make_unreadable(&object.key);
+    assert!(has_read_store());
+    assert_eq!(promise(&mut open(&disk, &store), LEFT_OUT, 2).claimants.life_of(RESUMED), Some((7, 8)));
 }

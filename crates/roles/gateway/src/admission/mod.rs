@@ -8,7 +8,7 @@
 //!
 //! A price is only what calls usually take, so there are `rule_limits` too. The backlog and the state fill up too slowly
 //! for a queue to guard them, so a broker has `shares` of those. A `brake` keeps the venue from outrunning its background
-//! work. docs/operators/shares.md describes all this as brokers see it, and journal/one-order-at-the-door.md has the reasons.
+//! work. docs/operators/overload.md describes all this as brokers see it, and journal/one-order-at-the-door.md has the reasons.
 
 mod brake;
 mod broker;

@@ -201,11 +201,6 @@ impl<Ticket> Gateway<Ticket> {
         if self.replies.is_empty() { room } else { std::mem::replace(&mut self.replies, room) }
     }
 
-    /// How long it now gathers submissions for one bundle. That grows with the time that a commit takes.
-    pub fn bundle_period(&self) -> Duration {
-        self.proposer.bundle_period()
-    }
-
     /// The keys in force, once this gateway has learnt which of the first ones were revoked.
     pub fn keyring(&self) -> Option<&Arc<Keyring>> {
         self.keys.keyring()

@@ -1,7 +1,7 @@
 //! The book as it stood after any one transaction, a page at a time.
 //!
 //! A balance is the sum of its lines, so the index and the tail hold every moment already. Nothing is kept between two
-//! pages, and any archive can give the next. docs/internals/moments.md has the design.
+//! pages, and any archive can give the next. crates/roles/history/README.md has the design.
 
 mod accounts;
 mod day;

@@ -48,6 +48,8 @@ const KEPT_GROUP_BYTES_MAX: u64 = 256 << 10;
 const SCAN_BYTES: u64 = 2 << 20;
 /// A read that takes longer than this has most likely waited for a network or a disk.
 const QUICK_READ: Duration = Duration::from_millis(3);
+/// The same if the store is known to be distant. Only what is in memory comes sooner.
+const QUICK_DISTANT_READ: Duration = Duration::from_micros(500);
 
 /// The store, with what was read from it lately. No file ever changes, so that stays true.
 #[derive(Clone)]
@@ -100,10 +102,11 @@ impl ParquetFiles {
         read: impl Fn(&'a Item) -> T + Sync,
     ) -> impl Iterator<Item = T> {
         let (mut rest, mut at_once) = (items, 1);
+        let quick = if self.store.is_distant() { QUICK_DISTANT_READ } else { QUICK_READ };
         let batches = std::iter::from_fn(move || {
             let (began, items) = (Instant::now(), rest.split_off(..at_once.min(rest.len()).max(1))?);
             let found = Vec::from_iter(in_parallel(&self.store, items, &read));
-            if began.elapsed() > QUICK_READ && !self.store.is_simulated() {
+            if began.elapsed() > quick && !self.store.is_simulated() {
                 at_once = PARALLEL_CALLS;
             }
             Some(found)

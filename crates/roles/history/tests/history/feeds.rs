@@ -56,7 +56,11 @@ fn follow(transactions: Vec<Transaction>, rng: &mut ChaCha8Rng) -> u64 {
             rng.random_bool(0.8),
         );
         let (mut given, mut facts) = (Vec::new(), Facts::default());
-        assert!(page.decode(&mut facts, |entry, facts| given.push((entry, facts.carriers.clone()))));
+        assert!(page.decode(&mut facts, |entry, facts| given.push((
+            entry,
+            facts.carriers.clone(),
+            facts.is_whole
+        ))));
         assert_eq!(page.end.0, rig.executed.0 + 1);
         let mut given = given.into_iter().peekable();
         let entries = rig.book.bundles_from(from).iter().flat_map(|it| it.entries());
@@ -71,12 +75,18 @@ fn follow(transactions: Vec<Transaction>, rng: &mut ChaCha8Rng) -> u64 {
             let is_for_all = entry.audience() == Audience::Everyone
                 || entry.moved().is_some()
                 || matches!(entry.transaction.operation, Operation::SetPrice { .. });
-            let Some((copy, carriers)) = given.next_if(|(copy, _)| copy.seq == entry.seq) else {
+            let Some((copy, carriers, is_whole)) = given.next_if(|(copy, ..)| copy.seq == entry.seq) else {
                 assert!(!is_for_all && !readers.contains(&broker), "{broker} misses {entry:?}");
                 left_out += 1;
                 continue;
             };
             assert_eq!(copy, entry);
+            entry.for_each_party(terms, |(account, count)| {
+                assert!(
+                    !is_whole || count == 1 && carriers.iter().any(|it| it.0 == account),
+                    "{account} at {entry:?}"
+                )
+            });
             for (account, said) in carriers.into_iter().filter(|it| !entry.may_precede_opening(it.0)) {
                 assert_eq!(Some(said), carrier(account), "{account} at {entry:?}");
             }

@@ -9,11 +9,7 @@ use keelhaul_protocol::Time;
 use keelhaul_state::prefetch;
 
 use super::{
-    Dispatcher, PATIENCE,
-    executor_pool::{CHUNKS_PER_EXECUTOR, Urgency},
-    flights::Flight,
-    open_chunk::OpenChunk,
-    upcoming::Upcoming,
+    Dispatcher, PATIENCE, executor_pool::Urgency, flights::Flight, open_chunk::OpenChunk, upcoming::Upcoming,
 };
 use crate::{
     pipeline::Pipeline,
@@ -84,7 +80,7 @@ impl Dispatcher {
         let (least, most) = (self.settings.chunk_cost_min, self.settings.chunk_cost_max);
         let usable = self.sender.pool.usable().max(1) as u64;
         // Growth begins when half of them are busy, and ends with the last chunk that they have room for.
-        let steps = u64::from(CHUNKS_PER_EXECUTOR) * usable - 1 - usable / 2;
+        let steps = u64::from(self.sender.pool.room().max(2)) - 1 - usable / 2;
         let step = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(steps);
         let is_alone = self.lead.is_settled(now) || self.gap_due(Seq(self.cursor.0 + 1)) <= now;
         if is_alone { least + most.saturating_sub(least) * step / steps } else { least }

@@ -16,7 +16,10 @@ const LAG_PERIOD: Duration = Duration::from_secs(1);
 /// Long enough for an executor to be restarted before another gives up its shard.
 const ORPHAN_TIMEOUT: Duration = Duration::from_secs(3);
 /// One to run, and one on its way in the meantime.
-pub(super) const CHUNKS_PER_EXECUTOR: u32 = 2;
+const CHUNKS_PER_EXECUTOR: u32 = 2;
+/// With so many threads it has room for twice that. The largest chunk then takes less time than its round trip, and the
+/// others have work while one thread has lost its core.
+const WIDE_THREADS_MIN: u8 = 4;
 /// Instructions a microsecond, until measured.
 const FIRST_SPEED: f64 = 3000.0;
 /// Two round trips, for a chunk and its fetch, until measured.
@@ -69,6 +72,10 @@ struct Member {
 }
 
 impl Member {
+    fn room(&self) -> u32 {
+        CHUNKS_PER_EXECUTOR * if self.status.threads >= WIDE_THREADS_MIN { 2 } else { 1 }
+    }
+
     fn lateness(&self) -> Duration {
         self.lateness.get().map_or(FIRST_LATENESS, Duration::from_secs_f64)
     }
@@ -185,14 +192,19 @@ impl ExecutorPool {
             io.send(executor, SpeculationMessage::Adopt(shard).into());
             self.orphaned_reviews[orphan] = 0;
             // Its own shard must not count on it in the next review, or it could give away its last copy.
-            self.members
-                .entry(executor)
-                .and_modify(|member| member.status = ExecutorStatus { shard, head: None, is_stalled: false });
+            self.members.entry(executor).and_modify(|it| {
+                it.status = ExecutorStatus { shard, head: None, is_stalled: false, ..it.status }
+            });
         }
     }
 
     pub fn usable(&self) -> usize {
         self.copies.iter().map(Vec::len).sum()
+    }
+
+    /// How many chunks those may have at once, besides hedges.
+    pub(super) fn room(&self) -> u32 {
+        self.copies.iter().flatten().map(|id| self.members[id].room()).sum()
     }
 
     /// How many chunks the executors have, from either resolver.
@@ -208,7 +220,8 @@ impl ExecutorPool {
         is_excluded: impl Fn(NodeId) -> bool,
         now: Time,
     ) -> Option<NodeId> {
-        let chunks_max = CHUNKS_PER_EXECUTOR + u32::from(urgency == Urgency::Urgent);
+        let has_room =
+            |member: &Member| member.chunks < member.room() + u32::from(urgency == Urgency::Urgent);
         let fit = self.copies.iter().flatten().map(|id| (*id, &self.members[id]));
         let has_local = fit.clone().any(|(_, member)| !member.is_remote && !member.is_suspended);
         let silence_max = if urgency == Urgency::Late { PATIENCE } else { REMOTE_SILENCE_MAX };
@@ -216,7 +229,7 @@ impl ExecutorPool {
             |member: &Member| has_local && member.is_remote && now > member.heard_at + silence_max;
         let with_room = fit
             .filter(|(_, member)| !may_be_lost(member))
-            .filter(|&(id, member)| member.chunks < chunks_max && !member.is_suspended && !is_excluded(id));
+            .filter(|&(id, member)| has_room(member) && !member.is_suspended && !is_excluded(id));
         let rank = |member: &Member| match (member.chunks, urgency) {
             (0, Urgency::Ordinary) if self.bookings.is_multiple_of(PROBE_PERIOD) => member.free_at,
             // Every result waits for the slowest chunk before it, so a slow machine is best left idle.

@@ -1,4 +1,4 @@
-//! Striking requests whose rules are holding up the log. docs/internals/strikes.md describes the design.
+//! Striking requests whose rules are holding up the log. The crate's README describes the design.
 //!
 //! The `debts` say whom to suspect, and the `roster` says what is safe. This module only chooses when to object and
 //! which ruling to propose, so a mistake here costs time, and never a right answer.

@@ -13,6 +13,7 @@ mod lying_executor;
 mod marks;
 mod new_rules;
 mod reruns;
+mod returns;
 mod rig;
 mod strikes;
 

@@ -113,6 +113,8 @@ pub struct Rig {
     pub topology: Topology,
     /// For resolvers that are started from now on.
     pub settings: Settings,
+    /// The same for archives.
+    pub archive_settings: keelhaul_archive::Settings,
     log: Vec<Transaction>,
 }
 
@@ -145,7 +147,8 @@ impl Rig {
             ..Settings::default()
         };
         adjust(&mut settings);
-        let mut rig = Self { world: World::new(seed), topology: topology.clone(), settings, log: Vec::new() };
+        let (world, archive_settings) = (World::new(seed), keelhaul_archive::Settings::small());
+        let mut rig = Self { world, topology: topology.clone(), settings, archive_settings, log: Vec::new() };
         topology.nodes.iter().for_each(|&id| rig.start(id));
         rig.wait_for("every executor", |rig| rig.total("executors_usable") == 2 * u64::from(executors));
         rig
@@ -171,7 +174,7 @@ impl Rig {
                     Archive::new(
                         id,
                         topology,
-                        keelhaul_archive::Settings::small(),
+                        self.archive_settings,
                         disk,
                         keelhaul_store::VenueStore::simulated(&Default::default()),
                     )

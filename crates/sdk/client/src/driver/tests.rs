@@ -108,6 +108,11 @@ fn a_paused_gateway_costs_a_few_usual_waits() {
 }
 
 #[test]
+fn a_calm_client_sends_two_pings_a_second() {
+    assert_eq!(Scene::new(&[NEAR; 2]).run_a_second().pings.len(), 2);
+}
+
+#[test]
 fn a_hiccup_costs_one_ping_and_only_a_longer_stall_has_the_own_gateway_asked_too() {
     for (stall, expected) in [(15, &[1][..]), (25, &[1, 0, 1])] {
         let mut scene = Scene::new(&[NEAR; 2]);
@@ -193,4 +198,19 @@ fn requests_that_a_gateway_finds_unavailable_are_refused_only_once_the_others_ha
         let expected = if cut_off_count == 3 { Err(Code::Unavailable) } else { Ok(()) };
         assert_eq!(*outcomes.lock().unwrap(), [expected; 2]);
     }
+}
+
+#[test]
+fn copies_that_a_lost_gateway_took_with_it_do_not_hasten_its_redialing() {
+    let mut scene = Scene::new(&[NEAR; 2]);
+    let is_served = |scene: &Scene| scene.driver.is_served(scene.start + Duration::from_millis(scene.now));
+    scene.gateways[0] = SILENT;
+    for _ in 0..6 {
+        scene.run_a_second();
+        assert!(is_served(&scene), "after {} ms", scene.now);
+    }
+    // The other answers its pings, and no request.
+    scene.stall = scene.now..scene.now + 2_500;
+    let are_served = [(); 3].map(|()| (scene.run_a_second(), is_served(&scene)).1);
+    assert_eq!(are_served, [true, false, true]);
 }

@@ -11,6 +11,8 @@ pub struct Named {
     ends: Vec<u32>,
     /// Each entry's are in order of account.
     brokers: Vec<(AccountId, BrokerId)>,
+    /// For each transaction, whether it is said to come with all its parties.
+    are_whole: Vec<bool>,
 }
 
 impl Named {
@@ -27,16 +29,18 @@ impl Named {
             (lists.skip_while(|&(seq, _)| seq < first.0).peekable(), Self::starting_at(first));
         for entry in entries {
             if let Some((_, list)) = lists.next_if(|&(seq, _)| seq == entry.seq.0) {
-                named.push(entry.seq, list.by_account(&entry.transaction));
+                named.push(entry.seq, list.by_account(&entry.transaction), false);
             }
         }
         named
     }
 
     /// Adds those of a later entry.
-    pub fn push(&mut self, seq: Seq, brokers: impl Iterator<Item = (AccountId, BrokerId)>) {
+    pub fn push(&mut self, seq: Seq, brokers: impl Iterator<Item = (AccountId, BrokerId)>, is_whole: bool) {
         let start = self.brokers.len();
         self.ends.resize((seq.0 - self.first.0) as usize, start as u32);
+        self.are_whole.resize(self.ends.len(), false);
+        self.are_whole.push(is_whole);
         self.brokers.extend(brokers);
         self.brokers[start..].sort_unstable();
         self.ends.push(self.brokers.len() as u32);
@@ -51,8 +55,15 @@ impl Named {
         own.binary_search_by_key(&account, |&(named, _)| named).ok().map(|place| own[place].1)
     }
 
+    /// Whether no other account of an entry need be looked up.
+    pub fn is_whole(&self, seq: Seq) -> bool {
+        seq.0.checked_sub(self.first.0).is_some_and(|place| self.are_whole.get(place as usize) == Some(&true))
+    }
+
     pub fn size_bytes(&self) -> usize {
-        self.ends.capacity() * size_of::<u32>() + self.brokers.capacity() * size_of::<(AccountId, BrokerId)>()
+        self.are_whole.capacity()
+            + self.ends.capacity() * size_of::<u32>()
+            + self.brokers.capacity() * size_of::<(AccountId, BrokerId)>()
     }
 }
 

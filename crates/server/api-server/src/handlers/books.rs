@@ -156,7 +156,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
 
     // The past can be stated without a majority, but "everything acknowledged" cannot.
     let (end, doubt) = executed_with_doubt(&caller.service, wanted).await?;
-    let service = &caller.with_permit(Work::Lookup).await?;
+    let service = &caller.with_permit(Work::Stating).await?;
     let (mut query, mut provisional) = (
         StatementQuery { account, from, to: wanted.min(end), limit, is_from_end, reader: caller.broker },
         None,

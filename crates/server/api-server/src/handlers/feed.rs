@@ -2,8 +2,9 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
-use keelhaul_api_types as rpc;
+use keelhaul_api_types::{self as rpc, framing};
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_http_server::Traffic;
@@ -13,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::{
     broker_quota::Work,
     caller::{Caller, Form, KEY_CHECK_PERIOD},
-    entries::{Stretch, size_bytes},
+    entries::{Stamps, Stretch, size_bytes},
     follower::Follower,
     service::Service,
     vouching::ensure_current,
@@ -31,6 +32,50 @@ const BATCH_PERIOD_MIN: Duration = Duration::from_millis(16);
 /// About what it takes to show and send an entry, and only to send it.
 const ENTRY_COST: Duration = Duration::from_micros(2);
 const SENDING_COST: Duration = Duration::from_nanos(250);
+
+/// A batch in the form that its transport sends. Each entry is encoded as it is shown, while it is in the processor's cache.
+pub trait Batch: Default + Send + 'static {
+    fn push(&mut self, entry: rpc::LogEntry);
+    /// Adds the other fields of [`rpc::LogReply`].
+    #[must_use]
+    fn end(self, next: Seq, caught_up: Option<bool>) -> Self;
+}
+
+impl Batch for rpc::LogReply {
+    fn push(&mut self, entry: rpc::LogEntry) {
+        self.entries.push(entry);
+    }
+
+    fn end(self, next: Seq, caught_up: Option<bool>) -> Self {
+        Self { next: next.0, caught_up, ..self }
+    }
+}
+
+/// A message of gRPC, with its head.
+#[derive(smart_default::SmartDefault)]
+pub struct Message(#[default(vec![0; framing::HEAD_BYTES])] Vec<u8>);
+
+impl Batch for Message {
+    fn push(&mut self, entry: rpc::LogEntry) {
+        const ENTRIES_TAG: u32 = 1;
+        prost::encoding::message::encode(ENTRIES_TAG, &entry, &mut self.0);
+    }
+
+    fn end(mut self, next: Seq, caught_up: Option<bool>) -> Self {
+        self.0.extend(prost::Message::encode_to_vec(&rpc::LogReply::default().end(next, caught_up)));
+        let head = framing::head(self.0.len() - framing::HEAD_BYTES);
+        self.0[..head.len()].copy_from_slice(&head);
+        self
+    }
+}
+
+impl From<Message> for Bytes {
+    fn from(Message(mut bytes): Message) -> Self {
+        // Only its length counts against the listener's memory.
+        bytes.shrink_to_fit();
+        bytes.into()
+    }
+}
 
 /// How far a feed has come, and what it shows.
 #[derive(Clone)]
@@ -57,10 +102,9 @@ struct Feed {
 }
 
 /// Batches of entries without end, unless one is a failure. A batch may be empty, and then only shows progress.
-pub async fn open<T: Send + 'static>(
+pub async fn open<T: Batch>(
     caller: &Arc<Caller>,
     request: rpc::FeedRequest,
-    encode: fn(rpc::LogReply) -> T,
 ) -> Result<impl Stream<Item = Result<T, Failure>> + use<T>, Failure> {
     caller.ensure_kept(request.generation.as_deref(), request.from.saturating_sub(1)).await?;
     caller.memory.add(BATCH_BYTES_MAX)?;
@@ -82,8 +126,11 @@ pub async fn open<T: Send + 'static>(
     };
     feed.with_permit.ensure_informed(Seq(0)).await?;
     ensure_current(caller).await?;
-    let fetch =
-        Box::pin(fetch(Follower::new(&caller.service, caller.broker, request.marks), feed.cursor.next));
+    let fetch = Box::pin(fetch(
+        Follower::new(&caller.service, caller.broker, request.marks),
+        feed.cursor.next,
+        false,
+    ));
     Ok(stream::unfold(Some((feed, fetch)), move |state| async move {
         let (mut feed, mut fetching) = state?;
         if let Some(due) = feed.batch_due.take() {
@@ -93,13 +140,13 @@ pub async fn open<T: Send + 'static>(
             // The fetch outlives a heartbeat, as it would lose its place in the queues if it began again.
             let Ok((follower, stretch)) = timeout_at(feed.heartbeat_due, &mut fetching).await else {
                 let caught_up = (!feed.is_first_batch && feed.is_at_end().await).then_some(true);
-                break Ok(encode(rpc::LogReply { entries: Vec::new(), next: feed.cursor.next.0, caught_up }));
+                break Ok(T::default().end(feed.cursor.next, caught_up));
             };
             let batch = match stretch {
-                Ok(stretch) => Ok(feed.take_batch(stretch, encode).await),
+                Ok(stretch) => Ok(feed.take_batch(stretch).await),
                 Err(failure) => Err(failure),
             };
-            fetching.set(self::fetch(follower, feed.cursor.next));
+            fetching.set(self::fetch(follower, feed.cursor.next, feed.cursor.is_behind));
             if !batch.as_ref().is_ok_and(|&(_, count)| count == 0) || Instant::now() >= feed.heartbeat_due {
                 break batch.map(|(batch, _)| batch);
             }
@@ -113,15 +160,22 @@ pub async fn open<T: Send + 'static>(
 
 /// The next entries, as soon as there are any, or none after a second.
 pub async fn next(caller: &Arc<Caller>, request: rpc::FeedRequest) -> Result<rpc::LogReply, Failure> {
-    let mut batches = pin!(open(caller, request, |batch| batch).await?);
+    let mut batches = pin!(open::<rpc::LogReply>(caller, request).await?);
     let mut next = async || batches.next().await.expect("only a failure ends a feed");
     // A feed's first batch comes at once, with entries or without.
     let first = next().await?;
     if first.entries.is_empty() { next().await } else { Ok(first) }
 }
 
-async fn fetch(mut follower: Follower, seq: Seq) -> (Follower, Result<Arc<Stretch>, Failure>) {
+async fn fetch(
+    mut follower: Follower,
+    seq: Seq,
+    is_behind: bool,
+) -> (Follower, Result<Arc<Stretch>, Failure>) {
     let stretch = follower.stretch_with(seq).await;
+    if is_behind && let Ok(stretch) = &stretch {
+        follower.read_ahead(stretch);
+    }
     (follower, stretch)
 }
 
@@ -137,27 +191,19 @@ impl Feed {
     }
 
     /// Gives the next batch, and the number of its entries.
-    async fn take_batch<T: Send + 'static>(
-        &mut self,
-        stretch: Arc<Stretch>,
-        encode: fn(rpc::LogReply) -> T,
-    ) -> (T, usize) {
+    async fn take_batch<T: Batch>(&mut self, stretch: Arc<Stretch>) -> (T, usize) {
         let mut bulk = None;
         if self.cursor.is_behind {
             self.has_room_for_bulk =
                 self.has_room_for_bulk || self.caller.memory.add(BULK_BYTES_MAX - BATCH_BYTES_MAX).is_ok();
             let (cursor, stretch) = (self.cursor.clone(), stretch.clone());
             if self.has_room_for_bulk {
-                bulk = self
-                    .caller
-                    .quota
-                    .compute_if_idle(move || cursor.take(stretch, BULK_BYTES_MAX, encode))
-                    .await;
+                bulk = self.caller.quota.compute_if_idle(move || cursor.take(stretch, BULK_BYTES_MAX)).await;
             }
         }
         let is_bulk = bulk.is_some();
         let (batch, count, cursor) =
-            bulk.unwrap_or_else(|| self.cursor.clone().take(stretch, BATCH_BYTES_MAX, encode));
+            bulk.unwrap_or_else(|| self.cursor.clone().take(stretch, BATCH_BYTES_MAX));
         self.cursor = cursor;
         if count > 0 && self.caller.service.live_log().ends_before(self.cursor.next) {
             self.batch_due = Some(Instant::now() + BATCH_PERIOD_MIN);
@@ -171,13 +217,8 @@ impl Feed {
 
 impl Cursor {
     /// Takes entries from this stretch, and from those that follow it and are at hand. It also gives their number.
-    fn take<T>(
-        mut self,
-        mut stretch: Arc<Stretch>,
-        bytes_max: usize,
-        encode: fn(rpc::LogReply) -> T,
-    ) -> (T, usize, Self) {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+    fn take<T: Batch>(mut self, mut stretch: Arc<Stretch>, bytes_max: usize) -> (T, usize, Self) {
+        let (mut batch, mut count, mut bytes, mut stamps) = (T::default(), 0, 0, Stamps::default());
         while bytes < bytes_max {
             let Some(seq) = stretch.next_in_feed(self.broker, self.next, self.with_marks) else {
                 self.next = stretch.end();
@@ -186,13 +227,18 @@ impl Cursor {
                 continue;
             };
             // Others may be waiting to add to the directory.
-            let entry = stretch.show(seq, self.broker, self.form, &self.service.directory().known());
-            bytes += size_bytes(&entry);
-            entries.push(entry);
+            let entry = stretch.show_next(
+                seq,
+                self.broker,
+                self.form,
+                &self.service.directory().known(),
+                &mut stamps,
+            );
+            (count, bytes) = (count + 1, bytes + size_bytes(&entry));
+            batch.push(entry);
             self.next = Seq(seq.0 + 1);
         }
         self.is_behind = bytes >= BATCH_BYTES_MAX;
-        let count = entries.len();
-        (encode(rpc::LogReply { entries, next: self.next.0, caught_up: None }), count, self)
+        (batch.end(self.next, None), count, self)
     }
 }

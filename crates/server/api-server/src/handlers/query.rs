@@ -1,12 +1,13 @@
 //! Queries of balances: of whole accounts, of some of their assets, or page by page.
 
+use bytes::Bytes;
 use keelhaul_api_types as rpc;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     results::{
         Read, ReadResult, VENUE_QUERY_ACCOUNTS_MAX,
-        balances::{BalanceQuery, QUERY_ASSETS_MAX, balances_max},
+        balances::{BalanceQuery, Balances, QUERY_ASSETS_MAX, balances_max},
     },
 };
 
@@ -17,6 +18,32 @@ use super::{
 use crate::{broker_quota::Work, caller::Caller};
 
 const QUERY_ACCOUNTS_MAX: usize = 10_000;
+
+/// A reply whose balances are still as the resolver sent them. To put them in maps costs more than to encode them.
+pub struct Found {
+    seq: Seq,
+    accounts: Vec<(rpc::AccountBalances, Balances)>,
+}
+
+impl Found {
+    pub fn reply(&self) -> rpc::QueryReply {
+        let whole = |(account, balances): &(rpc::AccountBalances, _)| rpc::AccountBalances {
+            balances: numbers(balances).collect(),
+            ..account.clone()
+        };
+        rpc::QueryReply { seq: self.seq.0, accounts: self.accounts.iter().map(whole).collect() }
+    }
+
+    /// The reply as a message of gRPC.
+    pub fn encode(&self) -> Bytes {
+        let accounts = self.accounts.iter().map(|(account, balances)| (account, numbers(balances)));
+        rpc::QueryReply::encode_from(self.seq.0, accounts)
+    }
+}
+
+fn numbers(balances: &Balances) -> impl Iterator<Item = (u32, u64)> {
+    balances.iter().map(|(asset, amount)| (asset.0, amount.0))
+}
 
 fn too_large(broker: BrokerId) -> Failure {
     Code::TooLarge.because(format_args!(
@@ -48,7 +75,7 @@ fn checked(broker: BrokerId, request: &rpc::QueryRequest) -> Result<BalanceQuery
     })
 }
 
-pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::QueryReply, Failure> {
+pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<Found, Failure> {
     caller.ensure_kept(request.generation.as_deref(), request.min_seq.unwrap_or(0)).await?;
     let (broker, query) = (caller.broker, checked(caller.broker, &request)?);
     caller.expect_items(request.accounts.len())?;
@@ -69,19 +96,20 @@ pub async fn query(caller: &Caller, request: rpc::QueryRequest) -> Result<rpc::Q
     }
     // A balance is two numbers, in a map.
     caller.expect_items(balance_count / 4)?;
-    let item_count = places.len() + balance_count / 4;
+    let item_count = places.iter().map(|&(_, place)| 1 + pages[place].reserved.len() / 4).sum();
     let show = move |(account, place): (u32, usize)| {
         let page = &pages[place];
         if broker != BrokerId::VENUE && page.record.is_none_or(|record| record.broker != broker) {
             return Err(not_carried(account));
         }
-        Ok(rpc::AccountBalances {
+        let shown = rpc::AccountBalances {
             account,
-            balances: page.balances.iter().map(|(asset, amount)| (asset.0, amount.0)).collect(),
+            balances: Default::default(),
             reserved: has_reservations.then(|| rpc::Amounts { amounts: by_asset(&page.reserved) }),
             next: page.balances.iter().next_back().filter(|_| page.has_more).map(|(asset, _)| asset.0),
-        })
+        };
+        Ok((shown, page.balances.clone()))
     };
     let accounts = build(caller, item_count, move || places.into_iter().map(show).collect()).await?;
-    Ok(rpc::QueryReply { seq: seq.0, accounts })
+    Ok(Found { seq, accounts })
 }

@@ -1,6 +1,7 @@
 //! From a request in any of its three forms to a checked, packed submission; and from results back.
 
 use std::{
+    cell::Cell,
     fmt::Write,
     time::{Duration, Instant},
 };
@@ -38,6 +39,15 @@ const QUICK_TYPED_PARTS_MAX: usize = 1_024;
 const QUICK_PACKED_BYTES_MAX: usize = 256 << 10;
 /// No more than this is decoded as one transaction, since a list takes ten times as much in memory.
 const TRANSACTION_BYTES_MAX: usize = 4 * keelhaul_rules::limits::MODULE_BYTES_MAX;
+/// Most outcomes are a status and an amount in fewer bytes.
+const OUTCOME_BYTES_USUAL: usize = 6;
+/// A longer request takes the buffer with it, so that what a thread keeps needs no budget.
+const KEPT_PACKER_BYTES_MAX: usize = 16 << 10;
+
+thread_local! {
+    /// It is empty between two requests. A new one would grow several times for each, into memory that is in no cache.
+    static PACKER: Cell<Packer<Transaction>> = Cell::default();
+}
 
 /// A request whose form and permissions are in order.
 pub struct CheckedRequest {
@@ -215,7 +225,7 @@ fn check_and_pack(
     if transactions.size_hint().0 > REQUEST_TRANSACTIONS_MAX {
         return Err(too_large());
     }
-    let (mut packer, mut level, mut warning) = (Packer::default(), FeatureLevel::FIRST, None);
+    let (mut packer, mut level, mut warning) = (PACKER.take(), FeatureLevel::FIRST, None);
     let (mut demands, mut notes) = (Demands::default(), NotesPacker::default());
     for (index, transaction) in transactions.enumerate() {
         let (transaction, note) = transaction.map_err(|fault| malformed(index, &fault))?;
@@ -240,7 +250,10 @@ fn check_and_pack(
         packer.push(&transaction);
         notes.push(note.borrowed());
     }
-    let (mut transactions, mut notes) = (packer.take(), notes.take());
+    let is_small = packer.size_bytes() <= KEPT_PACKER_BYTES_MAX;
+    let (mut transactions, mut notes) =
+        (if is_small { packer.take_copy() } else { packer.take() }, notes.take());
+    PACKER.set(packer);
     if transactions.bytes().len() + notes.bytes().len() > REQUEST_BYTES_MAX {
         return Err(too_large());
     }
@@ -339,13 +352,13 @@ pub fn acknowledge(results: &Results, provenance: &Provenance, packed: bool) -> 
     let (timing, replayed) = (provenance.timing.map(timing_message), provenance.is_replayed);
     if packed {
         let runs = results.chunk_by(|before, after| before.0.0 + 1 == after.0.0).map(|run| {
-            let mut outcomes = Packer::default();
-            run.iter().for_each(|(_, outcome)| outcomes.push(outcome));
+            let mut outcomes = Vec::with_capacity(run.len() * OUTCOME_BYTES_USUAL);
+            run.iter().for_each(|(_, outcome)| Packer::encode_onto(&mut outcomes, outcome));
             PackedResults {
                 first: run[0].0.0,
                 count: run.len() as u32,
                 reasons: reasons(run[0].0, run.len()).collect(),
-                outcomes: outcomes.take().bytes().clone(),
+                outcomes: outcomes.into(),
             }
         });
         return SubmitReply { packed: runs.collect(), timing, replayed, ..SubmitReply::default() };

@@ -10,12 +10,17 @@ use axum::{
 };
 use futures_util::StreamExt;
 use keelhaul_api_types as rpc;
-use keelhaul_protocol::api::{Code, Failure};
+use keelhaul_clearing::Seq;
+use keelhaul_protocol::api::Code;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::input::Parameters;
-use crate::{caller::Caller, error_response::ErrorResponse, handlers};
+use crate::{
+    caller::Caller,
+    error_response::ErrorResponse,
+    handlers::{self, feed::Batch},
+};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -52,7 +57,7 @@ pub async fn feed_events(
             last.ok_or_else(malformed)?.saturating_add(1)
         }
     };
-    let batches = handlers::feed::open(
+    let batches = handlers::feed::open::<Events>(
         &caller,
         rpc::FeedRequest {
             from,
@@ -60,10 +65,10 @@ pub async fn feed_events(
             marks: start.marks.unwrap_or(false),
             generation: start.generation,
         },
-        |batch| events(Ok(batch)),
     );
-    let body =
-        batches.await?.map(|batch| Ok::<_, Infallible>(batch.unwrap_or_else(|failure| events(Err(failure)))));
+    let text =
+        |batch: Result<Events, _>| batch.map_or_else(|failure| format!(": {failure}\n\n").into(), |it| it.0);
+    let body = batches.await?.map(move |batch| Ok::<Vec<u8>, Infallible>(text(batch)));
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-store")];
     // Without this, nginx holds events back until it has a buffer full.
     let unbuffered = [("x-accel-buffering", "no")];
@@ -71,22 +76,23 @@ pub async fn feed_events(
 }
 
 /// A whole batch goes out in one write. Whatever is not an entry is a comment, so that every event is one.
-fn events(batch: Result<rpc::LogReply, Failure>) -> Vec<u8> {
-    let write = || {
-        let mut text = Vec::new();
-        match batch {
-            Ok(batch) if batch.caught_up() => writeln!(text, ": next {}\n: caught up\n", batch.next)?,
-            Ok(batch) if batch.entries.is_empty() => writeln!(text, ": next {}\n", batch.next)?,
-            Ok(batch) => {
-                for entry in &batch.entries {
-                    write!(text, "id: {}\ndata: ", entry.seq)?;
-                    serde_json::to_writer(&mut text, entry)?;
-                    text.extend_from_slice(b"\n\n");
-                }
-            }
-            Err(failure) => writeln!(text, ": {failure}\n")?,
+#[derive(Default)]
+struct Events(Vec<u8>);
+
+const IN_MEMORY: &str = "writing to memory cannot fail";
+
+impl Batch for Events {
+    fn push(&mut self, entry: rpc::LogEntry) {
+        write!(self.0, "id: {}\ndata: ", entry.seq).expect(IN_MEMORY);
+        serde_json::to_writer(&mut self.0, &entry).expect(IN_MEMORY);
+        self.0.extend_from_slice(b"\n\n");
+    }
+
+    fn end(mut self, next: Seq, caught_up: Option<bool>) -> Self {
+        if self.0.is_empty() {
+            let remark = if caught_up == Some(true) { ": caught up\n" } else { "" };
+            write!(self.0, ": next {}\n{remark}\n", next.0).expect(IN_MEMORY);
         }
-        std::io::Result::Ok(text)
-    };
-    write().expect("writing to memory cannot fail")
+        self
+    }
 }

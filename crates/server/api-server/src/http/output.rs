@@ -12,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use keelhaul_api_types as rpc;
 use serde::Serialize;
 
-use crate::{caller::Caller, entries::LazyEntries, error_response::ErrorResponse};
+use crate::{caller::Caller, entries::LazyEntries, error_response::ErrorResponse, handlers::query::Found};
 
 /// What a handler gives.
 pub trait Reply {
@@ -22,6 +22,12 @@ pub trait Reply {
 impl<T: Serialize + Send + 'static> Reply for T {
     async fn respond(self, caller: &Arc<Caller>) -> Result<Response, ErrorResponse> {
         Ok(caller.encode(self, |reply| Json(reply).into_response()).await?)
+    }
+}
+
+impl Reply for Found {
+    async fn respond(self, caller: &Arc<Caller>) -> Result<Response, ErrorResponse> {
+        Ok(caller.encode(self, |found| Json(found.reply()).into_response()).await?)
     }
 }
 

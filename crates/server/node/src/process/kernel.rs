@@ -30,6 +30,15 @@ pub fn tune_for(role: Role) {
     }
 }
 
+/// A message touches dozens of pages that belong to its connection alone. With so many brokers the processor has forgotten
+/// where those are by the next one, and huge pages save a gateway more than their stops cost it.
+pub fn allow_huge_pages_for_many_brokers(broker_count: usize) {
+    const MANY_BROKERS: usize = 400;
+    if broker_count == MANY_BROKERS {
+        _ = rustix::thread::disable_transparent_huge_pages(false);
+    }
+}
+
 /// The state asks for huge pages itself, and has other threads touch them first. The allocator's would stop the thread
 /// that executes, so it is told to ask for no more, and what it has mapped already is exempted.
 #[expect(unsafe_code, reason = "the allocator's options have only a C interface, and advice has no safe one")]

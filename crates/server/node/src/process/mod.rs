@@ -153,6 +153,8 @@ fn budgets(config: &Config) -> anyhow::Result<Budgets> {
         threads: (cores() - usize::from(is_resident_alone)).min(threads_max),
         is_resident_alone,
         anonymous_connections: GATEWAY_ANONYMOUS_CONNECTIONS,
+        #[cfg(target_os = "linux")]
+        note_owners: kernel::allow_huge_pages_for_many_brokers,
         ..usual
     };
     Ok(if config.name.role == Role::Gateway { gateways } else { usual })

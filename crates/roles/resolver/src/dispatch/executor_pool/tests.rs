@@ -28,7 +28,7 @@ fn executor(index: u16) -> NodeId {
 fn pool(second_site: Site) -> ExecutorPool {
     let topology = Topology { shards: 1, sites: [(executor(1), second_site)].into(), ..Topology::default() };
     let mut pool = ExecutorPool::new(RESOLVER, &topology);
-    let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(0)), is_stalled: false };
+    let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(0)), is_stalled: false, threads: 1 };
     (0..2).for_each(|index| pool.on_status(executor(index), status, Time::ZERO));
     pool.review(&mut Silent);
     pool
@@ -116,10 +116,24 @@ fn a_hedge_goes_to_the_executor_that_was_heard_last() {
 fn executors_whose_shards_stand_still_in_different_places_are_all_used() {
     let mut pool = pool(Site(0));
     for (index, head) in [(0, 1_000), (1, 990)] {
-        let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(head)), is_stalled: true };
+        let status =
+            ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(head)), is_stalled: true, threads: 1 };
         pool.on_status(executor(index), status, Time::ZERO);
     }
     pool.best_heads = [Seq(1_000); 2];
     pool.review(&mut Silent);
     assert_eq!(pool.usable(), 2);
+}
+
+#[test]
+fn an_executor_of_many_threads_takes_twice_as_many_chunks() {
+    let mut pool = pool(Site(0));
+    let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(0)), is_stalled: false, threads: 4 };
+    pool.on_status(executor(1), status, Time::ZERO);
+    let mut taken = [0, 0];
+    while let Some(picked) = pick(&pool) {
+        pool.book(picked, COST, true, Time::ZERO);
+        taken[usize::from(picked.index)] += 1;
+    }
+    assert_eq!((taken, pool.room()), ([2, 4], 6));
 }

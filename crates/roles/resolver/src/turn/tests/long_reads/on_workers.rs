@@ -148,6 +148,26 @@ fn workers_show_all_of_an_account_without_a_drain() {
 }
 
 #[test]
+fn a_dry_run_of_a_payment_sees_the_balance_as_of_one_transaction() {
+    let (sweep, mut amounts) = (r#"{"op":"sweep","from":10,"to":900,"asset":1,"keep":0}"#, Vec::new());
+    Venue::busy().read_often(
+        0,
+        // A reader has one dry run under way at a time.
+        |turn| if turn % 3 == 0 { Read::DryRun([parse(sweep)].iter().collect(), false) } else { query([10]) },
+        |read, found, (seq, serial)| {
+            if matches!(read, Read::Balances(_)) {
+                return assert_balances(read, found, (seq, serial));
+            }
+            let (_, balances) = serial.state().holdings(AccountId(10)).unwrap();
+            let amount = found.unwrap_dry_run()[0].outcome.amount;
+            assert_eq!(balances[0], (AssetId(1), amount));
+            amounts.push(amount);
+        },
+    );
+    assert_ne!(amounts.first(), amounts.last());
+}
+
+#[test]
 fn reads_of_the_whole_state_share_their_drains() {
     let (mut venue, mut states) = (Venue::busy(), std::collections::BTreeSet::new());
     let began = venue.gateway.now.get();
