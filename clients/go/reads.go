@@ -87,37 +87,46 @@ func (c *Client) DryRun(ctx context.Context, txs ...*pb.Transaction) (*pb.Submit
 	return pb.NewKeelhaulClient(reader{c.gateways}).Submit(ctx, &pb.SubmitRequest{Txs: txs, DryRun: proto.Bool(true)})
 }
 
-// Statement gives all the pages of a statement. Each opens with the balances that the one before closed with, unless
-// the account was with another broker in between.
+// Statement gives all the pages of a statement, in the request's order. Each opens with the balances that the next older
+// one closed with, unless the account was with another broker in between.
 func (c *Client) Statement(ctx context.Context, whole *pb.StatementRequest) iter.Seq2[*pb.Statement, error] {
 	return func(yield func(*pb.Statement, error) bool) {
-		request, last := proto.CloneOf(whole), whole.To
-		var returnsAt uint64
-		for {
+		isNewestFirst := whole.GetOrder() == "newest"
+		// The last of these is read next.
+		unread := []*pb.StatementRequest{proto.CloneOf(whole)}
+		for len(unread) > 0 {
+			request := unread[len(unread)-1]
 			page, err := c.GetStatement(ctx, request)
 			request.Generation = nil
 			var refusal *Error
-			if errors.As(err, &refusal) && refusal.Code == "forbidden" && refusal.Next > 0 && returnsAt == 0 {
-				request.To, returnsAt = proto.Uint64(refusal.Next-1), refusal.Next
+			if errors.As(err, &refusal) && refusal.Code == "forbidden" && refusal.Next > 0 {
+				first, before, returnsAt := proto.CloneOf(request), refusal.Next-1, refusal.Next
+				if isNewestFirst {
+					first.From, request.To = &returnsAt, &before
+				} else {
+					first.To, request.From = &before, &returnsAt
+				}
+				unread = append(unread, first)
 				continue
 			}
-			if !yield(page, err) || err != nil || page.Next == nil && returnsAt == 0 {
+			if !yield(page, err) || err != nil {
 				return
 			}
-			if last == nil {
+			switch {
+			case page.Next == nil:
+				unread = unread[:len(unread)-1]
+			case isNewestFirst:
+				request.To = page.Next
+			case request.To != nil:
+				request.From = page.Next
+			default:
 				// The end is fixed, or the statement of a busy account would never reach it.
 				latest, err := c.Query(ctx, &pb.QueryRequest{})
 				if err != nil {
 					yield(nil, err)
 					return
 				}
-				last = &latest.Seq
-			}
-			if request.From = page.Next; page.Next == nil {
-				request.From, returnsAt = proto.Uint64(returnsAt), 0
-			}
-			if returnsAt == 0 {
-				request.To = last
+				request.From, request.To = page.Next, &latest.Seq
 			}
 		}
 	}

@@ -107,6 +107,18 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 			pages, lines, closing = pages+1, lines+len(page.Lines), page.Closing[1]
 		}
 		say(pages, lines, closing)
+	case "lines":
+		var seqs []any
+		request := &pb.StatementRequest{Account: uint32(number(words[0])), Order: &words[1], Limit: proto.Uint64(number(words[2]))}
+		for page, err := range client.Statement(ctx, request) {
+			if err != nil {
+				return err
+			}
+			for _, line := range page.Lines {
+				seqs = append(seqs, line.Seq)
+			}
+		}
+		say(seqs...)
 	case "why":
 		if err := obey(client, words[0], words[1:], say); err != nil {
 			say(strings.Join(strings.Fields(err.Error()), " "))

@@ -12,6 +12,7 @@
 //! | `balance ACCOUNT` | the amount |
 //! | `part ACCOUNT ASSET AFTER LIMIT ONLY`, with 0 for an option that is left out | the amount, or `unread` |
 //! | `statement ACCOUNT` | the number of pages, the number of lines, and the closing balance |
+//! | `lines ACCOUNT ORDER LIMIT` | the sequence number of each line of its statement; Go and Java only |
 //! | `book SEQ SYMBOL` | as of that transaction: the number of accounts, the sum of all balances, and that of the asset's |
 //! | `feed SEQ [GENERATION]` | each entry's sequence number, without end |
 //! | `generation` | the name of the generation that last answered |

@@ -42,3 +42,30 @@ async fn each_client_gives_every_stretch_of_an_account_that_left_and_came_back()
         assert_eq!(client.ask("statement 5").await, format!("3 3 {}", FUNDS + 4), "{:?}", client.language);
     }
 }
+
+/// Only these two take an order and go through the pages.
+#[tokio::test(flavor = "multi_thread")]
+async fn go_and_java_give_each_line_of_a_statement_once_in_either_order() {
+    Language::all();
+    let venue = Venue::start(1, false);
+    let mut txs = vec![json!({"op": "set_feature_level", "by": 0, "level": 2})];
+    let mut seqs = Vec::new();
+    for broker in [1, 2, 1, 2, 1] {
+        txs.push(json!({"op": "set_account", "by": 0, "account": 5, "broker": broker}));
+        for _ in 0..5 {
+            txs.push(json!({"op": "issue", "by": 0, "asset": 1, "first": 5, "amount": 1}));
+            seqs.extend((broker == 1).then(|| (SET_UP + txs.len() as u64).to_string()));
+        }
+    }
+    venue.submit(&txs);
+    let clients = start_all(&venue.manifest);
+    for client in clients.iter().filter(|it| matches!(it.language, Language::Go | Language::Java)) {
+        for limit in [1, 2, 100] {
+            let oldest = client.ask(format!("lines 5 oldest {limit}")).await;
+            let oldest = Vec::from_iter(oldest.split(' '));
+            assert_eq!(oldest[1..], seqs, "{:?}, after the line that funded it", client.language);
+            let newest = client.ask(format!("lines 5 newest {limit}")).await;
+            assert_eq!(Vec::from_iter(newest.rsplit(' ')), oldest, "{:?}", client.language);
+        }
+    }
+}

@@ -73,7 +73,8 @@ impl Client {
         call!(self, SLOW_CALL_HEDGE_DELAY, find_reference, request)
     }
 
-    /// One page of an account's statement. If it has a `next`, ask again with that as `from`.
+    /// One page of an account's statement. If it has a `next`, ask again with that as `from`, or if the order is `newest`
+    /// as `to`.
     pub async fn statement(&self, request: rpc::StatementRequest) -> Result<rpc::Statement, Failure> {
         call!(self, SLOW_CALL_HEDGE_DELAY, get_statement, request)
     }

@@ -86,6 +86,13 @@ public class Driver {
                 int lines = pages.stream().mapToInt(Statement::getLinesCount).sum();
                 say.accept(pages.size() + " " + lines + " " + pages.get(pages.size() - 1).getClosingOrThrow(1));
             }
+            case "lines" -> {
+                var seqs = new ArrayList<String>();
+                var request = StatementRequest.newBuilder().setAccount(Integer.parseInt(words[2]));
+                request.setOrder(words[3]).setLimit(Long.parseLong(words[4]));
+                client.statement(request.build(), page -> page.getLinesList().forEach(line -> seqs.add("" + line.getSeq())));
+                say.accept(String.join(" ", seqs));
+            }
             case "why" -> {
                 try {
                     obey(client, Arrays.copyOfRange(words, 1, words.length), say);

@@ -1,6 +1,7 @@
 package keelhaul;
 
 import io.grpc.MethodDescriptor;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -123,29 +124,35 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Gives all the pages of a statement. Each opens with the balances that the one before closed with, unless the
-     * account was with another broker in between.
+     * Gives all the pages of a statement, in the request's order. Each opens with the balances that the next older one
+     * closed with, unless the account was with another broker in between.
      */
     public void statement(StatementRequest request, Consumer<Statement> pages) throws Refused {
-        StatementRequest.Builder rest = request.toBuilder();
-        while (true) {
+        boolean isNewestFirst = request.getOrder().equals("newest");
+        var unread = new ArrayDeque<StatementRequest>(List.of(request));
+        while (!unread.isEmpty()) {
+            StatementRequest asked = unread.pop();
+            StatementRequest.Builder rest = asked.toBuilder().clearGeneration();
+            Statement page;
             try {
-                Statement page = read(KeelhaulGrpc.getGetStatementMethod(), rest.build());
-                pages.accept(page);
-                if (!page.hasNext()) {
-                    return;
-                }
-                rest.setFrom(page.getNext()).clearGeneration();
+                page = read(KeelhaulGrpc.getGetStatementMethod(), asked);
             } catch (Refused refusal) {
                 if (!refusal.code().equals("forbidden") || refusal.next() == 0) {
                     throw refusal;
                 }
-                statement(rest.clearGeneration().clone().setTo(refusal.next() - 1).build(), pages);
-                rest.setFrom(refusal.next());
+                StatementRequest older = rest.clone().setTo(refusal.next() - 1).build();
+                StatementRequest newer = rest.setFrom(refusal.next()).build();
+                unread.push(isNewestFirst ? older : newer);
+                unread.push(isNewestFirst ? newer : older);
+                continue;
             }
-            if (!rest.hasTo()) {
-                // The end is fixed, or the statement of a busy account would never reach it.
-                rest.setTo(read(KeelhaulGrpc.getQueryMethod(), QueryRequest.getDefaultInstance()).getSeq());
+            pages.accept(page);
+            if (page.hasNext()) {
+                if (!isNewestFirst && !rest.hasTo()) {
+                    // The end is fixed, or the statement of a busy account would never reach it.
+                    rest.setTo(read(KeelhaulGrpc.getQueryMethod(), QueryRequest.getDefaultInstance()).getSeq());
+                }
+                unread.push((isNewestFirst ? rest.setTo(page.getNext()) : rest.setFrom(page.getNext())).build());
             }
         }
     }
