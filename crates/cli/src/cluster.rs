@@ -233,6 +233,12 @@ impl PaymentArgs {
         })
     }
 
+    /// Whether an earlier run with this `--id` was applied.
+    pub async fn is_repeat(&self, client: &Client) -> Result<bool, Failure> {
+        let Some(id) = self.request_id else { return Ok(false) };
+        Ok(if_seen(client.request_entries(id).await)?.is_some())
+    }
+
     fn note(&self) -> Note<&str> {
         Note::new(self.own_reference.as_deref(), self.memo.as_deref())
     }
@@ -262,6 +268,14 @@ impl PaymentArgs {
                 return results.map_err(|failure| with_advice(id, failure));
             }
         }
+    }
+}
+
+/// What a lookup found. Another broker's account is `forbidden` once it holds nothing that is this key's business.
+pub fn if_seen<T>(answer: Result<T, Failure>) -> Result<Option<T>, Failure> {
+    match answer {
+        Err(failure) if matches!(failure.code, Code::NotFound | Code::Forbidden) => Ok(None),
+        answer => answer.map(Some),
     }
 }
 

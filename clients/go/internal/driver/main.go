@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"keelhaul.example/keelhaul"
 	"keelhaul.example/keelhaul/pb"
 )

@@ -103,8 +103,9 @@ fn read_from_genesis<'a>(
     names: &Names,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + use<'a>> {
     let mut level = FeatureLevel::FIRST;
-    let lines = names
-        .read_lines(open_input(path)?, path, BrokerId::VENUE, |claim, assets| claim.check(None, assets))?;
+    let lines = names.read_lines(open_input(path)?, path, Some(BrokerId::VENUE), |claim, assets| {
+        claim.check(None, assets)
+    })?;
     Ok(lines.map(move |line| {
         let line = line?;
         let checked =

@@ -1,11 +1,11 @@
 //! `keelhaul reservation`.
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Pledge, Ref};
-use keelhaul_client::rpc::ReservationRecord;
+use keelhaul_client::{Client, Failure, rpc::ReservationRecord};
 
 use crate::{
     amounts::{AmountArg, AssetArg, Catalog, Lookup, Measure},
-    cluster::PaymentArgs,
+    cluster::{PaymentArgs, if_seen},
     listing::Listing,
 };
 
@@ -89,13 +89,21 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
             ),
         Action::Release { named: named @ Named { account, reference }, amount } => cluster.submit_named(
             async |lookup| {
-                Ok(Operation::Release { account, reference, amount: named.part(lookup, amount).await? })
+                Ok(Operation::Release {
+                    account,
+                    reference,
+                    amount: named.part(&cluster, lookup, amount).await?,
+                })
             },
             |amount| format!("released {amount}"),
         ),
         Action::Capture { named: named @ Named { account, reference }, amount } => cluster.submit_named(
             async |lookup| {
-                Ok(Operation::Capture { account, reference, amount: named.part(lookup, amount).await? })
+                Ok(Operation::Capture {
+                    account,
+                    reference,
+                    amount: named.part(&cluster, lookup, amount).await?,
+                })
             },
             |amount| format!("captured {amount}"),
         ),
@@ -110,9 +118,10 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
 }
 
 impl Named {
-    /// An amount of it. A symbol must be that of its asset, unless it is gone, as it may be when a command is repeated.
+    /// An amount of it. A symbol must be that of its asset, unless an earlier run with this id may have used it up.
     async fn part(
         self,
+        cluster: &PaymentArgs,
         lookup: &mut Lookup<'_>,
         amount: Option<AmountArg>,
     ) -> anyhow::Result<Option<Amount>> {
@@ -121,16 +130,25 @@ impl Named {
             Some(AmountArg::Bare(number)) => return Ok(Some(Amount(number))),
             Some(amount) => amount,
         };
+        let asset = self.asset(lookup.client).await?.map(AssetArg::Id);
+        let holding = match lookup.holding(asset, &amount).await {
+            // Its `ref` has been used again since, for another asset.
+            Err(_) if cluster.is_repeat(lookup.client).await? => lookup.holding(None, &amount).await,
+            holding => holding,
+        };
+        Ok(Some(holding?.1))
+    }
+
+    async fn asset(self, client: &Client) -> Result<Option<AssetId>, Failure> {
         let mut after = None;
-        let asset = loop {
-            let page = lookup.client.reservations(self.account, after).await?;
+        while let Some(page) = if_seen(client.reservations(self.account, after).await)? {
             let found = page.reservations.iter().find(|it| it.r#ref == self.reference.0);
             after = page.next;
             if found.is_some() || after.is_none() {
-                break found.map(|it| AssetArg::Id(AssetId(it.asset)));
+                return Ok(found.map(|it| AssetId(it.asset)));
             }
-        };
-        Ok(Some(lookup.holding(asset, &amount).await?.1))
+        }
+        Ok(None)
     }
 }
 

@@ -50,7 +50,8 @@ pub struct Args {
     /// The file's name at the venue, such as payments-2027-01-04. Give every run of this file the same one
     #[arg(long, value_name = "NAME", required_unless_present = "close")]
     stream: Option<String>,
-    /// With the venue's key: use this broker's stream, or with 0 the venue's. Required if the first line is a broker's
+    /// With the venue's key: use this broker's stream, or with 0 the venue's. Required if the first line is a broker's,
+    /// if a row does not say whose it is, and with --close
     #[arg(long = "for", value_name = "BROKER")]
     owner: Option<u16>,
     /// Write each transaction's result here, as CSV if the name ends in .csv
@@ -111,27 +112,29 @@ async fn submit_file(
     status: &StatusReply,
 ) -> anyhow::Result<Tally> {
     // A line that is malformed or forbidden is best found before anything is sent.
-    let (survey, claims) = snapshot.survey(&target.stream, &names)?;
+    let (survey, claims) = snapshot.survey(target, &names)?;
     ensure_owner_is_stated(target, survey.first_by)?;
     levels::ensure_usable(client, status, &survey, snapshot.path).await?;
     check_claims(target, claims, &names.assets).await.with_context(|| snapshot.path.display().to_string())?;
-    snapshot.ensure_current(&survey, &target.stream, &names)?;
-    let lines = snapshot.lines(&target.stream, &names)?;
+    snapshot.ensure_current(&survey, target, &names)?;
+    let lines = snapshot.lines(target, &names)?;
     let tally =
         sender::apply(target, lines, None, Some(survey.count), args.results.as_deref(), names.clone())
             .await?;
     snapshot
-        .ensure_current(&survey, &target.stream, &names)
+        .ensure_current(&survey, target, &names)
         .context("the lines that were read at first are applied")?;
     Ok(tally)
 }
 
-/// A line that has been applied may have used its item up, so it is only compared with what was applied.
+/// A line that has been applied may have used its item up, so it is only compared with what was applied. Whatever its
+/// lookup gives, that cannot stop a second run.
 async fn check_claims(target: &Target, claims: Vec<Claim>, assets: &Catalog) -> anyhow::Result<()> {
     let (mut held, mut applied) = (Held::default(), 0);
     for claim in claims {
+        let mut check = async || claim.check(held.asset(&target.client, &claim).await?, assets);
         if claim.place > applied
-            && let Err(error) = claim.check(held.asset(&target.client, &claim).await?, assets)
+            && let Err(error) = check().await
         {
             // This is asked afterwards, since an earlier run's last request may yet be applied.
             applied = target.reach().await?.applied;
@@ -154,7 +157,7 @@ async fn submit_pipe(args: &Args, target: &Target, path: &Path, names: Names) ->
 fn ensure_owner_is_stated(target: &Target, first_by: Option<BrokerId>) -> anyhow::Result<()> {
     let by = first_by.unwrap_or(BrokerId::VENUE);
     ensure!(
-        target.is_owner_stated || by == BrokerId::VENUE,
+        target.owner.is_some() || by == BrokerId::VENUE,
         "the first line is broker {by}'s, so say whose file this is: --for {by} if that broker's key could send it too, or \
          --for 0 if it is the venue's own"
     );

@@ -5,9 +5,9 @@ use std::collections::{BTreeSet, HashMap, hash_map::Entry};
 
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{AccountId, AssetId, InstructionId, Operation, Ref};
-use keelhaul_client::{Client, Code, Failure};
+use keelhaul_client::{Client, Failure};
 
-use crate::amounts::Catalog;
+use crate::{amounts::Catalog, cluster::if_seen};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum OpenItem {
@@ -114,13 +114,13 @@ impl Held {
         match claim.item {
             OpenItem::Reservation(account, reference) => {
                 if let Entry::Vacant(place) = self.reservations.entry(account) {
-                    place.insert(if_found(reservations(client, account).await)?.unwrap_or_default());
+                    place.insert(if_seen(reservations(client, account).await)?.unwrap_or_default());
                 }
                 Ok(self.reservations[&account].get(&reference).copied())
             }
             OpenItem::Instruction(id) => {
                 if let Entry::Vacant(place) = self.instructions.entry(id) {
-                    place.insert(if_found(client.instruction(id).await)?.map(|it| AssetId(it.asset)));
+                    place.insert(if_seen(client.instruction(id).await)?.map(|it| AssetId(it.asset)));
                 }
                 Ok(self.instructions[&id])
             }
@@ -137,12 +137,5 @@ async fn reservations(client: &Client, account: AccountId) -> Result<HashMap<Ref
         if after.is_none() {
             return Ok(assets);
         }
-    }
-}
-
-fn if_found<T>(answer: Result<T, Failure>) -> Result<Option<T>, Failure> {
-    match answer {
-        Err(failure) if failure.code == Code::NotFound => Ok(None),
-        answer => answer.map(Some),
     }
 }

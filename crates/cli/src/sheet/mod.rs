@@ -62,13 +62,14 @@ pub struct Names {
 }
 
 impl Names {
-    /// The transactions of a file, as CSV if its name says so, and otherwise as JSON Lines. A row without `by` is `owner`'s.
+    /// The transactions of a file, as CSV if its name says so, and otherwise as JSON Lines. A row without `by` is `owner`'s,
+    /// and with no owner it is an error, unless only the venue may send it.
     /// What a row claims about an open item goes to `on_claim`, with the assets that are known by then.
     pub fn read_lines<'a>(
         &self,
         file: impl Read + 'a,
         path: &'a Path,
-        owner: BrokerId,
+        owner: Option<BrokerId>,
         on_claim: impl FnMut(Claim, &Catalog) -> anyhow::Result<()> + 'a,
     ) -> anyhow::Result<Box<dyn Iterator<Item = anyhow::Result<Line>> + 'a>> {
         if !is_csv(path) {

@@ -29,7 +29,7 @@ const DATE_FORMS: [&str; 7] =
 pub fn read<'a>(
     file: impl Read + 'a,
     mut names: Names,
-    owner: BrokerId,
+    owner: Option<BrokerId>,
     mut on_claim: impl FnMut(Claim, &Catalog) -> anyhow::Result<()> + 'a,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + 'a> {
     let mut rows = Rows::open(file, "op", |name| name == COMMON_REF || kind_of(name).is_some())?;
@@ -42,7 +42,7 @@ pub fn read<'a>(
             let (out, said) = (Vec::with_capacity(256), Vec::new());
             let mut translator = Translator { names: &names, notation: rows.notation, out, member: 0, said };
             translator.object(fields)?;
-            Ok((json::parse_noted(&translator.out, Some(owner))?, translator.said))
+            Ok((json::parse_noted(&translator.out, owner.or(Some(BrokerId::VENUE)))?, translator.said))
         };
         let cells = Vec::from_iter(rows.cells());
         let ((transaction, note), said) =
@@ -52,6 +52,13 @@ pub fn read<'a>(
             })?;
         if let Some(column) = spills::find(&rows, Fields(&cells), |fields| parse(fields).is_ok()) {
             bail!("{}: {}", rows.describe(column), spills::ADVICE);
+        }
+        if owner.is_none() && Fields(&cells).get("by").is_none() && !transaction.operation.is_venue_only() {
+            bail!(
+                "line {} has no `by`, so say whose file this is: --for BROKER if that broker's key could send it too, \
+                 or --for 0 if it is the venue's own",
+                rows.line
+            );
         }
         for claim in openings.add(&transaction.operation, &said, |column| rows.describe(column)) {
             on_claim(claim, &names.assets)?;

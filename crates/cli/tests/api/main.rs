@@ -29,6 +29,7 @@ mod proxies;
 mod queries;
 mod references;
 mod refusals;
+mod repeats;
 mod rules;
 mod sheets;
 mod stopping;

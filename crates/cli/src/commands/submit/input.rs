@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use keelhaul_clearing::{BrokerId, Packer, files};
 use keelhaul_protocol::log::StreamId;
 
-use super::levels::Levels;
+use super::{levels::Levels, target::Target};
 use crate::{
     output::open_input,
     sheet::{Claim, Names},
@@ -64,21 +64,21 @@ impl<'a> Snapshot<'a> {
     /// Reads it from the start.
     pub fn lines(
         &self,
-        stream: &StreamId,
+        target: &Target,
         names: &Names,
     ) -> anyhow::Result<impl Iterator<Item = Line> + use<'a>> {
-        let lines = names.read_lines(self.reading()?, self.path, stream.broker, |_, _| Ok(()))?;
-        Ok(permitted(lines, self.path, stream))
+        let lines = names.read_lines(self.reading()?, self.path, target.owner, |_, _| Ok(()))?;
+        Ok(permitted(lines, self.path, &target.stream))
     }
 
     /// Reads all of it, and gathers what it claims about open items.
-    pub fn survey(&self, stream: &StreamId, names: &Names) -> anyhow::Result<(Survey, Vec<Claim>)> {
+    pub fn survey(&self, target: &Target, names: &Names) -> anyhow::Result<(Survey, Vec<Claim>)> {
         let mut claims = Vec::new();
-        let lines = names.read_lines(self.reading()?, self.path, stream.broker, |claim, _| {
+        let lines = names.read_lines(self.reading()?, self.path, target.owner, |claim, _| {
             claims.push(claim);
             Ok(())
         })?;
-        let survey = Survey::of(permitted(lines, self.path, stream))?;
+        let survey = Survey::of(permitted(lines, self.path, &target.stream))?;
         Ok((survey, claims))
     }
 
@@ -87,14 +87,14 @@ impl<'a> Snapshot<'a> {
     }
 
     /// Fails if the file now begins with other transactions, so that what is applied is not what it says.
-    pub fn ensure_current(&self, survey: &Survey, stream: &StreamId, names: &Names) -> anyhow::Result<()> {
+    pub fn ensure_current(&self, survey: &Survey, target: &Target, names: &Names) -> anyhow::Result<()> {
         if stamp(self.path).is_none_or(|now| Some(now) == self.stamp) {
             return Ok(());
         }
         let mut file = open_input(self.path)?;
         file.seek(SeekFrom::Start(self.start))?;
         let now = names
-            .read_lines(file, self.path, stream.broker, |_, _| Ok(()))
+            .read_lines(file, self.path, target.owner, |_, _| Ok(()))
             .and_then(|lines| Survey::of(lines.take(survey.count as usize)));
         ensure!(
             now.is_ok_and(|now| now.contents == survey.contents),

@@ -6,21 +6,18 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_client::{Client, Code, Failure, rpc::StatusReply};
 use keelhaul_protocol::{log::StreamId, streams::owner_in_name};
 
 const BACKUP_POLL_PERIOD: Duration = Duration::from_millis(100);
-/// How many brokers' streams are looked at together.
-const LOOKUPS_MAX: usize = 256;
 
 pub struct Target {
     /// It uses the owner's streams.
     pub client: Client,
     pub stream: StreamId,
-    /// It is not if the venue's key has named no owner.
-    pub is_owner_stated: bool,
+    /// The stream's broker, unless the venue's key has named none.
+    pub owner: Option<BrokerId>,
 }
 
 /// How far a stream has come.
@@ -57,7 +54,7 @@ impl Target {
 
     fn of(client: &Client, owner: Option<BrokerId>, name: &str) -> Self {
         let stream = StreamId { broker: owner.unwrap_or(BrokerId::VENUE), name: name.to_owned() };
-        Self { client: client.with_streams_of(stream.broker), stream, is_owner_stated: owner.is_some() }
+        Self { client: client.with_streams_of(stream.broker), stream, owner }
     }
 
     pub async fn reach(&self) -> Result<Reach, Failure> {
@@ -68,10 +65,12 @@ impl Target {
 
     /// Gives the stream's next number to the transaction that closes it. Each request that a run gets in first costs a try.
     pub async fn close(&self, timeout: Duration) -> anyhow::Result<()> {
+        // To close the venue's unused stream in place of a broker's would say that a file's lines are all still to be sent.
+        ensure!(
+            self.owner.is_some(),
+            "say whose stream to close: --for BROKER, or --for 0 if it is the venue's own"
+        );
         let (deadline, mut reach) = (Instant::now() + timeout, self.reach().await?);
-        if !self.is_owner_stated && reach.applied == 0 {
-            self.ensure_no_broker_has_the_name().await?;
-        }
         while !reach.is_closed {
             ensure!(
                 Instant::now() < deadline,
@@ -98,21 +97,6 @@ impl Target {
             );
         }
         Ok(())
-    }
-
-    /// To close the venue's unused stream in place of a broker's would say that a file's lines are all still to be sent.
-    async fn ensure_no_broker_has_the_name(&self) -> anyhow::Result<()> {
-        let name = &self.stream.name;
-        let look = async |broker: u16| {
-            let target = Self::of(&self.client, Some(BrokerId(broker)), name);
-            ensure!(
-                target.reach().await?.applied == 0,
-                "broker {broker} has a stream called {name}, and the venue has none: say which to close with --for"
-            );
-            Ok(())
-        };
-        // A broker's key may be revoked, and `--for` needs none.
-        stream::iter(1..=u16::MAX).map(look).buffered(LOOKUPS_MAX).try_collect().await
     }
 
     /// Waits until the store has all that is sequenced by now.

@@ -45,9 +45,7 @@ async fn closing_changes_no_balance_at_any_level_and_the_log_can_be_replayed_and
             venue.broker(0, 0).submit("levels", u64::from(level) - 1, raise).await.unwrap();
         }
         for key in [0, 1] {
-            // Without an owner, the venue's key first looks at every broker's stream, which takes seconds.
-            let owner = if level == 1 { String::new() } else { format!(" --for {key}") };
-            assert!(venue.said(&format!("--close {level} --as {key}{owner}")).contains("0 lines"));
+            assert!(venue.said(&format!("--close {level} --as {key} --for {key}")).contains("0 lines"));
         }
     }
     for what in ["log", "results", "balances"] {
@@ -68,17 +66,15 @@ async fn closing_changes_no_balance_at_any_level_and_the_log_can_be_replayed_and
 }
 
 #[tokio::test]
-async fn the_venue_does_not_close_its_own_unused_stream_in_place_of_a_brokers() {
+async fn the_venue_closes_no_stream_until_it_says_whose() {
     let venue = Venue::funded().await;
     venue.write_payments(&[1]);
+    // A broker's run may have yet to apply its first line, so that no stream shows whose the name is.
+    assert!(venue.refusal(&submit("--close day")).contains("say whose stream to close"));
     venue.run(&submit("file --stream day --for 1"));
-    assert!(venue.refusal(&submit("--close day")).contains("broker 1 has a stream called day"));
+    assert!(venue.refusal(&submit("--close day")).contains("say whose stream to close"));
     assert!(venue.said("--close day --for 0").contains("0 lines"));
     assert!(venue.said("--close day --for 1").contains("1 lines"));
-
-    venue.write("keyless", &[r#"{"op":"transfer","by":700,"from":10,"to":11,"asset":1,"amount":1}"#]);
-    venue.run(&submit("keyless --stream night --for 700"));
-    assert!(venue.refusal(&submit("--close night")).contains("broker 700 has a stream called night"));
 }
 
 #[tokio::test]
