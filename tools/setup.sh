@@ -22,11 +22,16 @@ in_turn() {
 # install_package PACKAGE: installs a Debian package, or fails.
 install_package() {
     has apt-get || return
-    local as_root=()
+    local as_root=() apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=900)
     [ "$(id -u)" = 0 ] || as_root=(sudo)
     announce "the system package $1, with ${as_root[*]:+sudo }apt-get"
-    in_turn "${as_root[@]}" apt-get update -qq &&
-        in_turn "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$1"
+    # apt waits for the lock of its packages, but not for that of its lists.
+    local said deadline=$((SECONDS + 900))
+    until said=$(in_turn "${as_root[@]}" env LC_ALL=C "${apt[@]}" update 2>&1); do
+        [[ $said == *"Could not get lock"* ]] && ((SECONDS < deadline)) || { echo "$said" >&2; return 1; }
+        sleep 2
+    done
+    in_turn "${as_root[@]}" "${apt[@]}" install -y --no-install-recommends "$1"
 }
 
 # need COMMAND PACKAGE: installs the package unless the command is there.

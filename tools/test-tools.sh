@@ -29,3 +29,5 @@ need dpkg-shlibdeps dpkg-dev
 need make make
 need clang clang
 need wasm-ld lld
+
+tools/fetch-packages

@@ -37,8 +37,8 @@ impl Browser {
         command.args(["-c", r#"exec "$0" "$@" --remote-debugging-pipe 3<&0 4>&1 >&2"#]).arg(chromium);
         command.args(FLAGS.split(' ')).arg(format!("--user-data-dir={}", profile.path().display()));
         command.args(geteuid().is_root().then_some("--no-sandbox")).process_group(0);
-        let mut process =
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        // Its log joins the test's, which is shown on a failure.
+        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let messages = pieces(process.stdout.take().unwrap(), 0);
         let mut browser =
             Self { process, messages, session: None, calls: 0, complaints: Vec::new(), _profile: profile };
@@ -50,8 +50,15 @@ impl Browser {
         browser
     }
 
+    /// Waits until the page has loaded.
+    #[track_caller]
     pub fn visit(&mut self, url: &str) {
-        self.call("Page.navigate", json!({"url": url}));
+        let answer = self.call("Page.navigate", json!({"url": url}));
+        assert!(answer["frameId"].is_string() && answer["errorText"].is_null(), "{url} gave {answer}");
+        until(|| match self.evaluate("document.readyState") {
+            state if state == "complete" => Ok(()),
+            state => Err(format!("{url} is {state}")),
+        });
     }
 
     /// Lets it load pages from a test's own venue, whose authority it does not know.
@@ -104,14 +111,18 @@ impl Browser {
     #[track_caller]
     pub fn click(&mut self, selector: &str) {
         self.see_text(selector, "");
-        let aim = "found => { found.scrollIntoView(); const box = found.getBoundingClientRect(); \
-            return [box.x + box.width / 2, box.y + box.height / 2]; }";
-        let place = self.evaluate(&format!("({aim})({})", element(selector)));
+        let aim = "find => { const found = find(); found.scrollIntoView(); window.miss = 'nothing'; \
+            const judge = ({target}) => window.miss = find()?.contains(target) ? null : target.outerHTML; \
+            addEventListener('click', judge, {capture: true, once: true}); \
+            const box = found.getBoundingClientRect(); return [box.x + box.width / 2, box.y + box.height / 2]; }";
+        let place = self.evaluate(&format!("({aim})(() => {})", element(selector)));
         for kind in ["mousePressed", "mouseReleased"] {
             let event =
                 json!({"type": kind, "x": place[0], "y": place[1], "button": "left", "clickCount": 1});
             self.call("Input.dispatchMouseEvent", event);
         }
+        let miss = self.evaluate("window.miss");
+        assert!(miss.is_null(), "a click on {selector} landed on {miss}");
     }
 
     /// Types over whatever is in a field, and presses Enter.

@@ -59,7 +59,7 @@ pub fn run(file: ConfigFile, data_dir: &Path) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     kernel::tune_for(config.name.role);
     if config.shares_machine_with(&[Role::Gateway, Role::Sequencer, Role::Resolver]) {
-        keelhaul_disk::confine_background_work();
+        keelhaul_disk::confine_background_work(&config.venue);
     }
     if let Err(error) = crate::files::allow_many_open_files() {
         tracing::warn!(%error, "cannot raise the limit on open files");
