@@ -100,7 +100,9 @@ pub async fn run(client: Client, options: Options<'_>) -> anyhow::Result<()> {
         own.display()
     );
     let _locks = [lock(&own, options.report)?, lock(&inbox, options.report)?];
-    let state = State::open(&own, &outbox).with_context(|| format!("cannot open {}", own.display()))?;
+    let on_wait = || (options.report)(Event::Waiting { folder: &own });
+    let state =
+        State::open(&own, &outbox, on_wait).with_context(|| format!("cannot open {}", own.display()))?;
     let cursor = begin(&client, &state, options.broker).await.with_context(|| own.display().to_string())?;
     let mut desk = Desk { client, options, state, cursor, assets: None };
     let mut inbox = Inbox::new(&inbox);

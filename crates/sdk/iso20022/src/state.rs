@@ -8,11 +8,12 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     thread,
+    time::Duration,
 };
 
 use anyhow::Context;
 use keelhaul_clearing::{AccountId, Date, Deal, InstructionId, Transaction};
-use redb::{Database, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Database, DatabaseError, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{answers::Answer, request::Side};
@@ -21,6 +22,8 @@ const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("state-1");
 const CACHE_BYTES: usize = 64 << 20;
 /// A file system commits the syncs that wait together as one.
 const SYNCING_THREADS: usize = 16;
+/// The database cannot wait for its own lock.
+const LOCK_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 pub type Digest = [u8; 16];
 
@@ -106,17 +109,26 @@ pub struct State {
 }
 
 impl State {
-    /// The caller holds the folder's lock.
-    pub fn open(folder: &Path, outbox: &Path) -> anyhow::Result<Self> {
+    /// The caller holds the folder's lock. A killed copy loses its locks one by one, so it may still have the database's:
+    /// this then calls `on_wait`, and waits for that too.
+    pub fn open(folder: &Path, outbox: &Path, on_wait: impl FnOnce()) -> anyhow::Result<Self> {
         let (path, new, drafts) = (folder.join("state.redb"), folder.join("new.redb"), folder.join("drafts"));
         fs::create_dir_all(&drafts)?;
         if !path.try_exists()? {
-            File::create(&new)?;
+            // A killed copy may have left it half made, and locked.
+            _ = fs::remove_file(&new);
             drop(Database::create(&new)?);
             fs::rename(&new, &path)?;
             sync(folder)?;
         }
-        let database = Database::builder().set_cache_size(CACHE_BYTES).open(path)?;
+        let mut on_wait = Some(on_wait);
+        let database = loop {
+            match Database::builder().set_cache_size(CACHE_BYTES).open(&path) {
+                Err(DatabaseError::DatabaseAlreadyOpen) => on_wait.take().into_iter().for_each(|it| it()),
+                opened => break opened?,
+            }
+            thread::sleep(LOCK_POLL_PERIOD);
+        };
         Ok(Self { database, drafts, outbox: outbox.to_owned() })
     }
 
@@ -274,7 +286,7 @@ fn a_step_that_stops_before_its_commit_delivers_nothing_and_one_that_stops_after
     let (outbox, date) = (dir.path().join("out"), Date::default());
     let cursor = Cursor { broker: 1, position: 2, generation: None, number: 1, open_day: None, date };
     let answer = |text: &str| Answer { kind: "sese.024", xml: text.into(), cause: None };
-    let open = || State::open(dir.path(), &outbox).unwrap();
+    let open = || State::open(dir.path(), &outbox, || {}).unwrap();
     let restart_and_collect = || {
         open().step().unwrap();
         let take = |path: PathBuf| (fs::read_to_string(&path).unwrap(), fs::remove_file(path).unwrap()).0;
@@ -290,4 +302,12 @@ fn a_step_that_stops_before_its_commit_delivers_nothing_and_one_that_stops_after
     fs::create_dir(&outbox).unwrap();
     assert_eq!(restart_and_collect(), ["kept"]);
     assert!(restart_and_collect().is_empty());
+}
+
+#[test]
+fn a_copy_takes_over_from_one_that_has_lost_the_folders_lock_but_not_yet_the_databases() {
+    let dir = tempfile::tempdir().unwrap();
+    let _killed_as_it_began = Database::create(dir.path().join("new.redb")).unwrap();
+    let dying = State::open(dir.path(), dir.path(), || panic!("the folder is new")).unwrap();
+    State::open(dir.path(), dir.path(), move || drop(dying)).unwrap().step().unwrap();
 }
