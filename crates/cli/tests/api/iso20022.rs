@@ -5,6 +5,7 @@ mod kills;
 mod others;
 mod recoveries;
 mod refusals;
+mod resends;
 
 use std::{
     fs,

@@ -12,7 +12,7 @@ use quick_xml::{
 use crate::{
     AccountNames,
     document::NAMESPACE,
-    state::{Digest, Instruction, Stage},
+    state::{Digest, Instruction, Stage, digest},
 };
 
 /// The length of `AddtlRsnInf`.
@@ -55,8 +55,8 @@ impl Status {
 pub struct Answer {
     pub kind: &'static str,
     pub xml: Vec<u8>,
-    /// The message that it rejects, since two may get the same words.
-    pub cause: Option<Digest>,
+    /// What tells it from the other answers to one transaction. Its text cannot, as that has today's names and decimals.
+    pub subject: Digest,
 }
 
 /// What one item of a `settle` moved, in smallest units.
@@ -85,7 +85,7 @@ impl Names<'_> {
         let mut xml = Xml::new("sese.024.001.12", "SctiesSttlmTxStsAdvc");
         xml.put("TxId/AcctOwnrTxId", tx_id);
         xml.status(&Status("PrcgSts/Rjctd", Some(reason)));
-        xml.finish()
+        xml.finish(digest(&("rejection", tx_id)))
     }
 
     pub fn advice(self, of: &Instruction, statuses: &[Status]) -> Answer {
@@ -101,7 +101,7 @@ impl Names<'_> {
         xml.put("TxDtls/SttlmDt/Dt/Dt", of.deal.settle_date);
         xml.movement("TxDtls", of);
         xml.put("TxDtls/SttlmParams/SctiesTxTp/Cd", &of.purpose);
-        xml.finish()
+        xml.finish(digest(&(&of.tx_id, statuses.first().map(|it| it.0))))
     }
 
     pub fn cancellation_advice(self, request: &str, of: Option<&Instruction>, status: &Status) -> Answer {
@@ -113,7 +113,7 @@ impl Names<'_> {
             xml.movement("TxId/AcctOwnrTxId/SctiesSttlmTxId", of);
         }
         xml.status(status);
-        xml.finish()
+        xml.finish(digest(&(request, status.0, of.map(|it| &it.tx_id))))
     }
 
     /// The instruction is as it stands afterwards.
@@ -141,7 +141,7 @@ impl Names<'_> {
         self.cash(&mut xml, "SttldAmt", asset, moved.cash, of.side.cash_code());
         self.cash(&mut xml, "OthrAmts/ChrgsFees", asset, moved.fees, "DBIT");
         self.cash(&mut xml, "OthrAmts/Othr", asset, moved.claim, of.side.pick("DBIT", "CRDT"));
-        xml.finish()
+        xml.finish(digest(&(&of.tx_id, of.settled)))
     }
 
     pub fn statement(self, account: AccountId, date: Date, holdings: &[(AssetId, u64)]) -> Answer {
@@ -162,7 +162,7 @@ impl Names<'_> {
             self.quantity(&mut xml, "BalForAcct/AggtBal/Qty/Qty/Qty", asset, amount);
             xml.close_to(0);
         }
-        xml.finish()
+        xml.finish(digest(&account))
     }
 
     fn security(self, xml: &mut Xml, path: &str, asset: AssetId) {
@@ -280,11 +280,11 @@ impl Xml {
         self.writer.write_event(event).expect("memory takes any write");
     }
 
-    fn finish(mut self) -> Answer {
+    fn finish(mut self, subject: Digest) -> Answer {
         self.close_to(0);
         self.write(Event::End(BytesEnd::new(self.root)));
         self.write(Event::End(BytesEnd::new("Document")));
         self.writer.get_mut().push(b'\n');
-        Answer { kind: self.kind, xml: self.writer.into_inner(), cause: None }
+        Answer { kind: self.kind, xml: self.writer.into_inner(), subject }
     }
 }

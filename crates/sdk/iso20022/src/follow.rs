@@ -1,23 +1,28 @@
 //! The answers that an entry of the log gives.
 
-use std::{mem::take, ops::Range};
+use std::{
+    mem::{replace, take},
+    ops::Range,
+};
 
 use anyhow::Context;
 use keelhaul_amounts::Measure;
 use keelhaul_clearing::{
-    AccountId, AssetId, Date, Deal, InstructionId, Item, Note, Operation, Ref, Seq, Status as Outcome,
+    AccountId, AssetId, BrokerId, Date, Deal, InstructionId, Item, Note, Operation, Ref, Seq,
+    Status as Outcome,
 };
 use keelhaul_client::{
     Client, Code, Entry,
-    rpc::{InstructionRecord, Leg, LogEntry, transaction::Operation as Typed},
+    rpc::{InstructionRecord, Leg, LogEntry, Transaction, transaction::Operation as Typed},
 };
 
 use crate::{
     STREAM,
     answers::{Answer, Names, Reason, Settlement, Status},
     intake::{Memo, denial, fingerprint},
+    mark::Mark,
     request::Side,
-    state::{Cursor, Instruction, Stage, Step},
+    state::{Cursor, Instruction, Stage, Step, digest},
     statements,
 };
 
@@ -37,12 +42,17 @@ impl Follower<'_, '_> {
     pub async fn follow(&mut self, logged: &LogEntry, entry: Entry) -> anyhow::Result<()> {
         if self.is_message(logged, &entry) {
             self.cursor.number = logged.number() + 1;
-            if !entry.note.borrowed().has_text() {
-                self.step.add_nameless(
-                    &entry.transaction,
-                    logged.seq,
-                    entry.outcome.status == Outcome::Ok,
-                )?;
+            let transaction = &entry.transaction;
+            let before = replace(&mut self.cursor.mark, Mark::read(transaction));
+            if let Some(mark) = self.cursor.mark {
+                self.step.add_mark(mark)?;
+            } else if let Operation::Instruct { .. } = transaction.operation {
+                let is_repeat = self.step.is_instructed(transaction)?;
+                if !entry.note.borrowed().has_text() {
+                    let name = before.filter(|_| is_repeat).unwrap_or(Mark::of(digest(transaction)));
+                    self.step.add_nameless(name, logged.seq)?;
+                }
+                self.step.add_instructed(transaction)?;
             }
         }
         self.answer(logged, entry).await
@@ -72,11 +82,7 @@ impl Follower<'_, '_> {
     }
 
     /// What changed an instruction within these numbers.
-    async fn history(
-        &self,
-        id: InstructionId,
-        seqs: Range<u64>,
-    ) -> anyhow::Result<Vec<(u64, Option<Typed>)>> {
+    async fn history(&self, id: InstructionId, seqs: Range<u64>) -> anyhow::Result<Vec<(u64, Transaction)>> {
         let (mut changes, mut from) = (Vec::new(), Some(seqs.start));
         while from.is_some_and(|it| it < seqs.end) {
             let page = match self.client.instruction_history(id, from).await {
@@ -85,7 +91,7 @@ impl Follower<'_, '_> {
                 page => page?,
             };
             let entries = page.entries.into_iter().filter(|it| seqs.contains(&it.seq));
-            changes.extend(entries.map(|it| (it.seq, it.transaction.and_then(|it| it.operation))));
+            changes.extend(entries.map(|it| (it.seq, it.transaction.unwrap_or_default())));
             from = page.next;
         }
         Ok(changes)
@@ -112,7 +118,9 @@ impl Follower<'_, '_> {
                     self.instructed(id, ends_wait, held && !is_own)?;
                 }
                 match message.and_then(|(tx_id, memo)| Some((tx_id, Memo::read(memo)?))) {
-                    Some((tx_id, memo)) if is_ok => self.accepted(tx_id, memo, id, **deal, ends_wait, held),
+                    Some((tx_id, memo)) if is_ok => {
+                        self.accepted(tx_id, memo, id, **deal, ends_wait, held).await
+                    }
                     Some((tx_id, _)) => {
                         let reason = self.reason(outcome.status, id, **deal).await?;
                         self.write(self.names.rejection(tx_id, reason))
@@ -124,15 +132,20 @@ impl Follower<'_, '_> {
                 if let Some((tx_id, request)) = message {
                     self.asked_to_cancel(tx_id, request, outcome.status, ends_wait)?;
                 }
-                if is_ok { self.cancelled(id, is_own, ends_wait) } else { Ok(()) }
+                if is_ok { self.cancelled(id, transaction.by, ends_wait) } else { Ok(()) }
             }
             _ if !is_ok => Ok(()),
             Operation::SetHold { id, held } => {
                 let Some(instruction) = self.step.open_instruction(id)? else { return Ok(()) };
-                let released =
-                    format_args!("{} released a hold", if is_own { "you" } else { "the other side" });
-                let status =
-                    if held { hold(is_own) } else { Status::because("SttlmSts/Pdg", "OTHR", released) };
+                let status = match (held, transaction.by) {
+                    (true, BrokerId::VENUE) => Status::because("SttlmSts/Pdg", "PRSY", "the venue holds it"),
+                    (true, _) => hold(is_own),
+                    (false, by) => {
+                        let other = if by == BrokerId::VENUE { "the venue" } else { "the other side" };
+                        let who = if is_own { "you" } else { other };
+                        Status::because("SttlmSts/Pdg", "OTHR", format_args!("{who} released a hold"))
+                    }
+                };
                 self.advise(&instruction, &[status])
             }
             Operation::Settle { ref items } => self.settled(items, &logged.legs, date_of(logged)?),
@@ -165,10 +178,10 @@ impl Follower<'_, '_> {
         }
     }
 
-    fn accepted(
+    async fn accepted(
         &mut self,
         tx_id: &str,
-        Memo { side, purpose, common_id }: Memo,
+        Memo { side, purpose, common_id }: Memo<'_>,
         id: InstructionId,
         deal: Deal,
         is_matched: bool,
@@ -190,8 +203,25 @@ impl Follower<'_, '_> {
         let unmatched = || Status::because("MtchgSts/Umtchd", "CMIS", "the other side has not instructed");
         let mut statuses =
             vec![Status("PrcgSts/AckdAccptd", None), if is_matched { MATCHED } else { unmatched() }];
-        statuses.extend(is_held.then(|| hold(true)));
+        if is_held {
+            statuses.push(hold(true));
+        } else if is_matched && self.is_held_by_other_side(id).await? {
+            statuses.push(hold(false));
+        }
         self.advise(&instruction, &statuses)
+    }
+
+    /// Only the side that instructed first can have held it so far, with its `instruct` or since.
+    async fn is_held_by_other_side(&self, id: InstructionId) -> anyhow::Result<bool> {
+        let last = self.history(id, 1..self.seq).await?.into_iter().rev().find_map(|(_, it)| {
+            let is_others = it.by() != u32::from(self.cursor.broker);
+            match it.operation? {
+                Typed::Instruct(instruct) => Some(is_others && instruct.held()),
+                Typed::SetHold(change) => Some(is_others && change.held),
+                _ => None,
+            }
+        });
+        Ok(last == Some(true))
     }
 
     async fn reason(&self, result: Outcome, id: InstructionId, deal: Deal) -> anyhow::Result<Reason> {
@@ -211,10 +241,11 @@ impl Follower<'_, '_> {
 
     /// Names what differs from the other side's `instruct`, which is the last before this entry.
     async fn mismatch(&self, id: InstructionId, own: Deal) -> anyhow::Result<Reason> {
-        let other = self.history(id, 1..self.seq).await?.into_iter().rev().find_map(|it| match it.1 {
-            Some(Typed::Instruct(instruct)) => Some(instruct),
-            _ => None,
-        });
+        let other =
+            self.history(id, 1..self.seq).await?.into_iter().rev().find_map(|it| match it.1.operation {
+                Some(Typed::Instruct(instruct)) => Some(instruct),
+                _ => None,
+            });
         let Some(other) = other else {
             return Ok(Reason::new("OTHR", "mismatch: the other side's terms differ"));
         };
@@ -259,7 +290,8 @@ impl Follower<'_, '_> {
         self.write(self.names.cancellation_advice(request, Some(&instruction), &status))
     }
 
-    fn cancelled(&mut self, id: InstructionId, is_own: bool, is_done: bool) -> anyhow::Result<()> {
+    fn cancelled(&mut self, id: InstructionId, by: BrokerId, is_done: bool) -> anyhow::Result<()> {
+        let is_own = by.0 == self.cursor.broker;
         let Some(mut instruction) = self.step.open_instruction(id)? else { return Ok(()) };
         if !is_done {
             return if is_own {
@@ -269,6 +301,7 @@ impl Follower<'_, '_> {
             };
         }
         let status = match instruction.stage {
+            _ if by == BrokerId::VENUE => Status::because("PrcgSts/Canc", "CANS", "the venue cancelled it"),
             Stage::Unmatched if !is_own => {
                 Status::because("PrcgSts/Canc", "CTHP", "the other side cancelled it")
             }
@@ -325,13 +358,13 @@ impl Follower<'_, '_> {
 
     async fn close(&mut self) -> anyhow::Result<()> {
         let Some(date) = self.cursor.open_day.take() else { return Ok(()) };
-        self.fails(date).await?;
-        statements::write(self.client, self.names, date, |statement| self.step.answer(self.seq, statement))
-            .await
+        let write = |end, statement| self.step.answer(end, statement);
+        let end = statements::write(self.client, self.names, date, write).await?;
+        self.fails(date, end).await
     }
 
-    /// Says why each matched instruction that was due has not settled.
-    async fn fails(&mut self, date: Date) -> anyhow::Result<()> {
+    /// Says why each matched instruction that was due has not settled. The day ended at `end`.
+    async fn fails(&mut self, date: Date, end: u64) -> anyhow::Result<()> {
         let mut after = None;
         loop {
             let page = match self.client.instructions_at_close(date, after).await {
@@ -348,6 +381,7 @@ impl Follower<'_, '_> {
                 if let Some(instruction) = self.step.open_instruction(id)?
                     && instruction.stage == Stage::Matched
                     && instruction.deal.settle_date <= date
+                    && instruction.seq <= end
                 {
                     self.advise(&instruction, &[failing(&it, instruction.side, date)])?;
                 }

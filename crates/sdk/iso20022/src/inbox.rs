@@ -35,6 +35,8 @@ pub struct Taken {
 
 impl Taken {
     pub fn put_away(&self) -> anyhow::Result<()> {
+        // If a resend is a hard link to the first file, a rename onto that does nothing.
+        _ = fs::remove_file(&self.done);
         fs::rename(&self.path, &self.done).with_context(|| format!("cannot move {}", self.path.display()))
     }
 }

@@ -1,6 +1,9 @@
 //! What becomes of each message: a transaction, a rejection, or nothing if it is a resend.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+};
 
 use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -14,6 +17,7 @@ use crate::{
     AccountNames, Event,
     answers::{Answer, Names, Reason, Status},
     inbox::Taken,
+    mark::Mark,
     request::{Cancel, Instruct, Message, NO_REFERENCE, Request, Side, Terms},
     state::{Digest, Instruction, Stage, Step, digest},
 };
@@ -98,9 +102,39 @@ pub fn put_in_order(step: &Step, files: Vec<Taken>) -> anyhow::Result<Vec<Taken>
 
 enum Verdict {
     Submit(Transaction, Note),
-    /// With what tells a resend of it.
-    Refuse(Answer, String, Digest),
+    Refuse(Refusal),
     Resend,
+}
+
+pub struct Refusal {
+    /// Its subject tells a resend of the message.
+    answer: Answer,
+    why: String,
+    /// If its cause may pass, it is written only once the stream has its mark: the sender may then replace the message,
+    /// and no copy of the command may accept that any more.
+    needs_mark: bool,
+}
+
+impl Refusal {
+    /// Writes it as of this transaction, unless that was done before.
+    pub fn write(self, step: &mut Step, seq: u64, file: &Path, report: &dyn Fn(Event)) -> anyhow::Result<()> {
+        if step.is_answered(self.answer.subject)? {
+            report(Event::Resent { file });
+            return Ok(());
+        }
+        step.mark_answered(self.answer.subject)?;
+        report(Event::Rejected { file, why: &self.why });
+        step.answer(seq, self.answer)
+    }
+}
+
+/// What to do about the first `count` files.
+#[derive(Default)]
+pub struct Plan<'a> {
+    pub count: usize,
+    pub request: Vec<(Transaction, Note)>,
+    /// These are written once the request is in the stream.
+    pub refusals: Vec<(&'a Path, Refusal)>,
 }
 
 pub struct Intake<'a> {
@@ -113,14 +147,12 @@ pub struct Intake<'a> {
 }
 
 impl Intake<'_> {
-    /// Deals with the first files, up to one that depends on the result of another. Gives their number and their request.
-    pub fn plan(
-        &self,
-        step: &mut Step,
-        files: &[Taken],
-    ) -> anyhow::Result<(usize, Vec<(Transaction, Note)>)> {
-        let (mut request, mut under_way, mut instructed) = (Vec::new(), HashMap::new(), HashSet::new());
-        for (place, Taken { path, message, .. }) in files.iter().enumerate() {
+    /// Deals with the first files, up to one that depends on the result of another.
+    pub fn plan<'a>(&self, step: &mut Step, files: &'a [Taken]) -> anyhow::Result<Plan<'a>> {
+        let (mut plan, mut under_way, mut instructed) = (Plan::default(), HashMap::new(), HashSet::new());
+        let (mark, mut marked) =
+            (|digest| (Mark::of(digest).transaction(self.broker), Note::None), HashSet::new());
+        for Taken { path, message, .. } in files {
             let verdict = match &message.request {
                 Request::Instruct(instruct) => self.instruct(step, message, instruct)?,
                 Request::Cancel(own_id, cancel) => self.cancel(step, message, own_id, cancel)?,
@@ -128,25 +160,33 @@ impl Intake<'_> {
             let sent = under_way.get(&message.tx_id).copied();
             match verdict {
                 Verdict::Submit(transaction, note) if sent == Some(fingerprint(&transaction, &note)) => {}
-                _ if sent.is_some() => return Ok((place, request)),
+                _ if sent.is_some() => break,
                 Verdict::Submit(transaction, note) => {
                     match transaction.operation {
-                        Operation::Cancel { id } if instructed.contains(&id) => return Ok((place, request)),
+                        Operation::Cancel { id } | Operation::Instruct { id, .. }
+                            if instructed.contains(&id) =>
+                        {
+                            break;
+                        }
                         Operation::Instruct { id, .. } => _ = instructed.insert(id),
                         _ => {}
                     }
+                    if step.is_instructed(&transaction)? {
+                        plan.request.push(mark(fingerprint(&transaction, &note)));
+                    }
                     under_way.insert(&message.tx_id, fingerprint(&transaction, &note));
-                    request.push((transaction, note));
+                    plan.request.push((transaction, note));
                 }
-                Verdict::Refuse(answer, why, cause) if !step.is_answered(cause)? => {
-                    step.mark_answered(cause)?;
-                    step.answer(self.position - 1, Answer { cause: Some(cause), ..answer })?;
-                    (self.report)(Event::Rejected { file: path, why: &why });
+                Verdict::Refuse(it) if it.needs_mark && !step.is_marked(Mark::of(it.answer.subject))? => {
+                    plan.request.extend(marked.insert(it.answer.subject).then(|| mark(it.answer.subject)));
+                    plan.refusals.push((path, it));
                 }
-                Verdict::Refuse(..) | Verdict::Resend => (self.report)(Event::Resent { file: path }),
+                Verdict::Refuse(it) => it.write(step, self.position - 1, path, self.report)?,
+                Verdict::Resend => (self.report)(Event::Resent { file: path }),
             }
+            plan.count += 1;
         }
-        Ok((files.len(), request))
+        Ok(plan)
     }
 
     /// The entry of the log that this message became, if a recovery has left that without its note.
@@ -156,11 +196,16 @@ impl Intake<'_> {
         message: &Message,
     ) -> anyhow::Result<Option<(InstructionId, u64, Note)>> {
         let Request::Instruct(Ok(instruct)) = &message.request else { return Ok(None) };
-        let Ok((transaction, note, (id, _))) = self.translate(message, instruct) else { return Ok(None) };
+        let Ok((transaction, note, (id, side))) = self.translate(message, instruct) else { return Ok(None) };
+        let own_name = Mark::of(fingerprint(&transaction, &note));
         let is_known = step.instruction(&message.tx_id)?.is_some()
-            || step.is_answered(message.digest)?
+            || step.is_marked(Mark::of(message.digest))?
             || step.is_answered(fingerprint(&transaction, &note))?;
-        Ok(if is_known { None } else { step.claim_nameless(&transaction)?.map(|seq| (id, seq, note)) })
+        if is_known || self.is_needless_half(id, side) {
+            return Ok(None);
+        }
+        let name = if step.is_marked(own_name)? { own_name } else { Mark::of(digest(&transaction)) };
+        Ok(step.claim_nameless(name)?.map(|seq| (id, seq, note)))
     }
 
     fn instruct(
@@ -169,7 +214,6 @@ impl Intake<'_> {
         message: &Message,
         instruct: &Result<Instruct, Reason>,
     ) -> anyhow::Result<Verdict> {
-        // A rejection is final, even if its cause has passed: the sender may have replaced the message since.
         if step.is_answered(message.digest)? {
             return Ok(Verdict::Resend);
         }
@@ -185,13 +229,15 @@ impl Intake<'_> {
                 Reason::new("REFE", "another instruction was accepted with this TxId, and is unchanged")
             }
             Ok((transaction, note, (id, side))) => match self.check_sides(id, side) {
+                Ok(()) if step.is_marked(Mark::of(message.digest))? => rejected_before("TxId"),
                 Ok(()) => return Ok(Verdict::Submit(transaction, note)),
                 Err(reason) => reason,
             },
             Err(reason) => reason,
         };
         let why = reason.words.clone();
-        Ok(Verdict::Refuse(self.names.rejection(&message.tx_id, reason), why, message.digest))
+        let answer = Answer { subject: message.digest, ..self.names.rejection(&message.tx_id, reason) };
+        Ok(Verdict::Refuse(Refusal { answer, why, needs_mark: instruct.is_ok() }))
     }
 
     fn translate(
@@ -219,13 +265,18 @@ impl Intake<'_> {
         if !self.carried.contains(&side.pick(id.seller, id.buyer)) {
             return Err(Reason::new("SAFE", "you do not carry the account in QtyAndAcctDtls"));
         }
-        if side == Side::Receive && self.carried.contains(&id.seller) {
+        if self.is_needless_half(id, side) {
             return Err(Reason::new(
                 "ICAG",
                 "you carry both accounts, so send only the DELI, which instructs both sides",
             ));
         }
         Ok(())
+    }
+
+    /// Such a message would make the same `instruct` as its other half.
+    fn is_needless_half(&self, id: InstructionId, side: Side) -> bool {
+        side == Side::Receive && self.carried.contains(&id.seller)
     }
 
     fn cancel(
@@ -237,8 +288,11 @@ impl Intake<'_> {
     ) -> anyhow::Result<Verdict> {
         let instruction = step.instruction(&message.tx_id)?;
         let rejected = |reason| Status("PrcgSts/Rjctd", Some(reason));
+        // Without a header, a second try has the very bytes of the first, so only a repeat of the same answer is dropped.
+        let (subject, has_own_id) = (digest(&(message.digest, own_id)), own_id != message.tx_id);
         let status = match (cancel, &instruction) {
             (Err(reason), _) => rejected(reason.clone().coded("OTHR")),
+            _ if step.is_marked(Mark::of(subject))? => rejected(rejected_before("BizMsgIdr")),
             (_, None) => {
                 rejected(Reason::new("NRGN", format_args!("no instruction has the TxId {}", message.tx_id)))
             }
@@ -266,10 +320,12 @@ impl Intake<'_> {
                 }
             },
         };
-        // A cancellation that came too early may be sent again, so only a repeat of the same answer is dropped.
         let why = status.1.as_ref().map(|it| it.words.clone()).unwrap_or_default();
-        let cause = digest(&(message.digest, own_id, &why));
-        Ok(Verdict::Refuse(self.names.cancellation_advice(own_id, instruction.as_ref(), &status), why, cause))
+        let needs_mark = has_own_id && cancel.is_ok() && status.0 == "PrcgSts/Rjctd";
+        let subject = if needs_mark { subject } else { digest(&(subject, &why)) };
+        let answer =
+            Answer { subject, ..self.names.cancellation_advice(own_id, instruction.as_ref(), &status) };
+        Ok(Verdict::Refuse(Refusal { answer, why, needs_mark }))
     }
 
     fn difference(&self, cancel: &Cancel, of: &Instruction) -> Option<&'static str> {
@@ -349,6 +405,13 @@ impl Intake<'_> {
         let field = if measure == Measure::Cash { "SttlmAmt" } else { "SttlmQty" };
         parse().map(Amount).map_err(|why| Reason::new(code, format_args!("{field} {text}: {why}")))
     }
+}
+
+fn rejected_before(field: &str) -> Reason {
+    Reason::new(
+        "OTHR",
+        format_args!("this message was rejected when it first came: to try again, give it a new {field}"),
+    )
 }
 
 /// Why an instruction can no longer be cancelled.

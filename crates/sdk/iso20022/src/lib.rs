@@ -9,6 +9,7 @@ mod document;
 mod follow;
 mod inbox;
 mod intake;
+mod mark;
 mod request;
 mod state;
 mod statements;
@@ -31,7 +32,7 @@ use crate::{
     answers::Names,
     follow::{Follower, date_of},
     inbox::{Inbox, Taken},
-    intake::Intake,
+    intake::{Intake, Plan},
     state::{Cursor, State},
 };
 
@@ -166,8 +167,15 @@ async fn begin(client: &Client, state: &State, broker: BrokerId) -> anyhow::Resu
         (now.seq + 1, now.date.parse().ok().context("the venue has no date")?)
     };
     let open_day = (date != Date::default()).then_some(date);
-    let cursor =
-        Cursor { broker: broker.0, position, generation: client.generation(), number: 1, open_day, date };
+    let cursor = Cursor {
+        broker: broker.0,
+        position,
+        generation: client.generation(),
+        number: 1,
+        open_day,
+        date,
+        mark: None,
+    };
     step.commit(&cursor)?;
     Ok(cursor)
 }
@@ -188,15 +196,16 @@ impl Desk<'_> {
         let Options { broker, accounts, report, .. } = self.options;
         let files = inbox.take(report)?;
         self.catch_up().await?;
-        self.recall(&files).await?;
-        let files = intake::put_in_order(&self.state.step()?, files)?;
         let in_doubt = intake::accounts_in_doubt(&self.state.step()?, accounts, &files)?;
-        let (carried, mut rest) = (intake::carried(&self.client, broker, in_doubt).await?, &files[..]);
+        let carried = intake::carried(&self.client, broker, in_doubt).await?;
+        self.recall(&files, &carried).await?;
+        let files = intake::put_in_order(&self.state.step()?, files)?;
+        let mut rest = &files[..];
         while !rest.is_empty() {
             let names = Names { assets: self.assets.as_ref().expect("catching up read them"), accounts };
             let intake = Intake { broker, names, carried: &carried, position: self.cursor.position, report };
             let mut step = self.state.step()?;
-            let (count, request) = intake.plan(&mut step, rest)?;
+            let Plan { count, request, refusals } = intake.plan(&mut step, rest)?;
             self.tell(step.commit(&self.cursor)?);
             if !request.is_empty() {
                 let number = self.cursor.number;
@@ -211,17 +220,23 @@ impl Desk<'_> {
                     sent => sent?,
                 };
             }
+            if !refusals.is_empty() {
+                let mut step = self.state.step()?;
+                for (file, refusal) in refusals {
+                    refusal.write(&mut step, self.cursor.position - 1, file, report)?;
+                }
+                self.tell(step.commit(&self.cursor)?);
+            }
             rest.split_off(..count).into_iter().flatten().try_for_each(Taken::put_away)?;
         }
         Ok(files.len())
     }
 
     /// Answers those files whose entries have lost their notes, so that they count as resends.
-    async fn recall(&mut self, files: &[Taken]) -> anyhow::Result<()> {
+    async fn recall(&mut self, files: &[Taken], carried: &HashSet<AccountId>) -> anyhow::Result<()> {
         let Options { broker, accounts, report, .. } = self.options;
         let names = Names { assets: self.assets.as_ref().expect("catching up read them"), accounts };
-        let intake =
-            Intake { broker, names, carried: &HashSet::new(), position: self.cursor.position, report };
+        let intake = Intake { broker, names, carried, position: self.cursor.position, report };
         let (client, mut step) = (&self.client, self.state.step()?);
         let mut follower =
             Follower { client, names, step: &mut step, cursor: &mut self.cursor, seq: 0, recalled: None };

@@ -16,7 +16,7 @@ use keelhaul_clearing::{AccountId, Date, Deal, InstructionId, Transaction};
 use redb::{Database, DatabaseError, ReadableTable, TableDefinition, WriteTransaction};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{answers::Answer, request::Side};
+use crate::{answers::Answer, mark::Mark, request::Side};
 
 const TABLE: TableDefinition<&[u8], &[u8]> = TableDefinition::new("state-1");
 const CACHE_BYTES: usize = 64 << 20;
@@ -51,6 +51,8 @@ pub struct Cursor {
     /// The business date there, until its statements have been written.
     pub open_day: Option<Date>,
     pub date: Date,
+    /// The stream's last entry there, if that is a mark.
+    pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -96,8 +98,12 @@ enum Key<'a> {
     /// The `TxId` of the instruction that is open under this id.
     Open(InstructionId),
     Answered(Digest),
-    /// The stream's entries with this transaction that have lost their notes, and that no resend has claimed.
-    Nameless(&'a Transaction),
+    Marked(Mark),
+    /// The stream has an `instruct` with this digest.
+    Instructed(Digest),
+    /// The entry of the stream that has lost its note, and that no resend has claimed. It goes by its mark, or if it was
+    /// the first with its transaction by that.
+    Nameless(Mark),
     /// The last transaction that gave this account to another broker.
     Departure(AccountId),
 }
@@ -207,27 +213,38 @@ impl Step<'_> {
         Ok(self.get::<u64>(Key::Departure(instruction.account()))?.is_none_or(|it| it < instruction.seq))
     }
 
-    pub fn add_nameless(&mut self, transaction: &Transaction, seq: u64, is_ok: bool) -> anyhow::Result<()> {
-        let mut entries = self.get::<Vec<(bool, u64)>>(Key::Nameless(transaction))?.unwrap_or_default();
-        entries.push((!is_ok, seq));
-        entries.sort();
-        self.put(Key::Nameless(transaction), &entries)
+    pub fn is_marked(&self, mark: Mark) -> anyhow::Result<bool> {
+        Ok(self.get::<()>(Key::Marked(mark))?.is_some())
     }
 
-    /// Those that were accepted are given out first, since to call one of them rejected invites a second trade.
-    pub fn claim_nameless(&mut self, transaction: &Transaction) -> anyhow::Result<Option<u64>> {
-        let entries = self.get::<Vec<(bool, u64)>>(Key::Nameless(transaction))?.unwrap_or_default();
-        let Some((&(_, seq), rest)) = entries.split_first() else { return Ok(None) };
-        self.put(Key::Nameless(transaction), &rest)?;
-        Ok(Some(seq))
+    pub fn add_mark(&mut self, mark: Mark) -> anyhow::Result<()> {
+        self.put(Key::Marked(mark), &())
+    }
+
+    pub fn is_instructed(&self, transaction: &Transaction) -> anyhow::Result<bool> {
+        Ok(self.get::<()>(Key::Instructed(digest(transaction)))?.is_some())
+    }
+
+    pub fn add_instructed(&mut self, transaction: &Transaction) -> anyhow::Result<()> {
+        self.put(Key::Instructed(digest(transaction)), &())
+    }
+
+    pub fn add_nameless(&mut self, name: Mark, seq: u64) -> anyhow::Result<()> {
+        self.put(Key::Nameless(name), &seq)
+    }
+
+    pub fn claim_nameless(&mut self, name: Mark) -> anyhow::Result<Option<u64>> {
+        let seq = self.get(Key::Nameless(name))?;
+        self.changes.open_table(TABLE)?.remove(&*encoded(&Key::Nameless(name)))?;
+        Ok(seq)
     }
 
     /// Writes an answer that is true as of this transaction. Its name holds nothing that a user wrote.
-    pub fn answer(&mut self, seq: u64, Answer { kind, xml, cause }: Answer) -> anyhow::Result<()> {
+    pub fn answer(&mut self, seq: u64, Answer { kind, xml, subject }: Answer) -> anyhow::Result<()> {
         if self.drafts.is_empty() {
             fs::create_dir(self.folder())?;
         }
-        let path = self.folder().join(format!("{seq:016}-{kind}-{}.xml", hex(digest(&(&xml, cause)))));
+        let path = self.folder().join(format!("{seq:016}-{kind}-{}.xml", hex(subject)));
         fs::write(&path, xml).with_context(|| format!("cannot write {}", path.display()))?;
         self.drafts.push(path);
         Ok(())
@@ -284,8 +301,9 @@ fn sync(path: &Path) -> anyhow::Result<()> {
 fn a_step_that_stops_before_its_commit_delivers_nothing_and_one_that_stops_after_it_delivers_once() {
     let dir = tempfile::tempdir().unwrap();
     let (outbox, date) = (dir.path().join("out"), Date::default());
-    let cursor = Cursor { broker: 1, position: 2, generation: None, number: 1, open_day: None, date };
-    let answer = |text: &str| Answer { kind: "sese.024", xml: text.into(), cause: None };
+    let cursor =
+        Cursor { broker: 1, position: 2, generation: None, number: 1, open_day: None, date, mark: None };
+    let answer = |text: &str| Answer { kind: "sese.024", xml: text.into(), subject: digest(&text) };
     let open = || State::open(dir.path(), &outbox, || {}).unwrap();
     let restart_and_collect = || {
         open().step().unwrap();

@@ -75,7 +75,7 @@ async fn resend_all_after_losing(folders: &[&str]) {
     send_all(&anew);
     let again = anew.answers(0);
     let stream = venue.broker(1, 0).get("/v1/streams/iso20022").await.unwrap();
-    assert_eq!((&stream["next"], venue.bonds(11).await), (&json!(7), json!("500000")));
+    assert_eq!((&stream["next"], venue.bonds(11).await), (&json!(8), json!("500000")), "six and a mark");
     assert_eq!(again, first);
     send_all(&anew);
     anew.expect(prowide, &[]);
@@ -128,4 +128,43 @@ async fn after_a_lost_tail_the_command_stops_and_then_a_resend_of_everything_app
     fs::remove_dir_all(desk.dir.path().join("out.state")).unwrap();
     let again = desk.answers(4);
     assert_eq!((&again[..2], again.len(), venue.bonds(11).await), (&first[..], 4, json!("1000000")));
+}
+
+#[tokio::test]
+async fn after_a_recovery_from_the_ledger_alone_each_of_several_equal_messages_finds_its_own_entry() {
+    let Some(prowide) = &mut Prowide::start() else { return };
+    let venue = venue().await;
+    let desk = Desk::new(&venue, 1);
+    let [cancelled, open] =
+        ["first", "second"].map(|tx| prowide.write(&delivery("twice"), json!({"tx": tx})));
+    let mut own_half = |half, changes| prowide.write(&half, changes);
+    let needless = own_half(receipt("own"), json!({"account": "11", "amount": null}));
+    let unsent = own_half(receipt("own"), json!({"account": "11", "amount": null, "tx": "unsent"}));
+    let own = own_half(delivery("own"), json!({"other": "11", "amount": null}));
+    desk.send("1", &cancelled);
+    desk.send("2", prowide.write(&delivery("twice"), json!({"write": "sese.020", "tx": "first"})));
+    desk.answers(3);
+    [&open, &needless, &own].iter().enumerate().for_each(|(place, it)| desk.send(&place.to_string(), it));
+    desk.answers(4);
+
+    let venue = venue.stopped_for(|dir| recover_without(dir, &["backup", "transactions", "legs"])).await;
+    let desk = Desk::new(&venue, 1);
+    [&open, &needless, &unsent, &own]
+        .iter()
+        .enumerate()
+        .for_each(|(place, it)| desk.send(&place.to_string(), it));
+    let rejections = ["TxId=B-own|Rjctd", "TxId=unsent|Rjctd"];
+    desk.expect(
+        prowide,
+        &[["TxId=second|Umtchd", "TxId=S-own|AckdAccptd", "TxId=S-own|sese.025"].as_slice(), &rejections]
+            .concat(),
+    );
+    desk.send("1", &cancelled);
+    desk.expect(prowide, &["TxId=first|AckdAccptd", "TxId=first|PrcgSts/Canc"]);
+    assert_eq!(venue.bonds(11).await, "500000");
+
+    let buyer = Desk::new(&venue, 2);
+    buyer.send("1", prowide.write(&receipt("twice"), json!({})));
+    buyer.answers(2);
+    desk.expect(prowide, &["TxId=second|Mtchd", "TxId=second|sese.025"]);
 }

@@ -1,0 +1,13 @@
+# After a recovery, a resent sese.023 took another message's entry
+
+**Found by** an independent test of `iso20022`, by a model.
+
+**How it showed.** After a recovery from the base ledger alone, which loses `TxId`s. An open instruction, given again after a cancelled one with the same terms, was told that it was cancelled, and then settled with no confirmation. And the rejected `RECE` of a trade between one broker's accounts took the entry of its `DELI`, which was then applied again and settled twice.
+
+**Cause.** A resend [claimed](../attacking-iso-20022.md#a-resend-whose-reference-is-lost) the oldest accepted entry with its transaction. That was a guess, and we had argued that at worst two `TxId`s were swapped. That holds only if everything is resent, and only by messages that made entries.
+
+**Fix.** Every `instruct` that equals an earlier one follows [a mark](../marks-in-the-iso-stream.md) that names its message, so each entry has one claimant, and the order of preference is deleted. A message that was rejected, or that is a needless half, claims nothing.
+
+**Test.** `after_a_recovery_from_the_ledger_alone_each_of_several_equal_messages_finds_its_own_entry`. The older test of resends counts one more entry in its stream, the mark of its duplicate.
+
+**Cost.** One failed transaction for each such duplicate.
