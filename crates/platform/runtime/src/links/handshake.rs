@@ -15,9 +15,9 @@ use crate::{
     node_key::Sessions,
 };
 
-/// Raise it in each release. A node runs only beside its own, so messages may change freely, but for the start of a [`Hello`].
+/// Raise it whenever a message changes. A node runs only beside its own, so messages may change freely, but for the start of a [`Hello`].
 /// 0.5 spoke 8, and took 9 too.
-const WIRE_VERSION: u32 = 10;
+const WIRE_VERSION: u32 = 11;
 /// The only terms that count on a link with a ledger. The base ledger outlives every generation of the venue, and an old
 /// one must still reach it, to learn that it has been replaced. But no node may hear a lost ledger once another has its place.
 const LEDGER_TERMS: [&str; 4] = ["venue", "slot_ms", "nodes", "ledger_name"];
@@ -119,4 +119,14 @@ fn a_node_of_another_release_is_refused_and_told_apart() {
     assert_eq!(check(WIRE_VERSION), Ok(()));
     assert!(check(WIRE_VERSION - 1).unwrap_err().contains("ledger-1 runs an older release"));
     assert!(check(WIRE_VERSION + 1).unwrap_err().contains("ledger-1 runs a later release"));
+}
+
+#[test]
+fn the_wire_version_is_raised_whenever_a_message_changes() {
+    let messages = blake3::hash(include_bytes!("../../../../../tests/golden/messages.schema")).to_hex();
+    assert_eq!(
+        (WIRE_VERSION, &messages[..8]),
+        (11, "4460c1ae"),
+        "raise the version, and then note both here"
+    );
 }
