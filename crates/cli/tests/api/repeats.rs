@@ -38,11 +38,11 @@ fn a_file_that_used_up_another_brokers_pledge_goes_on_when_it_has_grown() {
     let results = venue.text("out.csv");
     assert_eq!(results.matches(",ok,").count(), 2, "{results}");
 
-    venue.pledge("1 GROWTH");
+    venue.pledge("1 BUND31");
     assert!(venue.submit_sheet(&sheet, "--as|2|--strict").unwrap().contains("Applied nothing now"));
     assert_eq!(venue.text("out.csv"), results);
     let error = venue.submit_sheet(&(sheet + "capture,10,1,,,,1.00 EUR\n"), "--as|2").unwrap_err();
-    assert!(error.contains("must be in GROWTH"), "{error}");
+    assert!(error.contains("must be in BUND31"), "{error}");
 }
 
 #[test]
@@ -58,9 +58,9 @@ fn a_repeated_capture_or_release_gives_its_first_result_when_the_pledge_is_gone_
         let error = venue.answer(&command(new_id())).unwrap_err();
         assert!(error.contains("failed: "), "a new one gets the venue's verdict, and not {error}");
 
-        venue.pledge("1 GROWTH");
+        venue.pledge("1 BUND31");
         assert_eq!(venue.answer(&same).unwrap(), first);
-        assert!(venue.answer(&command(new_id())).unwrap_err().contains("must be in GROWTH"));
+        assert!(venue.answer(&command(new_id())).unwrap_err().contains("must be in BUND31"));
         venue.answer("reservation|release|--account|10|--ref|1|--as|2").unwrap();
     }
 }

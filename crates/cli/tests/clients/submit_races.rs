@@ -148,7 +148,7 @@ async fn a_pipe_with_a_malformed_line_reports_every_line_that_it_has_sent() {
 fn close_through(relay: &Relay, dir: &TempDir) -> Command {
     fs::write(dir.path().join("cluster.json"), serde_json::to_string(&relay.manifest).unwrap()).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
-    command.args(["submit", "--close", "day", "--cluster", "cluster.json"]).current_dir(dir);
+    command.args(["submit", "--close", "day", "--for", "0", "--cluster", "cluster.json"]).current_dir(dir);
     command
 }
 

@@ -104,6 +104,20 @@ fn make(archive: &Path) {
     tar(&dir, "-czf", archive, &[&["plan.json", "data", "store"][..], &EXPORTS].concat());
 }
 
+/// Broker 1's reports of closed days, in a venue that has kept some.
+fn assert_reports_are_the_same(dir: &TempDir) {
+    for day in fs::read_dir(dir.path().join("reports")).into_iter().flatten().map(Result::unwrap) {
+        keelhaul(
+            dir,
+            &format!("report {} --as 1 --out report --cluster cluster.json", day.file_name().display()),
+        );
+        for kept in paths_under(&day.path()) {
+            let again = dir.path().join("report").join(kept.file_name().unwrap());
+            assert_eq!(fs::read_to_string(again).unwrap(), fs::read_to_string(&kept).unwrap(), "{kept:?}");
+        }
+    }
+}
+
 fn assert_resumes(dir: &TempDir) -> LocalCluster {
     let cluster = start(dir, Options { slot_ms: Some(120), ..Options::default() });
     for what in EXPORTS {
@@ -113,6 +127,7 @@ fn assert_resumes(dir: &TempDir) -> LocalCluster {
             "{what}"
         );
     }
+    assert_reports_are_the_same(dir);
     let log = fs::read_to_string(dir.path().join("log")).unwrap();
     let count = log.lines().count() as u64;
     let connection = Connection::new(&cluster.manifest());
@@ -228,6 +243,7 @@ kept! {
     of_0_5: "venue-0.5.0.tar.gz",
     of_998d44d5: "venue-998d44d5.tar.xz",
     of_998d44d5_with_a_backlog: "venue-998d44d5-backlog.tar.xz",
+    of_aaf7d2d3: "venue-aaf7d2d3.tar.xz",
     of_0_6: "venue-0.6.0.tar.gz",
 }
 
