@@ -324,6 +324,11 @@ impl Follower<'_, '_> {
             let Some(mut instruction) = self.step.open_instruction(*id)?.filter(is_wanted) else { continue };
             let legs =
                 legs.with_context(|| format!("transaction {} has an item without a delivery", self.seq))?;
+            // It ended unseen, while another broker carried the account, and this is a new one.
+            if legs[0].asset != instruction.deal.asset.0 || legs[0].amount > instruction.left() {
+                self.step.stop_following(*id)?;
+                continue;
+            }
             let sum = |kinds: &[&str], from: Side| {
                 let is_wanted =
                     |leg: &&Leg| kinds.contains(&&*leg.kind) && leg.from == from.pick(sides.0, sides.1);

@@ -111,3 +111,18 @@ async fn what_settles_while_another_broker_carries_the_account_is_counted_when_i
     buyer.expect(prowide, &["CmonId=part|PAIN", "CmonId=part|PAIN", "CmonId=gone", rest]);
     seller.expect(prowide, &[rest]);
 }
+
+#[tokio::test]
+async fn a_larger_trade_that_took_an_instructions_place_while_its_account_was_away_is_not_confirmed_as_it() {
+    let Some(prowide) = &mut Prowide::start() else { return };
+    let venue = list(without_clerks()).await;
+    let seller = Desk::new(&venue, 1);
+    seller.send("1", prowide.write(&delivery("moved"), json!({})));
+    seller.expect(prowide, &["Umtchd"]);
+    let carry = |broker: u16| json!({"op": "set_account", "account": 10, "broker": broker});
+    let larger = json!({"op": "instruct", "asset": 2, "quantity": 800_000, "settle_date": "2028-01-14"});
+    let [cancel, larger] = [json!({"op": "cancel"}), larger].map(|it| item(10, 20, "moved", it));
+    let settle = json!({"op": "settle", "items": [item(10, 20, "moved", json!({}))]});
+    venue.apply(&[carry(3), cancel, larger, carry(1), settle]).await;
+    seller.expect(prowide, &[]);
+}
