@@ -3,4 +3,4 @@
 mod arguments;
 
 pub use arguments::{AmountArg, AssetArg, Lookup};
-pub use keelhaul_amounts::{Catalog, Measure, Notation, Terms, Unit, common_ref, parse_number};
+pub use keelhaul_amounts::{Catalog, Measure, Terms, Unit, common_ref, parse_whole};

@@ -5,7 +5,11 @@ use std::{collections::HashMap, io::Read, sync::Arc};
 use anyhow::{Context, anyhow, ensure};
 use keelhaul_clearing::AccountId;
 
-use super::rows::Rows;
+use super::{
+    fields::Fields,
+    header::Layout,
+    rows::{Begun, Rows},
+};
 
 #[derive(Clone, Default)]
 pub struct Accounts(Arc<Maps>);
@@ -20,7 +24,11 @@ struct Maps {
 
 impl Accounts {
     pub fn read(file: impl Read) -> anyhow::Result<Self> {
-        let (mut rows, mut maps) = (Rows::open(file, "name", |_| true)?, Maps::default());
+        let could_be_row = Box::new(|fields: Fields<'_>| {
+            fields.get("name").and(fields.get("account")).is_some_and(|it| it.parse::<AccountId>().is_ok())
+        });
+        let layout = Layout { required: &["name", "account"], allows: |_| true, could_be_row };
+        let (mut rows, mut maps) = (Rows::open(file, layout)?, Maps::default());
         while rows.advance()? {
             let cell = |column| {
                 let cell = rows.cells().find(|(name, _)| *name == column);
@@ -31,6 +39,9 @@ impl Accounts {
                 .parse()
                 .map_err(|_| anyhow!("{}: must be an account's id", rows.describe("account")))?;
             ensure!(!name.starts_with('#'), "{}: only an id may begin with #", rows.describe("name"));
+            rows.ensure_whole(|column, begun| {
+                column == "name" || (column == "account" && begun.bare().is_some())
+            })?;
             let known = *maps.ids.entry(name.to_owned()).or_insert(account);
             ensure!(known == account, "{}: is already the name of account {known}", rows.describe("name"));
             maps.names.entry(account).or_insert_with(|| name.to_owned());
@@ -47,6 +58,12 @@ impl Accounts {
         let id = id
             .context("is no name in --accounts. As some of those are numbers, an id needs a #, as in #201")?;
         id.parse().ok().context("is neither an account's id nor a name in --accounts")
+    }
+
+    /// Whether more bytes could make a cell name another account.
+    pub fn could_change(&self, begun: Begun<'_>) -> bool {
+        let is_id = |cell: &str| !self.0.ids.contains_key(cell);
+        begun.bare().is_some_and(is_id) || self.0.ids.keys().any(|name| begun.could_become(name))
     }
 
     /// Its first name, or else its id.

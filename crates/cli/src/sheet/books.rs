@@ -5,14 +5,26 @@ use std::{collections::BTreeMap, io::Read};
 use anyhow::{Context, ensure};
 use keelhaul_clearing::{AccountId, AssetId};
 
-use super::{Names, fields::SMALLEST_UNITS, rows::Rows, spills};
-use crate::amounts::{Measure, Notation, parse_number};
+use super::{
+    Names,
+    fields::{Fields, SMALLEST_UNITS, in_smallest_units},
+    header::Layout,
+    rows::Rows,
+};
+use crate::amounts::Measure;
 
 pub type Books = BTreeMap<(AccountId, AssetId), u64>;
 
 /// Reads the columns `account`, `asset` and `amount`. Others are ignored.
 pub fn read_books(file: impl Read, names: &Names) -> anyhow::Result<Books> {
-    let mut rows = Rows::open(file, "account", |_| true)?;
+    let could_be_row = |fields: Fields<'_>| {
+        fields.get("account").is_some_and(|it| names.accounts.find(it).is_ok())
+            && fields.get("asset").is_some_and(|it| names.assets.find(it).is_ok())
+            && fields.get("amount").is_some()
+    };
+    let required = &["account", "asset", "amount"];
+    let mut rows =
+        Rows::open(file, Layout { required, allows: |_| true, could_be_row: Box::new(could_be_row) })?;
     let mut books = Books::new();
     while rows.advance()? {
         let cell = |column| rows.cells().find(|it| it.0 == column).map(|it| it.1).context("is missing");
@@ -20,24 +32,23 @@ pub fn read_books(file: impl Read, names: &Names) -> anyhow::Result<Books> {
         let account = account.with_context(|| rows.describe("account"))?;
         let asset =
             cell("asset").and_then(|it| names.assets.find(it)).with_context(|| rows.describe("asset"))?;
-        let amount = cell("amount").and_then(|cell| match cell.strip_suffix(SMALLEST_UNITS) {
-            Some(number) => parse_number(number, 0, Notation::Unknown),
-            None => names.assets.unit(asset, Measure::Quantity)?.parse(cell, rows.notation),
-        });
-        ensure!(!could_spill(&rows), "{}: {}", rows.describe("amount"), spills::ADVICE);
-        let is_new =
-            books.insert((account, asset), amount.with_context(|| rows.describe("amount"))?).is_none();
-        ensure!(is_new, "line {}: an earlier row has this account and this asset", rows.line);
+        let unit = || names.assets.unit(asset, Measure::Quantity);
+        let amount = cell("amount").and_then(|it| in_smallest_units(it).unwrap_or_else(|| unit()?.parse(it)));
+        let amount = amount.with_context(|| rows.describe("amount"))?;
+        rows.ensure_no_spill(
+            |column, cells| column == "amount" && unit().is_ok_and(|unit| cells.could_be_halves(unit)),
+            could_be_row,
+        )?;
+        rows.ensure_whole(|column, begun| match column {
+            "account" => names.accounts.could_change(begun),
+            "asset" => names.assets.symbols().any(|it| begun.could_become(it)),
+            "amount" => begun.bare().is_some_and(|it| {
+                !it.ends_with(SMALLEST_UNITS) && unit().is_ok_and(|unit| unit.could_grow(it))
+            }),
+            _ => false,
+        })?;
+        let is_new = books.insert((account, asset), amount).is_none();
+        ensure!(is_new, "line {}: an earlier row has this account and this asset", rows.line());
     }
     Ok(books)
-}
-
-/// Whether the amount has no point, and the next cell could be its rest.
-fn could_spill(rows: &Rows) -> bool {
-    let Some((header, cells)) = rows.split_at_commas() else { return false };
-    let mut from_amount = header.iter().zip(cells).skip_while(|it| it.0 != "amount");
-    from_amount.next().zip(from_amount.next()).is_some_and(|((_, amount), (name, next))| {
-        let is_ignored = !["account", "asset"].contains(&&**name);
-        is_ignored && !amount.contains(['.', ',']) && next.starts_with(|it: char| it.is_ascii_digit())
-    })
 }

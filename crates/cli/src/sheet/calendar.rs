@@ -6,9 +6,16 @@ use anyhow::{Context, anyhow, bail, ensure};
 use chrono::{Datelike, NaiveDate, Weekday};
 use keelhaul_clearing::Date;
 
-use super::{rows::Rows, transactions::date};
+use super::{
+    cells::could_be_value,
+    dates::{self, date, looks_like_date},
+    fields::Fields,
+    header::Layout,
+    rows::Rows,
+};
 
 const COLUMN: &str = "closed";
+const NO_WEEKEND: &str = "no weekend";
 
 pub struct Calendar {
     weekend: Vec<Weekday>,
@@ -18,23 +25,32 @@ pub struct Calendar {
 
 impl Calendar {
     pub fn read(file: impl Read) -> anyhow::Result<Self> {
-        let (mut rows, mut weekend, mut holidays) =
-            (Rows::open(file, COLUMN, |_| true)?, None, BTreeMap::new());
+        let could_be_row = Box::new(|fields: Fields<'_>| {
+            fields.get(COLUMN).is_some_and(|it| {
+                looks_like_date(it) || it.parse::<Weekday>().is_ok() || it.eq_ignore_ascii_case(NO_WEEKEND)
+            })
+        });
+        let layout = Layout { required: &[COLUMN], allows: |_| true, could_be_row };
+        let (mut rows, mut weekend, mut holidays) = (Rows::open(file, layout)?, None, BTreeMap::new());
         while rows.advance()? {
             let cell = |column| rows.cells().find(|it| it.0 == column).map(|it| it.1);
             let day = cell(COLUMN).with_context(|| format!("{}: is missing", rows.describe(COLUMN)))?;
             let weekday = day.parse::<Weekday>().ok();
             // A holiday's weekday may stand beside it. Any other day there would be taken for open.
-            let is_day =
-                |cell: &str| date(cell).is_ok() || weekday.is_some() && cell.parse::<Weekday>().is_ok();
+            // A holiday may be named `1 May`, but that beside a weekday means that the weekday is not the day.
+            let is_day = |cell: &str| {
+                looks_like_date(cell)
+                    || weekday.is_some() && (cell.parse::<Weekday>().is_ok() || could_be_value(cell))
+            };
             if let Some((other, _)) = rows.cells().find(|&(name, cell)| name != COLUMN && is_day(cell)) {
                 bail!("{}: give each day a row of its own, under `{COLUMN}`", rows.describe(other));
             }
-            if weekday.is_some() || day.eq_ignore_ascii_case("no weekend") {
+            if weekday.is_some() || day.eq_ignore_ascii_case(NO_WEEKEND) {
                 weekend.get_or_insert_with(Vec::new).extend(weekday);
             } else {
                 let day = date(day)
                     .map_err(|error| anyhow!("{}: is no weekday, and {error}", rows.describe(COLUMN)))?;
+                rows.ensure_whole(|column, begun| column == COLUMN && dates::could_grow(begun))?;
                 holidays.insert(day, cell("name").unwrap_or_default().to_owned());
             }
         }
@@ -81,6 +97,7 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
     let day = |text: &str| text.parse::<Date>().unwrap();
     for text in [
         "closed,name\nSaturday\nSunday\n2027-03-26,Good Friday\n2027-03-29,Easter Monday",
+        "Closed,Alder Exchange\rAs of,2027-01-04\rClosed;Name\rSat\rSun\r2027-03-26;\"Good Friday\n(1 May)\"\r2027-03-29",
         "\u{feff}Holidays;;\r\n\r\nName;Closed;Day\r\n;SAT;\r\n;sun;\r\n;;\r\nGood Friday;26.03.2027;Friday\r\n;29-Mar-2027;",
     ] {
         let calendar = read(text).unwrap();
@@ -94,6 +111,12 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
         ("closed\nSunday\n03/04/2027", "cell A3"),
         ("closed,name\nSaturday,Sunday", "cell B2"),
         ("closed,until\nSunday\n2027-12-24,2027-12-31", "cell B3"),
+        ("closed,date,name\nSunday\nFriday,03/26/2027,Good Friday", "cell B3"),
+        ("closed,date\nSunday\nFriday,26 March", "cell B3"),
+        ("closed,name\nSunday\n2027-03-26,\"Good Friday\n2027-03-29,Easter Monday\n", "cell B3"),
+        ("closed,name\nSunday\n2027-03-26,\"Good Friday\n2027-03-29,Easter Monday\"\n", "cell B3"),
+        ("2027-03-26,Good Friday\nclosed,name\nSunday\n", "cell A1"),
+        ("closed\nSunday\n2027-03-2", "add a line end"),
         ("closed\n2027-03-26", "no weekend"),
         ("2027-03-26", "no header"),
     ] {

@@ -2,16 +2,26 @@
 
 use std::{collections::HashMap, sync::LazyLock};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keelhaul_clearing::{
     AssetId, Symbol,
     json::{FieldKind, all_fields},
 };
 
-use crate::amounts::{Catalog, Measure, Terms, Unit};
+use crate::amounts::{Catalog, Measure, Terms, Unit, parse_whole};
 
 /// Follows a number that is not in whole units, because its asset has no decimals or is not known.
 pub const SMALLEST_UNITS: &str = " smallest units";
+/// A column that stands for `ref`.
+pub const COMMON_REF: &str = "common_ref";
+
+/// Reads an amount that says it is in smallest units, if it does.
+pub fn in_smallest_units(cell: &str) -> Option<anyhow::Result<u64>> {
+    cell.strip_suffix(SMALLEST_UNITS).map(|number| {
+        ensure!(!number.contains(['.', ',']), "must be digits alone before{SMALLEST_UNITS}");
+        parse_whole(number)
+    })
+}
 
 /// A row, or a member of one of its lists: the cells that are not empty, by their columns.
 #[derive(Clone, Copy)]
@@ -38,6 +48,11 @@ impl<'a> Fields<'a> {
     /// A listing gives its asset a symbol, so there alone `asset` is an id.
     pub fn is_listing(self) -> bool {
         self.get("symbol").is_some()
+    }
+
+    /// Then its amounts have a symbol of their own.
+    pub fn has_no_asset(self) -> bool {
+        self.get("asset").is_none() && !self.is_listing()
     }
 
     pub fn spelling(self, name: &str) -> Option<Spelling> {

@@ -8,10 +8,16 @@ mod books;
 mod calendar;
 mod cells;
 mod claims;
+mod dates;
+mod doubts;
 mod fields;
+mod header;
+mod members;
+mod records;
 mod reports;
 mod rows;
-mod spills;
+#[cfg(test)]
+mod tests;
 mod transactions;
 
 use std::{
@@ -23,7 +29,7 @@ pub use accounts::Accounts;
 use anyhow::Context;
 pub use books::{Books, read_books};
 pub use calendar::Calendar;
-pub use cells::write_row;
+pub use cells::Columns;
 pub use claims::{Claim, Held};
 use keelhaul_clearing::{BrokerId, files::Line};
 pub use reports::Report;

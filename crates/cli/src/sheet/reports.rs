@@ -1,6 +1,6 @@
 //! The files that `export`, `replay` and `--results` write: CSV if the name ends so, and otherwise the plain formats.
 
-use std::{iter, path::Path};
+use std::{io::Write, iter, path::Path};
 
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, Note, Outcome, Seq, SettledLeg, Transaction, files,
@@ -9,9 +9,9 @@ use keelhaul_clearing::{
 use serde_json::{Map, Value};
 
 use super::{
-    Names,
+    Columns, Names,
     fields::{Fields, SMALLEST_UNITS, Spelling},
-    is_csv, write_row,
+    is_csv,
 };
 use crate::{amounts::Measure, output::Output};
 
@@ -21,6 +21,7 @@ pub struct Report<'a> {
     #[deref]
     output: Output<'a>,
     is_csv: bool,
+    columns: Columns,
 }
 
 impl<'a> Report<'a> {
@@ -40,11 +41,10 @@ impl<'a> Report<'a> {
     ) -> anyhow::Result<Self> {
         let (mut output, is_csv) = (open(path)?, is_csv(path));
         // Without a byte order mark, some spreadsheets misread all text that is not ASCII.
-        let header = is_csv.then(|| {
-            iter::once(format!("\u{feff}{}", columns[0])).chain(columns[1..].iter().map(|&it| it.into()))
-        });
-        output.write_all(header, write_row)?;
-        Ok(Self { output, is_csv })
+        output.write_all(is_csv.then_some(columns), |out, names| {
+            writeln!(out, "\u{feff}{}", names.join(","))
+        })?;
+        Ok(Self { output, is_csv, columns: Columns::new(columns) })
     }
 
     pub fn finish(self) -> anyhow::Result<()> {
@@ -53,7 +53,7 @@ impl<'a> Report<'a> {
 
     /// For a file that is always CSV.
     pub fn rows<const COLUMNS: usize>(&mut self, rows: &[[String; COLUMNS]]) -> anyhow::Result<()> {
-        self.output.write_all(rows, write_row)
+        self.output.write_all(rows, |out, row| self.columns.write_row(out, row))
     }
 
     /// Only CSV needs each result's transaction and note.
@@ -80,7 +80,7 @@ impl<'a> Report<'a> {
             };
             let reference =
                 note.borrowed().fields().find(|(name, _)| *name == "reference").map_or("", |it| it.1);
-            write_row(
+            self.columns.write_row(
                 out,
                 [
                     &seq.to_string(),
@@ -104,7 +104,8 @@ impl<'a> Report<'a> {
             if !self.is_csv {
                 return files::write_balance(out, account, asset, amount);
             }
-            write_row(out, iter::once(names.accounts.name(account)).chain(names.holding(asset, amount)))
+            self.columns
+                .write_row(out, iter::once(names.accounts.name(account)).chain(names.holding(asset, amount)))
         })
     }
 
@@ -116,7 +117,7 @@ impl<'a> Report<'a> {
             let [from, to] =
                 [leg.from, leg.to].map(|it| it.map(|it| names.accounts.name(it)).unwrap_or_default());
             let cells = [seq.to_string(), leg.kind.name().to_owned(), from, to];
-            write_row(out, cells.into_iter().chain(names.holding(leg.asset, leg.amount)))
+            self.columns.write_row(out, cells.into_iter().chain(names.holding(leg.asset, leg.amount)))
         })
     }
 
@@ -132,7 +133,7 @@ impl<'a> Report<'a> {
             let mut text = Vec::new();
             json::write_noted(transaction, note.borrowed(), &mut text);
             let cells = names.spell(&serde_json::from_slice(&text)?);
-            write_row(
+            self.columns.write_row(
                 out,
                 all_fields().iter().map(|(name, _)| cells.get(*name).and_then(Value::as_str).unwrap_or("")),
             )

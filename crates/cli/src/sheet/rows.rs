@@ -1,148 +1,175 @@
-//! The rows of a CSV file as a spreadsheet saves it: with any of three delimiters, a title above the header, and empty rows.
+//! The one reader of CSV. A file is read only if it can mean just one thing, and otherwise the error names the cell.
+//!
+//! It knows three ways in which a well-formed row can be other than what was meant: it is hidden, as a title or within stray
+//! quotes; an amount has spilled into the next cell; or the file is cut within it. Each kind of file says what its cells mean.
 
-use std::io::{Cursor, Read};
+use std::io::{BufRead, BufReader, Cursor, Read};
 
-use anyhow::{Context, anyhow, bail, ensure};
-use csv::{ByteRecord, Reader, ReaderBuilder, StringRecord, Terminator};
+use anyhow::{bail, ensure};
 
-use super::cells::unguarded;
-use crate::amounts::Notation;
-
-/// The header must lie within this much of the file.
-const HEAD_BYTES: u64 = 64 << 10;
-/// An error repeats no more than this of a cell.
-const ECHO_CHARACTERS_MAX: usize = 60;
+use super::{
+    cells::unguarded,
+    fields::{Fields, SMALLEST_UNITS},
+    header::{ECHO_CHARACTERS_MAX, HEAD_BYTES, Header, Layout},
+    records::{Record, Records},
+};
+use crate::amounts::Unit;
 
 pub struct Rows<'a> {
-    reader: Reader<Box<dyn Read + 'a>>,
-    /// In small letters, with `_` between words.
-    header: Vec<String>,
-    record: StringRecord,
-    /// The line on which the row begins.
-    pub line: u64,
-    pub notation: Notation,
+    records: Records<Box<dyn BufRead + 'a>>,
+    layout: Layout<'a>,
+    header: Header,
+    record: Record,
+}
+
+/// As much of a cell as there is, in a last row with no line end.
+#[derive(Clone, Copy)]
+pub enum Begun<'a> {
+    /// The file ends before the cell.
+    Nothing,
+    Bare(&'a str),
+    /// Its closing quote could be the first of a pair, so it can go on only with a quote.
+    Quoted(&'a str),
+}
+
+impl<'a> Begun<'a> {
+    /// The text, if any character could follow it.
+    pub fn bare(self) -> Option<&'a str> {
+        if let Self::Bare(text) = self { Some(text) } else { None }
+    }
+
+    /// Whether it could go on to be this longer text.
+    pub fn could_become(self, longer: &str) -> bool {
+        match self {
+            Self::Nothing => true,
+            Self::Bare(text) => longer.len() > text.len() && longer.starts_with(text),
+            Self::Quoted(text) => {
+                longer.strip_prefix(text).is_some_and(|it| it.trim_start().starts_with('"'))
+            }
+        }
+    }
+}
+
+/// An amount's cell and the next.
+pub struct Neighbours<'a> {
+    pub first: &'a str,
+    pub rest: &'a str,
+    pub rest_column: &'a str,
+    is_at_comma: bool,
+}
+
+impl Neighbours<'_> {
+    /// Whether they could be an amount such as `12,50` that was typed between commas without quotes.
+    pub fn could_be_halves(&self, unit: Unit<'_>) -> bool {
+        self.is_at_comma && unit.could_be_halves(self.first, self.rest)
+    }
 }
 
 impl<'a> Rows<'a> {
-    /// The header is the first row that has the column `key`, and its delimiter is the file's. It may have only `known` columns.
-    pub fn open(file: impl Read + 'a, key: &str, known: impl Fn(&str) -> bool) -> anyhow::Result<Self> {
-        // With a last LF every row has one, by which its line is counted.
-        let (mut file, mut head) = (keelhaul_environment::decoded(file).chain(&b"\n"[..]), Vec::new());
-        file.by_ref().take(HEAD_BYTES).read_to_end(&mut head)?;
-        let header_with = |delimiter| {
-            let mut reader = builder(delimiter).from_reader(&head[..]);
-            let header = reader
-                .byte_records()
-                .flatten()
-                .map(|row| headings(&row))
-                .find(|it| it.iter().any(|it| it == key))?;
-            Some((reader.position().byte(), reader.position().line() - 1, header, delimiter))
-        };
-        let found = [b',', b';', b'\t'].into_iter().filter_map(header_with).min_by_key(|it| it.0);
-        let (end, line, header, delimiter) = found.with_context(|| {
-            format!("it has no header: a row must name the columns, such as `{key}`, with commas, semicolons or tabs between them")
-        })?;
-        ensure!(
-            !header.iter().any(|it| it.contains('\r')),
-            "a lone CR ends no line: save the file with LF or CRLF"
-        );
-        let mut reader =
-            builder(delimiter).from_reader(Box::new(Cursor::new(head).chain(file)) as Box<dyn Read>);
-        while reader.position().byte() < end && reader.read_byte_record(&mut ByteRecord::new())? {}
-        let notation = if delimiter == b',' { Notation::DecimalPoint } else { Notation::Unknown };
-        let rows = Self { reader, header, record: StringRecord::new(), line, notation };
-        for (place, name) in rows.header.iter().enumerate().filter(|(_, name)| !name.is_empty()) {
-            ensure!(known(name), "{}: no column can have this name", rows.address(place));
-            ensure!(
-                !rows.header[..place].contains(name),
-                "{}: an earlier column has this name",
-                rows.address(place)
-            );
-        }
-        Ok(rows)
+    pub fn open(file: impl Read + 'a, layout: Layout<'a>) -> anyhow::Result<Self> {
+        let (mut file, mut head) = (keelhaul_environment::decoded(file), Vec::new());
+        file.by_ref().take(HEAD_BYTES as u64).read_to_end(&mut head)?;
+        let header = Header::find(&head, &layout)?;
+        let source: Box<dyn BufRead> = Box::new(BufReader::new(Cursor::new(head).chain(file)));
+        let (mut records, mut record) = (Records::new(source, header.delimiter), Record::default());
+        while records.read(&mut record)? && record.line < header.line {}
+        Ok(Self { records, layout, header, record })
     }
 
     /// Goes to the next row that is not empty, if there is one.
     pub fn advance(&mut self) -> anyhow::Result<bool> {
-        loop {
-            let mut bytes = std::mem::take(&mut self.record).into_byte_record();
-            if !self.reader.read_byte_record(&mut bytes)? {
-                return Ok(false);
-            }
-            let breaks = bytes.as_slice().iter().filter(|&&it| it == b'\n').count() as u64;
-            self.line = self.reader.position().line().saturating_sub(1 + breaks).max(self.line + 1);
-            self.record = StringRecord::from_byte_record(bytes).map_err(|error| {
-                anyhow!(
-                    "{}: is not UTF-8: save the file as \"CSV UTF-8\"",
-                    self.address(error.utf8_error().field())
-                )
-            })?;
-            if self.record.as_slice().trim().is_empty() {
+        while self.records.read(&mut self.record)? {
+            self.header.ensure_well_formed(&self.record, 1, &self.layout)?;
+            if self.record.cells().all(str::is_empty) {
                 continue;
             }
+            let columns = &self.header.columns;
             // The halves of `1,234` would otherwise fill two columns.
             ensure!(
-                self.record.len() <= self.header.len(),
+                self.record.len() <= columns.len(),
                 "line {}: has more cells than the header: put quotes around a cell that holds the delimiter",
-                self.line
+                self.line()
             );
-            let is_stray = |(name, cell): (&String, &str)| name.is_empty() && !cell.trim().is_empty();
-            if let Some(place) = self.header.iter().zip(&self.record).position(is_stray) {
-                bail!("{}: its column has no name", self.address(place));
+            let is_stray = |(name, cell): (&String, &str)| name.is_empty() && !cell.is_empty();
+            if let Some(place) = columns.iter().zip(self.record.cells()).position(is_stray) {
+                bail!("{}: its column has no name", self.header.address(self.line(), place));
             }
             return Ok(true);
         }
+        Ok(false)
+    }
+
+    /// The line on which the row begins.
+    pub fn line(&self) -> u64 {
+        self.record.line
     }
 
     /// The row's cells that are not empty, each after its column's name.
     pub fn cells(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.cells_without(usize::MAX)
+        self.header.name(self.record.cells())
     }
 
-    /// The same if the cell at this place were taken out, and the rest moved up.
-    pub fn cells_without(&self, place: usize) -> impl Iterator<Item = (&str, &str)> {
-        let kept = self.record.iter().enumerate().filter(move |it| it.0 != place);
-        let cells = self.header.iter().zip(kept).map(|(name, (_, cell))| (&**name, unguarded(cell.trim())));
-        cells.filter(|(_, cell)| !cell.is_empty())
+    /// Fails if an amount could go on in the next cell. A row that spills one cell and leaves out a last one is no longer than
+    /// the header, so it is read a second time with the two as one amount. `is_valid` says whether that makes a row.
+    pub fn ensure_no_spill(
+        &self,
+        could_be_one: impl Fn(&str, Neighbours<'_>) -> bool,
+        is_valid: impl Fn(Fields<'_>) -> bool,
+    ) -> anyhow::Result<()> {
+        let (columns, record) = (&self.header.columns, &self.record);
+        for place in 0..record.len() - 1 {
+            let (first, rest) = (record.cell(place), record.cell(place + 1));
+            let is_at_comma = self.header.delimiter == b',';
+            let could_spill = !(first.is_empty()
+                || rest.is_empty()
+                || record.is_quoted(place)
+                || record.is_quoted(place + 1))
+                && could_be_one(
+                    &columns[place],
+                    Neighbours { first, rest, rest_column: &columns[place + 1], is_at_comma },
+                );
+            if !could_spill {
+                continue;
+            }
+            // Any valid amount stands for the two, as theirs may be wrong in a second way.
+            let amount = format!("1{SMALLEST_UNITS}");
+            let joined = record.cells().take(place).chain([&*amount]).chain(record.cells().skip(place + 2));
+            ensure!(
+                !is_valid(Fields(&Vec::from_iter(self.header.name(joined)))),
+                "{}: could be one number with the next cell: if so put quotes around it, and if not add `.00`",
+                self.describe(&columns[place])
+            );
+        }
+        Ok(())
     }
 
-    /// The header and all the row's cells, if the delimiter is a comma.
-    pub fn split_at_commas(&self) -> Option<(&[String], &StringRecord)> {
-        (self.notation == Notation::DecimalPoint).then_some((&self.header, &self.record))
+    /// Fails if the file ends within this row, and more bytes `could_change` what a column says.
+    pub fn ensure_whole(&self, could_change: impl Fn(&str, Begun<'_>) -> bool) -> anyhow::Result<()> {
+        if !self.record.is_open {
+            return Ok(());
+        }
+        let last = self.record.len() - 1;
+        for (place, column) in self.header.columns.iter().enumerate().skip(last) {
+            let begun = match unguarded(self.record.cell(place)) {
+                text if place == last && self.record.is_quoted(last) => Begun::Quoted(text),
+                "" => Begun::Nothing,
+                text => Begun::Bare(text),
+            };
+            ensure!(
+                column.is_empty() || !could_change(column, begun),
+                "{}: the file ends here, and may have been cut short: if it is whole, add a line end",
+                self.describe(column)
+            );
+        }
+        Ok(())
     }
 
     /// Says where a column's cell is in this row, and what it holds.
     pub fn describe(&self, column: &str) -> String {
-        let Some(place) = self.header.iter().position(|name| name == column) else {
-            return format!("line {}, `{column}`", self.line);
+        let Some(place) = self.header.columns.iter().position(|name| name == column) else {
+            return format!("line {}, `{column}`", self.line());
         };
-        let text =
-            String::from_iter(self.record.get(place).unwrap_or("").trim().chars().take(ECHO_CHARACTERS_MAX));
-        format!("{}, {text:?}", self.address(place))
+        let text = String::from_iter(self.record.cell(place).chars().take(ECHO_CHARACTERS_MAX));
+        format!("{}, {text:?}", self.header.address(self.line(), place))
     }
-
-    /// As in: line 7, cell E7 (`amount`).
-    fn address(&self, place: usize) -> String {
-        let letters = std::iter::successors(Some(place), |place| (place / 26).checked_sub(1));
-        let letters = letters
-            .fold(String::new(), |rest, place| format!("{}{rest}", char::from(b'A' + (place % 26) as u8)));
-        let name = self.header.get(place).map_or("", String::as_str).escape_debug().take(ECHO_CHARACTERS_MAX);
-        format!("line {0}, cell {letters}{0} (`{1}`)", self.line, String::from_iter(name))
-    }
-}
-
-fn builder(delimiter: u8) -> ReaderBuilder {
-    let mut builder = ReaderBuilder::new();
-    // The CR of a CRLF is trimmed off the last cell.
-    builder.has_headers(false).flexible(true).delimiter(delimiter).terminator(Terminator::Any(b'\n'));
-    builder
-}
-
-fn headings(row: &ByteRecord) -> Vec<String> {
-    row.iter().map(|cell| keyword(String::from_utf8_lossy(cell).trim())).collect()
-}
-
-/// `Cash Amount` is `cash_amount`.
-pub fn keyword(text: &str) -> String {
-    text.to_ascii_lowercase().replace([' ', '-', '\u{a0}'], "_")
 }

@@ -3,28 +3,26 @@
 use std::io::{Read, Write};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use chrono::{Datelike, NaiveDate};
 use keelhaul_clearing::{
     AssetId, BrokerId, Malformed,
     files::Line,
     json::{self, FieldKind},
 };
-use serde_json::{Map, Value};
 
 use super::{
     Names,
     claims::{Claim, Openings},
-    fields::{Fields, SMALLEST_UNITS, Spelling, kind_of},
-    rows::{Rows, keyword},
-    spills,
+    dates::date,
+    doubts::{self, Reading},
+    fields::{COMMON_REF, Fields, Spelling, in_smallest_units, kind_of},
+    header::{Layout, keyword},
+    members::Member,
+    rows::Rows,
 };
-use crate::amounts::{Catalog, Measure, Notation, common_ref, parse_number};
+use crate::amounts::{Catalog, Measure, common_ref, parse_whole};
 
-/// A column that stands for `ref`.
-const COMMON_REF: &str = "common_ref";
-/// The ways to write a date that have one reading everywhere.
-const DATE_FORMS: [&str; 7] =
-    ["%Y-%m-%d", "%Y/%m/%d", "%d.%m.%Y", "%d-%b-%Y", "%d %B %Y", "%B %d, %Y", "%Y-%m-%d 00:00:00"];
+/// The longest symbol, and the space before it.
+const SYMBOL_BYTES_MAX: usize = 33;
 
 pub fn read<'a>(
     file: impl Read + 'a,
@@ -32,7 +30,9 @@ pub fn read<'a>(
     owner: BrokerId,
     mut on_claim: impl FnMut(Claim, &Catalog) -> anyhow::Result<()> + 'a,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + 'a> {
-    let mut rows = Rows::open(file, "op", |name| name == COMMON_REF || kind_of(name).is_some())?;
+    let allows = |name: &str| name == COMMON_REF || kind_of(name).is_some();
+    let layout = Layout { required: &["op"], allows, could_be_row: Box::new(doubts::could_be_row) };
+    let mut rows = Rows::open(file, layout)?;
     let mut openings = Openings::default();
     let mut next = move || {
         if !rows.advance()? {
@@ -40,7 +40,7 @@ pub fn read<'a>(
         }
         let parse = |fields: Fields<'_>| {
             let (out, said) = (Vec::with_capacity(256), Vec::new());
-            let mut translator = Translator { names: &names, notation: rows.notation, out, member: 0, said };
+            let mut translator = Translator { names: &names, out, member: 0, said };
             translator.object(fields)?;
             Ok((json::parse_noted(&translator.out, Some(owner))?, translator.said))
         };
@@ -48,24 +48,38 @@ pub fn read<'a>(
         let ((transaction, note), said) =
             parse(Fields(&cells)).map_err(|Malformed { field, problem }| match field {
                 Some(field) => anyhow!("{}: {problem}", rows.describe(&field)),
-                None => anyhow!("line {}: {problem}", rows.line),
+                None => anyhow!("line {}: {problem}", rows.line()),
             })?;
-        if let Some(column) = spills::find(&rows, Fields(&cells), |fields| parse(fields).is_ok()) {
-            bail!("{}: {}", rows.describe(column), spills::ADVICE);
-        }
+        let reading = Reading { names: &names, fields: Fields(&cells), transaction: &transaction, owner };
+        // A note that would be too long in the other reading must not rule that out.
+        let is_valid = |fields: Fields<'_>| {
+            parse(Fields(&Vec::from_iter(fields.0.iter().copied().filter(|it| !doubts::is_note(it.0)))))
+                .is_ok()
+        };
+        rows.ensure_no_spill(|column, cells| reading.could_be_one(column, cells), is_valid)?;
+        rows.ensure_whole(|column, begun| reading.could_change(column, begun))?;
         for claim in openings.add(&transaction.operation, &said, |column| rows.describe(column)) {
             on_claim(claim, &names.assets)?;
         }
         names.assets.learn(&transaction).with_context(|| rows.describe("asset"))?;
-        Ok(Some(Line { number: rows.line, transaction, note }))
+        Ok(Some(Line { number: rows.line(), transaction, note }))
     };
     Ok(std::iter::from_fn(move || next().transpose()))
+}
+
+impl Names {
+    /// An amount's number and its symbol. Both can have spaces in them.
+    pub(super) fn split_at_symbol<'a>(&self, cell: &'a str) -> Option<(&'a str, &'a str)> {
+        let places = (cell.len().saturating_sub(SYMBOL_BYTES_MAX)..cell.len())
+            .filter(|&it| cell.as_bytes()[it] == b' ');
+        let mut splits = places.map(|place| (&cell[..place], &cell[place + 1..]));
+        splits.find(|it| self.assets.find(it.1).is_ok()).or_else(|| cell.rsplit_once(' '))
+    }
 }
 
 /// Writes cells as JSON.
 struct Translator<'a> {
     names: &'a Names,
-    notation: Notation,
     out: Vec<u8>,
     /// The place in its list of the member that is being written.
     member: usize,
@@ -91,6 +105,8 @@ impl Translator<'_> {
     fn field(&mut self, fields: Fields<'_>, name: &str, cell: &str) -> anyhow::Result<()> {
         if name == COMMON_REF {
             ensure!(fields.get("ref").is_none(), "stands for `ref`, which the row has too");
+            ensure!(!cell.contains(['\r', '\n']), "must be one line");
+            ensure!(!is_rounded(cell), "is a number that a spreadsheet has rounded: make the column text");
             return Ok(write!(self.out, "\"ref\":{}", common_ref(cell))?);
         }
         let spelling = fields.spelling(name).context("is unknown")?;
@@ -109,9 +125,7 @@ impl Translator<'_> {
                 }
                 asset => asset?.0.into(),
             },
-            Spelling::Plain(FieldKind::Number | FieldKind::Amount | FieldKind::Price) => {
-                parse_number(cell, 0, Notation::Unknown)?
-            }
+            Spelling::Plain(FieldKind::Number | FieldKind::Amount | FieldKind::Price) => parse_whole(cell)?,
             Spelling::Plain(FieldKind::Flag) => return self.put(&flag(cell)?),
             Spelling::Plain(FieldKind::Date) => return self.put(&date(cell)?.to_string()),
             Spelling::Plain(FieldKind::Keyword) => return self.put(&keyword(cell)),
@@ -131,16 +145,14 @@ impl Translator<'_> {
 
     fn measured(&mut self, fields: Fields<'_>, cell: &str, measure: Measure) -> anyhow::Result<u64> {
         let assets = &self.names.assets;
-        if let Some(number) = cell.strip_suffix(SMALLEST_UNITS) {
-            return parse_number(number, 0, Notation::Unknown);
+        if let Some(number) = in_smallest_units(cell) {
+            return number;
         }
-        if fields.get("asset").is_none() && !fields.is_listing() {
-            let (number, symbol) = cell
-                .rsplit_once(' ')
+        if fields.has_no_asset() {
+            let (number, symbol) = self
+                .names
+                .split_at_symbol(cell)
                 .context("needs a symbol, as in 12.50 EUR, since the row has no `asset`")?;
-            // Both a number and a symbol can have spaces in them.
-            let mut splits = cell.match_indices(' ').map(|(place, _)| (&cell[..place], &cell[place + 1..]));
-            let (number, symbol) = splits.find(|it| assets.find(it.1).is_ok()).unwrap_or((number, symbol));
             let asset = assets.find(symbol)?;
             let is_cash = assets.terms(asset).is_some_and(|terms| terms.cash.is_none());
             ensure!(
@@ -148,18 +160,17 @@ impl Translator<'_> {
                 "must be in cash, which is what a limit counts"
             );
             self.said.push((self.member, asset));
-            return assets.unit(asset, measure)?.parse(number.trim_end(), self.notation);
+            return assets.unit(asset, measure)?.parse(number.trim_end());
         }
-        fields.in_unit(assets, measure, |symbol| assets.find(symbol), |unit| unit.parse(cell, self.notation))
+        fields.in_unit(assets, measure, |symbol| assets.find(symbol), |unit| unit.parse(cell))
     }
 
     /// A list is JSON within its cell, and each member's values are strings that are spelled as cells are.
     fn list(&mut self, cell: &str) -> anyhow::Result<()> {
-        let members: Vec<Map<String, Value>> =
-            serde_json::from_str(cell).context("must be a JSON list of objects")?;
+        let members: Vec<Member> = serde_json::from_str(cell).context("must be a JSON list of objects")?;
         self.out.push(b'[');
         for (place, member) in members.iter().enumerate() {
-            let cells = member.iter().map(|(name, value)| {
+            let cells = member.0.iter().map(|(name, value)| {
                 let cell = value.as_str().filter(|_| kind_of(name) != Some(FieldKind::List));
                 Ok((
                     &**name,
@@ -176,15 +187,19 @@ impl Translator<'_> {
     }
 }
 
+/// As in `1.23457E+17`, which many trades' texts would share.
+fn is_rounded(cell: &str) -> bool {
+    let is_number =
+        |text: &str| !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit() || b".,".contains(&it));
+    cell.split_once("E+")
+        .or_else(|| cell.split_once("e+"))
+        .is_some_and(|it| is_number(it.0) && is_number(it.1))
+}
+
 fn flag(cell: &str) -> anyhow::Result<bool> {
     match &*cell.to_ascii_lowercase() {
         "true" | "yes" | "y" | "1" => Ok(true),
         "false" | "no" | "n" | "0" => Ok(false),
         _ => bail!("must be true or false"),
     }
-}
-
-pub(super) fn date(cell: &str) -> anyhow::Result<NaiveDate> {
-    let mut readings = DATE_FORMS.iter().filter_map(|form| NaiveDate::parse_from_str(cell, form).ok());
-    readings.find(|date| date.year() >= 1000).context("is ambiguous, or no date: write it as YYYY-MM-DD")
 }

@@ -154,7 +154,7 @@ async fn a_close_shows_a_shortfall_to_the_side_that_is_short_and_nothing_of_what
 
     // Without the record, the rest of a report is written, and no earlier file passes for its fails.
     venue.answer("report|2027-01-04|--out|day|--as|1").unwrap();
-    assert!(venue.text("day/fails.csv").contains("20/10/2,1-2,20,10,FUND,5 smallest units,EUR,"));
+    assert!(venue.text("day/fails.csv").contains("20/10/2,'1-2,20,10,FUND,5 smallest units,EUR,"));
     std::fs::remove_dir_all(venue.dir.path().join("store/closes")).unwrap();
     assert!(venue.answer("report|2027-01-04|--out|day|--as|1").unwrap_err().contains("no record"));
     assert!(!venue.dir.path().join("day/fails.csv").exists());
@@ -173,7 +173,7 @@ async fn a_report_counts_an_accounts_movements_for_whoever_carried_it_then() {
     assert!(
         venue.answer("report|2027-01-04|--out|day|--books|books.csv").unwrap_err().contains("one number")
     );
-    venue.put("books.csv", "account;asset;amount;remark\n40;EUR;2,01;new\n41;EUR;0\n42;EUR;1");
+    venue.put("books.csv", "account;asset;amount;remark\n40;EUR;2,01;new\n41;EUR;0\n42;EUR;1\n");
     venue.answer("report|2027-01-04|--out|day|--as|1|--books|books.csv").unwrap_err();
     assert!(venue.text("day/settled.csv").contains("\nEUR,transfer,delivery,4,22.00,17.00,5.00\n"));
     let references = Vec::from_iter(

@@ -22,7 +22,7 @@ subscribe;;;;;Smith;GROWTH;;;;100,00 EUR\r\n";
 const RESULTS: &str = "\u{feff}seq,op,reference,status,asset,amount
 12,transfer,'=A1,ok,EUR,1234.50
 13,trade,T-2,ok,EUR,991.25
-14,subscribe,,ok,GROWTH,8.000
+14,subscribe,,ok,GROWTH,8.0000
 ";
 
 /// Broker 1 carries accounts 10 to 19, of which it calls the first Smith.
@@ -93,7 +93,7 @@ atomic,1,,,,,,,,"[{""op"":""sweep"",""from"":""11"",""to"":""12"",""asset"":""EU
         venue.answer(&format!("export|{what}|{what}.csv|--accounts|names.csv")).unwrap();
     }
     assert!(venue.text("log.csv").contains("transfer,1,'=A1,\"'=cmd, now\",Smith,20,EUR,1234.50,"));
-    assert!(venue.text("balances.csv").contains("\nSmith,GROWTH,6.500\n11,EUR,0.50\n"));
+    assert!(venue.text("balances.csv").contains("\nSmith,GROWTH,6.5000\n11,EUR,0.50\n"));
     assert!(venue.text("legs.csv").contains("\n13,cash,11,Smith,EUR,991.25\n"));
     venue.answer("export|log|log.jsonl").unwrap();
     let replay = "replay|log.csv|--accounts|names.csv|--results|results2.csv|--legs|legs2.csv|--balances|balances2.csv";
@@ -133,6 +133,16 @@ async fn a_wrong_cell_is_named_and_nothing_is_sent() {
     assert_eq!(venue.broker(1, 0).get("/v1/streams/day").await.unwrap()["next"], json!(1));
 }
 
+#[test]
+fn a_file_that_is_cut_within_an_amount_pays_nothing_until_it_is_whole() {
+    let venue = listed_venue();
+    let file = "op,from,to,asset,amount,reference\ntransfer,10,20,EUR,300.00,A\ntransfer,10,20,EUR,1250.00";
+    let error = venue.submit_sheet(file.strip_suffix("50.00").unwrap(), "--as|1").unwrap_err();
+    assert!(error.contains("cell E3 (`amount`)") && error.contains("add a line end"), "{error}");
+    venue.submit_sheet(file, "--as|1|--strict").unwrap();
+    assert!(venue.text("out.csv").ends_with(",A,ok,EUR,300.00\n13,transfer,,ok,EUR,1250.00\n"));
+}
+
 #[tokio::test]
 async fn a_number_that_spills_into_the_next_column_is_named() {
     let venue = listed_venue();
@@ -151,7 +161,7 @@ async fn a_number_that_spills_into_the_next_column_is_named() {
 
     let clear = short("1.00,234\ntransfer,10,20,EUR,1,2027,\ntransfer,10,20,EUR,1,INV-234");
     venue.submit_sheet(&clear, "--as|1|--strict").unwrap();
-    venue.put("trade.csv", &sheet("trade,,,11,10,BUND31,,100,100"));
+    venue.put("trade.csv", &sheet("trade,,,11,10,BUND31,,100,100\n"));
     venue.answer("submit|trade.csv|--stream|trade|--as|1|--strict").unwrap();
 }
 
@@ -195,7 +205,7 @@ async fn the_symbol_on_an_amount_must_be_that_of_its_reservation_or_instruction(
     assert!(venue.submit_sheet(&right, "--as|1").unwrap().contains("Applied nothing now"));
 
     let columns = VENUE.replacen("date\n", "date,account,ref,to\n", 1);
-    let rows = "reserve,,,,,EUR,,,,,,,,,,50,,10,1,11\ncapture,,,,,,,,,,,,,,,1 GROWTH,,10,1";
+    let rows = "reserve,,,,,EUR,,,,,,,,,,50,,10,1,11\ncapture,,,,,,,,,,,,,,,1 GROWTH,,10,1\n";
     venue.put("replayed.csv", &format!("{columns}{rows}"));
     assert!(venue.answer("replay|replayed.csv").unwrap_err().contains("must be in EUR"));
 }
@@ -209,6 +219,8 @@ fn commands_take_symbols_and_whole_units_and_tables_show_them() {
         ("transfer|--from|10|--to|11|--asset|1|--amount|100", "amount 100\n"),
         ("balance|11|--assets|EUR", " 10014.00 EUR\n"),
         ("statement|11", " 12.50\n"),
+        ("transfer|--from|19|--to|12|--amount|1.5000 GROWTH", "amount 1.5000 GROWTH\n"),
+        ("transfer|--from|12|--to|19|--amount|1,5 GROWTH", "amount 1.5000 GROWTH\n"),
         (
             "trade|--buyer|11|--seller|10|--asset|BUND31|--quantity|200 BUND31|--price|99.125%",
             "amount 198.25 EUR",
@@ -230,6 +242,7 @@ fn commands_take_symbols_and_whole_units_and_tables_show_them() {
     let refused = [
         ("transfer|--from|10|--to|11|--asset|EUR|--amount|12.50", "add the symbol"),
         ("transfer|--from|10|--to|11|--asset|GROWTH|--amount|1 EUR", "must be in GROWTH"),
+        ("transfer|--from|19|--to|11|--amount|1.500 GROWTH", "is ambiguous"),
         ("transfer|--from|10|--to|11|--amount|1 PLAIN", "has no decimals"),
         ("transfer|--from|10|--to|11|--amount|1 USD", "no asset has this symbol"),
         ("reservation|capture|--account|10|--ref|7|--amount|0.1 GROWTH", "must be in EUR"),

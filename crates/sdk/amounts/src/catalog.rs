@@ -30,6 +30,8 @@ pub struct Catalog {
     /// Each with whether the venue has said so. Otherwise a file has, and the listing may yet fail.
     assets: BTreeMap<AssetId, (Terms, bool)>,
     ids: HashMap<Box<str>, Vec<AssetId>>,
+    /// A symbol for each spelling in small letters, to suggest it without a search.
+    similar: HashMap<String, Symbol>,
 }
 
 impl Catalog {
@@ -82,6 +84,7 @@ impl Catalog {
     fn insert(&mut self, asset: AssetId, terms: Terms, is_listed: bool) {
         self.assets.entry(asset).or_insert_with(|| {
             self.ids.entry((*terms.symbol.0).into()).or_default().push(asset);
+            self.similar.entry(terms.symbol.0.to_ascii_lowercase()).or_insert_with(|| terms.symbol.clone());
             (terms, is_listed)
         });
     }
@@ -120,11 +123,16 @@ impl Catalog {
         match self.ids.get(symbol).map(Vec::as_slice) {
             Some(&[asset]) => Ok(asset),
             Some([first, second, ..]) => bail!("assets {first} and {second} both have this symbol"),
-            _ => match self.ids.keys().find(|it| it.eq_ignore_ascii_case(symbol)) {
-                Some(similar) => bail!("no asset has this symbol, but one has {similar}"),
+            _ => match self.similar.get(&symbol.to_ascii_lowercase()) {
+                Some(similar) => bail!("no asset has this symbol, but one has {}", similar.0),
                 None => bail!("no asset has this symbol"),
             },
         }
+    }
+
+    /// Every asset's symbol, in no order.
+    pub fn symbols(&self) -> impl Iterator<Item = &str> {
+        self.ids.keys().map(|it| &**it)
     }
 
     /// An asset's terms, if it is known.

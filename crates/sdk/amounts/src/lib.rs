@@ -5,7 +5,7 @@ mod numbers;
 mod unit;
 
 pub use catalog::{Catalog, Terms};
-pub use numbers::{Notation, parse as parse_number};
+pub use numbers::parse_whole;
 use sha2::{Digest, Sha256};
 pub use unit::{Measure, Unit};
 

@@ -1,6 +1,6 @@
 //! Decimal numbers, read and written exactly. One of `scale` 2 is kept in hundredths, and one of -2 in hundreds.
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use keelhaul_clearing::Amount;
 
 /// What is known of the mark in `1.234` or `1,234`, which by itself could as well separate thousands.
@@ -8,10 +8,8 @@ use keelhaul_clearing::Amount;
 pub enum Notation {
     /// Nothing is known, so such a number is refused.
     Unknown,
-    /// A point begins the decimals, if the number can have three.
-    DecimalPoint,
-    /// The number is never in the thousands, so either mark begins the decimals.
-    Small,
+    /// It begins the decimals, as in a per cent, which is never in the thousands, or in XML.
+    Decimals,
 }
 
 /// The marks that only ever separate thousands.
@@ -19,8 +17,11 @@ const SPACERS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '’'];
 
 /// Reads a number as so many of its smallest units. Nothing is rounded.
 pub fn parse(text: &str, scale: i32, notation: Notation) -> anyhow::Result<u64> {
-    let (whole, fraction) = split(text, scale, notation)?;
-    let is_digits = |text: &str| text.bytes().all(|it| it.is_ascii_digit());
+    let (whole, fraction) = split(text).unwrap_or((text, ""));
+    ensure!(
+        notation == Notation::Decimals || fraction.len() != 3 || !is_grouped(text),
+        "is ambiguous: write {whole}{fraction} for thousands, or {text}0 for decimals"
+    );
     ensure!(
         (is_digits(whole) || is_grouped(whole)) && is_digits(fraction) && whole.len() + fraction.len() > 0,
         "must be a number with no sign or exponent, such as 1250 or 12.50"
@@ -41,22 +42,46 @@ pub fn parse(text: &str, scale: i32, notation: Notation) -> anyhow::Result<u64> 
     Ok(value as u64)
 }
 
-/// What stands before the decimal mark, and what after.
-fn split(text: &str, scale: i32, notation: Notation) -> anyhow::Result<(&str, &str)> {
-    let Some(place) = text.rfind(['.', ',']) else { return Ok((text, "")) };
+/// Reads a number that has no unit and no decimals, such as a count.
+pub fn parse_whole(text: &str) -> anyhow::Result<u64> {
+    parse(text, 0, Notation::Unknown)
+}
+
+/// What stands before the decimal mark and what after, if there is one.
+fn split(text: &str) -> Option<(&str, &str)> {
+    let place = text.rfind(['.', ','])?;
     let (whole, mark, fraction) = (&text[..place], &text[place..=place], &text[place + 1..]);
-    if whole.contains(mark) {
-        return Ok((text, ""));
+    (!whole.contains(mark)).then_some((whole, fraction))
+}
+
+/// Whether a number with another value could begin with this one. `12.50` is how `12.500,00` begins, but `1234.50` has all
+/// its decimals, and too many digits before them for that.
+pub fn could_grow(text: &str, scale: i32) -> bool {
+    split(text).is_none_or(|(whole, fraction)| {
+        (fraction.len() as i64) < scale.into() || (fraction.len() <= 3 && could_lead_thousands(whole))
+    })
+}
+
+/// Whether two texts could be the halves of one number that has a comma in it. That number need not be valid: it may be
+/// inexact, or have any currency after it, and its first half is still not what was meant.
+pub fn could_be_halves(first: &str, rest: &str, scale: i32) -> bool {
+    let is_digit = |it: char| it.is_ascii_digit();
+    let (digits, tail) = rest.split_at(rest.find(|it| !is_digit(it)).unwrap_or(rest.len()));
+    if digits.is_empty() || !first.ends_with(is_digit) || split(first).is_some() {
+        return false;
     }
-    let is_decimal = match notation {
-        Notation::Unknown => false,
-        Notation::DecimalPoint => mark == "." && scale >= 3,
-        Notation::Small => true,
-    };
-    if !is_decimal && whole.len() <= 3 && is_grouped(text) {
-        bail!("is ambiguous: write {whole}{fraction} for thousands, or {text}0 for decimals");
-    }
-    Ok((whole, fraction))
+    let after_decimals = tail.strip_prefix('.').map_or(tail, |it| it.trim_start_matches(is_digit));
+    let as_thousands = digits.len() == 3 && could_lead_thousands(first) && !after_decimals.contains(is_digit);
+    let fits = digits.len() <= 2 || digits.trim_end_matches('0').len() as i64 <= scale.into();
+    as_thousands || (fits && !tail.contains(is_digit) && tail.split_whitespace().nth(1).is_none())
+}
+
+fn could_lead_thousands(text: &str) -> bool {
+    (1..=3).contains(&text.len()) && is_digits(text) && !text.starts_with('0')
+}
+
+fn is_digits(text: &str) -> bool {
+    text.bytes().all(|it| it.is_ascii_digit())
 }
 
 /// Whether it is digits in groups of three, with the same mark between all.
@@ -66,8 +91,7 @@ fn is_grouped(text: &str) -> bool {
     };
     !text.starts_with('0')
         && text.split(mark).enumerate().all(|(place, group)| {
-            (group.len() == 3 || (place == 0 && (1..3).contains(&group.len())))
-                && group.bytes().all(|it| it.is_ascii_digit())
+            (group.len() == 3 || (place == 0 && (1..3).contains(&group.len()))) && is_digits(group)
         })
 }
 
@@ -84,7 +108,7 @@ pub fn format(value: i128, scale: i32) -> String {
 
 #[test]
 fn every_way_to_write_a_number_gives_the_same_or_says_why_not() {
-    let cents = |text| parse(text, 2, Notation::DecimalPoint).map_err(|error| error.to_string());
+    let cents = |text| parse(text, 2, Notation::Unknown).map_err(|error| error.to_string());
     for text in ["1234.5", "1234,50", "1,234.50", "1.234,50", "1 234,5", "1'234.500", "01234.5000"] {
         assert_eq!(cents(text), Ok(123_450), "{text}");
     }
@@ -102,17 +126,36 @@ fn every_way_to_write_a_number_gives_the_same_or_says_why_not() {
     for (cause, texts) in refused {
         texts.iter().for_each(|text| assert!(cents(text).unwrap_err().contains(cause), "{text}"));
     }
-    assert!(
-        parse("1,234", 4, Notation::DecimalPoint).is_err() && parse("1.234", 4, Notation::Unknown).is_err()
-    );
-    assert_eq!(parse("99,125", 4, Notation::Small).unwrap(), 991_250);
+    for text in ["25.000", "1,234", "1.500"] {
+        assert!((0..=6).all(|scale| parse(text, scale, Notation::Unknown).is_err()), "{text}");
+    }
+    assert_eq!(parse("99,125", 4, Notation::Decimals).unwrap(), 991_250);
 }
 
+/// The oracle tries every short way to go on.
 #[test]
-fn what_is_written_is_read_back_at_every_scale() {
-    for scale in -12..=30 {
-        for value in [0, 1, 1000, 1234, 120_000, Amount::MAX.0] {
-            assert_eq!(parse(&format(value.into(), scale), scale, Notation::DecimalPoint).unwrap(), value);
+fn a_number_could_grow_just_if_more_characters_can_give_it_another_value() {
+    let endings =
+        ["1", "10", "01", "001", "0001", ".1", ",1", "0,1", "0.1", "00,1", "00.1", "000,1", "000.1"];
+    let endings = Vec::from_iter(endings.into_iter().chain([".000", ",000", "0.000", "00.000", "000.000"]));
+    for text in [
+        "123",
+        "1234.50",
+        "1234.5",
+        "12.50",
+        "0.50",
+        "1.234,50",
+        "1 234,50",
+        "1.5000",
+        "1.234.567",
+        "7.",
+        "1234.",
+    ] {
+        for scale in 0..=4 {
+            let read = |text: &str| parse(text, scale, Notation::Unknown).ok();
+            let Some(value) = read(text) else { continue };
+            let grows = endings.iter().filter_map(|it| read(&format!("{text}{it}"))).any(|it| it != value);
+            assert_eq!(could_grow(text, scale), grows, "{text} at scale {scale}");
         }
     }
 }

@@ -181,7 +181,7 @@ impl Names<'_> {
     fn quantity(self, xml: &mut Xml, path: &str, asset: AssetId, amount: u64) {
         match self.assets.unit(asset, Measure::Quantity) {
             Ok(unit) => {
-                xml.put(&format!("{path}/{}", self.quantity_form(asset)), shortest(unit.number(amount)))
+                xml.put(&format!("{path}/{}", self.quantity_form(asset)), shortest(unit.decimal(amount)))
             }
             Err(_) => xml.put(&format!("{path}/Unit"), amount),
         }
@@ -201,7 +201,7 @@ impl Names<'_> {
         if let (1.., Some(currency), Ok(unit)) =
             (amount, self.currency(security), self.assets.unit(security, Measure::Cash))
         {
-            xml.put_with(&format!("{path}/Amt"), Some(("Ccy", &currency)), unit.number(amount));
+            xml.put_with(&format!("{path}/Amt"), Some(("Ccy", &currency)), unit.decimal(amount));
             xml.put(&format!("{path}/CdtDbtInd"), direction);
         }
     }

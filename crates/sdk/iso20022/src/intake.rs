@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::ensure;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use keelhaul_amounts::{Measure, Notation, common_ref};
+use keelhaul_amounts::{Measure, common_ref};
 use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Deal, InstructionId, Note, Operation, Ref, Transaction,
 };
@@ -344,7 +344,7 @@ impl Intake<'_> {
             ensure!(is_plain, "must be digits with at most one decimal point");
             let digits = whole.trim_start_matches('0').len() + fraction.trim_end_matches('0').len();
             ensure!(digits <= DIGITS_MAX, "has more than {DIGITS_MAX} digits");
-            unit.parse(number, Notation::Small)
+            unit.parse_decimal(number)
         };
         let field = if measure == Measure::Cash { "SttlmAmt" } else { "SttlmQty" };
         parse().map(Amount).map_err(|why| Reason::new(code, format_args!("{field} {text}: {why}")))

@@ -9,7 +9,7 @@ use keelhaul_client::rpc::{Statement, StatementLine};
 
 use crate::{
     output::Output,
-    sheet::{Names, is_csv, write_row},
+    sheet::{Columns, Names, is_csv},
 };
 
 const COLUMNS: [&str; 13] = [
@@ -69,9 +69,9 @@ impl<'a> StatementFile<'a> {
             rows.extend(self.balances("closing", page.to, &page.closing));
             rows.extend(page.provisional().then(|| self.remark("provisional", page.to, Default::default())));
         }
-        let is_csv = self.is_csv;
+        let (is_csv, columns) = (self.is_csv, Columns::new(&COLUMNS));
         self.output.write_all(rows, |out, row| match is_csv {
-            true => write_row(out, row),
+            true => columns.write_row(out, row),
             false => writeln!(out, "<tr><td>{}", row.each_ref().map(encode_text).join("<td>")),
         })
     }

@@ -1,0 +1,115 @@
+//! What else a valid row of transactions could have been meant as: the questions that [`Rows`](super::rows::Rows) asks.
+
+use keelhaul_clearing::{
+    BrokerId, Operation, Transaction,
+    json::{self, FieldKind},
+};
+
+use super::{
+    Names, dates,
+    fields::{COMMON_REF, Fields, SMALLEST_UNITS, Spelling},
+    header::keyword,
+    rows::{Begun, Neighbours},
+};
+use crate::amounts::{Measure, Unit};
+
+/// No result depends on a note.
+pub fn is_note(column: &str) -> bool {
+    matches!(column, "reference" | "memo")
+}
+
+/// Every operation has a field, so its name alone is a title.
+pub fn could_be_row(fields: Fields<'_>) -> bool {
+    let is_operation = |cell| {
+        let object = serde_json::json!({"op": keyword(cell)}).to_string();
+        json::parse(object.as_bytes(), None).err().is_none_or(|fault| fault.field.as_deref() != Some("op"))
+    };
+    fields.0.len() > 1 && fields.get("op").is_some_and(is_operation)
+}
+
+/// A row that has been read as a transaction.
+pub struct Reading<'a> {
+    pub names: &'a Names,
+    pub fields: Fields<'a>,
+    pub transaction: &'a Transaction,
+    pub owner: BrokerId,
+}
+
+impl Reading<'_> {
+    /// Whether a column's cell and the next could be one amount.
+    pub fn could_be_one(&self, column: &str, cells: Neighbours<'_>) -> bool {
+        let is_number = |it: char| it.is_ascii_digit() || it == '.' || it == ',';
+        if !cells.first.ends_with(is_number) || !cells.rest.starts_with(is_number) {
+            return false;
+        }
+        let Some(Spelling::Measured(measure)) = self.fields.spelling(column) else { return false };
+        // A note such as `50.00` is what a stray delimiter leaves of `1250.00`.
+        let has_mark = cells.rest.contains(['.', ',']) || cells.first.ends_with(['.', ',']);
+        self.ask_unit(measure, |unit| {
+            cells.could_be_halves(unit)
+                || (is_note(cells.rest_column)
+                    && has_mark
+                    && unit.parse(&[cells.first, cells.rest].concat()).is_ok())
+        })
+    }
+
+    /// Whether more bytes in a column could give another transaction.
+    pub fn could_change(&self, column: &str, begun: Begun<'_>) -> bool {
+        if matches!(begun, Begun::Nothing) {
+            return self.could_follow(column);
+        }
+        let could_be_longer_symbol =
+            |begun: Begun<'_>| self.names.assets.symbols().any(|it| begun.could_become(it));
+        match self.fields.spelling(column) {
+            None | Some(Spelling::Plain(FieldKind::Text)) => !is_note(column),
+            Some(Spelling::Measured(_))
+                if self.fields.get(column).is_some_and(|it| it.ends_with(SMALLEST_UNITS)) =>
+            {
+                false
+            }
+            Some(Spelling::Measured(_)) if self.fields.has_no_asset() => {
+                let (Begun::Bare(cell) | Begun::Quoted(cell)) = begun else { return true };
+                let symbol = self.names.split_at_symbol(cell).map_or("", |it| it.1);
+                could_be_longer_symbol(begun.bare().map_or(Begun::Quoted(symbol), |_| Begun::Bare(symbol)))
+            }
+            Some(Spelling::Measured(measure)) => {
+                begun.bare().is_some_and(|cell| self.ask_unit(measure, |unit| unit.could_grow(cell)))
+            }
+            Some(Spelling::Plain(FieldKind::Account)) => self.names.accounts.could_change(begun),
+            Some(Spelling::Plain(FieldKind::Asset)) => could_be_longer_symbol(begun),
+            Some(Spelling::Plain(FieldKind::Date)) => dates::could_grow(begun),
+            Some(Spelling::Plain(FieldKind::Number | FieldKind::Amount | FieldKind::Price)) => {
+                begun.bare().is_some()
+            }
+            // No valid one begins with another that would fit the same row.
+            Some(Spelling::Plain(FieldKind::Flag | FieldKind::Keyword | FieldKind::List)) => false,
+        }
+    }
+
+    /// Whether the transaction has an optional field for a column that the row does not reach.
+    fn could_follow(&self, column: &str) -> bool {
+        match column {
+            // A broker's file can name nobody else.
+            "by" => self.owner == BrokerId::VENUE,
+            // A valid row has just one of each pair, if its operation takes any.
+            "ref" | COMMON_REF => false,
+            "cash_amount" | "units" if matches!(self.transaction.operation, Operation::Order { .. }) => false,
+            _ if is_note(column) => false,
+            _ => {
+                let mut object = Vec::new();
+                json::write(self.transaction, &mut object);
+                object.pop();
+                object.extend(format!(",\"{column}\":0}}").bytes());
+                !json::parse(&object, None).is_err_and(|fault| fault.problem.starts_with("does not belong"))
+            }
+        }
+    }
+
+    /// Without a unit the amount has said its own, after which no more of it can come.
+    fn ask_unit(&self, measure: Measure, ask: impl FnOnce(Unit<'_>) -> bool) -> bool {
+        let assets = &self.names.assets;
+        self.fields
+            .in_unit(assets, measure, |symbol| assets.find(symbol), |unit| Ok(ask(unit)))
+            .unwrap_or(false)
+    }
+}
