@@ -36,4 +36,4 @@ A resend stays exactly-once with no new mechanism, since a stream compares trans
 ## What was tried on it
 
 Of 75 variants of one file, as people and spreadsheets save it, 45 gave the clean file's result, 29 were refused with the cause, and one had no rows. None was misread.
-Three of the refused forms are ordinary: lines that end in a lone CR, exponents, and an extra column. A spreadsheet rounds what it shows with an exponent, and an unknown column may be a misspelt `amount` of a `capture`, which would then take all.
+[One rule for CSV](one-rule-for-csv.md) has since replaced the reader. Three of the refused forms were ordinary: lines that end in a lone CR, exponents, and an extra column. A spreadsheet rounds what it shows with an exponent, and an unknown column may be a misspelt `amount` of a `capture`, which would then take all.

@@ -11,9 +11,9 @@ use std::{
     sync::OnceLock,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use keelhaul_clearing::{Transaction, files};
+use keelhaul_clearing::{Malformed, Transaction, files};
 
 use self::{
     descriptors::{descriptor_at, inherited_file, standard_stream_at},
@@ -83,7 +83,13 @@ pub fn read_transactions(path: &Path) -> anyhow::Result<impl Iterator<Item = any
 pub fn read_lines(file: impl io::Read, path: &Path) -> impl Iterator<Item = anyhow::Result<files::Line>> {
     let lines =
         files::read_lines(BufReader::with_capacity(BUFFER_BYTES, keelhaul_environment::decoded(file)));
-    lines.map(|line| line.with_context(|| path.display().to_string()))
+    let explained = lines.map(|line| match line {
+        Err(error @ files::FileError::Line { line: 1, fault: Malformed { field: None, .. } }) => {
+            bail!("{error}. CSV is read only from a file whose name ends in .csv")
+        }
+        line => Ok(line?),
+    });
+    explained.map(|line| line.with_context(|| path.display().to_string()))
 }
 
 /// Fails if one of a command's outputs would overwrite one of its inputs, or another output.

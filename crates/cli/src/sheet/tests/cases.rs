@@ -206,3 +206,10 @@ fn a_log_that_is_written_is_read_back() {
     let read = read_lines(text.as_bytes(), &names).unwrap();
     assert_eq!(Vec::from_iter(read.into_iter().map(|it| (it.transaction, it.note))), lines);
 }
+
+#[test]
+fn csv_under_another_name_is_told_what_name_it_needs() {
+    let text = payment("EUR,12.50\n");
+    let mut lines = crate::output::read_lines(text.as_bytes(), "day.txt".as_ref());
+    assert!(format!("{:#}", lines.next().unwrap().unwrap_err()).contains("ends in .csv"));
+}
