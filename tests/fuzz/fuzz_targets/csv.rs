@@ -60,7 +60,7 @@ static KNOWN: std::sync::LazyLock<Names> = std::sync::LazyLock::new(|| {
 });
 
 fn read(file: &[u8]) -> anyhow::Result<Vec<Transaction>> {
-    let lines = transactions::read(file, KNOWN.clone(), BrokerId::VENUE, |_, _| Ok(()))?;
+    let lines = transactions::read(file, KNOWN.clone(), Some(BrokerId::VENUE), |_, _| Ok(()))?;
     lines.map(|line| Ok(line?.transaction)).collect()
 }
 

@@ -32,7 +32,7 @@ pub struct Reading<'a> {
     pub names: &'a Names,
     pub fields: Fields<'a>,
     pub transaction: &'a Transaction,
-    pub owner: BrokerId,
+    pub owner: Option<BrokerId>,
 }
 
 impl Reading<'_> {
@@ -90,7 +90,7 @@ impl Reading<'_> {
     fn could_follow(&self, column: &str) -> bool {
         match column {
             // A broker's file can name nobody else.
-            "by" => self.owner == BrokerId::VENUE,
+            "by" => self.owner.is_none_or(|it| it == BrokerId::VENUE),
             // A valid row has just one of each pair, if its operation takes any.
             "ref" | COMMON_REF => false,
             "cash_amount" | "units" if matches!(self.transaction.operation, Operation::Order { .. }) => false,

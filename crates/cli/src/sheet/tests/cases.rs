@@ -144,7 +144,8 @@ fn an_endless_row_is_refused() {
     for (start, byte) in [("\"", b'\n'), ("", b','), ("", b'x'), ("", b' ')] {
         let head = payment(&format!("EUR,1.00,{start}"));
         let endless = head.as_bytes().chain(std::io::repeat(byte));
-        let mut lines = names().read_lines(endless, "day.csv".as_ref(), BrokerId(1), |_, _| Ok(())).unwrap();
+        let mut lines =
+            names().read_lines(endless, "day.csv".as_ref(), Some(BrokerId(1)), |_, _| Ok(())).unwrap();
         assert!(format!("{:#}", lines.next().unwrap().unwrap_err()).contains("longer than 16 MiB"));
     }
 }

@@ -32,5 +32,5 @@ fn names() -> Names {
 }
 
 fn read_lines(file: &[u8], names: &Names) -> anyhow::Result<Vec<Line>> {
-    names.read_lines(file, Path::new("day.csv"), BrokerId(1), |_, _| Ok(()))?.collect()
+    names.read_lines(file, Path::new("day.csv"), Some(BrokerId(1)), |_, _| Ok(()))?.collect()
 }
