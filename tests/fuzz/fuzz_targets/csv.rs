@@ -36,6 +36,15 @@ mod transactions;
 use keelhaul_amounts as amounts;
 use keelhaul_clearing::{BrokerId, Transaction, json};
 
+/// The claims' lookups name this, and no venue is asked here.
+mod cluster {
+    use keelhaul_client::Failure;
+
+    pub fn if_seen<T>(answer: Result<T, Failure>) -> Result<Option<T>, Failure> {
+        answer.map(Some)
+    }
+}
+
 #[derive(Clone)]
 pub struct Names {
     assets: amounts::Catalog,

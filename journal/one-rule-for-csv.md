@@ -1,0 +1,41 @@
+# One rule for CSV
+
+**The problem.** Independent tests, by models, got wrong payments with exit code 0 from five ordinary files: [a German `25.000`](bugs/csv-thousands-are-paid-as-decimals.md), [an unquoted `1,250.00 €`](bugs/csv-amount-with-a-currency-sign-is-paid-short.md),
+[a file that was still being copied](bugs/csv-cut-file-pays-part-of-an-amount.md), [an open quote](bugs/csv-stray-quote-swallows-rows.md) and [rows above the header](bugs/csv-rows-above-the-header-are-dropped.md). Each came from a guess, and the last fix had added one.
+
+**The rule.** A file is read only if it can mean just one thing. [`Rows`](../crates/cli/src/sheet/rows.rs) asks three questions of every kind of file, and each kind answers for its own columns:
+could this line be a row, could these two cells be one amount, and could more bytes change this cell?
+
+## The options
+
+Only the last in each row was built. The others fail on a case, so they have no numbers.
+
+| question | rejected | chosen |
+|---|---|---|
+| Who cuts the cells? | The `csv` crate, with a check beside it. It hides whether a cell had quotes and whether a row had a line end, so the check would be a second parser. | A state machine of five states |
+| What is `25.000`? | Go by the delimiter: LibreOffice saves commas in every locale. Go by other rows: a file may have no other mark, and an added row would change an applied one. An option for the notation: it is one more thing to get wrong, by a factor of 1,000. | Refuse it, and write `1.5000` |
+| Is a last row with no line end whole? | Always refuse it: people type such files. Leave it for the next run: the command would succeed without a payment. Compare its length with the header's: the last column can be cut, and short rows are ordinary. | Refuse it if more bytes could change it |
+| Is `12,50` one amount? | Refuse short rows: one that spills has the header's length. Ask whether the joined amount is valid: `1,250.00 €` is not. | Go by the halves' shape, and by whether the row is valid both ways |
+| Is a line above the header a title? | Refuse one with several cells: `Exported,2027-01-14` is a title. | Refuse it if it could be a row |
+| May a cell have line breaks? | Never: addresses and wrapped headings have them. | Unless two of its lines could be rows |
+
+The shape of halves is the one judgement that is left. `500,4711` and `500,3 months rent` are two cells, and `500,17` and `500,12 chairs` are refused, since a word could be a currency.
+
+## What was tried on it
+
+[The properties](../crates/cli/src/sheet/tests/properties.rs) run on seeded sheets of all four kinds, saved with seven notations, three delimiters, three line ends and five forms of date. They cover every prefix, every place for a stray quote or delimiter, and each row moved above the header.
+They found one fault in the new reader: it took `cash_amount` for required, and so read an `instruct` that was cut before it as free of payment.
+[The manual](../docs/reference/csv.md#damage-that-cannot-be-noticed) lists the damage that leaves another valid file.
+
+[The fuzz target](../tests/fuzz/fuzz_targets/csv.rs) found nothing in 540,000 runs, which took five minutes.
+
+Of 249 variants of four files, as people and spreadsheets save them, none was misread. The ordinary forms that were refused are exponents, an unknown column among transactions, and a list of accounts that ends in an id with no line end.
+
+## Time
+
+Processor seconds of `keelhaul replay`, alternately, on a busy machine:
+
+| file | before | after |
+|---|---|---|
+| a million transfers, both in development builds | 4.2, 5.3, 5.5 | 4.3, 5.1, 4.6 |
+| 40,000 listings and 20,000 transfers with `amount` before `from`; a release build before, and a development build after | 5.5, 3.7, 3.9 | 0.5, 0.3, 0.4 |
