@@ -111,10 +111,13 @@ async fn every_gateway_refuses_level_2_until_it_is_activated_and_takes_it_typed_
         assert_eq!(Vec::from_iter(lines), Vec::from_iter(expected));
     }
     let ranges = vec![json!({"op": "pay_holders", "asset": 1, "first": 0, "count": 1_000}); 33];
-    assert_eq!(
-        assert_refused(operator.post("/v1/transactions", json!({"txs": ranges})).await, 413, "too_large")["fits"],
-        32
-    );
+    let moves = vec![json!({"op": "set_account", "account": 1, "broker": 1}); 6_001];
+    for (txs, fits) in [(ranges, 32), (moves, 6_000)] {
+        for dry_run in [false, true] {
+            let answer = operator.post("/v1/transactions", json!({"txs": txs, "dry_run": dry_run})).await;
+            assert_eq!(assert_refused(answer, 413, "too_large")["fits"], fits);
+        }
+    }
 }
 
 #[tokio::test]

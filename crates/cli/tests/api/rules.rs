@@ -99,6 +99,10 @@ async fn a_dry_run_gives_what_the_submission_then_does_and_changes_nothing() {
     let endless = json!({"txs": vec![units(3); 1_000], "dry_run": true});
     let refusal = assert_refused(broker.post("/v1/transactions", endless).await, 413, "too_large");
     assert!((2..100).contains(&refusal["fits"].as_u64().unwrap()), "{refusal}");
+    let many_calls = json!({"txs": vec![units(5); 2_049], "dry_run": true});
+    // The gateway may be yet to hear of the rule.
+    let refusal = until(async || broker.post("/v1/transactions", many_calls.clone()).await.err()).await;
+    assert_eq!(assert_refused(Err(refusal), 413, "too_large")["fits"], 2_048);
 
     let operation = Some(Operation::Transfer(Transfer { from: 10, to: 11, asset: 2, amount: 1 }));
     let request = SubmitRequest {

@@ -18,6 +18,7 @@ mod metrics;
 mod overload;
 mod price;
 mod queue;
+mod request_limits;
 mod rule_limits;
 mod shares;
 mod shortfall;

@@ -6,11 +6,10 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Demands};
+use keelhaul_clearing::BrokerId;
 use keelhaul_protocol::{
     Time,
-    api::{Code, Failure, REQUEST_LEGS_MAX, Share, legs_max},
-    log::BUNDLE_DATES_MAX,
+    api::{Code, Failure, Share},
     results::Holdup,
     timing::{HOLDUP_MIN, PENALTY_FACTOR},
 };
@@ -19,9 +18,10 @@ use tracing::warn;
 use super::{
     Admission, Reservation, THROTTLE_TIME,
     price::{Size, movements_for_notes},
+    request_limits::RequestLimits,
     submission_of,
 };
-use crate::{call::Submission, job::Job, proposer::BUNDLE_MOVES_MAX};
+use crate::{call::Submission, job::Job};
 
 /// A price is only an average, so this bounds the calls of one request. Any broker may have as many in flight.
 pub(crate) const REQUEST_CALLS_MAX: u32 = 2_048;
@@ -79,28 +79,16 @@ impl<Ticket> Admission<Ticket> {
             _ if now < broker.record.limited_until || broker.call_times.is_settled() => time_max,
             _ => Duration::MAX,
         };
-        let (mut size, mut demands) = (Size::EMPTY_REQUEST, Demands::default());
-        let mut legs = 0;
+        let (mut size, mut limits) =
+            (Size::EMPTY_REQUEST, RequestLimits::new(submission.broker, submission.wants_legs));
         let mut is_bulk = is_venues && submission.transactions.len() > 1;
         let calls_max = broker
             .record
             .calls_max_after_strike(now)
             .filter(|_| !submission.transactions.iter().any(|it| it.operation.is_venue_only()));
-        let mut dates = 0;
         for (fits, transaction) in (0..).zip(submission.transactions.iter()) {
-            demands.add(&transaction);
-            if !demands.fit() {
-                return Err(too_large(fits));
-            }
-            if submission.wants_legs {
-                legs += legs_max(&transaction.operation);
-            }
-            if legs > REQUEST_LEGS_MAX {
-                let message = format!(
-                    "its legs would not fit in one answer: ask for none, or send its first {fits} transactions alone"
-                );
-                return Err(Code::TooLarge.because(message).with_fits(fits));
-            }
+            size = self.rules.add(size, &transaction);
+            limits.add(fits, &transaction, size)?;
             if let Some((_, wait)) =
                 transaction.called_assets().find_map(|asset| self.rules.suspension_of(asset, now))
             {
@@ -109,14 +97,9 @@ impl<Ticket> Admission<Ticket> {
                     wait,
                 ));
             }
-            size = self.rules.add(size, &transaction);
             if !submission.notes.is_empty() {
                 size.movements +=
                     movements_for_notes(submission, fits + 1) - movements_for_notes(submission, fits);
-            }
-            dates += usize::from(transaction.begins_batch());
-            if size.moves > BUNDLE_MOVES_MAX || dates > BUNDLE_DATES_MAX {
-                return Err(too_large(fits));
             }
             if is_venues {
                 is_bulk &= transaction.movements().is_empty();
@@ -128,7 +111,7 @@ impl<Ticket> Admission<Ticket> {
             let is_too_slow = broker.call_times.price(size) > price_max;
             // One transaction cannot be split, and a request may always make as many calls as one group can.
             let can_split = fits > 0 && !(1..=GROUP_CALLS_MAX).contains(&size.calls);
-            if size.calls > REQUEST_CALLS_MAX || (is_too_slow && can_split) {
+            if is_too_slow && can_split {
                 return Err(too_large(fits));
             }
             if is_too_slow && is_throttled {
@@ -258,7 +241,7 @@ impl<Ticket> Admission<Ticket> {
     }
 }
 
-fn too_large(fits: u32) -> Failure {
+pub(super) fn too_large(fits: u32) -> Failure {
     let message =
         format!("this request could keep others waiting too long: send its first {fits} transactions alone");
     Code::TooLarge.because(message).with_fits(fits)

@@ -30,7 +30,7 @@ use keelhaul_protocol::{
     lease::LeaseMessage,
     log::{KeyChange, LogIndex, LogMessage, StreamId},
     mirror::MirrorMessage,
-    results::ResultMessage,
+    results::{Read, ResultMessage},
     timing::{FAILOVER_MAX, Periodic},
 };
 
@@ -147,6 +147,11 @@ impl<Ticket> Gateway<Ticket> {
 
     fn take_call(&mut self, ticket: Caller<Ticket>, call: Call, waited: Duration, io: &mut dyn Io) {
         let now = io.now();
+        if let Call::Read { reader, read: Read::DryRun(transactions, wants_legs), .. } = &call
+            && let Err(failure) = self.admission.check_dry_run(*reader, transactions, *wants_legs)
+        {
+            return self.fail(ticket, failure);
+        }
         let task = match call {
             Call::Submit(submission) if submission.transactions.is_empty() => {
                 return self.reply(ticket, Reply::Results(Results::new(), Provenance::default()));
