@@ -10,6 +10,7 @@ mod catalog;
 mod coalescer;
 mod commitment;
 mod holder;
+mod key_overlay;
 mod memory;
 mod partition;
 mod prefetch;
@@ -18,6 +19,7 @@ mod recording;
 mod serial;
 mod shortcuts;
 mod state;
+mod visits;
 
 pub use catalog::Catalog;
 pub use coalescer::WriteCoalescer;
@@ -25,9 +27,11 @@ pub use commitment::{
     BalanceProof, Commitment, Hash, NoRowsProof, PartitionPath, RowProof, genesis_root, state_root,
 };
 pub use holder::Holder;
+pub use key_overlay::{KeyOverlay, SearchKey};
 pub use memory::prefetch;
 pub use prefetch::PREFETCH_BATCH;
 pub use prepared::{Prepared, Reader, Tables};
 pub use recording::Recording;
 pub use serial::{KnownVerdicts, Serial};
 pub use state::{State, runs};
+pub use visits::visits;

@@ -5,16 +5,17 @@
 use std::{cmp::Ordering, ops::RangeInclusive};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, AssetId, Authority, BrokerId, PARTITIONS, Row, RowKey, Table,
+    Account, AccountId, Amount, AssetId, Authority, BrokerId, PARTITION_RUN, PARTITIONS, Row, RowKey, Table,
 };
 
 use crate::{
     holder::{Flag, Holder, Slot},
     memory::{Arena, ShortBytes, Tree, Trie, read_ahead},
+    visits::count_visit,
 };
 
 /// So many accounts in a row are in one partition.
-pub(crate) const RUN_ACCOUNTS: u32 = 16;
+pub(crate) const RUN_ACCOUNTS: u32 = PARTITION_RUN;
 const ROUND_ACCOUNTS: u32 = RUN_ACCOUNTS * PARTITIONS as u32;
 
 /// An account's number among the ids of its partition.
@@ -228,7 +229,7 @@ pub(crate) fn rows_from(
     rows: &Tree<RowName, ShortBytes>,
     first: RowKey,
 ) -> impl Iterator<Item = (RowKey, &[u8])> {
-    let entries = rows.iter_from(first.into());
+    let entries = rows.iter_from(first.into()).inspect(count_visit);
     entries.map(move |(RowName { minor, major }, value)| (RowKey { major, minor, ..first }, value.as_slice()))
 }
 

@@ -21,6 +21,7 @@ use crate::{
     partition::{self, Partition, RUN_ACCOUNTS, RowName, place_of},
     prepared::Reader,
     shortcuts::Shortcuts,
+    visits::count_visit,
 };
 
 /// A shard's accounts and rows, and the catalog. To a transaction, accounts outside the shard do not exist.
@@ -166,8 +167,16 @@ impl State {
 
     /// The brokers that were given an account's authority, in order, each with its terms.
     pub fn authorities(&self, account: AccountId) -> impl Iterator<Item = (BrokerId, Authority)> {
-        let given = self.given_by(account).into_iter().flat_map(|given| given.iter_from(BrokerId(0)));
-        given.map(|(broker, &authority)| (broker, authority))
+        self.authorities_from(account, BrokerId(0))
+    }
+
+    pub(crate) fn authorities_from(
+        &self,
+        account: AccountId,
+        first: BrokerId,
+    ) -> impl Iterator<Item = (BrokerId, Authority)> {
+        let given = self.given_by(account).into_iter().flat_map(move |given| given.iter_from(first));
+        given.inspect(count_visit).map(|(broker, &authority)| (broker, authority))
     }
 
     /// A partition's open accounts in order, from an id on, which may be one of any partition.

@@ -7,6 +7,7 @@
 //!
 //! Work is counted in units of a rule's cost. A dry run is cut short once it has taken both much processor time and much
 //! work. Time alone would blame it for a pause of the machine, so no clock has a say in its work.
+//! That limit holds for each of three things: its rules, the present pass, and the passes that were thrown away.
 
 mod fair_queue;
 mod sideline;
@@ -24,12 +25,13 @@ use keelhaul_state::State;
 
 use self::sideline::SideCall;
 pub(crate) use self::sideline::Sideline;
-use crate::overlay::{Changes, Overlay};
+use crate::overlay::Overlay;
 
-/// The most that a dry run's rules may take in all its passes. The rest of each pass may take as much work again.
+/// The limit on what is [`Spent`].
 const TIME_MAX: Duration = Duration::from_millis(20);
 const WORK_MAX: u64 = 2 * COST_MAX as u64;
 /// A pass begins no call after its rules have taken this long, or as many units of work as this has nanoseconds.
+/// Its rules may also take as much as the rest of it has, or a long dry run would be repeated for every few calls.
 const PASS_TIME: Duration = Duration::from_micros(500);
 /// That is doubled up to so many times, whenever a pass gets no further because the earlier verdicts have gone stale.
 const DOUBLINGS_MAX: u32 = 3;
@@ -45,6 +47,23 @@ const FAILURE_WORK: u64 = 10_000;
 
 type Call = (ModuleHash, Arguments);
 type Answers = Vec<(HostCall, i64)>;
+
+/// What some part of a dry run has taken.
+#[derive(Clone, Copy, Default)]
+struct Spent {
+    work: u64,
+    time: Duration,
+}
+
+impl Spent {
+    fn add(&mut self, work: u64, time: Duration) {
+        *self = Self { work: self.work + work, time: self.time + time };
+    }
+
+    fn is_too_much(self) -> bool {
+        self.work > WORK_MAX && self.time > TIME_MAX
+    }
+}
 
 /// What came of a call, and what it took.
 struct Ending {
@@ -81,8 +100,7 @@ pub(crate) struct RuleWork {
     /// For rules that only this dry run has installed. They must not crowd out those in use.
     passing_runner: Runner,
     side_call: Option<(Call, SideCall)>,
-    work: u64,
-    time: Duration,
+    spent: Spent,
     doublings: u32,
     /// Whether the last pass has ended only to wait for the sideline.
     is_waiting: bool,
@@ -107,10 +125,6 @@ impl RuleWork {
         self.is_waiting = ending.is_none();
         Some((ending?, self.side_call.take()?.1.answers))
     }
-
-    fn is_spent(&self) -> bool {
-        self.work > WORK_MAX && self.time > TIME_MAX
-    }
 }
 
 /// The rules during one pass.
@@ -120,8 +134,10 @@ pub(crate) struct MeteredRules<'a> {
     sideline: Option<&'a Sideline>,
     done: &'a mut RuleWork,
     io: &'a dyn Io,
-    /// The work and the time at which this pass ends.
-    end: (u64, Duration),
+    /// What the rules have spent when this pass ends, if it has done nothing else.
+    end: Spent,
+    /// The work that it has done on its overlay.
+    other_work: u64,
     next_call: (usize, usize),
     is_cut_short: bool,
 }
@@ -136,8 +152,9 @@ impl<'a> MeteredRules<'a> {
     ) -> Self {
         done.is_waiting = false;
         let time = PASS_TIME * (1 << done.doublings);
-        let end = (done.work + time.as_nanos() as u64, done.time + time);
-        Self { exact, runner, sideline, done, io, end, next_call: (0, 0), is_cut_short: false }
+        let mut end = done.spent;
+        end.add(time.as_nanos() as u64, time);
+        Self { exact, runner, sideline, done, io, end, other_work: 0, next_call: (0, 0), is_cut_short: false }
     }
 
     /// What would come of an instruction if it were settled next, unless this pass has no time left for its rule.
@@ -159,10 +176,15 @@ impl<'a> MeteredRules<'a> {
         view: &impl View,
     ) -> Option<(Ending, Answers)> {
         let (call, done) = ((module.hash(), *arguments), &mut *self.done);
+        let more_time = Duration::from_nanos(self.other_work);
         if done.side_call.as_ref().is_some_and(|(under_way, _)| *under_way == call) {
-            return done.await_side_call(view, PASS_TIME);
+            return done.await_side_call(view, PASS_TIME + more_time);
         }
-        if done.work >= self.end.0 || done.time >= self.end.1 || done.is_spent() {
+        let Spent { work, time } = done.spent;
+        if work >= self.end.work + self.other_work
+            || time >= self.end.time + more_time
+            || done.spent.is_too_much()
+        {
             return None;
         }
         let runner =
@@ -200,7 +222,7 @@ impl<V: View> Rules<V> for MeteredRules<'_> {
         if !self.is_cut_short
             && let Some((Ending { verdict, work, time }, answers)) = self.make(rule, module, arguments, view)
         {
-            (self.done.work, self.done.time) = (self.done.work + work, self.done.time + time);
+            self.done.spent.add(work, time);
             self.done.calls.insert(place, Remembered { call, answers, verdict });
             if holds(&&self.done.calls[&place]) {
                 return verdict;
@@ -219,6 +241,8 @@ pub(crate) struct DryRun {
     pub rules: RuleWork,
     /// The furthest call that any pass has come to.
     furthest: (usize, usize),
+    /// What the passes that did not reach the end have taken.
+    thrown_away: Spent,
 }
 
 impl DryRun {
@@ -232,7 +256,13 @@ impl DryRun {
             transactions.extend(is_allowed.then_some(transaction));
             is_allowed && work < WORK_MAX && transactions.len() < REQUEST_TRANSACTIONS_MAX
         });
-        Self { transactions, wants_legs, rules: RuleWork::of(broker), furthest: (0, 0) }
+        Self {
+            transactions,
+            wants_legs,
+            rules: RuleWork::of(broker),
+            furthest: (0, 0),
+            thrown_away: Spent::default(),
+        }
     }
 
     /// Makes one pass. If no other is to follow, it gives what the first transactions would come to.
@@ -243,20 +273,25 @@ impl DryRun {
         sideline: Option<&Sideline>,
         io: &dyn Io,
     ) -> Option<Vec<Rehearsed>> {
-        let mut view = Overlay { exact, changes: Changes::default() };
+        let (mut view, began) = (Overlay::new(exact), io.processor_time());
+        let time = || io.processor_time() - began;
         let mut rules = MeteredRules::new(exact, runner, sideline, &mut self.rules, io);
         let mut found = Vec::new();
         for (place, transaction) in self.transactions.iter().enumerate() {
-            if transaction.check_level(view.feature_level()).is_err() {
+            // Reading the clock takes as long as a transfer, so the work is asked first.
+            let is_too_much = view.work() > WORK_MAX && time() > TIME_MAX;
+            if is_too_much || transaction.check_level(view.feature_level()).is_err() {
                 break;
             }
-            rules.next_call = (place, 0);
+            (rules.next_call, rules.other_work) = ((place, 0), view.work());
             let (outcome, detail) = execute_in_detail(transaction, &mut view, &mut rules);
             if rules.is_cut_short {
                 let reached = rules.next_call;
                 self.rules.doublings += u32::from(reached <= self.furthest && !self.rules.is_waiting);
                 self.furthest = self.furthest.max(reached);
-                return (self.rules.is_spent() || self.rules.doublings > DOUBLINGS_MAX).then_some(found);
+                self.thrown_away.add(view.work(), time());
+                let is_too_much = self.rules.spent.is_too_much() || self.thrown_away.is_too_much();
+                return (is_too_much || self.rules.doublings > DOUBLINGS_MAX).then_some(found);
             }
             let mut legs = Vec::new();
             if self.wants_legs {

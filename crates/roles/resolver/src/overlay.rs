@@ -1,10 +1,6 @@
 //! The exact state, with changes on top that have not happened, for a dry run.
 
-use std::{
-    cell::RefCell,
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{cell::Cell, collections::BTreeMap, sync::Arc};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
@@ -12,11 +8,15 @@ use keelhaul_clearing::{
 };
 use keelhaul_protocol::speculation::Key;
 use keelhaul_rules::Module;
-use keelhaul_state::State;
+use keelhaul_state::{KeyOverlay, SearchKey, State};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+/// What each read takes, and each search or write of a record, in units of a rule's cost.
+const READ_WORK: u64 = 40;
+const RECORD_WORK: u64 = 400;
+
 #[derive(Default)]
-pub(crate) struct Changes {
+struct Changes {
     balances: FxHashMap<Key, Amount>,
     accounts: FxHashMap<AccountId, Account>,
     authorities: BTreeMap<(AccountId, BrokerId), Option<Authority>>,
@@ -25,10 +25,9 @@ pub(crate) struct Changes {
     rules: FxHashMap<RuleId, Module>,
     /// An empty value hides the exact state's row.
     rows: BTreeMap<RowKey, RowValue>,
-    /// Those of them that are not empty.
-    live_rows: BTreeSet<RowKey>,
-    /// How far each search got in the exact state's rows. A search for one row after another to remove would be quadratic.
-    searched: RefCell<BTreeMap<RowKey, RowKey>>,
+    /// Only the rows of searched tables are in it.
+    row_keys: KeyOverlay<RowKey>,
+    authority_keys: KeyOverlay<(AccountId, BrokerId)>,
     date: Option<Date>,
     closed_day: Option<Date>,
     date_limit: Option<u16>,
@@ -36,12 +35,32 @@ pub(crate) struct Changes {
 }
 
 pub(crate) struct Overlay<'a> {
-    pub exact: &'a State,
-    pub changes: Changes,
+    exact: &'a State,
+    changes: Changes,
+    work: Cell<u64>,
 }
 
-impl Overlay<'_> {
+impl<'a> Overlay<'a> {
+    pub fn new(exact: &'a State) -> Self {
+        Self { exact, changes: Changes::default(), work: Cell::new(0) }
+    }
+
+    /// What its reads and writes have taken so far, in units of a rule's cost.
+    pub fn work(&self) -> u64 {
+        self.work.get()
+    }
+
+    fn count(&self, work: u64) {
+        self.work.update(|sum| sum + work);
+    }
+
+    fn seek<K: SearchKey>(&self, from: K) -> Option<K> {
+        self.count(RECORD_WORK);
+        from.seek(self.exact)
+    }
+
     fn held(&mut self, account: AccountId, asset: AssetId) -> &mut u64 {
+        self.count(READ_WORK);
         let exact = || self.exact.balance(account, asset);
         &mut self.changes.balances.entry((account, asset)).or_insert_with(exact).0
     }
@@ -57,6 +76,7 @@ impl View for Overlay<'_> {
     }
 
     fn asset(&self, asset: AssetId) -> Option<&Asset> {
+        self.count(READ_WORK);
         self.changes.assets.get(&asset).or_else(|| self.exact.asset(asset))
     }
 
@@ -81,40 +101,33 @@ impl View for Overlay<'_> {
     }
 
     fn account(&self, account: AccountId) -> Option<Account> {
+        self.count(READ_WORK);
         self.changes.accounts.get(&account).copied().or_else(|| self.exact.account(account))
     }
 
     fn authority(&self, account: AccountId, broker: BrokerId) -> Option<Authority> {
+        self.count(READ_WORK);
         let changed = self.changes.authorities.get(&(account, broker)).copied();
         changed.unwrap_or_else(|| self.exact.authority(account, broker))
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
-        let changed = self.changes.authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
-        let ever = BTreeSet::from_iter(
-            changed.map(|(&(_, broker), _)| broker).chain(self.exact.authorized(account)),
-        );
-        ever.into_iter().filter(|&broker| self.authority(account, broker).is_some()).collect()
+        self.changes.authority_keys.authorized(account, |from| self.seek(from))
     }
 
     fn row(&self, key: RowKey) -> Option<&[u8]> {
+        self.count(READ_WORK);
         let changed = self.changes.rows.get(&key).map(|value| &**value);
         changed.or_else(|| self.exact.row(key)).filter(|value| !value.is_empty())
     }
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
-        let Changes { rows, live_rows, searched, .. } = &self.changes;
-        let changed = live_rows.range(from..=from.last()).next().map(|key| (*key, &*rows[key]));
-        let mut searched = searched.borrow_mut();
-        let reached = searched.entry(from).or_insert(from);
-        let unchanged = self.exact.rows_from(*reached).find(|&(key, _)| {
-            *reached = key;
-            !rows.contains_key(&key)
-        });
-        changed.into_iter().chain(unchanged).min()
+        let key = self.changes.row_keys.next(from, |from| self.seek(from))?;
+        Some((key, self.row(key).expect("it was just found")))
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
+        self.count(READ_WORK);
         let changed = self.changes.balances.get(&(account, asset)).copied();
         changed.unwrap_or_else(|| self.exact.balance(account, asset))
     }
@@ -128,7 +141,8 @@ impl View for Overlay<'_> {
     }
 
     fn write(&mut self, write: Write) {
-        let changes = &mut self.changes;
+        self.count(RECORD_WORK);
+        let (exact, changes) = (self.exact, &mut self.changes);
         match write {
             Write::Balance { account, asset, amount } => {
                 _ = changes.balances.insert((account, asset), amount)
@@ -140,6 +154,10 @@ impl View for Overlay<'_> {
                 changes.accounts.extend(first.range(count).map(|id| (id, record)))
             }
             Write::Authority { account, broker, record } => {
+                match record {
+                    Some(_) => changes.authority_keys.insert((account, broker), ()),
+                    None => changes.authority_keys.remove((account, broker), (), |from| from.seek(exact)),
+                }
                 changes.authorities.insert((account, broker), record.as_deref().copied());
             }
             Write::Asset { asset, record } => {
@@ -148,10 +166,12 @@ impl View for Overlay<'_> {
             }
             Write::Rule { rule, module } => drop(changes.rules.insert(rule, *module)),
             Write::Row(row) => {
-                if row.value.is_empty() {
-                    changes.live_rows.remove(&row.key);
-                } else {
-                    changes.live_rows.insert(row.key);
+                if row.key.table.is_searched() {
+                    if row.value.is_empty() {
+                        changes.row_keys.remove(row.key, (), |from| from.seek(exact));
+                    } else {
+                        changes.row_keys.insert(row.key, ());
+                    }
                 }
                 changes.rows.insert(row.key, row.value);
             }
@@ -163,6 +183,9 @@ impl View for Overlay<'_> {
     }
 }
 
+#[cfg(test)]
+pub(crate) mod growth;
+
 #[test]
 fn many_rows_can_be_removed_one_after_another_and_one_put_back_is_found_again() {
     use keelhaul_clearing::{Row, Shard, Table};
@@ -170,7 +193,7 @@ fn many_rows_can_be_removed_one_after_another_and_one_put_back_is_found_again() 
     let write = |minor, value: &[u8]| Write::Row(Row { key: key(minor), value: value.into() }.into());
     let mut exact = State::genesis(Shard::WHOLE);
     exact.apply_all((0..200_000).map(|minor| write(minor, &[1])));
-    let mut view = Overlay { exact: &exact, changes: Changes::default() };
+    let mut view = Overlay::new(&exact);
     for minor in 0..200_000 {
         assert_eq!(view.next_row(key(0)), Some((key(minor), &[1][..])));
         view.write(write(minor, &[]));
@@ -184,7 +207,7 @@ fn many_rows_can_be_removed_one_after_another_and_one_put_back_is_found_again() 
 fn a_dry_run_of_level_4_gives_the_results_of_a_real_one() {
     let (mut real, mut runner) = (keelhaul_state::Serial::new(), keelhaul_rule_engine::Runner::new());
     for request in keelhaul_workload::conflict::level_4(1, 12_000).chunks(150) {
-        let mut view = Overlay { exact: real.state(), changes: Changes::default() };
+        let mut view = Overlay::new(real.state());
         let dry =
             Vec::from_iter(request.iter().map(|it| keelhaul_clearing::execute(it, &mut view, &mut runner)));
         assert_eq!(dry, real.execute_all(request));

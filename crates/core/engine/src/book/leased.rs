@@ -3,10 +3,7 @@
 //! A write goes to its cell, if it has one, and to its lease, and to the state a little later. So a value is exact in the first of
 //! those that has it, as no lease ends before the state has the write. A balance leaves its cell only at the end of a batch or a step.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use elsa::sync::FrozenMap;
 use keelhaul_clearing::{
@@ -14,7 +11,7 @@ use keelhaul_clearing::{
     RowValue, RuleId, Shard, Table, View, Write,
 };
 use keelhaul_rules::Module;
-use keelhaul_state::{Catalog, State, runs};
+use keelhaul_state::{Catalog, KeyOverlay, SearchKey, State, runs};
 
 use super::{
     cells::{Amended, Cells, Globals, Holding, Kind, RecordCell},
@@ -41,16 +38,21 @@ pub(crate) struct Leased {
     rows: Leases<RowKey, RowValue>,
     /// The assets whose records were written in the pinned versions.
     assets: Vec<(Version, AssetId)>,
-    /// The authorities that the state may lack.
-    new_authorities: BTreeMap<(AccountId, BrokerId), Version>,
-    /// The rows of [searched](Table::is_searched) tables that exist, and that the state may lack.
-    new_rows: BTreeMap<RowKey, Version>,
+    /// The authorities, and the rows of [searched](Table::is_searched) tables, that were made or removed in those versions.
+    authority_keys: KeyOverlay<(AccountId, BrokerId), Version>,
+    row_keys: KeyOverlay<RowKey, Version>,
     /// Rows that were read from the state since any lease last ended.
     far_rows: FrozenMap<RowKey, Box<RowValue>>,
     far_reads: AtomicU64,
     pinned: Unseen,
     /// The writes of the open version.
     outbox: Changes,
+}
+
+#[cold]
+fn far<R>(phases: &Phases, count: &AtomicU64, account: AccountId, read: impl FnOnce(&State) -> R) -> R {
+    count.fetch_add(1, Relaxed);
+    phases.read(account, read)
 }
 
 impl Leased {
@@ -68,8 +70,8 @@ impl Leased {
             authorities: Leases::new(transactions / 4, |any| (AccountId(any), BrokerId(0)), seed),
             rows: Leases::new(transactions, |any| RowKey::first(Table::Reserved, any), seed),
             assets: Vec::new(),
-            new_authorities: BTreeMap::new(),
-            new_rows: BTreeMap::new(),
+            authority_keys: KeyOverlay::default(),
+            row_keys: KeyOverlay::default(),
             far_rows: FrozenMap::new(),
             far_reads: AtomicU64::new(0),
             pinned: Unseen { seen: Version::FIRST, open: Version::FIRST.next() },
@@ -167,15 +169,14 @@ impl Leased {
         self.authorities.release(pinned);
         self.rows.release(pinned);
         self.assets.retain(|&(version, _)| pinned.contains(version));
-        self.new_authorities.retain(|_, version| pinned.contains(*version));
-        self.new_rows.retain(|_, version| pinned.contains(*version));
+        self.authority_keys.retain(|version| pinned.contains(version));
+        self.row_keys.retain(|version| pinned.contains(version));
         self.far_rows.as_mut().clear();
     }
 
-    #[cold]
+    #[inline]
     fn far<R>(&self, account: AccountId, read: impl FnOnce(&State) -> R) -> R {
-        self.far_reads.fetch_add(1, Relaxed);
-        self.phases.read(account, read)
+        far(&self.phases, &self.far_reads, account, read)
     }
 
     #[inline]
@@ -207,8 +208,14 @@ impl Leased {
         let place = self.cells.authorities.place(key);
         let known =
             place.map(|place| &self.cells.authorities.values[place]).or_else(|| self.authorities.get(key));
-        if known.is_none_or(Option::is_none) {
-            self.new_authorities.insert(key, self.pinned.open);
+        if known.is_none_or(|known| known.is_some() != record.is_some()) {
+            if record.is_some() {
+                self.authority_keys.insert(key, self.pinned.open);
+            } else {
+                let seek =
+                    |from: (_, _)| far(&self.phases, &self.far_reads, account, |state| from.seek(state));
+                self.authority_keys.remove(key, self.pinned.open, seek);
+            }
         }
         if let Some(place) = place {
             self.amended.set_authority(&mut self.cells.authorities.values, place, record);
@@ -221,11 +228,13 @@ impl Leased {
         self.are_globals_known &= self.home.uses(key.table);
         self.home.note_use(key.table);
         if key.table.is_searched() {
-            _ = if value.is_empty() {
-                self.new_rows.remove(&key)
+            if value.is_empty() {
+                let seek =
+                    |from: RowKey| far(&self.phases, &self.far_reads, key.home(), |state| from.seek(state));
+                self.row_keys.remove(key, self.pinned.open, seek);
             } else {
-                self.new_rows.insert(key, self.pinned.open)
-            };
+                self.row_keys.insert(key, self.pinned.open);
+            }
         }
         if let Some(place) = self.cells.rows.place(key) {
             self.amended.set(&mut self.cells.rows.values[place], value.clone(), Kind::Row.at(place));
@@ -259,9 +268,7 @@ impl Leased {
 
     /// The first key from this one on that has a row. The state may lack the newest rows, and still have those just removed.
     fn first_key(&self, from: RowKey) -> Option<RowKey> {
-        let is_there = |&key: &RowKey| self.rows.get(key).is_none_or(|value| !value.is_empty());
-        let old = self.far(from.home(), |state| state.rows_from(from).map(|row| row.0).find(is_there));
-        old.into_iter().chain(self.new_rows.range(from..=from.last()).next().map(|it| *it.0)).min()
+        self.row_keys.next(from, |from| self.far(from.home(), |state| from.seek(state)))
     }
 }
 
@@ -360,10 +367,7 @@ impl View for Leased {
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
-        let mut brokers = BTreeSet::from_iter(self.far(account, |state| state.authorized(account)));
-        let new = self.new_authorities.range((account, BrokerId(0))..=(account, BrokerId(u16::MAX)));
-        brokers.extend(new.map(|(key, _)| key.1));
-        brokers.into_iter().filter(|&broker| self.authority(account, broker).is_some()).collect()
+        self.authority_keys.authorized(account, |from| self.far(account, |state| from.seek(state)))
     }
 
     #[inline]

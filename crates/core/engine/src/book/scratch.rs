@@ -4,7 +4,6 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeSet,
     hash::Hash,
 };
 
@@ -14,7 +13,7 @@ use keelhaul_clearing::{
     RowValue, RuleId, View, Write,
 };
 use keelhaul_rules::Module;
-use keelhaul_state::{Prepared, State, Tables};
+use keelhaul_state::{KeyOverlay, Prepared, SearchKey, State, Tables};
 
 use super::cells::{Cells, Column, Globals, Holding, Kind, RecordCell};
 
@@ -92,8 +91,9 @@ pub(super) struct Pad {
     assets: Records<AssetId, (), Box<Asset>>,
     authorities: Records<(AccountId, BrokerId), Option<Authority>, Option<Authority>>,
     rows: Records<RowKey, RowValue, RowValue>,
-    /// The rows of searched tables that the batch has made.
-    new_rows: BTreeSet<RowKey>,
+    /// The authorities, and the rows of searched tables, that the batch has made or removed.
+    authority_keys: KeyOverlay<(AccountId, BrokerId)>,
+    row_keys: KeyOverlay<RowKey>,
 }
 
 impl<'a> Scratch<'a> {
@@ -116,7 +116,7 @@ impl<'a> Scratch<'a> {
             authorities: pad.authorities.take(),
             rows: pad.rows.take(),
         };
-        pad.new_rows.clear();
+        (pad.authority_keys, pad.row_keys) = Default::default();
         (cells, pad)
     }
 
@@ -258,9 +258,7 @@ impl View for Scratch<'_> {
     }
 
     fn authorized(&self, account: AccountId) -> Vec<BrokerId> {
-        let new = self.pad.authorities.written.keys().filter(|key| key.0 == account).map(|key| key.1);
-        let brokers = BTreeSet::from_iter(new.chain(self.state.authorized(account))).into_iter();
-        self.unguarded(brokers.filter(|&broker| self.authority(account, broker).is_some()).collect())
+        self.unguarded(self.pad.authority_keys.authorized(account, |from| from.seek(self.state)))
     }
 
     fn row(&self, key: RowKey) -> Option<&[u8]> {
@@ -268,10 +266,8 @@ impl View for Scratch<'_> {
     }
 
     fn next_row(&self, from: RowKey) -> Option<(RowKey, &[u8])> {
-        let with_value = |key| Some((key, self.row(key)?));
-        let old = self.state.rows_from(from).find_map(|row| with_value(row.0));
-        let new = self.pad.new_rows.range(from..=from.last()).next().and_then(|&key| with_value(key));
-        self.unguarded(old.into_iter().chain(new).min())
+        let key = self.unguarded(self.pad.row_keys.next(from, |from| from.seek(self.state)))?;
+        Some((key, self.row(key).expect("it was just found")))
     }
 
     fn balance(&self, account: AccountId, asset: AssetId) -> Amount {
@@ -293,7 +289,7 @@ impl View for Scratch<'_> {
 
 impl Scratch<'_> {
     pub fn apply(&mut self, write: &Write) {
-        let writer = self.writer;
+        let (writer, state) = (self.writer, self.state);
         match *write {
             Write::Balance { account, asset, amount } => self.update(account, asset, |_| amount),
             Write::Credit { first, count, asset, amount } => {
@@ -306,7 +302,13 @@ impl Scratch<'_> {
                     .extend(first.range(count).map(|account| (account, (writer, record))));
             }
             Write::Authority { account, broker, ref record } => {
-                self.pad.authorities.written.insert((account, broker), (writer, record.as_deref().copied()));
+                let (key, record) = ((account, broker), record.as_deref().copied());
+                let replaced = self.pad.authorities.written.insert(key, (writer, record));
+                match (replaced.map_or_else(|| self.find_authority(account, broker).0, |it| it.1), record) {
+                    (None, Some(_)) => self.pad.authority_keys.insert(key, ()),
+                    (Some(_), None) => self.pad.authority_keys.remove(key, (), |from| from.seek(state)),
+                    _ => {}
+                }
             }
             Write::Asset { asset, ref record } => {
                 _ = self.pad.assets.written.insert(asset, (writer, record.clone()))
@@ -314,11 +316,11 @@ impl Scratch<'_> {
             Write::Row(ref row) => {
                 self.used_tables |= 1 << row.key.table as u32;
                 if row.key.table.is_searched() {
-                    _ = if row.value.is_empty() {
-                        self.pad.new_rows.remove(&row.key)
+                    if row.value.is_empty() {
+                        self.pad.row_keys.remove(row.key, (), |from| from.seek(state));
                     } else {
-                        self.pad.new_rows.insert(row.key)
-                    };
+                        self.pad.row_keys.insert(row.key, ());
+                    }
                 }
                 self.pad.rows.written.insert(row.key, (writer, row.value.clone()));
             }

@@ -3,6 +3,7 @@
 mod commitment;
 mod corners;
 mod definition;
+mod key_overlay;
 mod level_2;
 mod level_4;
 mod model;

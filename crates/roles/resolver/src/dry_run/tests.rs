@@ -4,7 +4,7 @@ use keelhaul_protocol::{Message, NodeId, Time};
 use keelhaul_state::Serial;
 
 use super::*;
-use crate::read_service::tests::parse;
+use crate::{overlay::growth, read_service::tests::parse};
 
 const TRAPS: u32 = 1;
 const NEVER_ENDS: u32 = 2;
@@ -119,4 +119,57 @@ fn passes_do_not_wait_for_a_dear_call_and_its_verdict_is_that_of_the_last_ones_s
     };
     let (outcome, detail) = serial.execute_in_detail(&call(READS));
     assert_eq!((found[0].outcome, found[0].reason), (outcome, detail.unwrap().reason()));
+}
+
+/// A machine on which no time passes.
+struct Timeless;
+
+impl Io for Timeless {
+    fn now(&self) -> Time {
+        Time::ZERO
+    }
+
+    fn send(&mut self, _: NodeId, _: Message) {}
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+#[test]
+fn a_dry_run_without_rules_is_cut_short_by_much_work_that_takes_much_time() {
+    let tried = |size, io: &dyn Io| {
+        let (serial, request) = growth::payments_collect_garbage(size, growth::Order::Ascending);
+        let mut run = DryRun::new(BrokerId::VENUE, &request.iter().collect(), false);
+        run.pass(serial.state(), &mut Runner::new(), None, io).unwrap().len()
+    };
+    assert_eq!((tried(2_000, &Timeless), tried(100, &Pausing::default())), (2_000, 100));
+    let count = tried(2_000, &Pausing::default());
+    assert!((100..1_000).contains(&count), "{count} were tried");
+}
+
+/// So many groups of 16 payments in cash, and then calls with this quantity.
+fn payments_then_calls(groups: usize, quantity: u32, calls: usize) -> (Serial, DryRun) {
+    let mut serial = venue();
+    serial.execute(&parse(r#"{"op":"issue","asset":1,"first":1,"amount":1000000}"#));
+    let payments = [r#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#; 16].join(",");
+    let group = parse(&format!(r#"{{"op":"atomic","txs":[{payments}]}}"#));
+    let request = [vec![group; groups], vec![call(quantity); calls]].concat();
+    (serial, DryRun::new(BrokerId::VENUE, &request.iter().collect(), false))
+}
+
+#[test]
+fn a_long_dry_run_is_not_repeated_for_every_few_calls() {
+    let ((serial, mut run), mut runner) = (payments_then_calls(1_000, TRAPS, 1_000), Runner::new());
+    let found = (0..5).find_map(|_| run.pass(serial.state(), &mut runner, None, &Timeless));
+    assert_eq!(found.map(|found| found.len()), Some(2_000));
+}
+
+#[test]
+fn passes_that_are_thrown_away_count_against_a_dry_run() {
+    let ((serial, mut run), sideline) = (payments_then_calls(1_000, READS, 1), Sideline::default());
+    let (_obstacle, mut runner, io) =
+        (obstruct(&sideline, serial.state()), Runner::new(), Pausing::default());
+    let found = (0..20).find_map(|_| run.pass(serial.state(), &mut runner, Some(&sideline), &io));
+    assert_eq!(found.map(|found| found.len()), Some(1_000));
 }
