@@ -12,3 +12,6 @@ They listed an account's authorities in the same way, which the venue could meet
 **Tests.** [growth.rs](../../crates/roles/resolver/src/overlay/growth.rs), which failed before the fix. [key_overlay.rs](../../crates/core/state/tests/state/key_overlay.rs) holds the search to a plain set.
 
 **Cost.** On a split book, removing a paid range or an authority takes a far read.
+
+**What is left.** A broker's 100,000 descending transfers during an event, on the same forced split, held others for 5.8 s. They now do for 1.7 s, ascending ones for 1.8 s, and 0.8 s on a whole book.
+Ascending ones took 1.2 s before. These are single runs, of a release build before and a development build after, so they do not say how much of that is the far read.
