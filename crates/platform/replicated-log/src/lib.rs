@@ -31,6 +31,7 @@ mod roster;
 mod settings;
 mod stopped;
 mod timers;
+mod window;
 mod wire;
 
 pub use replica::Replica;

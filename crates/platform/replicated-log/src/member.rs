@@ -8,27 +8,23 @@ use std::{
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{Fatal, Io, NodeId, Topology, epochs::Floor};
 use raft::{
-    Changer, INVALID_ID, ProgressState, Raft, StateRole,
+    Changer, INVALID_ID, Raft, StateRole,
     eraftpb::{ConfChangeSingle, ConfChangeType, Message, MessageType},
 };
 
 use crate::{
     lives::Lives,
-    log::{Log, Position, weight},
+    log::{Log, Position},
     raft_storage::RaftStorage,
     roster::{Peers, Roster},
     settings::Settings,
     timers::Timers,
+    window::APPENDS_IN_FLIGHT_MAX,
     wire::{Peer, PeerMessage},
 };
 
 /// The entries in one message, unless a single one is larger. Copying this much takes well under 1 ms.
 pub const MESSAGE_BYTES_MAX: usize = 512 << 10;
-/// Appends on their way to one follower. At one batch a millisecond, it covers the time of an election.
-const APPENDS_IN_FLIGHT_MAX: usize = 64;
-/// The same for large ones, as when a follower catches up. More would hold up the leader's other traffic, and
-/// overflow the link's queue, after which all would be sent again.
-const LARGE_APPENDS_IN_FLIGHT_MAX: usize = 4;
 /// The library knows only voters that count. So one that does not is a learner there, and its place among the voters
 /// is kept by a placeholder that never answers, whose name is this much higher.
 const PLACEHOLDER: Peer = 1 << 32;
@@ -237,23 +233,6 @@ impl Member {
         progress.next_idx = last.index + 1;
         self.raft.msgs.retain(|probe| (probe.to, probe.msg_type) != (follower, MessageType::MsgAppend));
         self.raft.send_append(follower);
-    }
-
-    /// Bounds what an append, and those after it, put on the link to a follower that is behind.
-    pub fn bound_in_flight(&mut self, append: &mut Message) {
-        // The library repeats a probe at every heartbeat until it is answered, and one entry probes as well as many.
-        if self.raft.prs().get(append.to).is_some_and(|follower| follower.state == ProgressState::Probe) {
-            append.entries.truncate(1);
-        }
-        let bytes: usize = append.entries.iter().map(|entry| weight(&entry.data)).sum();
-        if bytes > 0 {
-            let window = if bytes > MESSAGE_BYTES_MAX / 2 {
-                LARGE_APPENDS_IN_FLIGHT_MAX
-            } else {
-                APPENDS_IN_FLIGHT_MAX
-            };
-            self.raft.adjust_max_inflight_msgs(append.to, window);
-        }
     }
 
     pub fn log(&self) -> Ref<'_, Log> {

@@ -19,8 +19,10 @@ use crate::{
     log::{Entry, weight},
     member::Member,
     raft_storage,
+    ranking::Ranking,
     roster::Roster,
     settings::Settings,
+    window,
     wire::{Incarnation, PeerMessage, RaftMessage},
 };
 
@@ -56,8 +58,14 @@ impl Persistence {
     }
 
     /// Sends what may go early, then saves the term, the vote and all new entries.
-    pub fn persist(&mut self, member: &mut Member, io: &mut dyn Io) -> Result<Durable, Fatal> {
-        self.send_early(member, io);
+    pub fn persist(
+        &mut self,
+        member: &mut Member,
+        ranking: &Ranking,
+        io: &mut dyn Io,
+    ) -> Result<Durable, Fatal> {
+        window::refill(member, ranking);
+        self.send_early(member, ranking, io);
         if self.may_write_behind(member) {
             member.log_mut().write_behind();
             save(member)?;
@@ -132,14 +140,14 @@ impl Persistence {
         }
     }
 
-    fn send_early(&mut self, member: &mut Member, io: &mut dyn Io) {
+    fn send_early(&mut self, member: &mut Member, ranking: &Ranking, io: &mut dyn Io) {
         // Followers that keep up are all sent the same append, which is encoded once.
         let mut encoded = BTreeMap::new();
         for mut message in std::mem::take(&mut member.raft.msgs) {
             match message.msg_type {
                 _ if !member.should_send(&message) => {}
                 MessageType::MsgAppend => {
-                    member.bound_in_flight(&mut message);
+                    window::bound_in_flight(member, ranking, &mut message);
                     let identity = (message.term, message.index, message.entries.len(), message.commit);
                     let to = member.node_of(message.to);
                     for piece in encoded

@@ -121,6 +121,11 @@ impl Ranking {
             Some(distance.map_or(round_trip, |known| round_trip.min(known + known / 8 + MARGIN_MIN / 8)));
     }
 
+    /// What a peer has said that a sync takes it.
+    pub fn sync_time(&self, peer: Peer) -> Duration {
+        self.rivals.get(&peer).map_or(Duration::ZERO, |rival| rival.sync_time)
+    }
+
     fn is_recent(&self, member: &Member, moment: Duration) -> bool {
         member.now() < moment + 3 * self.period
     }

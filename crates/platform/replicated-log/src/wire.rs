@@ -50,8 +50,11 @@ pub enum PeerMessage {
     /// From a replica that is recovering: what is the state of your log?
     RecoveryRequest(RecoveryRequest),
     LogState(RecoveryRequest, LogState),
-    /// From a replica that is recovering: send what follows this index.
-    FetchRange(u64),
+    /// From a replica that is recovering: send about so many bytes of what follows this index.
+    FetchRange {
+        after: u64,
+        bytes: usize,
+    },
     LogRange(LogRange),
     /// From a replica with a hole.
     FetchEntry(Position),

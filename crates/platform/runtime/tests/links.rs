@@ -218,6 +218,51 @@ fn nothing_is_lost_or_reordered_as_traffic_turns_heavy_and_light_again() {
     }
 }
 
+/// Syncs in every turn that brought something, and says how many bytes that was.
+struct SlowDisk(usize, mpsc::Sender<usize>);
+
+impl Node for SlowDisk {
+    fn receive(&mut self, _: NodeId, message: Message, _: &mut dyn Io) -> Result<(), Fatal> {
+        if let Message::Consensus(bytes) = message {
+            self.0 += bytes.len();
+        }
+        Ok(())
+    }
+
+    fn advance(&mut self, _: &mut dyn Io) -> Result<Time, Fatal> {
+        if self.0 > 0 {
+            thread::sleep(Duration::from_millis(100));
+            _ = self.1.send(std::mem::take(&mut self.0));
+        }
+        Ok(Time::MAX)
+    }
+
+    fn reconfigure(&mut self, _: &Topology) {}
+
+    fn report(&self) -> Report {
+        Report::default()
+    }
+}
+
+#[test]
+fn a_replica_whose_syncs_are_slow_is_handed_megabytes_for_each_but_never_without_bound() {
+    let [network, _] = Network::both();
+    let (ann, listener) = (network.start(ANN), network.listeners[&BEN].try_clone().unwrap());
+    let (runtime, _ben) =
+        Runtime::new(network.identity(BEN), network.cluster_view(), listener, Sockets::Inline).unwrap();
+    let (sender, batches) = mpsc::channel();
+    thread::spawn(move || runtime.run(SlowDisk(0, sender)));
+    let mut large_batches = 0;
+    until(|| {
+        (0..256).for_each(|_| ann.say(BEN, vec![0; 16 << 10]));
+        for bytes in batches.try_iter() {
+            assert!(bytes < 9 << 20, "{bytes}");
+            large_batches += usize::from(bytes > 1 << 20);
+        }
+        large_batches >= 5
+    });
+}
+
 #[test]
 fn a_message_that_the_senders_role_may_not_send_never_reaches_the_node() {
     for network in Network::both() {

@@ -25,6 +25,7 @@ use crate::{
     member::Member,
     persistence::Durable,
     roster::{Peers, Roster},
+    window,
     wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest, Stage},
 };
 
@@ -153,7 +154,8 @@ impl Recovery {
             self.source = source;
             self.has_source_answered = false;
             self.fetch_at = self.pace.on_asked(source, member);
-            member.send(source, &PeerMessage::FetchRange(self.copied.max(member.committed())), io);
+            let (after, bytes) = (self.copied.max(member.committed()), window::range_bytes(member));
+            member.send(source, &PeerMessage::FetchRange { after, bytes }, io);
         }
         if now >= self.request_at {
             self.request_at = now + member.timers.heartbeat;

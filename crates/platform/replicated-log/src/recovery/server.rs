@@ -8,17 +8,18 @@ use keelhaul_protocol::{Fatal, Io};
 use super::Fingerprint;
 use crate::{
     log::Position,
-    member::{MESSAGE_BYTES_MAX, Member},
+    member::Member,
     persistence::Durable,
     proposals::Proposals,
+    window::RANGE_BYTES_MAX,
     wire::{Incarnation, LogRange, LogState, Peer, PeerMessage, RecoveryRequest, Stage},
 };
 
 #[derive(Debug, Default)]
 pub struct RecoveryServer {
     requests: BTreeMap<Peer, RecoveryRequest>,
-    /// After which index each peer wants entries.
-    fetches: BTreeMap<Peer, u64>,
+    /// After which index each peer wants entries, and how many bytes of them.
+    fetches: BTreeMap<Peer, (u64, usize)>,
     /// The entry that this replica made, as leader, on first hearing of a peer's incarnation.
     markers: BTreeMap<Peer, (Incarnation, Position)>,
 }
@@ -39,8 +40,8 @@ impl RecoveryServer {
         }
     }
 
-    pub fn on_fetch(&mut self, from: Peer, after: u64) {
-        self.fetches.insert(from, after);
+    pub fn on_fetch(&mut self, from: Peer, after: u64, bytes: usize) {
+        self.fetches.insert(from, (after, bytes.min(RANGE_BYTES_MAX)));
     }
 
     pub fn answer(
@@ -71,11 +72,11 @@ impl RecoveryServer {
             };
             member.send(peer, &PeerMessage::LogState(request, state), io);
         }
-        for (peer, after) in std::mem::take(&mut self.fetches) {
+        for (peer, (after, bytes)) in std::mem::take(&mut self.fetches) {
             let mut log = member.log_mut();
             let pruned = log.pruned();
             let Some(previous) = log.position(after.clamp(pruned.index, last.index)) else { continue };
-            let entries = log.read(previous.index + 1, last.index, MESSAGE_BYTES_MAX)?;
+            let entries = log.read(previous.index + 1, last.index, bytes)?;
             let roster = log.roster_at(pruned.index);
             let range = LogRange { incarnation, pruned, previous, entries, last, committed, roster };
             member.send(peer, &PeerMessage::LogRange(range), io);

@@ -15,6 +15,7 @@ mod restarts;
 mod returns;
 mod roster_storms;
 mod rosters;
+mod slow_disks;
 mod stalling_disk;
 mod storms;
 mod twins;

@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_protocol::{Message, NodeId, Time, timing::log_limited};
+use keelhaul_protocol::{Message, NodeId, Role, Time, timing::log_limited};
 use mio::{
     Events, Interest, Registry, Token,
     event::Event,
@@ -48,8 +48,10 @@ const LISTENER: Token = Token(WAKER.0 + 1);
 
 /// A peer with this much queued is not keeping up, and further messages to it are dropped.
 const QUEUED_BYTES_MAX: usize = 16 << 20;
-/// The most that is read from one connection in a turn, so that one busy peer cannot starve the rest.
+/// The most that is read from one connection in a round, so that one busy peer cannot starve the rest.
 const READ_BYTES_MAX: usize = 256 << 10;
+/// A role that syncs on its own thread gets one more round of reads for each such time that it was away from its sockets.
+const ROUND_PERIOD: Duration = Duration::from_millis(1);
 /// Callers that have not yet proved who they are. One more pushes out the oldest.
 const UNAUTHENTICATED_MAX: usize = 256;
 /// A flood of callers takes no more of a turn than this.
@@ -246,8 +248,26 @@ impl Links {
         }
     }
 
-    /// Reads once from every socket that has something.
-    pub fn receive(&mut self, arrivals: &mut Inbox, now: Time) {
+    /// Reads from every socket that has something. No round of reads begins once `bytes_max` have come.
+    ///
+    /// A role that syncs in each turn stores only what the turn brought. So the longer it was `away`, the more it is given,
+    /// and a slower sync means a larger batch. Other roles are slow from their work, and more would only put off their timers.
+    pub fn receive(&mut self, arrivals: &mut Inbox, away: Duration, bytes_max: u64, now: Time) {
+        let syncs = matches!(self.membership.identity.id.role, Role::Sequencer | Role::Ledger | Role::Mirror);
+        let more_rounds = if syncs { away.div_duration_f64(ROUND_PERIOD) as usize } else { 0 };
+        let end = self.traffic.bytes_received + bytes_max;
+        self.read_round(arrivals, now);
+        let has_callers = self.readable.remove(&LISTENER);
+        for _ in 0..more_rounds {
+            if self.readable.is_empty() || self.traffic.bytes_received >= end {
+                break;
+            }
+            self.read_round(arrivals, now);
+        }
+        self.readable.extend(has_callers.then_some(LISTENER));
+    }
+
+    fn read_round(&mut self, arrivals: &mut Inbox, now: Time) {
         for token in mem::take(&mut self.readable) {
             if token == LISTENER {
                 self.accept(now);
