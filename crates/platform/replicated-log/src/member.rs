@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use keelhaul_disk::Disk;
 use keelhaul_protocol::{Fatal, Io, NodeId, Topology, epochs::Floor};
 use raft::{
@@ -14,10 +15,11 @@ use raft::{
 
 use crate::{
     lives::Lives,
-    log::{Log, Position, weight},
+    log::{Entry, Log, Position, weight},
     raft_storage::RaftStorage,
     roster::{Peers, Roster},
     settings::Settings,
+    stopped::FIRST_TERM,
     timers::Timers,
     wire::{Peer, PeerMessage},
 };
@@ -130,6 +132,26 @@ impl Member {
         if std::mem::replace(&mut self.roster, roster) != roster {
             self.vouch_for(Peers::NONE);
         }
+    }
+
+    /// Gives an empty log the first entry that names its voters, unless those are its founders. Every replica makes the same.
+    pub fn begin_among(&mut self, voters: Peers) {
+        if self.raft.raft_log.last_index() > 0 || voters == self.founders.voters {
+            return;
+        }
+        if self.raft.term < FIRST_TERM {
+            self.step_down(FIRST_TERM);
+        }
+        let (position, roster) = (Position { term: FIRST_TERM, index: 1 }, Roster::first_after(0, voters));
+        self.raft.raft_log.append(&[Entry { position, payload: Bytes::new(), roster: Some(roster) }.into()]);
+        self.follow_roster();
+    }
+
+    /// Whether it has seen no election, and holds at most that first entry.
+    pub fn is_unused(&self) -> bool {
+        let has_only_begun =
+            (self.raft.term, self.raft.raft_log.last_index(), self.roster.since) == (FIRST_TERM, 1, 1);
+        self.raft.term == 0 || has_only_begun
     }
 
     pub fn vouched(&self) -> Peers {

@@ -81,6 +81,8 @@ impl Order {
 pub(crate) enum Decision {
     /// The log is new, so an empty disk lacks nothing.
     Begin,
+    /// The same for one that takes a lost log's place, whose founders may have left long ago.
+    BeginAmong(Vec<NodeId>),
     /// A census need not wait for these.
     GoOnWithout(Vec<NodeId>),
     /// The log may go on below the archives' newest floor, and without hearing them.
@@ -115,6 +117,17 @@ pub fn bootstrap(surveys: &Surveys) -> Result<Vec<(NodeId, Order)>, Refusal> {
         Some(id) => Err(Refusal::NotYet(format!("{id} does not answer"))),
         None => Ok(answers(surveys).map(|(id, survey)| (id, survey.order(Decision::Begin))).collect()),
     }
+}
+
+/// The same for a log that takes the place of a lost one, and has these voters whatever that one began with.
+pub fn bootstrap_among(surveys: &Surveys, voters: &[NodeId]) -> Result<Vec<(NodeId, Order)>, Refusal> {
+    // Without its founders, a replica waits for the archives without end. It asks them again once it has its voters.
+    let mut surveys = surveys.clone();
+    for survey in surveys.values_mut().flatten() {
+        survey.objection.take_if(|it| it.kind == OutageKind::Unwitnessed);
+    }
+    let among = |(id, order)| (id, Order { decision: Decision::BeginAmong(voters.to_vec()), ..order });
+    Ok(bootstrap(&surveys)?.into_iter().map(among).collect())
 }
 
 /// The orders that let the replicas which answer go on without the others. There are none if the log is at work.

@@ -116,6 +116,11 @@ impl Roster {
         Self { since: 0, voters: founders, counted: founders, awaited: founders }
     }
 
+    /// That of a log which is made anew after an index, among other replicas than its founders.
+    pub fn first_after(pruned: u64, voters: Peers) -> Self {
+        Self { since: pruned + 1, ..Self::of_founders(voters) }
+    }
+
     pub fn quorum(self) -> usize {
         self.voters.len() / 2 + 1
     }

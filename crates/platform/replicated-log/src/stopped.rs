@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The term of every entry of a log that is made anew. All its replicas must be given the same entries.
-const FIRST_TERM: u64 = 1;
+pub(crate) const FIRST_TERM: u64 = 1;
 
 /// One replica's files, without consensus.
 pub struct StoppedLog {
@@ -64,8 +64,7 @@ impl StoppedLog {
             return Self::create(disk, pruned, payloads);
         }
         payloads.resize(payloads.len().max(1), Bytes::new());
-        let roster =
-            Roster { since: pruned.0 + 1, ..Roster::of_founders(topology.of(role).map(peer_of).collect()) };
+        let roster = Roster::first_after(pruned.0, topology.of(role).map(peer_of).collect());
         Self::create_under(disk, pruned, payloads, Some(roster))
     }
 
@@ -93,6 +92,19 @@ impl StoppedLog {
     /// Has a disk count as whole, whatever it holds, as an order to begin does to a running replica.
     pub fn bootstrap(disk: Box<dyn Disk>) -> io::Result<()> {
         Log::open(disk, &Settings::default())?.accept_losses()?.mark_whole()
+    }
+
+    /// The same for all the disks of a role. If none has an entry, the log begins among the replicas that it has now.
+    pub fn bootstrap_all(role: Role, topology: &Topology, disks: &[&dyn Disk]) -> io::Result<()> {
+        let mut is_empty = true;
+        for disk in disks {
+            Self::bootstrap(disk.share())?;
+            is_empty &= Self::open(disk.share())?.last().1 == LogIndex(0);
+        }
+        if !is_empty || topology.of(role).eq(topology.founders_of(role)) {
+            return Ok(());
+        }
+        disks.iter().try_for_each(|it| Self::create_for(role, topology, it.share(), LogIndex(0), Vec::new()))
     }
 
     /// The term and the index of its last entry. Of two logs, the one for which these are greater holds every

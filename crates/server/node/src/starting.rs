@@ -237,7 +237,10 @@ fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
 
 /// Lets ledgers that all run on empty folders begin from nothing, and waits until they have.
 pub(crate) fn bootstrap_ledgers(plan: &Plan) -> anyhow::Result<()> {
-    let orders = decide(START_TIMEOUT, || operator::bootstrap(&survey(plan, Role::Ledger)))?;
+    let voters = Vec::from_iter(plan.nodes(Role::Ledger).filter(|id| !plan.leaving().contains(id)));
+    let mut orders =
+        decide(START_TIMEOUT, || operator::bootstrap_among(&survey(plan, Role::Ledger), &voters))?;
     give(plan, &orders)?;
+    orders.retain(|(id, _)| voters.contains(id));
     await_leaders(plan, &orders)
 }

@@ -67,13 +67,15 @@ impl StoppedLedger {
             slot: 2 * STEP * STEPS_PER_ATTEMPT * ATTEMPTS_MAX * 1_000,
             ..without_archives(topology)
         };
-        let open = |(id, disk)| {
-            // However few folders survive, the best log among them is all that can be known.
-            let view = OverlayDisk::new(disk);
-            StoppedLog::bootstrap(view.share())?;
-            Ok((id, Ledger::new(id, &topology, Default::default(), Box::new(view))?))
-        };
-        let replicas = disks.into_iter().map(open).collect::<Result<_, Fatal>>()?;
+        let views = Vec::from_iter(disks.into_iter().map(|(id, disk)| (id, OverlayDisk::new(disk))));
+        // However few folders survive, the best log among them is all that can be known.
+        StoppedLog::bootstrap_all(
+            Role::Ledger,
+            &topology,
+            &Vec::from_iter(views.iter().map(|it| &it.1 as _)),
+        )?;
+        let open = |(id, view)| Ok((id, Ledger::new(id, &topology, Default::default(), Box::new(view))?));
+        let replicas = views.into_iter().map(open).collect::<Result<_, Fatal>>()?;
         Ok(Self { replicas, network: Network::default(), began_at, is_writing: false })
     }
 

@@ -23,6 +23,10 @@ impl Replica {
             tracing::warn!(?decision, "an operator has given an order");
             match decision {
                 Decision::Begin => self.member.log_mut().mark_whole()?,
+                Decision::BeginAmong(voters) => {
+                    self.member.begin_among(voters.into_iter().map(peer_of).collect());
+                    self.member.log_mut().mark_whole()?;
+                }
                 Decision::GoOnWithout(absent) => {
                     self.member.absent = absent.into_iter().map(peer_of).collect();
                     if self.member.log().is_filled() {
@@ -54,7 +58,7 @@ impl Replica {
                 .outage()
                 .or_else(|| self.leader().is_none().then(|| self.lack(OutageKind::NoLeader))),
             // With an election under way, an emptied disk may have forgotten a vote.
-            holds_history: self.term() > 0,
+            holds_history: !self.member.is_unused(),
             objection: self.objection(),
             clock_doubt: None,
             voters: self.member.nodes_of(self.member.roster.voters),

@@ -97,11 +97,12 @@ pub fn open_own_folders(plan: &Plan, began_at: Instant) -> anyhow::Result<(Stopp
     let claims = plan.nodes(Role::Ledger).map(claim).collect::<anyhow::Result<Vec<_>>>()?;
     let disks = claims.iter().map(DataDir::disk).collect::<anyhow::Result<Vec<_>>>()?;
     let is_whole = |disk: &dyn Disk| StoppedLog::open(disk.share()).is_ok_and(|log| log.is_whole());
+    let topology = plan.config(plan.nodes(Role::Ledger).next().expect("there is a ledger")).topology();
     if 2 * disks.iter().filter(|disk| is_whole(disk.as_ref())).count() <= disks.len() {
-        disks.iter().try_for_each(|disk| StoppedLog::bootstrap(disk.share()))?;
+        StoppedLog::bootstrap_all(Role::Ledger, &topology, &Vec::from_iter(disks.iter().map(AsRef::as_ref)))?;
     }
     let disks = Vec::from_iter(plan.nodes(Role::Ledger).zip(disks));
-    let mut ledger = StoppedLedger::open_to_write(&plan.config(disks[0].0).topology(), disks, began_at)?;
+    let mut ledger = StoppedLedger::open_to_write(&topology, disks, began_at)?;
     // Replicas that cannot start must show that before the store is taken.
     ledger.head()?;
     Ok((ledger, claims))
