@@ -6,8 +6,8 @@
 
 **Fix.** Behind such a file, the index and the names in `legs/` show where a file once began, and either is enough. The hole is then mended as any other, or the recovery refuses because that needs the unreadable file.
 
-**What remains.** If the index and that file of `legs/` are lost or unreadable too, nothing shows the hole. The report still lists the tables as unreadable, and a recovery after the file is back finds it.
+That still missed the hole if the index and that file of `legs/` were lost too, as a later independent test showed on real processes. The mistake was to look for a sign of a hole. Now `recover` wants a sign that there is none: unless the index or `legs/` shows that an unreadable file reaches the next, it refuses and names the file. `--accept-lost-tables` takes the risk.
 
-**Test.** `a_hole_is_found_behind_a_file_that_cannot_be_read`.
+**Tests.** `a_hole_is_found_behind_a_file_that_cannot_be_read` and `an_unreadable_file_is_an_obstacle_if_nothing_shows_that_it_reaches_the_next`.
 
 **Cost.** One more listing of `legs/` and reading of the manifests, only if a file is unreadable.

@@ -234,7 +234,8 @@ impl Tables {
         Ok(())
     }
 
-    /// What the store says of a file that cannot be read, if only that keeps [such a run](Self::unindex_holes) in the index.
+    /// What the store says of a file that cannot be read, if only that keeps [such a run](Self::unindex_holes) in the index,
+    /// or if it may hide a hole that the transactions after `after` would not fill.
     pub fn obstacle_to_mending(&self, after: Seq, last: Seq) -> io::Result<Option<String>> {
         for run in self.runs_with_holes(after, last)? {
             let earlier = run.first..Seq(after.0 + 1);
@@ -243,6 +244,23 @@ impl Tables {
                     self.files.store.unread().into_iter().filter(|it| !Self::is_derived(&it.key));
                 let found = unread.find(|it| first_of(&it.key).is_some_and(|first| earlier.contains(&first)));
                 return Ok(found.map(|it| it.message));
+            }
+        }
+        self.hider_of_a_hole(after)
+    }
+
+    /// What the store says of a file that cannot be read, if neither the index nor `legs/` shows that it reaches the next.
+    fn hider_of_a_hole(&self, after: Seq) -> io::Result<Option<String>> {
+        let mut indexed = None;
+        for unread in self.files.store.unread().into_iter().filter(|it| !Self::is_derived(&it.key)) {
+            let Some(first) = first_of(&unread.key).filter(|&first| first < after) else { continue };
+            let Some(next) = self.firsts.iter().find(|&&next| next > first) else { continue };
+            let end = Seq(next.0 - 1);
+            if indexed.is_none() {
+                indexed = Some(self.indexed(true)?.0);
+            }
+            if indexed < Some(end) && if_intact(legs::last_shown(&self.files, first))? != Some(end) {
+                return Ok(Some(unread.message));
             }
         }
         Ok(None)

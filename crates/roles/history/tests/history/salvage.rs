@@ -114,3 +114,22 @@ fn an_unreadable_file_is_an_obstacle_to_mending_only_before_a_hole_in_its_run() 
         assert_eq!(obstacle.map(|it| it.contains(&key)), is_obstacle.then_some(true));
     }
 }
+
+#[test]
+fn an_unreadable_file_is_an_obstacle_if_nothing_shows_that_it_reaches_the_next() {
+    for lost_witnesses in [&["legs"][..], &["index", "legs"]] {
+        let (rig, _, _) = venue_with_a_hole_across_two_runs();
+        let files = rig.store.list("transactions").unwrap();
+        // This one lies in the second run, after its hole.
+        let place =
+            firsts(&rig, "transactions").partition_point(|&it| it < firsts(&rig, "index/manifests")[1]);
+        rig.store.make_unreadable(&files[place].key);
+        for folder in lost_witnesses {
+            rig.store.list(folder).unwrap().iter().for_each(|it| rig.store.delete(&it.key).unwrap());
+        }
+        let mut tables = Tables::open(&VenueStore::simulated(&rig.store).skipping()).unwrap();
+        tables.check(Seq(0)).unwrap();
+        let obstacle = tables.obstacle_to_mending(tables.last(), Seq(0)).unwrap();
+        assert_eq!(obstacle.is_some_and(|it| it.contains(&files[place].key)), lost_witnesses.len() == 2);
+    }
+}
