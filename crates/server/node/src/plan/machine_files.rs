@@ -9,7 +9,7 @@ use crate::{Config, End, MachineConfig, files::write_private};
 pub type MachineFiles = BTreeMap<String, String>;
 
 impl Plan {
-    /// Where the hosts' files are written, once `init` has made this folder.
+    /// Where the hosts' files are written.
     pub fn machines_dir(&self) -> PathBuf {
         self.dir.join("machines")
     }
@@ -37,6 +37,10 @@ impl Plan {
     }
 
     pub(super) fn write_machine_files(&self, configs: Vec<Config>) -> anyhow::Result<()> {
+        // This may be a folder with no more than a copy of the plan.
+        if !self.is_local && self.base_port.is_some() && !self.machines_dir().exists() {
+            fs::create_dir(self.machines_dir())?;
+        }
         let (Some(base_port), true) = (self.base_port, self.machines_dir().is_dir()) else { return Ok(()) };
         let mut hosts = BTreeMap::<&str, BTreeMap<_, _>>::new();
         for config in configs {
