@@ -28,13 +28,13 @@ pub struct Args {
     #[arg(long, requires = "confirm")]
     take_over: bool,
     /// The base ledger is lost too: start an empty one, and post the same batches again. Every auditor must accept that
-    #[arg(long, conflicts_with = "correct")]
+    #[arg(long)]
     new_ledger: bool,
-    /// Lift a halt: execute the same transactions again from the last batch that holds, and list the results that change
+    /// Lift a halt, or mend a wrong batch: execute the same transactions again from the last batch that holds, and list the results that change
     #[arg(long)]
     correct: bool,
     /// Drop the base ledger's batches from this one on, as a thief has signed them. Every auditor must then accept that
-    #[arg(long, value_name = "BATCH", requires = "correct", value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, value_name = "BATCH", requires = "correct", conflicts_with = "new_ledger", value_parser = clap::value_parser!(u64).range(1..))]
     disown: Option<u64>,
     /// No id of the old venue's was made after this, as in 2027-01-31T18:00:00Z. The report says if it needs to know
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -114,6 +114,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     } else {
         say!("{report}");
     }
+    if args.confirm && args.new_ledger && !args.json && report.refusal.is_none() {
+        say!(
+            "If the ledgers do not run, give each its new folder too. Restart them with their new files, and tell the auditors."
+        );
+    }
     match (report.refusal, records) {
         (Some(reason), _) => bail!("the venue cannot be recovered, and nothing was changed: {reason}"),
         (_, Some(records)) if report.halted_at.is_some() => bail!(
@@ -129,11 +134,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
              broker gets `recovered`, and must reconcile its books and renew its key.",
             records.display()
         ),
-    }
-    if args.confirm && args.new_ledger && !args.json {
-        say!(
-            "If the ledgers do not run, give each its new folder too. Restart them with their new files, and tell the auditors."
-        );
     }
     Ok(())
 }

@@ -25,18 +25,25 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let authorities = || ["ca.pem", "ledger-ca.pem"].map(|name| fs::read(args.dir.join(name)).ok());
     let before = authorities();
+    let mut is_last_step = false;
     let store_failure = keelhaul_node::rotate(&args.dir, args.certificates, args.days, |step| {
         announce(&args, step);
+        is_last_step = step == RotationStep::DropOld;
         if step == RotationStep::Renewed && authorities() != before {
             say!(
                 "An authority had expired. Give every client the new ca.pem, and every auditor ledger-ca.pem."
             );
         }
     })?;
-    if let Some(failure) = store_failure {
-        remark!(
+    match store_failure {
+        None if is_last_step => say!("The store's old key is retired."),
+        None => {}
+        Some(failure) if is_last_step => remark!(
+            "keelhaul: warning: the store's old key is still valid: {failure:#}. Make another rotation where the store is in reach"
+        ),
+        Some(failure) => remark!(
             "keelhaul: warning: the store's old key may stay valid: {failure:#}. Finish this rotation, and make another where the store is in reach"
-        );
+        ),
     }
     Ok(())
 }
@@ -56,7 +63,7 @@ fn announce(args: &Args, step: RotationStep) {
              {copy}. The ledger's new token is in {dir}/plan.json.\n{wait}"
         ),
         RotationStep::DropOld => say!(
-            "Step 3 of 3: the old secrets are no longer accepted.\n\
+            "Step 3 of 3: the nodes accept only the new secrets.\n\
              {copy}. If the cluster uses TLS, give every client {dir}/ca.pem and every auditor ledger-ca.pem, which now hold only the new authority."
         ),
     }

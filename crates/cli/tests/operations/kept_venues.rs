@@ -191,7 +191,7 @@ fn assert_opens_from_its_disks(archive: &str) {
         let names = fs::read_dir(cluster.data_dir(node)).unwrap().map(|file| file.unwrap().file_name());
         assert!(names.into_iter().all(|name| !name.to_string_lossy().ends_with(".format-4")), "{node}");
     }
-    assert!(fs::read_to_string(dir.path().join("plan.json")).unwrap().contains(r#""format": 7"#));
+    assert!(fs::read_to_string(dir.path().join("plan.json")).unwrap().contains(r#""format": 8"#));
 }
 
 fn assert_opens_from_its_store(archive: &str) {

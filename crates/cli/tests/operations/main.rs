@@ -44,6 +44,7 @@ mod status;
 mod store_prefix;
 mod stores;
 mod strangers;
+mod throttled_store;
 mod up;
 mod upgraded;
 

@@ -2,6 +2,9 @@
 //!
 //! The pass makes the true headers. If the base ledger has others, or a fault of its own, a *correction* voids its entries
 //! from there on, and the new generation posts them again. If not, the verdict was mistaken, and is *withdrawn*.
+//!
+//! There may be no verdict yet, or it may be lost with the ledger. So the pass is a witness too: of the halt in the log, and of
+//! any batch that comes out otherwise.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +19,10 @@ use keelhaul_protocol::{
     settlement::{BatchNumber, GenerationName, Header},
 };
 
-use crate::{ChangedResult, Corrected, Sources, Wrong, lineage::Lineage, succession, unvouched::Unvouched};
+use crate::{
+    ChangedResult, Corrected, Sources, Wrong, lineage::Lineage, succession, survey::Survey,
+    unvouched::Unvouched,
+};
 
 /// What the notice board says of halts.
 #[derive(Clone, Copy, Default)]
@@ -61,13 +67,16 @@ fn earliest<const COUNT: usize>(batches: [Option<BatchNumber>; COUNT]) -> Option
 pub(crate) struct Doubt {
     /// The first batch whose header may be wrong, in any source.
     pub from: Option<BatchNumber>,
+    /// An earlier one that a pass has found to be wrong, so that it must be made again.
+    pub overlooked: Option<BatchNumber>,
     is_halted: bool,
     disowned: Option<BatchNumber>,
     chain: Inspection,
 }
 
 impl Doubt {
-    pub fn new(sources: &mut Sources, halts: Halts) -> anyhow::Result<Self> {
+    /// `suspect` is what an earlier pass has overlooked.
+    pub fn new(sources: &mut Sources, halts: Halts, suspect: Option<BatchNumber>) -> anyhow::Result<Self> {
         let disowned = sources.assurances.disowned;
         let mut from = earliest([halts.upheld, halts.unfinished, disowned]);
         if from.is_none() {
@@ -77,10 +86,11 @@ impl Doubt {
                 from = claims.false_body(sources.ledger)?;
             }
         }
+        let from = earliest([from, suspect]);
         let top = sources.ledger.head()?.included();
         let chain = Inspection::of(sources.ledger, top.height, from)?;
         let from = earliest([from, chain.fault.map(|(_, invalid)| invalid.batch)]);
-        Ok(Self { from, is_halted: halts.upheld.is_some(), disowned, chain })
+        Ok(Self { from, overlooked: None, is_halted: halts.upheld.is_some(), disowned, chain })
     }
 
     pub fn covers(&self, batch: BatchNumber) -> bool {
@@ -123,8 +133,7 @@ impl Doubt {
             let reason = match truth(header) {
                 _ if self.disowned == Some(header.number) => "it is disowned".to_owned(),
                 Some(own) if own == *header => return None,
-                Some(own) if own.root == header.root => Defect::Results.to_string(),
-                _ => Defect::Root.to_string(),
+                own => defect(header, own).to_string(),
             };
             Some((Height(height.0 - 1), Wrong { batch: header.number.0, reason }))
         });
@@ -156,6 +165,26 @@ impl Doubt {
         let reply = ledger.ask(Request::Post { body: notice.encode(), stamp: 0 })?.reply;
         ensure!(matches!(reply, Reply::Posted(_)), "the base ledger did not take the correction: {reply:?}");
         Ok(())
+    }
+}
+
+/// What is wrong with a header that is not the true one.
+pub(crate) fn defect(told: &Header, truth: Option<Header>) -> Defect {
+    if truth.is_some_and(|truth| truth.root == told.root) { Defect::Results } else { Defect::Root }
+}
+
+impl Survey<'_> {
+    /// Ends a pass that has believed a wrong batch. A correction begins again, with that one in doubt.
+    pub fn ensure_doubts(&mut self, batch: BatchNumber) -> anyhow::Result<()> {
+        if self.doubts(batch) {
+            return Ok(());
+        }
+        self.doubt.iter_mut().for_each(|doubt| doubt.overlooked = Some(batch));
+        bail!(
+            "batch {} has another root or other results when its transactions are executed again: find the cause, and give \
+             --correct",
+            batch.0
+        )
     }
 }
 

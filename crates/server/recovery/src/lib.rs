@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `lease` | how a running venue learns that it may still acknowledge, or has been replaced |
 //! | `succession` | how a new generation takes the base ledger, and waits out the old one's lease |
+//! | `heirs` | how a repeat knows that an interrupted run's generation never ran |
 //! | `lineage` | which generation is the last, where each earlier one was cut off, and what was lost on the way |
 //! | `survey` | what each source holds, and what is wrong with it |
 //! | `ledger`, `stopped_ledger`, `logs`, `mirrors` | the base ledger, the sequencers' logs and the mirrors, as sources |
@@ -24,6 +25,7 @@ mod annexes;
 mod assurances;
 mod correction;
 mod gaps;
+mod heirs;
 mod keys;
 mod lease;
 mod ledger;
@@ -44,7 +46,11 @@ use std::{io, time::Duration};
 use anyhow::Context;
 use keelhaul_disk::Disk;
 use keelhaul_ledger_format::SigningKey;
-use keelhaul_protocol::{NodeId, Timestamp, archive::Position, settlement::GenerationName};
+use keelhaul_protocol::{
+    NodeId, Timestamp,
+    archive::Position,
+    settlement::{BatchNumber, GenerationName},
+};
 use keelhaul_sequencing::AnnexKeys;
 use keelhaul_store::VenueStore;
 
@@ -89,6 +95,8 @@ pub struct Sources<'a> {
     pub slot: Duration,
     /// What the archives sign its entries with.
     pub signing_key: SigningKey,
+    /// Whether the store shows a rotation that has replaced secrets which the operator's plan still accepts.
+    pub has_missed_rotation: bool,
     /// A random name for the generation that is to be made.
     pub successor: GenerationName,
     /// The disks that survive.
@@ -151,6 +159,8 @@ pub struct Rehearsal {
     predecessor: Option<Predecessor>,
     /// A store may deny them, and most recoveries need none.
     needs_deletes: bool,
+    /// The first wrong batch, if only the pass has shown it.
+    suspect: Option<BatchNumber>,
 }
 
 impl Rehearsal {
@@ -182,24 +192,33 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
 
 /// It also says whether it failed for what the ledger did not serve.
 fn rehearse_once(sources: &mut Sources) -> (Rehearsal, bool) {
-    let mut report = Report::default();
-    let mut needs_deletes = false;
-    let rebuild = |mut survey: Survey| {
-        let rebuilt = survey.rebuild(None, None)?;
-        needs_deletes = survey
-            .tables
-            .need_deletes(survey.needed_after(), survey.unindexed_through())
-            .context("cannot read the store")?;
-        Ok((survey.lineage, rebuilt))
-    };
+    let (mut needs_deletes, mut suspect) = (false, None);
     let mut found = Predecessor::find(sources);
-    let rebuilt = Survey::take(sources, &mut report).and_then(rebuild);
+    let (rebuilt, mut report) = loop {
+        let (mut report, mut overlooked) = (Report::default(), None);
+        let rebuilt = Survey::take(sources, suspect, &mut report).and_then(|mut survey| {
+            let rebuilt = survey.rebuild(None, None);
+            overlooked = survey.doubt.as_ref().and_then(|doubt| doubt.overlooked);
+            let rebuilt = rebuilt?;
+            needs_deletes = survey
+                .tables
+                .need_deletes(survey.needed_after(), survey.unindexed_through())
+                .context("cannot read the store")?;
+            Ok((survey.lineage, rebuilt))
+        });
+        // Each pass doubts from an earlier batch than the one before.
+        match overlooked {
+            Some(batch) => suspect = Some(batch),
+            None => break (rebuilt, report),
+        }
+    };
     if let Ok((_, Rebuilt { kept, .. })) = &rebuilt {
         found = found.and_then(|predecessor| predecessor.ensure_has_witnessed(kept).map(|()| predecessor));
     }
     match &rebuilt {
         Ok((lineage, rebuilt)) => {
-            report.kept = Some(lineage.with_unfinished(&rebuilt.kept));
+            (report.kept, report.halted_at) =
+                (Some(lineage.with_unfinished(&rebuilt.kept)), rebuilt.halted_at);
             report
                 .warnings
                 .extend(sources.assurances.ensure_cover(&rebuilt.kept).err().map(|it| it.to_string()));
@@ -213,7 +232,10 @@ fn rehearse_once(sources: &mut Sources) -> (Rehearsal, bool) {
     let mut errors = rebuilt.as_ref().err().into_iter().chain(found.as_ref().err());
     let is_unchecked =
         errors.any(|it| matches!(it.downcast_ref(), Some(keelhaul_audit::Error::Unchecked(_))));
-    (Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok(), needs_deletes }, is_unchecked)
+    (
+        Rehearsal { report, rebuilt: rebuilt.ok(), predecessor: found.ok(), needs_deletes, suspect },
+        is_unchecked,
+    )
 }
 
 /// Shuts every earlier generation out of the store, and only then reads what it keeps and writes the next one's backup.
@@ -231,7 +253,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
 
     let mut report = Report::default();
     let successor = Successor::of(sources);
-    let mut survey = Survey::take(sources, &mut report)?;
+    let mut survey = Survey::take(sources, rehearsal.suspect, &mut report)?;
     let earlier =
         (survey.lineage.generation == rehearsed.generation && survey.doubt.is_none()).then_some(earlier);
     let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
@@ -239,7 +261,11 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     predecessor.qualify(&mut rebuilt.kept);
     report.kept = Some(survey.lineage.with_unfinished(&rebuilt.kept));
     (survey.progress)(Stage::Succeeding);
-    if let Some(doubt) = &mut survey.doubt {
+    if predecessor.is_newest && survey.lineage.generation == rehearsed.generation {
+        heirs::begin(&store, rehearsed.generation).context("cannot write to the store")?;
+    }
+    // A new ledger has nothing to take back.
+    if let Some(doubt) = survey.doubt.as_mut().filter(|_| !survey.assurances.has_lost_ledger) {
         predecessor.lift_halt(survey.ledger, &successor, doubt, &rebuilt.headers)?;
     }
     predecessor.announce_new_ledger(survey.ledger, &successor, &rebuilt.headers)?;
@@ -249,11 +275,13 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);
     survey.lineage.recoveries = keys.recoveries.clone();
     survey.lineage.succeed(rebuilt.cut, survey.tables.last_intact(), &rebuilt.kept, &store)?;
+    heirs::end(&store).context("cannot write to the store")?;
     // Until the new generation counts, another run would need these as sources.
     remove_lost_snapshots(&store, &rebuilt.headers).context("cannot write to the store")?;
     survey.trim_tables(&store).context("cannot write to the store")?;
     successor.outlast_lease(survey.ledger, store_taken_at.max(ledger_taken_at))?;
-    (report.generation, report.halted_at) = (Some(successor.name), predecessor.halted_at);
+    (report.generation, report.halted_at) =
+        (Some(successor.name), predecessor.halted_at.or(rebuilt.halted_at));
     report.is_ledger_new = survey.assurances.has_lost_ledger;
     Ok((
         Recovered {

@@ -18,15 +18,16 @@ use keelhaul_protocol::{
     archive::Position,
     chain::Link,
     log::{Command, rulings::Ruling},
-    settlement::BatchNumber,
+    settlement::{BatchNumber, Header},
 };
 use keelhaul_sequencing::{Admission, Admitted, Annex, Credentials, Examined, Registry};
 use keelhaul_state::Serial;
 use keelhaul_store::VenueStore;
 
 use crate::{
-    Bridged, Corrected, Kept, Stage, Stretch,
+    Bridged, Corrected, Kept, Stage, Stretch, Wrong,
     annexes::{self, TabledAnnexes},
+    correction,
     gaps::Gaps,
     ledger::Bodies,
     rulings::Rulings,
@@ -44,6 +45,8 @@ pub(crate) struct Rebuilt {
     /// The venue's last time. The log's is later, if a jump of the clocks was taken back.
     pub time: Timestamp,
     pub annex_key: usize,
+    /// The batch for which the log has halted the venue, unless that is lifted.
+    pub halted_at: Option<u64>,
     /// The state and the registry after the last batch that had a header, if those are known exactly.
     pub checkpoint: Option<(Image, Registry)>,
 }
@@ -337,13 +340,11 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (outcomes, particulars) = (record.outcomes.clone(), record.particulars.clone());
         ensure!(record.first() == first, "transaction {} comes where {first} should", record.first());
         record.execute(&mut self.serial)?;
+        if record.outcomes != outcomes {
+            self.survey.ensure_doubts(self.open_number())?;
+        }
         if self.survey.doubts(self.open_number()) {
             self.corrected.compare(&outcomes, &particulars, record);
-        } else {
-            ensure!(
-                record.outcomes == outcomes,
-                "the transactions from {first} on have other results when executed again"
-            );
         }
         Ok(())
     }
@@ -528,6 +529,16 @@ impl<'a, 'b> Replay<'a, 'b> {
         let batch = self.open.seal(self.last_seq, &annex).finished(self.sealed.last(), root);
         self.sealed.push(batch);
         (self.survey.progress)(Stage::Replaying { reached: self.last_seq, last: self.survey.last_shown().1 });
+        let Header { number, parent, .. } = batch.header;
+        if let Some(&Batch { header: told, .. }) = self.survey.batches.get(&number)
+            && told.has_transactions_of(&batch.header)
+            && told.parent == parent
+            && told != batch.header
+        {
+            self.survey.ensure_doubts(number)?;
+            let reason = correction::defect(&told, Some(batch.header)).to_string();
+            self.corrected.wrong.get_or_insert(Wrong { batch: number.0, reason });
+        }
         self.survey.ensure_agrees(&batch.header)?;
         // Of transactions from the base ledger, only a hash shows what brokers were told, and only the root shows their legs.
         if let Some(Batch { header: told, .. }) = self.survey.batches.get(&batch.header.number)
@@ -574,8 +585,11 @@ impl<'a, 'b> Replay<'a, 'b> {
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
         self.kept.has_gap = !self.is_exact;
         self.kept.may_keep_struck = self.is_open_to_strike && self.kept.certain_through < last.0;
+        if let Some(batch) = registry.halted().filter(|_| survey.doubt.is_some()) {
+            survey.ensure_doubts(batch)?;
+        }
         if let Some(doubt) = &survey.doubt {
-            let wrong = doubt.fault(&sealed)?.map(|(_, wrong)| wrong);
+            let wrong = doubt.fault(&sealed)?.map(|(_, wrong)| wrong).or(self.corrected.wrong);
             self.kept.correction = Some(Corrected { wrong, ..self.corrected });
         }
         if survey.lifts_halt {
@@ -591,6 +605,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         );
         registry.raise_annex_key(survey.annex_keys.newest_opened());
         let (time, annex_key) = (registry.key_time(), registry.annex_key());
+        let halted_at = registry.halted().map(|batch| batch.0);
         let start = match self.output {
             Some(output) => output.finish(serial.state(), registry).context("cannot write to the store")?,
             None => Position::default(),
@@ -605,6 +620,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             start,
             time,
             annex_key,
+            halted_at,
             checkpoint: self.checkpoint,
         })
     }

@@ -90,7 +90,7 @@ pub struct Kept {
 /// How the true history differs from the one that the venue had given out.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Corrected {
-    /// Absent if nothing on the base ledger is wrong, so that any verdict is withdrawn.
+    /// Absent if no batch is wrong, so that any verdict is withdrawn.
     pub wrong: Option<Wrong>,
     /// The first transaction whose result may have changed.
     pub results_change_from: Option<u64>,
@@ -124,12 +124,9 @@ impl fmt::Display for Corrected {
         match &self.wrong {
             Some(Wrong { batch, reason }) => writeln!(
                 formatter,
-                "Batch {batch} on the base ledger is wrong: {reason}. The chain is posted again from there, and any halt is lifted."
+                "Batch {batch} is wrong: {reason}. The chain is posted again from there, and any halt is lifted."
             )?,
-            None => writeln!(
-                formatter,
-                "Nothing that counts on the base ledger is wrong, so any verdict is withdrawn."
-            )?,
+            None => writeln!(formatter, "No batch that counts is wrong, so any verdict is withdrawn.")?,
         }
         let Some(first) = self.results_change_from else { return writeln!(formatter, "No result changes.") };
         writeln!(

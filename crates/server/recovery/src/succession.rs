@@ -19,6 +19,7 @@ use keelhaul_protocol::{
 use crate::{
     Kept, Report, Sources,
     correction::{Doubt, Halts},
+    heirs,
     lease::Leases,
     lineage::Lineage,
     unvouched::Unvouched,
@@ -31,10 +32,13 @@ const WAIT_MIN: Duration = Duration::from_secs(60);
 
 const FORBIDDEN: &str = "the base ledger would not take this plan's succession: the ledgers must run 0.5 or later, \
                          with files from this plan.json";
-const RETIRED: &str = "this plan.json is from before a `keelhaul rotate`, which has replaced its signing key; use the newest \
+const RETIRED: &str = "this plan.json is from before a `keelhaul rotate`, which has replaced its secrets; use the newest \
                        one, or if that is lost, replace this one's secrets first";
 const NOT_LOST: &str = "the base ledger holds entries, so it is not lost: recover without --new-ledger. If too few of its \
                         disks survive to resume it, stop those ledgers and move their folders away";
+const USED: &str = "the ledgers' folders are of the base ledger that an earlier `recover --new-ledger` began, and the venue has \
+                    run on that since. If it is lost too, stop any ledger, move those folders out of this one (data/ledger-N \
+                    and config/ledger-N.data), and run this again";
 const BLANK: &str = "the base ledger is empty, though the venue has a history: bring back the ledgers' disks, or if they \
                      are lost, give --new-ledger";
 const BELOW_FLOOR: &str = "the base ledger lacks entries or notes that an archive has seen final, so a recovery would take \
@@ -63,8 +67,8 @@ pub(crate) struct Predecessor {
     names: BTreeSet<GenerationName>,
     /// The chain's generation, if it was made from another copy of the store.
     rival: Option<GenerationName>,
-    /// Whether the chain's generation is the one whose sources are read.
-    is_newest: bool,
+    /// Whether no generation can have run since the one whose sources are read.
+    pub is_newest: bool,
     /// Why this plan cannot succeed it.
     obstacle: Option<String>,
     /// The wrong batch, if the venue is halted and this recovery leaves it so.
@@ -85,16 +89,30 @@ impl Predecessor {
         let finality = known_finality(sources, generation)?;
         let is_below_floor = is_below_floor(sources, finality)?;
         let key = sources.ledger.published_key()?;
-        let is_retired = key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
+        // A new ledger knows none of the lost one's keys.
+        let is_retired = sources.has_missed_rotation
+            || key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
         let correction_count = key.as_ref().map_or(0, |key| key.corrections.len());
         let standing = sources.ledger.standing()?;
         let (is_new, is_empty) =
             (sources.assurances.has_lost_ledger, standing.head.tip().height == Height(0));
-        // A run that was interrupted has left its note there, and perhaps its succession.
-        let has_no_batch = standing.tip.watermarks.anchored == BatchEnd::default();
-        ensure!(!is_new || is_empty || has_no_batch && sources.ledger.new_ledger()?.is_some(), NOT_LOST);
-        let newest = standing.tip.generation;
         let mut known = store.names().context("cannot read the store")?;
+        if is_new {
+            let note = sources.ledger.new_ledger()?;
+            let has_no_batch = standing.tip.watermarks.anchored == BatchEnd::default();
+            ensure!(is_empty || has_no_batch && note.is_some(), NOT_LOST);
+            // A run that was interrupted has left its note there, and perhaps its succession. No node has run since.
+            let last_run = leases.generations().max();
+            let is_unused =
+                |name: GenerationName| known.iter().any(|it| it.1 == name.0 && Some(it.0) > last_run);
+            ensure!(note.is_none_or(|note| is_unused(note.generation)), USED);
+        }
+        let newest = standing.tip.generation;
+        let is_unfinished_heir = known
+            .iter()
+            .find(|it| it.1 == newest.0 && it.0 > generation)
+            .map_or(Ok(false), |it| heirs::is_pending(&store.for_reading(it.0), generation))
+            .context("cannot read the store")?;
         known.extend([(sources.store.generation(), sources.store.name()), (generation, Default::default())]);
 
         // No entry has the height 0, so this only shows whether the ledger knows the operator.
@@ -122,7 +140,7 @@ impl Predecessor {
             read_at,
             names: [standing.finalized, standing.included, standing.tip].map(|state| state.generation).into(),
             rival: known.iter().all(|&(_, name)| name != newest.0).then_some(newest),
-            is_newest: known.contains(&(generation, newest.0)) && !is_new,
+            is_newest: (known.contains(&(generation, newest.0)) || is_unfinished_heir) && !is_new,
             obstacle: obstacle.or(forged.map(describe_forgery)),
             halted_at,
             correction_count,
@@ -169,7 +187,7 @@ impl Predecessor {
 
     pub fn describe(&self, report: &mut Report) {
         report.kept.iter_mut().for_each(|kept| self.qualify(kept));
-        (report.halted_at, report.is_ledger_new) = (self.halted_at, self.is_new);
+        (report.halted_at, report.is_ledger_new) = (self.halted_at.or(report.halted_at), self.is_new);
         report.warnings.extend(self.rival.map(describe_rival));
         report.warnings.extend(self.obstacle.clone());
     }

@@ -65,7 +65,11 @@ impl<'a> Survey<'a> {
     /// Lists every source in the report, even if one of them makes it fail.
     ///
     /// The backup is read after all that is made from it, so that beside a live venue it is ahead of those too.
-    pub fn take(sources: &'a mut Sources, report: &mut Report) -> anyhow::Result<Self> {
+    pub fn take(
+        sources: &'a mut Sources,
+        suspect: Option<BatchNumber>,
+        report: &mut Report,
+    ) -> anyhow::Result<Self> {
         (sources.progress)(Stage::Surveying);
         let anchors = Anchors::read(sources.ledger);
         match &anchors {
@@ -123,7 +127,8 @@ impl<'a> Survey<'a> {
         }
         objection?;
         let (mut anchors, halts) = (anchors.context(UNREAD_LEDGER)?, Halts::read(sources)?);
-        let mut doubt = sources.assurances.corrects.then(|| Doubt::new(sources, halts)).transpose()?;
+        let mut doubt =
+            sources.assurances.corrects.then(|| Doubt::new(sources, halts, suspect)).transpose()?;
         if let Some(doubt) = &mut doubt {
             archives.iter().for_each(|(_, remains)| doubt.compare(&remains.batches));
             anchors = Anchors::in_doubt(doubt, sources.ledger)?;

@@ -604,6 +604,34 @@ fn a_recovery_that_is_stopped_while_it_writes_the_store_or_moves_the_folders_is_
 }
 
 #[test]
+fn a_recovery_that_is_stopped_once_it_has_the_ledger_keeps_the_keys_unless_its_generation_may_have_run() {
+    let (venue, saved) = (Venue::new(), TempDir::new().unwrap());
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    drop(cluster);
+    let old_plan = fs::read(venue.path("plan.json")).unwrap();
+    copy(&venue.path("data"), &saved.path().join("data"));
+    let flags = " --confirm --folders current";
+    // Two runs cannot write their lineage.
+    std::os::unix::fs::symlink("/dev/null", venue.path("store/generations")).unwrap();
+    for _ in 0..2 {
+        assert!(failure(&mut super::recover_command(&venue.dir, flags)).contains("unfinished"));
+    }
+    fs::remove_file(venue.path("store/generations")).unwrap();
+    assert_eq!(super::recover(&venue.dir, flags)["may_have_lost"], "nothing");
+
+    // This one has given out its folders, and the store has lost all else that says so.
+    fs::remove_file(venue.path("store/generations/3")).unwrap();
+    fs::write(venue.path("plan.json"), old_plan).unwrap();
+    venue.destroy(&[SEQUENCERS, ARCHIVES].concat());
+    for name in [SEQUENCERS, ARCHIVES].concat() {
+        copy(&saved.path().join("data").join(name), &venue.path("data").join(name));
+    }
+    assert_eq!(super::recover(&venue.dir, " --folders current")["may_have_lost"], "revocations");
+}
+
+#[test]
 fn trading_outlasts_the_lease_without_the_ledger_even_if_only_the_archives_reach_the_store() {
     let venue = Venue::new();
     let mut cluster = venue.start();

@@ -90,6 +90,71 @@ fn a_saved_audit_shows_that_the_new_ledger_was_made_from_an_old_copy_of_the_stor
     assert!(fs::read(venue.path("saved")).unwrap() == saved, "the evidence stays");
 }
 
+#[test]
+fn a_plan_that_accepts_replaced_secrets_is_refused_though_the_ledger_that_knew_of_it_is_lost() {
+    let venue = Venue::new();
+    let plan = || fs::read(venue.path("plan.json")).unwrap();
+    let rotate = || _ = keelhaul(&venue.dir, "rotate --dir .");
+    drop(venue.start());
+    let old_plans = [(); 3].map(|()| (plan(), rotate()).0);
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    drop(cluster);
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    let assert_refuses = |flags: &str| {
+        for old_plan in &old_plans {
+            fs::write(venue.path("plan.json"), old_plan).unwrap();
+            let before = contents(venue.dir.path());
+            let said = failure(&mut recover_command(&venue.dir, flags));
+            assert!(said.contains("from before a `keelhaul rotate`"), "{said}");
+            assert!(contents(venue.dir.path()) == before);
+        }
+    };
+    let newest = plan();
+    assert_refuses(" --new-ledger --confirm");
+    fs::write(venue.path("plan.json"), newest).unwrap();
+    recover(&venue.dir, " --new-ledger --confirm");
+    // The new ledger has never seen the replaced key.
+    assert_refuses(" --confirm");
+
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    fs::write(venue.path("plan.json"), &old_plans[0]).unwrap();
+    (0..3).for_each(|_| rotate());
+    let report = recover(&venue.dir, " --new-ledger --confirm");
+    venue.check_running(&venue.start(), 100, &accepting(&report));
+}
+
+#[test]
+fn a_second_new_ledger_does_not_begin_from_the_folders_that_the_first_has_left_behind() {
+    let (venue, saved) = (Venue::new(), TempDir::new().unwrap());
+    let trade = |count| {
+        let cluster = venue.start();
+        let connection = Connection::new(&cluster.manifest());
+        await_settlement(&connection, venue.submit(&connection, count));
+        cluster
+    };
+    drop(trade(100));
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    let first = recover(&venue.dir, " --new-ledger --confirm");
+    // Until a node has run, a repeat goes on with the same ledger.
+    recover(&venue.dir, " --new-ledger --confirm");
+    copy(&venue.path("data"), &saved.path().join("data"));
+    let cluster = trade(10);
+    assert_eq!(audit(venue.dir.path(), &accepting(&first)).0, 0);
+    drop(cluster);
+
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    copy(&saved.path().join("data"), &venue.path("data"));
+    let said = failure(&mut recover_command(&venue.dir, " --new-ledger --confirm"));
+    assert!(said.contains("has run on that since"), "{said}");
+    venue.destroy(&LEDGERS);
+    let second = recover(&venue.dir, " --new-ledger --confirm");
+    let cluster = venue.start();
+    venue.check_running(&cluster, 110, &accepting(&second));
+    assert_eq!(audit(venue.dir.path(), &accepting(&first)).0, 1);
+}
+
 /// The three machines of deploy/small.txt, each with an address of its own on loopback.
 #[cfg(target_os = "linux")]
 mod small {
@@ -102,20 +167,31 @@ mod small {
     struct Machines {
         running: BTreeMap<String, Running>,
         venue: Venue,
+        /// The first three numbers of each address.
+        network: String,
     }
 
     impl Machines {
-        fn plan() -> Self {
+        /// A running venue, which has the machines of `more` too.
+        fn begin(more: &str) -> Self {
             let (venue, [second, third]) = (Venue::new(), [0; 2].map(|_| rand::random_range(1..=255)));
-            let list = include_str!("../../../../../deploy/small.txt").replace(".example.com", "");
-            fs::write(venue.path("list"), list.replace("\nvenue", &format!("\n127.{second}.{third}.")))
-                .unwrap();
-            let store = venue.path("store").display().to_string();
+            let mut machines =
+                Self { running: BTreeMap::new(), venue, network: format!("127.{second}.{third}") };
+            machines.init(more);
+            machines.start("");
+            keelhaul(&machines.venue.dir, "bootstrap --dir .");
+            machines
+        }
+
+        fn init(&self, more: &str) -> String {
+            let list = format!("\n{more}\n{}", include_str!("../../../../../deploy/small.txt"));
+            let list = list.replace(".example.com", "").replace("\nvenue", &format!("\n{}.", self.network));
+            fs::write(self.venue.path("list"), list).unwrap();
+            let store = self.venue.path("store").display().to_string();
             keelhaul(
-                &venue.dir,
+                &self.venue.dir,
                 &format!("init list --dir . --slot-ms {} --store file://{store}", crate::SLOT_MS),
-            );
-            Self { running: BTreeMap::new(), venue }
+            )
         }
 
         fn manifest(&self) -> Manifest {
@@ -154,10 +230,18 @@ mod small {
         }
     }
 
-    fn comes_back(do_ledgers_run: bool) {
-        let mut machines = Machines::plan();
-        machines.start("");
-        keelhaul(&machines.venue.dir, "bootstrap --dir .");
+    /// The first two of each log, so that the three which stay are no more than a bare majority of the founders.
+    const FOUNDERS_THAT_LEAVE: &str = "venue4 sequencer ledger\nvenue5 sequencer ledger";
+
+    fn after_shrinking() -> Machines {
+        let mut machines = Machines::begin(FOUNDERS_THAT_LEAVE);
+        until("both logs have let them go", || !machines.init("").contains("is leaving"));
+        let staying = Vec::from_iter(machines.manifest().nodes.into_iter().map(|it| it.name));
+        machines.lose(|name| staying.iter().all(|it| it != name));
+        machines
+    }
+
+    fn comes_back(mut machines: Machines, do_ledgers_run: bool) {
         let (last, old_key) = (machines.trade(300), machines.manifest().keys[&7].clone());
         assert_eq!(audit(machines.venue.dir.path(), " --state saved").0, 0);
         machines.lose(|name| name != "ledger-2");
@@ -188,11 +272,35 @@ mod small {
 
     #[test]
     fn a_small_venue_that_loses_every_machine_comes_back_on_ledgers_that_run_empty() {
-        comes_back(true);
+        comes_back(Machines::begin(""), true);
     }
 
     #[test]
     fn a_small_venue_that_loses_every_machine_comes_back_on_the_ledgers_folders_that_it_is_given() {
-        comes_back(false);
+        comes_back(Machines::begin(""), false);
+    }
+
+    #[test]
+    fn a_new_ledger_begins_on_running_ledgers_though_some_founders_have_left() {
+        comes_back(after_shrinking(), true);
+    }
+
+    #[test]
+    fn a_new_ledger_begins_in_folders_though_some_founders_have_left() {
+        comes_back(after_shrinking(), false);
+    }
+
+    #[test]
+    fn a_new_ledger_begins_without_the_founders_that_were_leaving_and_each_host_gets_its_file() {
+        let mut machines = Machines::begin(FOUNDERS_THAT_LEAVE);
+        let last = machines.trade(100);
+        machines.lose(|_| true);
+        assert!(machines.init("").contains("ledger-0 is leaving"));
+        fs::remove_dir_all(machines.venue.path("machines")).unwrap();
+        assert_eq!(kept(&recover(&machines.venue.dir, " --new-ledger --confirm")), last);
+        assert!(machines.venue.path(&format!("machines/{}.1.toml", machines.network)).exists());
+        machines.start("");
+        machines.await_ports("");
+        assert_eq!(machines.trade(10), last + 10);
     }
 }

@@ -51,7 +51,7 @@ pub(crate) use sites::VOTING_ROLES;
 pub use store::StoreChange;
 
 /// Raise it whenever an earlier release would drop or misread a field. That release refuses any number but its own.
-const FORMAT: u32 = 7;
+const FORMAT: u32 = 8;
 /// This file lies beside a plan from its making until its venue is bootstrapped. Only then does `up` bootstrap.
 pub(crate) const NEW_MARK: &str = "awaits-bootstrap";
 /// A new plan has this name until its store is marked. The marks are made with its secrets, so a second try needs the same.

@@ -42,7 +42,7 @@ pub enum RotationStep {
 /// the archives' signing key, the store's key, the halt key and the ledger's token. With `certificates_only`, it just renews the certificates.
 ///
 /// A step counts only once `announce` has told the operator what to do about it. Until then, a new run repeats it.
-/// It gives the reason if the step could not do its part for the store's key.
+/// It gives the reason if this step, or the first, could not do its part for the store's key.
 pub fn rotate(
     dir: &Path,
     certificates_only: bool,

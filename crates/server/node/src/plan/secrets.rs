@@ -21,6 +21,11 @@ pub(super) struct Secrets {
     /// The seed of the archives' key. Until the first rotation that key comes from the store's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signing_seed: Option<String>,
+    /// The version of the store's key that comes into use with them.
+    pub store_key_version: usize,
+    /// Whether the secrets before them had that version too, as the rotation's first step could not make another.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_store_key: bool,
     pub node_keys: BTreeMap<NodeId, KeyPair>,
     pub authorities: BTreeMap<String, Credential>,
 }

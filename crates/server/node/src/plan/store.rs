@@ -29,9 +29,9 @@ impl Plan {
             return self.found_store();
         }
         // A store that is away is not needed.
-        _ = self.follow_store_key(|store| store);
+        let is_in_reach = self.follow_store_key().is_ok();
         let (after, store) = (self.store(), self.store_at(&self.store()));
-        let standing = store.as_ref().ok().and_then(|store| store.standing().ok());
+        let standing = store.as_ref().ok().filter(|_| is_in_reach).and_then(|store| store.standing().ok());
         match change {
             Some(StoreChange::Move) if after != before || standing != Some(Standing::Ours) => {
                 ensure_no_archive_uses(self.store_at(before), before)?;
@@ -39,7 +39,7 @@ impl Plan {
                 self.found_store()
             }
             Some(StoreChange::Copy) if after != before => {
-                let store = store?.patient();
+                let store = store?;
                 let standing = store.standing().with_context(|| format!("cannot read {after}"))?;
                 ensure!(
                     matches!(standing, Standing::Ours | Standing::Left | Standing::Misplaced),
@@ -52,7 +52,7 @@ impl Plan {
                 self.stores_to_leave.clear();
                 self.found_store()
             }
-            _ if after != before => self.follow_store(&store?.patient(), before),
+            _ if after != before => self.follow_store(&store?, before),
             _ if self.store_id.is_none() && standing == Some(Standing::Left) => {
                 bail!("{after}: {}", Standing::Left)
             }
@@ -71,7 +71,7 @@ impl Plan {
         if let Ok(standing @ (Standing::Left | Standing::Misplaced)) = store.standing() {
             bail!("{after}: {standing}");
         }
-        let has_gone = self.is_local && !self.store_at(before).is_ok_and(|old| is_ours(&old.patient()));
+        let has_gone = self.is_local && !self.store_at(before).is_ok_and(|old| is_ours(&old));
         ensure!(
             has_gone || is_ours(store) && self.is_also_at(store, before)?,
             "the venue's store is {before}, not {after}. To move it, stop the archives and add --move-store. If this \
@@ -94,7 +94,7 @@ impl Plan {
     }
 
     fn store_at(&self, url: &str) -> anyhow::Result<VenueStore> {
-        Config { store: url.to_owned(), ..self.store_config()? }.open_store()
+        Ok(Config { store: url.to_owned(), ..self.store_config()? }.open_store()?.patient())
     }
 
     /// Makes the store the venue's under a new id, unless the plan is wrong or the store holds something else.
@@ -125,7 +125,7 @@ impl Plan {
         self.save()?;
         let refuses = |store: VenueStore| store.standing().is_ok() && store.leave().is_err();
         let mut urls = std::mem::take(&mut self.stores_to_leave);
-        urls.retain(|url| self.store_at(url).map(VenueStore::patient).is_ok_and(refuses));
+        urls.retain(|url| self.store_at(url).is_ok_and(refuses));
         self.stores_to_leave = urls;
         Ok(())
     }
@@ -161,7 +161,7 @@ fn draw_id() -> String {
 /// Takes until a running archive would have renewed its lease. A store that cannot be listed may be lost, and so the reason
 /// for the move. It cannot be marked as left either.
 fn ensure_no_archive_uses(store: anyhow::Result<VenueStore>, url: &str) -> anyhow::Result<()> {
-    let Some(store) = store.ok().map(VenueStore::patient).filter(|it| it.standing().is_ok()) else {
+    let Some(store) = store.ok().filter(|it| it.standing().is_ok()) else {
         return Ok(());
     };
     let read = || {

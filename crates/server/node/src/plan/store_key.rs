@@ -3,11 +3,11 @@
 //! A lost key would lose the store. So each version is made from what every copy of the plan has, however old: the first key,
 //! and the API keys that the venue began with. No node's file or disk has those. The store's marks say which version it has.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keelhaul_store::VenueStore;
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, RotationStep};
+use super::{Plan, Rotation, RotationStep, Secrets};
 
 /// A plan may have missed so many rotations.
 const ROTATIONS_MISSED_MAX: usize = 1_000;
@@ -17,8 +17,6 @@ pub(super) struct Versions {
     pub oldest_valid: usize,
     pub in_use: usize,
     pub newest: usize,
-    /// The one that the first step has given to every node, for the second to bring into use.
-    next: Option<usize>,
 }
 
 impl Plan {
@@ -33,7 +31,7 @@ impl Plan {
     }
 
     fn store_with(&self, store_key_versions: Versions) -> anyhow::Result<VenueStore> {
-        Self { store_key_versions, ..self.clone() }.store_config()?.open_store()
+        Ok(Self { store_key_versions, ..self.clone() }.store_config()?.open_store()?.patient())
     }
 
     /// A copy that has the keys of all rotations which this one may have missed.
@@ -49,17 +47,16 @@ impl Plan {
 
     /// Learns from the store of any rotation that this copy of the plan has missed. It never goes back to an older key, which
     /// a thief may have used to make what looks like an old copy.
-    pub(crate) fn follow_store_key(&mut self, prepare: fn(VenueStore) -> VenueStore) -> anyhow::Result<()> {
-        let Versions { oldest_valid, in_use, newest, next } = self.store_key_versions;
+    pub(crate) fn follow_store_key(&mut self) -> anyhow::Result<()> {
+        let Versions { oldest_valid, in_use, newest } = self.store_key_versions;
         let store = self.with_any_store_key().store_config()?.open_store()?;
-        let marked = prepare(store).keys_marked().context("cannot read the store")?;
+        let marked = store.patient().keys_marked().context("cannot read the store")?;
         let [lowest, highest] =
             [marked.proving.first(), marked.proving.last()].map(|it| it.copied().unwrap_or(0));
         self.store_key_versions = Versions {
             oldest_valid: oldest_valid.max(marked.oldest_valid),
             in_use: in_use.max(lowest).max(marked.in_use).max(marked.oldest_valid),
             newest: newest.max(highest),
-            next,
         };
         Ok(())
     }
@@ -69,33 +66,55 @@ impl Plan {
         self.store_key_versions.oldest_valid = 0;
     }
 
-    /// Does in the store what a step needs before its files are written. If that fails, the files work all the same, and
-    /// the old key stays valid.
+    /// Whether the store, as last [followed](Self::follow_store_key), has seen secrets replaced that this copy of the plan
+    /// still uses, or dropped that it still accepts.
+    pub(crate) fn has_missed_rotation(&self) -> bool {
+        let Versions { oldest_valid, in_use, .. } = self.store_key_versions;
+        let is_dropped = |it: &Secrets| it.store_key_version < oldest_valid;
+        self.secrets.store_key_version < in_use || self.accepted_secrets().any(is_dropped)
+    }
+
+    /// Does in the store what a step needs before its files are written. If that fails, or an earlier step's failure means that
+    /// this rotation cannot retire the old key, the files work all the same.
     pub(super) fn advance_store_key(&mut self, step: RotationStep) -> anyhow::Result<()> {
         if step == RotationStep::Renewed {
             return Ok(());
         }
-        // The other secrets must not wait long for a store that is away.
-        let reached = self.follow_store_key(|store| store);
-        let versions = &mut self.store_key_versions;
-        if let Some(next) = versions.next.take().filter(|_| step == RotationStep::UseNew) {
-            versions.in_use = versions.in_use.max(next);
+        let reached = self.follow_store_key();
+        if step == RotationStep::AcceptNew {
+            return self.draw_store_key(reached);
         }
+        let versions = &mut self.store_key_versions;
+        versions.in_use = versions.in_use.max(self.secrets.store_key_version);
         let now = *versions;
         reached?;
         match step {
-            RotationStep::AcceptNew => {
-                let then = Versions { newest: now.newest + 1, next: Some(now.newest + 1), ..now };
-                self.store_with(then)?.patient().renew_marks()?;
-                self.store_key_versions = then;
-            }
             _ if now.oldest_valid == now.in_use => {}
             RotationStep::DropOld => {
-                self.store_with(now)?.patient().retire_older_keys(keelhaul_archive::proofs_in)?;
+                self.store_with(now)?.retire_older_keys(keelhaul_archive::proofs_in)?;
                 self.store_key_versions.oldest_valid = now.in_use;
             }
-            _ => self.store_with(now)?.patient().drop_older_marks()?,
+            _ => self.store_with(now)?.drop_older_marks()?,
         }
+        ensure!(
+            !self.secrets.keeps_store_key,
+            "the first step of this rotation did not give the store a new key"
+        );
         Ok(())
+    }
+
+    /// Gives the next secrets a version of their own, if the store was `reached` and takes its marks.
+    fn draw_store_key(&mut self, reached: anyhow::Result<()>) -> anyhow::Result<()> {
+        let now = self.store_key_versions;
+        let then = Versions { newest: now.newest + 1, ..now };
+        let marked = reached.and_then(|()| Ok(self.store_with(then)?.renew_marks()?));
+        let Some(Rotation::Next(next)) = &mut self.rotation else {
+            unreachable!("the first step has drawn them")
+        };
+        // A step that is repeated may have made one before.
+        next.store_key_version =
+            if marked.is_ok() { then.newest } else { next.store_key_version.max(now.in_use) };
+        next.keeps_store_key = next.store_key_version == now.in_use;
+        marked.map(|()| self.store_key_versions = then)
     }
 }

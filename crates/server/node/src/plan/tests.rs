@@ -81,7 +81,15 @@ fn the_interface_to_listen_on_comes_from_the_list_and_one_in_a_file_is_not_dropp
 fn no_node_is_given_an_api_key_an_authoritys_key_or_another_nodes() {
     let dir = TempDir::new().unwrap();
     let plan = try_init(&dir, MACHINES, &[]).unwrap();
-    let Secrets { root, ledger_token, signing_seed: _, node_keys, authorities } = &plan.secrets;
+    let Secrets {
+        root,
+        ledger_token,
+        signing_seed: _,
+        node_keys,
+        authorities,
+        store_key_version: _,
+        keeps_store_key: _,
+    } = &plan.secrets;
     for &id in plan.members.keys() {
         let text = fs::read_to_string(plan.config_path(id)).unwrap();
         let others = node_keys.iter().filter(|(other, _)| **other != id).map(|(_, key)| &key.secret);
@@ -1103,7 +1111,8 @@ fn a_rotation_goes_on_without_the_store_and_leaves_its_objects_readable() {
             swap();
             let failure = rotate(dir.path(), false, None, |_| {}).unwrap();
             swap();
-            assert_eq!(failure.is_some(), step == away_in);
+            // Without the first step, no later one of that rotation can replace the key.
+            assert_eq!(failure.is_some(), step == away_in || away_in == 0 && step < 3);
             assert_eq!(open().get("index/0").unwrap(), "true");
             open().put("leases/any", "".into()).unwrap();
         }
@@ -1112,5 +1121,49 @@ fn a_rotation_goes_on_without_the_store_and_leaves_its_objects_readable() {
             config.oldest_valid_store_key.is_some()
                 && config.oldest_valid_store_key == config.store_key_in_use
         );
+    }
+}
+
+#[test]
+fn a_plan_that_has_missed_a_rotation_says_so_until_it_has_had_its_own() {
+    let dir = TempDir::new().unwrap();
+    let (path, has_missed) =
+        (dir.path().join("plan.json"), || Plan::open(dir.path()).unwrap().has_missed_rotation());
+    try_init(&dir, MACHINES, &[]).unwrap();
+    let old_plan = fs::read(&path).unwrap();
+    for _ in 0..3 {
+        try_rotate(&dir, false).unwrap();
+        assert!(!has_missed());
+    }
+    fs::write(&path, old_plan).unwrap();
+    try_init(&dir, MACHINES, &[]).unwrap();
+    for _ in 0..3 {
+        assert!(has_missed());
+        try_rotate(&dir, false).unwrap();
+    }
+    assert!(!has_missed());
+}
+
+#[test]
+fn a_rotation_goes_on_from_any_step_of_a_plan_in_format_7() {
+    for steps in 0..=3 {
+        let dir = TempDir::new().unwrap();
+        try_init(&dir, MACHINES, &[]).unwrap();
+        (0..steps).for_each(|_| _ = try_rotate(&dir, false).unwrap());
+        let path = dir.path().join("plan.json");
+        let mut json: serde_json::Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        json["format"] = 7.into();
+        json["store_key_versions"]["next"] = (steps == 1).then_some(1).into();
+        for path in ["/secrets", "/rotation/next", "/rotation/previous"] {
+            json.pointer_mut(path)
+                .map(|secrets| secrets.as_object_mut().unwrap().remove("store_key_version"));
+        }
+        fs::write(&path, json.to_string()).unwrap();
+        for _ in steps..3 {
+            assert!(!Plan::open(dir.path()).unwrap().has_missed_rotation());
+            assert!(rotate(dir.path(), false, None, drop).unwrap().is_none());
+        }
+        let plan = Plan::open(dir.path()).unwrap();
+        assert!(!plan.has_missed_rotation() && plan.store_key_versions.oldest_valid == 1);
     }
 }

@@ -20,7 +20,7 @@ use anyhow::{Context, bail, ensure};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{Role, settlement::GenerationName};
 use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources, Stage};
-use keelhaul_store::{Standing, VenueStore};
+use keelhaul_store::Standing;
 
 use self::folders::Survivors;
 use crate::{
@@ -167,7 +167,7 @@ fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, sources: &mut Source
 }
 
 fn choose_store_keys(plan: &mut Plan, assurances: Assurances) -> anyhow::Result<()> {
-    let has_followed = plan.follow_store_key(VenueStore::patient);
+    let has_followed = plan.follow_store_key();
     if assurances.accepts_replaced_key {
         plan.accept_replaced_store_keys();
     }
@@ -203,6 +203,7 @@ fn gather<'a>(
         },
         slot: archive.topology().slot,
         signing_key: archive.signing_keys()?.0,
+        has_missed_rotation: plan.has_missed_rotation(),
         successor: GenerationName(rand::random()),
         assurances,
         progress,

@@ -1,17 +1,19 @@
 //! Wrong batches that reach the base ledger under load, the halt that follows, and its lifting.
 
 use keelhaul_audit::{Audit, Defect, Judgement, LedgerSource, Review};
+use keelhaul_disk::{Disk, SimulatedDisk};
 use keelhaul_ledger_format::{BodyEncoder, Claim, Payload, Signed, SigningKey, Verdict, Watermarks, compose};
 use keelhaul_protocol::{
     Message,
     archive::ArchiveMessage,
-    ledger::{Append, LedgerEntry, LedgerMessage, Reply as LedgerReply},
+    ledger::{Append, LedgerEntry, LedgerMessage, Reply as LedgerReply, Response},
     log::LogMessage,
     recoveries::Loss,
     settlement::Header,
     speculation::{SpeculationMessage, Trace},
 };
-use keelhaul_recovery::{Corrected, Recovered, Report};
+use keelhaul_recovery::{BaseLedger, Corrected, Recovered, Report, StoppedLedger};
+use keelhaul_replicated_log::StoppedLog;
 use keelhaul_sim_world::Delivery;
 
 use super::*;
@@ -244,6 +246,97 @@ fn roots_from_executors_that_lie_are_corrected_though_the_first_run_is_interrupt
     assert_eq!(run.correct(true)?.results_change_from, None);
     let [Judgement::Founded(found)] = run.conclude()?[..] else { panic!("{:?}", run.judge()) };
     assert_eq!((found.batch, found.defect), (wrong, Defect::Root));
+    Ok(())
+}
+
+#[test]
+fn false_roots_in_the_venues_own_backup_are_corrected_though_no_verdict_names_them() -> Result<(), Violation>
+{
+    let mut run = Run::trading(0)?;
+    run.nemesis.keep_down(&run.cluster.of(Role::Referee), &mut run.cluster);
+    let sound = BatchNumber(run.cluster.standing().unwrap().tip.watermarks.anchored.batch.0 + 8);
+    run.tamper(false_hashes(sound))?;
+    run.stop_venue()?;
+    let refusal = run.recover_with(true, false, None).unwrap_err();
+    assert!(refusal.contains("give --correct"), "{refusal}");
+    let wrong = run.correct(true)?.wrong.unwrap().batch;
+    let [Judgement::Founded(found)] = run.conclude()?[..] else { panic!("{:?}", run.judge()) };
+    assert_eq!((found.batch.0, found.defect), (wrong, Defect::Root));
+    Ok(())
+}
+
+/// An empty base ledger outside the simulation, beside which a recovery's waits take no time.
+struct NewLedger(StoppedLedger, Duration);
+
+impl LedgerSource for NewLedger {
+    fn ask(&mut self, request: Request) -> Result<Response, keelhaul_audit::Error> {
+        self.0.ask(request)
+    }
+}
+
+impl BaseLedger for NewLedger {
+    fn pause(&mut self, duration: Duration) -> Duration {
+        self.0.pause(duration.min(Duration::from_millis(100)));
+        self.1 += duration;
+        self.1
+    }
+}
+
+/// Recovers a venue that has only its store left, and gives the report.
+fn recover_onto_new_ledger(run: &mut Run, corrects: bool) -> Result<Report, String> {
+    let topology = run.cluster.scenario.topology.clone();
+    let disks = Vec::from_iter(topology.of(Role::Ledger).map(|id| (id, SimulatedDisk::new().share())));
+    disks.iter().for_each(|(_, disk)| StoppedLog::bootstrap(disk.share()).unwrap());
+    let ledger = StoppedLedger::open_to_write(&topology, disks, std::time::Instant::now()).unwrap();
+    run.with_sources(&[], |sources| {
+        sources.ledger = Box::leak(Box::new(NewLedger(ledger, Duration::ZERO)));
+        (sources.assurances.has_lost_ledger, sources.assurances.corrects) = (true, corrects);
+        let rehearsal = keelhaul_recovery::rehearse(sources);
+        keelhaul_recovery::recover(sources, rehearsal).map(|it| it.1).map_err(|error| format!("{error:#}"))
+    })
+}
+
+#[test]
+fn a_venue_that_false_roots_have_halted_is_corrected_onto_a_new_ledger() -> Result<(), Violation> {
+    let mut run = Run::trading(0)?;
+    let anchored = run.cluster.standing().unwrap().tip.watermarks.anchored.batch;
+    run.tamper(false_hashes(BatchNumber(anchored.0 + 8)))?;
+    let wrong = run.halt()?;
+    run.stop_venue()?;
+    let refusal = recover_onto_new_ledger(&mut run, false).unwrap_err();
+    assert!(refusal.contains("give --correct"), "{refusal}");
+    let report = recover_onto_new_ledger(&mut run, true).unwrap();
+    let kept = report.kept.unwrap();
+    assert_eq!((report.halted_at, kept.correction.unwrap().wrong.unwrap().batch), (None, wrong.0));
+
+    let again = recover_onto_new_ledger(&mut run, false).unwrap();
+    assert_eq!((again.halted_at, again.kept.unwrap().root), (None, kept.root));
+    Ok(())
+}
+
+#[test]
+fn wrong_results_are_found_and_listed_though_the_verdict_is_lost_with_the_ledger() -> Result<(), Violation> {
+    let mut run = Run::trading(0)?;
+    run.nemesis.keep_down(&run.cluster.of(Role::Resolver)[1..], &mut run.cluster);
+    run.tamper(false_verdicts)?;
+    let wrong = run.halt()?;
+    run.stop_venue()?;
+    let report = recover_onto_new_ledger(&mut run, true).unwrap();
+    let corrected = report.kept.unwrap().correction.unwrap();
+    assert_eq!((report.halted_at, corrected.wrong.unwrap().batch), (None, wrong.0));
+    assert!(!corrected.changed_results.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_halt_whose_verdict_is_lost_with_the_ledger_is_reported_until_it_is_lifted() -> Result<(), Violation> {
+    let mut run = Run::trading(0)?;
+    run.forge_entry(false_root)?;
+    let wrong = run.halt()?;
+    run.stop_venue()?;
+    for (corrects, halted_at) in [(false, Some(wrong.0)), (true, None), (false, None)] {
+        assert_eq!(recover_onto_new_ledger(&mut run, corrects).unwrap().halted_at, halted_at);
+    }
     Ok(())
 }
 

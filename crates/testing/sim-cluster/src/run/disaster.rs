@@ -159,6 +159,7 @@ impl Run {
             },
             slot: cluster.scenario.topology.slot,
             signing_key: keelhaul_ledger_format::SigningKey::derive(&[0; 32]),
+            has_missed_rotation: false,
             successor: keelhaul_protocol::settlement::GenerationName(cluster.world.rng().random()),
             assurances: Assurances { are_folders_current: Some(true), ..Assurances::default() },
             ledger: cluster,
