@@ -18,7 +18,7 @@ Only the last was built.
 An archive loads the catalog and all rows, and then only the accounts that instructions name, from its newest checkpoint and the blocks since. Any other account is loaded when a rule asks for it, at the cost of a pass over its partition.
 A block's writes are applied whole, but a close can lie in the middle of a block. So that block is executed again up to the close, and each result is compared.
 
-The next checkpoint waits for the record, for up to 60 s or 16,000,000 transactions, beyond which the brake could slow payments. That is all the durability it needs: a restart reads the blocks after its checkpoint, and so finds the close again. Work that is under way keeps its own checkpoint for longer.
+The next checkpoint waits for the record, for up to 60 s or 16,000,000 transactions, beyond which the brake could slow payments. That is all the durability it needs: a restart reads the blocks after its checkpoint, and so finds the close again. Work that is under way keeps its own checkpoint for longer. (That was wrong: see [keeping a close](keeping-a-close.md).)
 All archives do the same work, and write the same bytes. The record also came through a store that was away at the close, a recovery from the store, and a new store key, each tried once by hand.
 
 ## What failed

@@ -224,6 +224,25 @@ tests:
           - exp_labels: { node: archive-1, severity: page }
             exp_annotations: { summary: "archive-1 cannot mend what is missing or damaged in the store." }
 
+  # An archive that gives up as it starts is never seen at 0.
+  - interval: 15s
+    input_series:
+      - { series: 'keelhaul_closes_given_up_total{node="archive-0"}', values: 1x120 }
+      - { series: 'keelhaul_uptime_seconds{node="archive-0"}', values: 0+15x120 }
+      - { series: 'keelhaul_closes_given_up_total{node="archive-1"}', values: 0x80 1x40 }
+      - { series: 'keelhaul_uptime_seconds{node="archive-1"}', values: 0+15x120 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: KeelhaulCloseGivenUp
+        exp_alerts:
+          - exp_labels: { node: archive-0, severity: ticket }
+            exp_annotations: { summary: "archive-0 could not record the fails of a day's close." }
+      - eval_time: 25m
+        alertname: KeelhaulCloseGivenUp
+        exp_alerts:
+          - exp_labels: { node: archive-1, severity: ticket }
+            exp_annotations: { summary: "archive-1 could not record the fails of a day's close." }
+
   - interval: 15s
     input_series:
       - { series: 'keelhaul_disk_free_bytes{node="archive-0"}', values: 100000x40 100000-1000x40 }

@@ -207,7 +207,7 @@ async fn declare_all(
     }
 }
 
-/// Sends the `coupon` of each of these bonds that is due and not paying, and says whether there was any.
+/// Sends the `coupon` of each of these bonds that is due, not paying and not withheld, and says whether there was any.
 async fn declare_next(
     client: &Client,
     plan: &mut Plan,
@@ -215,8 +215,9 @@ async fn declare_next(
     tried: &mut BTreeSet<plan::Key>,
 ) -> anyhow::Result<bool> {
     let free = bonds.iter().filter(|bond| !bond.is_paying).filter_map(|bond| Some((bond.due?, bond.asset)));
-    let mut keys = Vec::from_iter(free.filter(|key| plan.payments.contains_key(key)));
-    keys.sort_unstable();
+    let mut keys = BTreeSet::from_iter(free.filter(|key| plan.payments.contains_key(key)));
+    plan.withhold(&mut keys, bonds);
+    let keys = Vec::from_iter(keys);
     for keys in keys.chunks(REQUEST_TRANSACTIONS) {
         let coupons = keys.iter().map(|&(date, asset)| Operation::Coupon { asset, date, outside: false });
         let results = client.submit(by_venue(coupons)).await?;

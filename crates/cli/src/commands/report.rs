@@ -1,5 +1,6 @@
 //! `keelhaul report`. Its three readings go side by side, and no file takes its place until all are whole.
 
+mod earlier;
 mod fails;
 mod movements;
 mod positions;
@@ -14,7 +15,7 @@ use std::{
 use anyhow::Context;
 use futures_util::TryStreamExt;
 use keelhaul_clearing::{BrokerId, Date};
-use keelhaul_client::rpc::AccountsRequest;
+use keelhaul_client::{Client, Code, rpc::AccountsRequest};
 
 use crate::{
     amounts::Catalog,
@@ -29,7 +30,8 @@ const BREAKS: u8 = 3;
 
 /// Write a closed or past day's positions, settled totals, payments and fails, as CSV files
 ///
-/// Exits with 2 if the venue has no record of that day's fails, and with 3 if --books differs from the positions.
+/// Exits with 2 if the venue has no record of that day's fails. It exits with 3 if all is written, and --books differs from the
+/// positions.
 #[derive(clap::Args)]
 pub struct Args {
     /// The business date
@@ -53,10 +55,10 @@ pub fn run(Args { date, out, books, sheet, cluster }: Args) -> anyhow::Result<Ex
     let inputs = [Some(cluster.path()), sheet.path(), books.as_deref()];
     ensure_apart(inputs.into_iter().flatten(), paths.iter().map(PathBuf::as_path))?;
     let [positions, settled, payments, fails, breaks] = &paths;
-    let mut code = ExitCode::SUCCESS;
+    let mut code = None;
     cluster.run_patiently(async |client, status| {
-        let request = AccountsRequest { date: Some(date.to_string()), limit: Some(1), ..Default::default() };
-        let at = pin!(client.accounts(request)).try_next().await?.context("the gateway gave no page")?.at;
+        let at = close_of(&client, date).await?;
+        let closed_on = business_day(&client, date, at).await?;
         let names = sheet.names(Catalog::of_all(&client).await?)?;
         let read =
             |path: &Path| read_books(open_input(path)?, &names).with_context(|| path.display().to_string());
@@ -71,19 +73,22 @@ pub fn run(Args { date, out, books, sheet, cluster }: Args) -> anyhow::Result<Ex
         let ((position_count, found), payment_count, fail_count) = tokio::try_join!(
             positions::write(&client, at, &names, books, &mut position_file),
             movements::write(&client, day, &names, &mut settled_file, &mut payment_file),
-            fails::write(&client, date, &names, &mut fail_file),
+            fails::write(&client, date, closed_on, &names, &mut fail_file),
         )?;
+        let leaves_any = fail_count.is_err() && fails.exists() || found.is_none() && breaks.exists();
+        let before = leaves_any.then(|| earlier::fingerprint(positions)).flatten();
         [position_file, settled_file, payment_file].into_iter().try_for_each(Report::finish)?;
+        let has_same_positions = before.is_some() && before == earlier::fingerprint(positions);
         say!("{date} closed with transaction {at}. Positions: {position_count}. Payments: {payment_count}.");
         match fail_count {
             Ok(count) => fail_file.finish().map(|()| say!("Fails: {count}."))?,
             Err(failure) => {
-                remove_stale(fails)?;
                 remark!("keelhaul: {} is not written: {failure}", fails.display());
-                code = ExitCode::from(NO_FAILS);
+                earlier::keep(fails, has_same_positions && fails::are_of(fails, date))?;
+                code = Some(if failure.code == Code::NotFound { NO_FAILS.into() } else { ExitCode::FAILURE });
             }
         }
-        let Some(found) = found else { return remove_stale(breaks) };
+        let Some(found) = found else { return earlier::keep(breaks, has_same_positions) };
         let mut file = begin(breaks, positions::BREAKS)?;
         file.rows(&found)?;
         file.finish()?;
@@ -91,17 +96,28 @@ pub fn run(Args { date, out, books, sheet, cluster }: Args) -> anyhow::Result<Ex
             say!("Your books agree with every position.");
         } else {
             say!("Positions in which your books differ: {}. They are in {}.", found.len(), breaks.display());
-            code = ExitCode::from(BREAKS);
+            code.get_or_insert(BREAKS.into());
         }
         Ok(())
     })?;
-    Ok(code)
+    Ok(code.unwrap_or_default())
 }
 
-/// An earlier report's file would pass for this one's.
-fn remove_stale(path: &Path) -> anyhow::Result<()> {
-    if path.is_file() {
-        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+/// The last transaction of a date that has closed.
+async fn close_of(client: &Client, date: Date) -> anyhow::Result<u64> {
+    let request = AccountsRequest { date: Some(date.to_string()), limit: Some(1), ..Default::default() };
+    Ok(pin!(client.accounts(request)).try_next().await?.context("the gateway gave no page")?.at)
+}
+
+/// The date itself, or for a holiday the business day before it. That is the first date with the same close.
+async fn business_day(client: &Client, mut date: Date, close: u64) -> anyhow::Result<Date> {
+    // A venue's first date may lie decades after the one before, so the steps double for as long as they find that close.
+    let mut step = 1;
+    while step > 0 {
+        match date.0.checked_sub(step).map(Date) {
+            Some(earlier) if close_of(client, earlier).await? == close => (date, step) = (earlier, 2 * step),
+            _ => step /= 2,
+        }
     }
-    Ok(())
+    Ok(date)
 }

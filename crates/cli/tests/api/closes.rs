@@ -1,5 +1,8 @@
 //! The end of a day: closing it, opening the next by a calendar, and what was unsettled then.
 
+mod recoveries;
+mod reports;
+
 use std::collections::BTreeMap;
 
 use keelhaul_clearing::{
@@ -12,9 +15,19 @@ use serde_json::{Value, json};
 
 use crate::{
     Caller, Venue, assert_refused,
-    level_2::{column, depository, without_clerks},
+    level_2::{column, depository, instruct, without_clerks},
     until,
 };
+
+/// At level 4 on 2027-01-04, when broker 2's account 20 lacks 100 of the fund that it has sold.
+async fn with_a_fail() -> Venue {
+    let (venue, [operator, one, two, ..]) = depository().await;
+    operator.settles(json!([{"op": "set_feature_level", "level": 4}])).await;
+    for broker in [one, two] {
+        broker.settles(json!([instruct(20, 10, 1, 600, 5)])).await;
+    }
+    venue
+}
 
 /// Every page, of a few each.
 async fn open_at(caller: &Caller, date: &str) -> Vec<Value> {
@@ -152,12 +165,8 @@ async fn a_close_shows_a_shortfall_to_the_side_that_is_short_and_nothing_of_what
     assert_eq!(column(&sold, "reference"), json!(["2-1", "2-2", "2-3"]));
     assert!(open_at(&venue.broker(3, 0), "2027-01-04").await.is_empty());
 
-    // Without the record, the rest of a report is written, and no earlier file passes for its fails.
     venue.answer("report|2027-01-04|--out|day|--as|1").unwrap();
     assert!(venue.text("day/fails.csv").contains("20/10/2,1-2,20,10,FUND,5 smallest units,EUR,"));
-    std::fs::remove_dir_all(venue.dir.path().join("store/closes")).unwrap();
-    assert!(venue.answer("report|2027-01-04|--out|day|--as|1").unwrap_err().contains("no record"));
-    assert!(!venue.dir.path().join("day/fails.csv").exists());
 }
 
 #[tokio::test]

@@ -269,6 +269,18 @@ async fn a_day_opens_with_no_archive_and_late_coupons_are_paid_one_after_another
 }
 
 #[tokio::test]
+async fn a_short_issuers_cash_goes_to_the_payments_that_were_shown_as_ready() {
+    let venue = Venue::on_a_friday().await;
+    let terms = |frequency, bps, maturity| json!({"frequency": frequency, "coupon_bps": bps, "coupon_hundredths": 0, "maturity": maturity});
+    let bonds = [bond(2, 11, terms(12, 1200, "2030-01-15")), bond(3, 11, terms(1, 100, "2030-02-20"))];
+    let rest = vec![issue(1, 11, 20_000), json!({"op": "set_date_limit", "days": 99})];
+    venue.apply(&[bonds.concat(), rest].concat()).await;
+    let all = |state| json!([[2, 10_000, state], [2, 10_000, state], [3, 10_000, "insufficient_funds"]]);
+    assert_eq!(venue.open_day("2028-02-22").1, all("ready"));
+    assert_eq!(venue.open_day("2028-02-22 --confirm").1, all("declared"));
+}
+
+#[tokio::test]
 async fn a_rate_that_is_no_finite_decimal_pays_large_and_round_holdings_exactly() {
     let venue = Venue::on_a_friday().await;
     let monthly =

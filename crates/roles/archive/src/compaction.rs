@@ -90,6 +90,7 @@ impl Compactor {
         manifest.published_bytes = storage.batches.published_bytes;
         manifest.segments =
             storage.finished.iter().take_while(|it| it.start.index < index).cloned().collect();
+        storage.closes.save_before(index, &storage.checkpoints, files)?;
         files.save(&manifest.name(), &manifest)?;
         self.retry_at = now;
         Ok(Some(manifest))

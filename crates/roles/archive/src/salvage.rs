@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use keelhaul_clearing::{Note, Packed, Packer, Seq, Transaction, Unopened, View};
+use keelhaul_clearing::{Note, Operation, Packed, Packer, Seq, Status, Transaction, Unopened, View};
 use keelhaul_disk::{Disk, SimulatedDisk, record};
 use keelhaul_protocol::{
     NodeId, Role, Timestamp,
@@ -27,6 +27,7 @@ use keelhaul_store::VenueStore;
 
 use crate::{
     backup::salvage::{self as backup, Pieces},
+    closes::{Closes, outbox},
     files::Files,
     records::{self, ReadError},
     storage::{
@@ -51,6 +52,8 @@ pub struct Remains {
     pub beyond_end: Vec<String>,
     /// The last transaction of which it has a sign, and the file or the object with that sign.
     pub last_sign: (Seq, String),
+    /// The checkpoint before a close that the archive was yet to record, if the history from there to its newest is whole.
+    pub before_unrecorded: Option<LogIndex>,
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
@@ -73,7 +76,19 @@ impl Remains {
     pub(crate) fn new(origin: Origin) -> Self {
         let (batches, start, end, flaws, beyond_end, last_sign, checkpoints, parts, cursor) =
             Default::default();
-        Self { batches, start, end, flaws, beyond_end, last_sign, checkpoints, parts, origin, cursor }
+        Self {
+            batches,
+            start,
+            end,
+            flaws,
+            beyond_end,
+            last_sign,
+            before_unrecorded: None,
+            checkpoints,
+            parts,
+            origin,
+            cursor,
+        }
     }
 
     /// Reads through the folder of an archive that is not running.
@@ -119,7 +134,30 @@ impl Remains {
         if shown > held {
             remains.flaws.push(format!("its history ends at transaction {held}, but once reached {shown}"));
         }
+        remains.before_unrecorded = remains.find_unrecorded(&mut files)?;
         Ok(remains)
+    }
+
+    fn find_unrecorded(&self, files: &mut Files) -> io::Result<Option<LogIndex>> {
+        // The start of the log needs no files.
+        let is_there =
+            |&base: &LogIndex| base == LogIndex(0) || self.checkpoints.iter().any(|it| it.index == base);
+        let Some((base, newest)) = Closes::bases_in(files)?.find(is_there).zip(self.checkpoints.last())
+        else {
+            return Ok(None);
+        };
+        let newest = files.load::<Manifest>(&records::numbered(MANIFEST, newest.index))?.unwrap_or_default();
+        let mut is_whole = newest.segments.iter().any(|it| it.start.index == base);
+        for segment in newest.segments.iter().filter(|it| it.start.index >= base) {
+            is_whole = is_whole && files.is_intact(segment.history())?;
+        }
+        Ok(is_whole.then_some(base))
+    }
+
+    /// Stores the records of closes that the archive had made, and was yet to store. Each names the generation that made it.
+    pub fn store_closes(&mut self, store: &VenueStore) -> io::Result<()> {
+        let Origin::Folder(Files { disk, .. }) = &mut self.origin else { return Ok(()) };
+        outbox::list(&**disk)?.into_iter().try_for_each(|at| outbox::upload(&mut **disk, at, store).map(drop))
     }
 
     /// Looks for signs in a file of writes, or in a registry that has lost its manifest.
@@ -357,6 +395,15 @@ impl HistoryRecord {
 
     /// Executes its transactions, and takes their results in place of any that it has.
     pub fn execute(&mut self, serial: &mut Serial) -> io::Result<()> {
+        self.execute_with_closes(serial, |_, _| {})
+    }
+
+    /// The same, and shows `on_close` the state after each day's last transaction, with that one's number.
+    pub fn execute_with_closes(
+        &mut self,
+        serial: &mut Serial,
+        mut on_close: impl FnMut(&State, Seq),
+    ) -> io::Result<()> {
         let (date, mut outcomes, mut details) = (serial.state().date(), Packer::default(), Packer::default());
         let mut transactions = Vec::new();
         for packed in self.sequenced_transactions() {
@@ -366,10 +413,21 @@ impl HistoryRecord {
                 return Err(io::Error::other(format!("a transaction up to {} is malformed", self.end.seq)));
             }
         }
+        let mut last = Seq(self.end.seq.0 - transactions.len() as u64);
         for group in transactions.chunks(PREFETCH_BATCH) {
             serial.state().prefetch_for(group);
             for transaction in group {
+                if crate::closes::may_close_by_date(transaction, serial.state()) {
+                    on_close(serial.state(), last);
+                }
                 let (outcome, mut detail) = serial.execute_in_detail(transaction);
+                last.0 += 1;
+                if matches!(
+                    (&transaction.operation, outcome.status),
+                    (Operation::CloseDay { .. }, Status::Ok)
+                ) {
+                    on_close(serial.state(), last);
+                }
                 Unopened::note(transaction, outcome.status, serial.state(), &mut detail);
                 detail.into_iter().for_each(|detail| details.push(&(outcomes.count(), detail)));
                 outcomes.push(&outcome);

@@ -3,12 +3,14 @@
 //! That depends on the whole state, so unlike the index it cannot be made again from the tables. A close has a list for
 //! each broker and one for the venue. They lie end to end in *parts*, and the *directory*, which is written last, says where.
 
+mod lineage;
+
 use std::{collections::BTreeMap, io, ops::Range};
 
 use bytes::Bytes;
-use keelhaul_clearing::{BrokerId, Packed, Seq};
+use keelhaul_clearing::{BrokerId, Packed, Seq, Sides};
 use keelhaul_protocol::history::moment::{InstructionPage, PageQuery, Unsettled};
-use keelhaul_store::{Store, VenueStore, if_intact};
+use keelhaul_store::{Fault, VenueStore, damaged};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -25,15 +27,17 @@ const FIRST_LOOKUPS: usize = 128;
 
 type Directory = BTreeMap<BrokerId, Range<u64>>;
 
-/// A close's objects, ready for the store.
+/// A close's record. It has no proof until it is stored, so it outlasts any change of the store's key.
 pub struct CloseRecord {
-    parts: Vec<(String, Bytes)>,
-    directory: (String, Bytes),
+    /// The day's last transaction.
+    pub at: Seq,
+    /// The parts, and then the directory.
+    pub objects: Vec<Bytes>,
 }
 
 impl CloseRecord {
     /// `open` has each instruction as the venue sees it after the transaction `at`, with its seller's and its buyer's broker.
-    pub fn new(store: &VenueStore, at: Seq, open: &[(Unsettled, [BrokerId; 2])]) -> Self {
+    pub fn new(generation: u32, at: Seq, open: &[(Unsettled, [BrokerId; 2])]) -> Self {
         // Each list is in order of the reader's own account, as the index is.
         let mut listed = Vec::with_capacity(3 * open.len());
         for (place, &(Unsettled { id, .. }, [seller, buyer])) in open.iter().enumerate() {
@@ -53,18 +57,27 @@ impl CloseRecord {
                 it.shortfall.filter(|it| [BrokerId::VENUE, carrier(it.account)].contains(&reader));
             Unsettled { account, shortfall, ..it }
         };
-        let parts = (0..).zip(listed.chunks(PART_ROWS)).map(|(part, rows)| {
-            object(store, part_key(at, part), &Packed::from_iter(rows.iter().map(as_seen)))
-        });
-        Self { parts: parts.collect(), directory: object(store, directory_key(at), &directory) }
+        let parts = listed
+            .chunks(PART_ROWS)
+            .map(|rows| object(generation, &Packed::from_iter(rows.iter().map(as_seen))));
+        Self { at, objects: parts.chain([object(generation, &directory)]).collect() }
     }
 
     /// Every archive stores the same bytes, so any number may do so at once.
     pub fn store(&self, store: &VenueStore) -> io::Result<()> {
-        if !self.parts.is_empty() {
-            store.put_all(self.parts.clone())?;
+        let Some((directory, parts)) = self.objects.split_last() else { return Ok(()) };
+        if !parts.is_empty() {
+            let keys = (0..).map(|part| part_key(self.at, part));
+            store.put_all(
+                keys.zip(parts).map(|(key, it)| (key.clone(), store.with_proof(&key, it))).collect(),
+            )?;
         }
-        store.put(&self.directory.0, self.directory.1.clone())
+        store.private().put(&directory_key(self.at), directory.clone())
+    }
+
+    /// Whether the store has a record that counts for its generation. It reads none of the parts.
+    pub fn is_in(store: &VenueStore, at: Seq) -> io::Result<bool> {
+        Ok(read_directory(store, at)?.is_some())
     }
 }
 
@@ -76,24 +89,33 @@ fn part_key(at: Seq, part: u64) -> String {
     format!("{}-{part:06}", directory_key(at))
 }
 
-fn object(store: &VenueStore, key: String, value: &impl Serialize) -> (String, Bytes) {
-    let bytes = store.with_proof(&key, &encode(&(store.generation(), value)));
-    (key, bytes)
+fn object(generation: u32, value: &impl Serialize) -> Bytes {
+    encode(&(generation, value)).into()
 }
 
+/// Damage is an error, since it says nothing of what the object held.
+fn if_present<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    read.map(Some)
+        .or_else(|error| if Fault::of(&error) == Some(Fault::Missing) { Ok(None) } else { Err(error) })
+}
+
+/// There is none if it is missing, or of a history that a recovery gave up.
 fn read<T: DeserializeOwned>(store: &VenueStore, key: &str, at: Seq) -> io::Result<Option<T>> {
-    if_intact(store.private().get(key).and_then(|bytes| {
-        let (generation, value) = decode(key, &bytes)?;
-        store.ensure_kept(key, generation, at.0).map(|()| value)
-    }))
+    let Some(bytes) = if_present(store.private().get(key))? else { return Ok(None) };
+    let (generation, value) = decode(key, &bytes)?;
+    Ok(lineage::is_kept(store, generation, at)?.then_some(value))
+}
+
+fn read_directory(store: &VenueStore, at: Seq) -> io::Result<Option<Directory>> {
+    if at == Seq(0) { Ok(Some(Directory::new())) } else { read(store, &directory_key(at), at) }
 }
 
 /// A page of a carrier's list, from the row that the query's `from` counts. There is none if the store lacks it.
 pub(crate) fn page(view: &HistoryView, query: PageQuery) -> io::Result<Option<InstructionPage>> {
     let (store, PageQuery { at, carrier, .. }) = (&view.files.store, query);
     let budget = Budget::new(&view.files);
-    let directory = if at == Seq(0) { Some(Directory::new()) } else { read(store, &directory_key(at), at)? };
-    let Some(list) = directory.map(|it| it.get(&carrier).cloned().unwrap_or_default()) else {
+    let Some(list) = read_directory(store, at)?.map(|it| it.get(&carrier).cloned().unwrap_or_default())
+    else {
         return Ok(None);
     };
     let (first, mut page) = (list.start.saturating_add(query.from.0), InstructionPage::default());
@@ -101,15 +123,19 @@ pub(crate) fn page(view: &HistoryView, query: PageQuery) -> io::Result<Option<In
         return Ok(Some(page));
     }
     let (part, skipped) = (first / PART_ROWS as u64, first as usize % PART_ROWS);
-    let Some(rows) = read::<Packed<Unsettled>>(store, &part_key(at, part), at)? else { return Ok(None) };
+    let key = part_key(at, part);
+    let rows: Packed<Unsettled> =
+        read(store, &key, at)?.ok_or_else(|| damaged(&key, "its close needs it"))?;
     let rows =
         Vec::from_iter(rows.iter().skip(skipped).take((list.end - first).min(query.limit.into()) as usize));
 
     while page.rows.len() < rows.len() && (page.rows.is_empty() || !budget.is_spent()) {
         let rest = &rows[page.rows.len()..];
         let some = &rest[..rest.len().min(page.rows.len().max(FIRST_LOOKUPS))];
-        // The venue has a reference of its own only where it made the instruction.
-        let own = some.iter().filter(|it| carrier != BrokerId::VENUE || it.instruction.maker == carrier);
+        // The venue has a reference of its own only where it made the instruction, or may have matched it.
+        let own = some.iter().filter(|Unsettled { instruction, .. }| {
+            carrier != BrokerId::VENUE || instruction.maker == carrier || instruction.agreed == Sides::BOTH
+        });
         let lives = instructions::lives(view, own.map(|it| (it.account, it.id)), at)?;
         let reference =
             |it: &Unsettled| instructions::own_reference(lives.get(&it.id)?, Seq(at.0 + 1), carrier);

@@ -15,6 +15,7 @@
 //! | `ledger`, `stopped_ledger`, `logs`, `mirrors` | the base ledger, the sequencers' logs and the mirrors, as sources |
 //! | `replay` | the pass itself |
 //! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
+//! | `closes` | how it records the fails of the days that it executes |
 //! | `correction` | how it lifts a halt |
 //! | `keys` | whether the API keys stay, and the new ones if not |
 //! | `assurances` | what no source can show, so that the operator must say it |
@@ -22,6 +23,7 @@
 
 mod annexes;
 mod assurances;
+mod closes;
 mod correction;
 mod gaps;
 mod keys;
@@ -234,6 +236,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let mut survey = Survey::take(sources, &mut report)?;
     let earlier =
         (survey.lineage.generation == rehearsed.generation && survey.doubt.is_none()).then_some(earlier);
+    survey.store_closes(&store);
     let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
     survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);

@@ -32,6 +32,7 @@ pub(crate) struct Lineage {
     /// For each earlier generation, the last transaction of its tables that counts. The plan has this too.
     pub tables_kept: Vec<u64>,
     /// What the recovery that made it had to report, until it has run. That one may have been interrupted before it could.
+    /// The archives read this, `cuts` and `recoveries` for good, to judge the records of earlier closes.
     #[serde(default)]
     unfinished: Option<Kept>,
     /// Where the logs showed that recovery the history to end, if it has given out no plan and no folder for a node to run

@@ -27,6 +27,7 @@ use keelhaul_store::VenueStore;
 use crate::{
     Bridged, Corrected, Kept, Stage, Stretch,
     annexes::{self, TabledAnnexes},
+    closes::Closes,
     gaps::Gaps,
     ledger::Bodies,
     rulings::Rulings,
@@ -118,6 +119,7 @@ struct Replay<'a, 'b> {
     checkpoint: Option<(Image, Registry)>,
     kept: Kept,
     corrected: Corrected,
+    closes: Closes,
 }
 
 impl<'a, 'b> Replay<'a, 'b> {
@@ -138,6 +140,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, tabled, gaps) = Default::default();
         Ok(Self {
+            closes: Closes::new(&survey.store, store),
             survey,
             output,
             open: OpenBatch::after(sealed.last()),
@@ -286,7 +289,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             brokers: Default::default(),
         };
         for mut part in record.clone().split_at_batch_ends() {
-            part.execute(&mut self.serial)?;
+            part.execute_with_closes(&mut self.serial, |state, at| self.closes.take(state, at))?;
             self.take(part)?;
         }
         let may_be_copies = self.survey.assurances.are_folders_current != Some(true);
@@ -336,7 +339,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let first = Seq(self.last_seq.0 + 1);
         let (outcomes, particulars) = (record.outcomes.clone(), record.particulars.clone());
         ensure!(record.first() == first, "transaction {} comes where {first} should", record.first());
-        record.execute(&mut self.serial)?;
+        record.execute_with_closes(&mut self.serial, |state, at| self.closes.take(state, at))?;
         if self.survey.doubts(self.open_number()) {
             self.corrected.compare(&outcomes, &particulars, record);
         } else {
@@ -414,7 +417,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         // A frame may hold a thousand ranges, whose legs would not fit in one message.
         for piece in keelhaul_clearing::Demands::pieces_that_fit(&transactions) {
             let mut record = HistoryRecord::of_transactions(self.last_seq, time, piece);
-            record.execute(&mut self.serial)?;
+            record.execute_with_closes(&mut self.serial, |state, at| self.closes.take(state, at))?;
             self.keep(record)?;
         }
         Ok(())
@@ -514,6 +517,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             && is_sealed_here
             && self.registry.position().seq == self.last_seq
             && self.output.is_none()
+            && !self.closes.is_any_missing()
             && self.kept.lost().next().is_none()
             && !self.gaps.has_losses()
         {

@@ -166,9 +166,15 @@ impl<'a> Survey<'a> {
     }
 
     /// The checkpoints before which no header is missing, the newest first, each with the archive that has it.
+    /// None is past a close that an archive was yet to record, so that the pass records it.
     pub fn checkpoints(&self) -> Vec<(Position, usize)> {
         let chained = self.batches.keys().zip(1..).take_while(|(batch, number)| batch.0 == *number).count();
-        self.checkpoints_where(|position| position.batch.0 <= chained as u64 && !self.doubts(position.batch))
+        let latest = self.archives.iter().filter_map(|(_, remains)| remains.before_unrecorded).min();
+        self.checkpoints_where(|position| {
+            position.batch.0 <= chained as u64
+                && !self.doubts(position.batch)
+                && latest.is_none_or(|latest| position.index <= latest)
+        })
     }
 
     /// Whether the sources' roots and results of a batch may be wrong.
@@ -224,6 +230,15 @@ impl<'a> Survey<'a> {
     pub fn trim_tables(&self, store: &VenueStore) -> io::Result<()> {
         self.tables.unindex_holes(self.needed_after(), self.unindexed_through(), store)?;
         self.tables.trim(store)
+    }
+
+    /// Stores the records of closes that wait in the archives' folders, which are about to be replaced.
+    pub fn store_closes(&mut self, store: &VenueStore) {
+        for (name, remains) in &mut self.archives {
+            if let Err(error) = remains.store_closes(store) {
+                tracing::error!(name, %error, "cannot store a day's open instructions");
+            }
+        }
     }
 
     /// The last transaction at which a hole takes its run out of the index.

@@ -1,7 +1,7 @@
 //! Which payments a new date makes due, and which of them their issuers can fund.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fmt::Display,
 };
 
@@ -51,6 +51,9 @@ pub struct Payment {
     pub amount: u128,
     #[serde(serialize_with = "as_text")]
     pub state: State,
+    /// Whether its issuer's cash went to it when the plan was made.
+    #[serde(skip)]
+    is_funded: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, derive_more::Display)]
@@ -119,6 +122,25 @@ impl Plan {
         Ok(())
     }
 
+    /// Takes out of the payments that could be sent now each that would use cash which is meant for an older one. That one
+    /// waits for its bond, which is among those that are `overdue`.
+    pub fn withhold(&mut self, sendable: &mut BTreeSet<Key>, overdue: &[Bond]) {
+        let (overdue, mut reserved) =
+            (HashSet::<_>::from_iter(overdue.iter().map(|it| it.asset)), HashSet::new());
+        for (key, payment) in self.payments.iter_mut().filter(|(_, it)| !it.state.is_done()) {
+            let cash = (payment.issuer, payment.cash);
+            if payment.is_funded && overdue.contains(&payment.asset) && !sendable.contains(key) {
+                reserved.insert(cash);
+            } else if !payment.is_funded
+                && payment.amount <= Amount::MAX.0.into()
+                && reserved.contains(&cash)
+                && sendable.remove(key)
+            {
+                payment.state = State::Held(Status::InsufficientFunds);
+            }
+        }
+    }
+
     /// Takes in how the bonds stand that are still overdue. Somebody else may have settled any payment of the others.
     pub fn follow(&mut self, overdue: &[Bond]) {
         let overdue = HashMap::<_, _>::from_iter(overdue.iter().map(|it| (it.asset, it)));
@@ -149,6 +171,7 @@ impl Payment {
             due,
             rate,
             amount,
+            is_funded: false,
             state: match bond.is_paying {
                 true => State::Held(Status::StillPaying),
                 _ if amount > Amount::MAX.0.into() => State::Held(Status::Overflow),
@@ -168,7 +191,7 @@ fn allot(payments: &mut BTreeMap<Key, Payment>, funds: &Funds) -> Vec<Shortfall>
         if unfunded.contains(&payment.asset) {
             payment.state = State::Held(Status::NotDue);
         } else if let Some(rest) = left.checked_sub(payment.amount as u64) {
-            *left = rest;
+            (*left, payment.is_funded) = (rest, true);
         } else {
             payment.state = State::Held(Status::InsufficientFunds);
             unfunded.insert(payment.asset);

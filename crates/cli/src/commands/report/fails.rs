@@ -1,5 +1,7 @@
 //! A day's fails: the instructions that were due by its close, and still open.
 
+use std::path::Path;
+
 use anyhow::Context;
 use keelhaul_clearing::{AccountId, AssetId, Date};
 use keelhaul_client::{Client, Code, Failure, rpc::InstructionRecord};
@@ -23,20 +25,24 @@ pub const COLUMNS: &[&str] = &[
     "shortfall",
 ];
 
-/// Gives how many there are, or else the venue's word that it has no record.
+/// Gives how many there are, or else the venue's word that it has no record, or cannot read it now. A holiday was `closed_on`
+/// the business day before it.
 pub async fn write(
     client: &Client,
     date: Date,
+    closed_on: Date,
     names: &Names,
     file: &mut Report<'_>,
 ) -> anyhow::Result<Result<u64, Failure>> {
     let (mut count, mut after) = (0, None);
     loop {
         let page = match client.instructions_at_close(date, after).await {
-            Err(failure) if failure.code == Code::NotFound => return Ok(Err(failure)),
+            Err(failure) if matches!(failure.code, Code::NotFound | Code::Unavailable) => {
+                return Ok(Err(failure));
+            }
             page => page?,
         };
-        let rows = page.instructions.into_iter().filter_map(|it| row(it, date, names).transpose());
+        let rows = page.instructions.into_iter().filter_map(|it| row(it, date, closed_on, names).transpose());
         let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
         count += rows.len() as u64;
         file.rows(&rows)?;
@@ -47,10 +53,26 @@ pub async fn write(
     }
 }
 
-/// One that was not yet due has none.
-fn row(it: InstructionRecord, date: Date, names: &Names) -> anyhow::Result<Option<[String; COLUMNS.len()]>> {
+/// Whether a file's first fail shows that it was written for a date.
+pub fn are_of(path: &Path, date: Date) -> bool {
+    let date_in_file = || {
+        let mut reader = csv::Reader::from_path(Some(path).filter(|it| it.is_file())?).ok()?;
+        let first = reader.records().next()?.ok()?;
+        let cell = |name| first.get(COLUMNS.iter().position(|it| *it == name)?);
+        cell("settle_date")?.parse::<Date>().ok()?.0.checked_add(cell("age")?.parse().ok()?)
+    };
+    date_in_file() == Some(date.0)
+}
+
+/// One that was not yet due at the close has none.
+fn row(
+    it: InstructionRecord,
+    date: Date,
+    closed_on: Date,
+    names: &Names,
+) -> anyhow::Result<Option<[String; COLUMNS.len()]>> {
     let due: Date = it.settle_date.parse().map_err(anyhow::Error::msg)?;
-    let Some(age) = date.0.checked_sub(due.0) else { return Ok(None) };
+    let Some(age) = date.0.checked_sub(due.0).filter(|_| due <= closed_on) else { return Ok(None) };
     let (asset, account) = (AssetId(it.asset), |id| names.accounts.name(AccountId(id)));
     let cash =
         names.assets.terms(asset).and_then(|it| it.cash).context("an instruction's asset is unknown")?;

@@ -124,7 +124,7 @@ impl Archive {
             compactor: Compactor::new(&files),
             feeds: Feeds::new(files.disk.is_simulated()),
             delta_cutter: DeltaCutter::new(&files),
-            closes: CloseRecorder::new(&files, store.clone()),
+            closes: CloseRecorder::open(&files, store.clone(), topology.slot)?,
             root_checker: RootChecker::new(&files),
             files,
             disk_watch,
@@ -367,7 +367,9 @@ impl Archive {
     fn release(&mut self, now: Time, io: &mut dyn Io) -> Result<(), Fatal> {
         // A slow reader must not keep the venue refusing for want of room.
         let grace = if self.disk_watch.is_low() { Duration::ZERO } else { self.storage.settings.grace() };
-        if self.storage.checkpoints.retire(grace, self.backup.checkpoint_in_use(), now) {
+        let in_use = self.closes.checkpoints_in_use(&self.storage).chain(self.backup.checkpoint_in_use());
+        let in_use = Vec::from_iter(in_use);
+        if self.storage.checkpoints.retire(grace, &in_use, now) {
             self.storage.sweep(&mut self.files)?;
         }
         if !self.release_timer.due(now) {
@@ -461,7 +463,10 @@ impl Archive {
         if self.needs_snapshot(now) {
             self.backup.hasten_snapshot(self.storage.checkpoints.newest.position.index);
         }
-        self.backup.advance(&self.storage, &self.files, &self.peers, now)
+        // Refills and recoveries begin at a snapshot, and so would miss an earlier close. Only a full disk overrules that.
+        let checkpoint = self.storage.checkpoints.newest.position.seq;
+        let may_snapshot = self.is_pressed(now) || self.closes.is_done_through(&self.storage, checkpoint);
+        self.backup.advance(may_snapshot, &self.storage, &self.files, &self.peers, now)
     }
 
     /// Whether a lookup is not for the archive's own files.
@@ -532,12 +537,18 @@ impl Archive {
         Ok(true)
     }
 
+    /// Works towards the store's holding a record of each close, and says when to look again.
+    fn record_closes(&mut self, now: Time) -> io::Result<Time> {
+        let is_pressed = self.is_pressed(now);
+        let advanced = self.closes.advance(&mut self.storage, &mut self.files, is_pressed, now);
+        self.tolerate(advanced).map(|_| self.closes.due(now))
+    }
+
     /// Works towards the next checkpoint, and says when to look again.
     fn compact(&mut self, now: Time) -> Result<Time, Fatal> {
         // One that filled the disk would keep the archive from ever pruning.
         let has_room = self.disk_watch.has_room_for(self.storage.checkpoints.newest.state().end);
-        let is_held = self.closes.holds_checkpoint(&self.storage, now) && !self.is_pressed(now);
-        if (!has_room || is_held) && !self.compactor.task.is_busy() {
+        if !has_room && !self.compactor.task.is_busy() {
             return Ok(Time::MAX);
         }
         let is_urgent = self.needs_snapshot(now);
@@ -609,7 +620,7 @@ impl Node for Archive {
             self.serve(io)?,
             self.fetch_blocks(io),
             self.run_timers(io)?,
-            self.closes.advance(&mut self.storage, &self.files, now),
+            self.record_closes(now)?,
             self.compact(now)?,
             self.keep_history(io)?,
             self.back_up(now, io)?,
@@ -706,6 +717,6 @@ impl Node for Archive {
                 "Times that this archive was refilled from the store.",
                 self.refill_count,
             );
-        self.stages.report(report)
+        self.closes.report(&self.storage, self.stages.report(report))
     }
 }

@@ -156,12 +156,13 @@ impl Backup {
     /// Keeps the workers going, and says when to be called again.
     pub fn advance(
         &mut self,
+        may_snapshot: bool,
         storage: &Storage,
         files: &Files,
         peers: &Peers,
         now: Time,
     ) -> io::Result<Time> {
-        let may_upload = self.covers(&storage.checkpoints.newest.position);
+        let may_upload = may_snapshot && self.covers(&storage.checkpoints.newest.position);
         let (rank, mut writes_due) = (self.uploader.rank(peers), Time::MAX);
         if rank == 0 {
             self.writes.advance(self.snapshot.index, self.confirmed.position.index, storage, files, now);

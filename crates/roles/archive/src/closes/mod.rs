@@ -1,250 +1,226 @@
 //! Recording which instructions were open at each day's close, and why.
 //!
 //! The reasons depend on the state at that moment, which no node keeps. So a worker makes as much of it as they need from
-//! the newest checkpoint and the blocks since. The next checkpoint waits for that, and so a restart finds the close again.
-//! journal/reasons-at-the-close.md has the other designs.
+//! the checkpoint before the close and the blocks since. That checkpoint stays until the record is on the disk, and the
+//! record until the store has it. Later checkpoints wait for neither. journal/keeping-a-close.md has the other designs.
 
+pub(crate) mod outbox;
+mod pending;
+mod recording;
 mod sparse;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
-use keelhaul_clearing::{
-    AccountId, Date, Instruction, InstructionId, Ranges, Record, Ref, RowKey, Seq, Status, Table, View,
-    Write, execute, try_settlement,
-};
+use keelhaul_clearing::Seq;
 use keelhaul_disk::{Task, pause};
-use keelhaul_history::CloseRecord;
 use keelhaul_protocol::{
-    Time,
-    history::{ExecutedBundle, moment::Unsettled},
+    Report, Time,
     log::LogIndex,
-    timing::log_limited,
+    timing::{Stall, log_limited},
 };
-use keelhaul_rule_engine::Runner;
 use keelhaul_store::VenueStore;
 
-use self::sparse::SparseState;
-use crate::{files::Files, records::ReadError, storage::Storage};
+pub(crate) use self::pending::{Closes, may_close_by_date};
+pub use self::recording::record_of_close;
+use self::{pending::Close, recording::Failure, sparse::SparseState};
+use crate::{files::Files, reader, records::ReadError, storage::Storage};
 
-/// A checkpoint waits no longer for a close, as when the store is away. One that has not been begun by then has no record.
-const HOLD_MAX: Duration = Duration::from_secs(60);
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
 
-/// The file that names the close which is being worked out, and how often that was begun.
-const ATTEMPTS: &str = "closing";
-const ATTEMPTS_MAX: u8 = 3;
-
-/// The end of a business day, which is yet to be recorded.
-#[derive(Clone)]
-struct Close {
-    /// The day's last transaction.
-    at: Seq,
-    /// The entry before the one that ended the day, and that one's transactions.
-    after: LogIndex,
-    bundle: ExecutedBundle,
-    is_by_close_day: bool,
-    seen_at: Time,
-}
-
-/// The ends of days since the newest checkpoint that are yet to be recorded, in order.
-#[derive(Default)]
-pub(crate) struct Closes {
-    pending: VecDeque<Close>,
-    /// The last date that is known to have had its `close_day`. It needs no other record when the date moves.
-    closed: Option<Date>,
-}
-
-impl Closes {
-    /// Takes in the transactions of the block after an entry.
-    pub fn take(&mut self, bundle: &ExecutedBundle, after: LogIndex, seen_at: Time) {
-        let mut date = bundle.particulars.date;
-        for entry in bundle.transactions.may_end_day().then(|| bundle.entries()).into_iter().flatten() {
-            let before = std::mem::replace(&mut date, entry.date);
-            let at = if entry.closes_day() {
-                self.closed = Some(date);
-                entry.seq
-            } else if before != date && self.closed != Some(before) {
-                Seq(entry.seq.0 - 1)
-            } else {
-                continue;
-            };
-            self.pending.push_back(Close {
-                at,
-                after,
-                bundle: bundle.clone(),
-                is_by_close_day: entry.closes_day(),
-                seen_at,
-            });
-        }
-    }
-}
-
-/// Records one close after another.
+/// Records one close after another, and stores the records.
 pub(crate) struct CloseRecorder {
-    task: Task<Result<Seq, ReadError>>,
     store: VenueStore,
-    /// The close that the task is at, and the checkpoint that it reads.
-    current: Option<(Seq, LogIndex)>,
-    retry_at: Time,
+    /// It says whether the record is on the disk. If not, it is in the store.
+    maker: Task<Result<bool, Failure>>,
+    /// The close that the maker is at, and the checkpoint that it reads.
+    making: Option<(Seq, LogIndex)>,
+    make_at: Time,
+    /// The closes whose records are on the disk.
+    unstored: BTreeSet<Seq>,
+    /// It says of a close whether its file was intact.
+    uploader: Task<io::Result<(Seq, bool)>>,
+    upload_at: Time,
+    /// The close that is timed. The next is the newest one by then, so that slow progress shows as well as none.
+    awaited: Option<Seq>,
+    stall: Stall<Option<Seq>>,
+    given_up_count: u64,
 }
 
 impl CloseRecorder {
-    pub fn new(files: &Files, store: VenueStore) -> Self {
-        Self {
-            task: Task::new("closes", files.disk.is_simulated()),
+    pub fn open(files: &Files, store: VenueStore, slot: Duration) -> io::Result<Self> {
+        Ok(Self {
+            maker: Task::new("closes", files.disk.is_simulated()),
+            making: None,
+            make_at: Time::ZERO,
+            unstored: outbox::list(&*files.disk)?,
+            uploader: Task::new("closes-upload", files.disk.is_simulated()),
+            upload_at: Time::ZERO,
+            awaited: None,
+            stall: Stall::new(slot),
+            given_up_count: 0,
             store,
-            current: None,
-            retry_at: Time::ZERO,
-        }
+        })
     }
 
-    /// Whether the next checkpoint should wait. It never falls so far behind that the brake would slow the venue down.
-    pub fn holds_checkpoint(&self, storage: &Storage, now: Time) -> bool {
-        let behind = storage.position().seq.0 - storage.checkpoints.newest.position.seq.0;
-        behind <= storage.settings.unrooted_max
-            && storage.closes.pending.front().is_some_and(|close| now < close.seen_at + HOLD_MAX)
+    /// The checkpoints that must stay on the disk.
+    pub fn checkpoints_in_use(&self, storage: &Storage) -> impl Iterator<Item = LogIndex> {
+        storage.closes.bases(&storage.checkpoints).chain(self.making.map(|(_, index)| index))
+    }
+
+    /// The closes whose records this archive is yet to store. Some may come twice.
+    fn outstanding(&self, storage: &Storage) -> impl Iterator<Item = Seq> {
+        let pending = storage.closes.pending.iter().map(|close| close.at);
+        self.unstored.iter().copied().chain(self.making.map(|(at, _)| at)).chain(pending)
+    }
+
+    /// Whether it has no record left to store up to a transaction.
+    pub fn is_done_through(&self, storage: &Storage, last: Seq) -> bool {
+        self.outstanding(storage).all(|at| at > last)
     }
 
     /// Whether a day that ends there may yet get a record from this archive.
     pub fn is_pending(&self, storage: &Storage, at: Seq) -> bool {
-        self.current.is_some_and(|it| it.0 == at)
-            || at > storage.position().seq
-            || storage.closes.pending.iter().any(|it| it.at == at)
+        at > storage.position().seq || self.outstanding(storage).any(|it| it == at)
     }
 
-    /// Keeps the work going, and says when to look again.
-    pub fn advance(&mut self, storage: &mut Storage, files: &Files, now: Time) -> Time {
-        match self.task.poll(now).inspect(|_| self.current = None) {
-            Some(Ok(at)) => storage.closes.pending.retain(|close| close.at != at),
-            // A refill or a full disk may have taken its files. Real damage is for the scrub to find.
+    /// Keeps the work going. It fails only for damage to the archive's files, after which it tries again.
+    pub fn advance(
+        &mut self,
+        storage: &mut Storage,
+        files: &mut Files,
+        is_pressed: bool,
+        now: Time,
+    ) -> Result<(), ReadError> {
+        let made = self.make(storage, files, is_pressed, now);
+        self.upload(files, now);
+        if self.awaited.is_none_or(|at| self.is_done_through(storage, at)) {
+            self.awaited = self.outstanding(storage).max();
+        }
+        self.stall.review(self.awaited, self.awaited.is_some(), now);
+        made
+    }
+
+    /// When it should next be advanced.
+    pub fn due(&self, now: Time) -> Time {
+        let retries = [self.make_at, self.upload_at].into_iter().filter(|&it| it > now);
+        retries.fold(self.maker.due(now).min(self.uploader.due(now)), Time::min)
+    }
+
+    fn make(
+        &mut self,
+        storage: &mut Storage,
+        files: &mut Files,
+        is_pressed: bool,
+        now: Time,
+    ) -> Result<(), ReadError> {
+        if let Some(made) = self.maker.poll(now) {
+            let (at, _) = self.making.take().expect("it was started for a close");
+            self.conclude(at, made, storage, is_pressed, now)?;
+        }
+        // A restart finds a close again, though its record may be on the disk.
+        while storage.closes.pending.pop_front_if(|close| self.unstored.contains(&close.at)).is_some() {}
+        let next = storage.closes.pending.front().copied().filter(|close| close.after <= storage.durable);
+        let Some(close) = next.filter(|_| !self.maker.is_busy() && now >= self.make_at) else {
+            return Ok(());
+        };
+        // No payment can be waiting for its core while the day is closed, but reports are.
+        self.maker.set_late(close.is_by_close_day || is_pressed || self.stall.is_stalled());
+        self.start(close, storage, files)
+            .or_else(|error| self.conclude(close.at, Err(error.into()), storage, is_pressed, now))
+    }
+
+    fn start(&mut self, close: Close, storage: &Storage, files: &mut Files) -> Result<(), ReadError> {
+        let block = reader::bundles(storage, files, close.cause(), 1)?.swap_remove(0);
+        let checkpoint = close.base(&storage.checkpoints).clone();
+        let later = storage.segments().filter(|it| it.end.position.index > checkpoint.position.index);
+        let segments = Vec::from_iter(later.take_while(|it| it.start.index <= close.after).cloned());
+        let (mut files, store) = (files.share(), self.store.clone());
+        self.making = Some((close.at, checkpoint.position.index));
+        self.maker.start(async move {
+            let record = recording::guarded(close.at, files.share(), |files| {
+                let state = SparseState::read(&checkpoint, &segments, close.after, files)?;
+                recording::record(state, &block, close.at, store.generation())
+            })?;
+            // While the store is away nothing could be pruned anyway.
+            while !outbox::has_room(&*files.disk, &record) {
+                let Err(error) = record.store(&store) else { return Ok(false) };
+                log_limited!(warn, %error, "cannot store a day's open instructions, and has no room for them");
+                pause(RETRY_PERIOD).await;
+            }
+            outbox::save(&mut *files.disk, &record).map_err(ReadError::Fatal)?;
+            Ok(true)
+        });
+        Ok(())
+    }
+
+    /// A failed read is tried again for as long as there is room for what the close keeps from being pruned.
+    fn conclude(
+        &mut self,
+        at: Seq,
+        made: Result<bool, Failure>,
+        storage: &mut Storage,
+        is_pressed: bool,
+        now: Time,
+    ) -> Result<(), ReadError> {
+        match made {
+            Ok(is_on_disk) => self.unstored.extend(is_on_disk.then_some(at)),
+            Err(Failure::Read(error)) if !is_pressed => {
+                log_limited!(warn, seq = at.0, ?error, "cannot work out a day's open instructions yet");
+                self.make_at = now + RETRY_PERIOD;
+                // Every archive might meet any other error, so none may stop for it.
+                return if matches!(error, ReadError::Damaged(_)) { Err(error) } else { Ok(()) };
+            }
+            Err(failure) => self.give_up(at, &failure.to_string()),
+        }
+        storage.closes.pending.retain(|close| close.at != at);
+        Ok(())
+    }
+
+    fn upload(&mut self, files: &Files, now: Time) {
+        match self.uploader.poll(now) {
+            Some(Ok((at, is_intact))) => {
+                self.unstored.remove(&at);
+                if !is_intact {
+                    self.give_up(at, "the file of its record is damaged");
+                }
+            }
             Some(Err(error)) => {
-                log_limited!(warn, ?error, "cannot work out a day's open instructions");
-                self.retry_at = now + RETRY_PERIOD;
+                log_limited!(warn, %error, "cannot store a day's open instructions");
+                self.upload_at = now + RETRY_PERIOD;
             }
             None => {}
         }
-        self.current.into_iter().for_each(|(_, index)| storage.checkpoints.keep(index, now));
-        let checkpoint = &storage.checkpoints.newest;
-        while let Some(close) = storage.closes.pending.pop_front_if(|it| it.after < checkpoint.position.index)
+        if let Some(&at) = self.unstored.first().filter(|_| !self.uploader.is_busy() && now >= self.upload_at)
         {
-            if self.current.is_none_or(|it| it.0 != close.at) {
-                log_limited!(
-                    warn,
-                    seq = close.at.0,
-                    "a day's open instructions could not be recorded in time"
-                );
-            }
-        }
-        if let Some(close) = storage.closes.pending.front().filter(|close| close.after <= storage.durable)
-            && !self.task.is_busy()
-            && now >= self.retry_at
-        {
-            let later = storage.segments().filter(|it| it.end.position.index > checkpoint.position.index);
-            let (segments, checkpoint) = (Vec::from_iter(later.cloned()), checkpoint.clone());
-            let (close, files, store) = (close.clone(), files.share(), self.store.clone());
-            self.current = Some((close.at, checkpoint.position.index));
-            // No payment can be waiting for its core while the day is closed, but reports are.
-            self.task.set_late(close.is_by_close_day);
-            self.task.start(async move {
-                let read = |files| SparseState::read(&checkpoint, &segments, close.after, files);
-                let Some(record) = guarded(close.at, files, |files| record(read(files)?, &close, &store))?
-                else {
-                    return Ok(close.at);
-                };
-                while let Err(error) = record.store(&store) {
-                    log_limited!(warn, %error, "cannot store a day's open instructions");
-                    pause(RETRY_PERIOD).await;
-                }
-                Ok(close.at)
+            let (mut disk, store) = (files.disk.share(), self.store.clone());
+            // Reports wait for it, and it is little work.
+            self.uploader.set_late(true);
+            self.uploader.start(async move {
+                let is_intact = outbox::upload(&mut *disk, at, &store)?;
+                outbox::remove(&mut *disk, at).map(|()| (at, is_intact))
             });
         }
-        self.task.due(now)
     }
-}
 
-/// Does a close's work, unless the process has ended in it too often. A restart meets the same close again, so one that
-/// takes too much memory would otherwise stop every archive for good.
-fn guarded<T>(
-    at: Seq,
-    mut files: Files,
-    work: impl FnOnce(Files) -> Result<T, ReadError>,
-) -> Result<Option<T>, ReadError> {
-    let count = match files.load::<(Seq, u8)>(ATTEMPTS)? {
-        Some((later, _)) if later > at => return work(files).map(Some),
-        Some((same, count)) if same == at => count,
-        _ => 0,
-    };
-    if count >= ATTEMPTS_MAX {
-        tracing::error!(
-            seq = at.0,
-            "giving up on a day's open instructions, as each attempt ended with the process"
-        );
-        return Ok(None);
+    fn give_up(&mut self, at: Seq, cause: &str) {
+        tracing::error!(seq = at.0, cause, "giving up on a day's open instructions");
+        self.given_up_count += 1;
     }
-    files.save(ATTEMPTS, &(at, count + 1))?;
-    let done = work(files.share());
-    files.disk.remove(ATTEMPTS)?;
-    done.map(Some)
-}
 
-/// Executes the close's own block up to the close, and tries each instruction that is then open.
-fn record(mut state: SparseState, close: &Close, store: &VenueStore) -> Result<CloseRecord, ReadError> {
-    let entries = close.bundle.entries().take_while(|entry| entry.seq <= close.at);
-    let entries = Vec::from_iter(entries.filter(|entry| entry.outcome.status == Status::Ok));
-    let mut wanted = Vec::from_iter(open_ids(&state).iter().flat_map(|id| [id.seller, id.buyer]));
-    if wanted.is_empty() && entries.iter().all(|entry| entry.transaction.operation.name() != "instruct") {
-        return Ok(CloseRecord::new(store, close.at, &[]));
+    pub fn report(&self, storage: &Storage, report: Report) -> Report {
+        let outstanding = BTreeSet::from_iter(self.outstanding(storage));
+        let oldest = outstanding.first().copied().unwrap_or_default();
+        let cause = if self.unstored.contains(&oldest) {
+            "the store does not take it"
+        } else {
+            "it is still being worked out, and no later history is pruned meanwhile"
+        };
+        report
+            .not_ready_if(
+                self.stall.is_stalled(),
+                format_args!("the record of the close at transaction {oldest} is overdue: {cause}"),
+            )
+            .gauge("closes_unstored", "Closes whose fails it is yet to store.", outstanding.len())
+            .counter("closes_given_up_total", "Closes whose fails it could not record.", self.given_up_count)
     }
-    let issuers = state.catalog.catalog_writes().filter_map(|write| match write {
-        Write::Asset { record, .. } => Some(record.listing.security?.issuer),
-        _ => None,
-    });
-    wanted.extend(issuers.chain([AccountId::FEES]));
-    for entry in &entries {
-        entry.transaction.for_each_touch(
-            Ranges::Whole,
-            |key| state.row(key),
-            |it| wanted.extend(it.accounts),
-        );
-    }
-    state.load(wanted);
-
-    let mut runner = Runner::new();
-    for entry in &entries {
-        state.check()?;
-        let outcome = execute(&entry.transaction, &mut state, &mut runner);
-        state.check()?;
-        assert_eq!(outcome, entry.outcome, "transaction {} gives its result again", entry.seq);
-    }
-    let open = Vec::from_iter(open_ids(&state).into_iter().map(|id| {
-        let (status, shortfall) = try_settlement(&state, id, &mut runner);
-        let instruction = Instruction::read(&state, id).expect("it is open");
-        let brokers = [id.seller, id.buyer].map(|it| state.account(it).unwrap_or_default().broker);
-        (Unsettled { id, instruction, status, shortfall, account: id.seller }, brokers)
-    }));
-    state.check().map(|()| CloseRecord::new(store, close.at, &open))
-}
-
-fn open_ids(state: &SparseState) -> Vec<InstructionId> {
-    let (first, last) =
-        (RowKey::first(Table::Instruction, 0), RowKey::first(Table::Instruction, u32::MAX).last());
-    let id = |key: RowKey| InstructionId {
-        seller: key.home(),
-        buyer: AccountId(key.minor),
-        reference: Ref(key.major),
-    };
-    state.rows.range(first..=last).map(|(&key, _)| id(key)).collect()
-}
-
-#[test]
-fn a_close_that_ends_the_process_is_given_up_and_the_others_are_not() {
-    let files = Files::new(Box::new(keelhaul_disk::SimulatedDisk::new()));
-    let attempt = |at, is_fatal: bool| {
-        let work = || guarded(Seq(at), files.share(), |_| if is_fatal { panic!("the end") } else { Ok(()) });
-        std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).ok().map(|done| done.unwrap().is_some())
-    };
-    for _ in 0..ATTEMPTS_MAX {
-        assert_eq!([attempt(5, false), attempt(7, true)], [Some(true), None]);
-    }
-    assert_eq!([attempt(7, true), attempt(9, false)], [Some(false), Some(true)]);
 }

@@ -3,14 +3,15 @@
 //! Each read *pins* what it needs for one more grace period. So a reader that goes on asking always gets to the end,
 //! however slow it is, and one that has died holds nothing for long. Only a full disk overrules a pin.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
 use keelhaul_protocol::{Shard, Time, log::LogIndex};
 
 use super::{
-    checkpoint::Manifest,
+    checkpoint::{MANIFEST, Manifest},
     pages::{Measure, Pages},
 };
+use crate::{files::Files, records};
 
 /// Enough for every shard of two checkpoints.
 const PAGINGS_MAX: usize = 600;
@@ -73,9 +74,17 @@ impl Checkpoints {
         )
     }
 
-    /// Pins the checkpoint at an entry, and so the blocks after it, for a job of the archive's own.
-    pub fn keep(&mut self, index: LogIndex, now: Time) {
-        self.replaced.iter_mut().filter(|(it, _)| it.position.index == index).for_each(|it| it.1 = now);
+    /// Takes back an earlier one after a restart, and says whether it is still there. They must come oldest first.
+    pub fn restore(&mut self, index: LogIndex, files: &mut Files, now: Time) -> io::Result<bool> {
+        if self.replaced.last().is_some_and(|(it, _)| it.position.index == index) {
+            return Ok(true);
+        }
+        // The start of the log has no file.
+        let manifest = match index {
+            LogIndex(0) => Some(Manifest::default()),
+            _ => files.load(&records::numbered(MANIFEST, index))?,
+        };
+        Ok(manifest.map(|it| self.replaced.push((it, now))).is_some())
     }
 
     /// Pins the blocks from the start of a segment on.
@@ -83,13 +92,13 @@ impl Checkpoints {
         self.followed.insert(segment, now);
     }
 
-    /// Forgets what nobody has read for this long, but for a checkpoint that is being `uploaded`, and says whether that was
+    /// Forgets what nobody has read for this long, but for the checkpoints that are `in_use` here, and says whether that was
     /// any checkpoint.
-    pub fn retire(&mut self, grace: Duration, uploaded: Option<LogIndex>, now: Time) -> bool {
+    pub fn retire(&mut self, grace: Duration, in_use: &[LogIndex], now: Time) -> bool {
         self.followed.retain(|_, used_at| now < *used_at + grace);
         let count = self.replaced.len();
         self.replaced.retain(|(manifest, used_at)| {
-            let is_kept = now < *used_at + grace || Some(manifest.position.index) == uploaded;
+            let is_kept = now < *used_at + grace || in_use.contains(&manifest.position.index);
             if !is_kept {
                 self.pagings.retain(|&(index, ..), _| index != manifest.position.index);
             }

@@ -11,7 +11,7 @@ pub(crate) mod annexes;
 mod batch_ends;
 pub(crate) mod batches;
 pub(crate) mod checkpoint;
-mod checkpoints;
+pub(crate) mod checkpoints;
 mod moves;
 pub(crate) mod pages;
 pub mod root_votes;
@@ -147,6 +147,8 @@ impl Storage {
         };
         // What the floors do not account for was not pruned. They may be lost, or be from before a refill that was killed.
         storage.is_short |= storage.floor().index > floors.history;
+        let floor = storage.floor().index.max(storage.writes_floor);
+        storage.closes = Closes::load(&mut storage.checkpoints, floor, files, now)?;
         while storage.replay(files, now)? {}
         storage.batches.recover(files)?;
         files.block_writer.catch_up(files.disk.as_mut())?;
@@ -227,6 +229,7 @@ impl Storage {
         );
         assert!([checkpoint.batch, self.batches.rooted(), position.batch].is_sorted());
         assert!(self.recent.back().is_none_or(|newest| newest.change.end == position));
+        self.closes.check_invariants(&self.checkpoints);
     }
 
     pub fn position(&self) -> Position {
@@ -381,7 +384,7 @@ impl Storage {
         self.tail.push(&entry, &change);
         self.unsynced_bytes += self.tail.segment.block_bytes() - bytes_before;
         let bundle = entry.executed().inspect(|bundle| self.moves.take(bundle));
-        bundle.iter().for_each(|bundle| self.closes.take(bundle, before.index, now));
+        bundle.iter().for_each(|bundle| self.closes.take(bundle, before.index));
         self.remember(Recent { change, bundle, batch_ends: entry.batch_ends() });
         self.batches.take(&entry, sealed, now);
         let segment = &self.tail.segment;

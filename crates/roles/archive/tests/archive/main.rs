@@ -1,6 +1,7 @@
 //! Archives in a simulated world, checked against a script of the log.
 
 mod backup;
+mod closes;
 mod damage;
 mod faults;
 mod finality;

@@ -122,12 +122,15 @@ impl Script {
                 .streams
                 .get(chosen)
                 .map(|used| Reference::Stream(stream(chosen), used.len() as u64 + slip));
-            let transactions = (0..rng.random_range(1..8)).map(|_| Transaction {
-                // The venue's would end a batch, which only seals do here.
-                by: BrokerId(rng.random::<u16>().max(1)),
-                operation: self.operation.unwrap_or(|it| Operation::SetDate { date: Date(it % Date::MAX.0) })(
-                    rng.random(),
-                ),
+            let transactions = (0..rng.random_range(1..8)).map(|_| {
+                let by = BrokerId(rng.random::<u16>().max(1));
+                let operation =
+                    self.operation.unwrap_or(|it| Operation::SetDate { date: Date(it % Date::MAX.0) })(
+                        rng.random(),
+                    );
+                // The venue's `set_date` would end a batch, which only seals do here.
+                let by = if matches!(operation, Operation::CloseDay { .. }) { BrokerId::VENUE } else { by };
+                Transaction { by, operation }
             });
             Request::Submit {
                 reference,
