@@ -6,7 +6,7 @@
 
 **Cause.** A record counted only as far as the *tables* had reached at the recovery. They always lag, and a correction sets them back. And the new generation begins at a snapshot of its last entry, so no archive met those closes again.
 
-**Fix.** A record counts as far as each recovery's lineage says that the state was kept unchanged. A recovery stores a true record of each close that it executes.
+**Fix.** A record counts as far as each recovery's lineage says that the state was kept unchanged. A recovery stores a true record of each close that it executes, if there is none or it corrects. At first it wrote over the good ones too, which a simulation refused: a recovery destroys no object.
 
 **A wrong guess.** That a correction in which no result changes leaves the records true. A wrong balance that nobody has spent changes no result, but does change a shortfall. See [keeping a close](../keeping-a-close.md).
 

@@ -7,41 +7,41 @@ use keelhaul_archive::record_of_close;
 use keelhaul_clearing::Seq;
 use keelhaul_history::CloseRecord;
 use keelhaul_state::State;
-use keelhaul_store::VenueStore;
+use keelhaul_store::{VenueStore, is_damage};
 
-pub(crate) enum Closes {
-    /// A rehearsal only looks whether the old generation lacks any.
-    Looking {
-        store: VenueStore,
-        is_any_missing: bool,
-    },
-    Storing(VenueStore),
+pub(crate) struct Closes {
+    /// The generation that is read, and any that is written.
+    old: VenueStore,
+    new: Option<VenueStore>,
+    /// Whether no record of the old one is believed, as in a correction.
+    are_in_doubt: bool,
+    /// Whether any had to be made. After a rehearsal, the next pass must then execute all that this one has.
+    pub is_any_missing: bool,
 }
 
 impl Closes {
-    /// `old` is the generation that is read, and `new` any that is written.
-    pub fn new(old: &VenueStore, new: Option<&VenueStore>) -> Self {
+    pub fn new(old: &VenueStore, new: Option<&VenueStore>, are_in_doubt: bool) -> Self {
         // A view that skips would have the recovery answer for a record that cannot be read.
-        let looking = || Self::Looking { store: old.for_reading(old.generation()), is_any_missing: false };
-        new.cloned().map_or_else(looking, Self::Storing)
+        Self {
+            old: old.for_reading(old.generation()),
+            new: new.cloned(),
+            are_in_doubt,
+            is_any_missing: false,
+        }
     }
 
     /// Takes the state after a day's last transaction. No record is worth a venue's way back, so this cannot fail.
     pub fn take(&mut self, state: &State, at: Seq) {
-        match self {
-            Self::Looking { store, is_any_missing } => {
-                *is_any_missing = *is_any_missing || !CloseRecord::is_in(store, at).unwrap_or(false);
-            }
-            Self::Storing(store) => {
-                if let Err(error) = record_of_close(state, at, store.generation()).store(store) {
-                    tracing::error!(seq = at.0, %error, "cannot store a day's open instructions");
-                }
-            }
+        // One that cannot be read now may well be intact.
+        if !self.are_in_doubt && CloseRecord::is_in(&self.old, at).unwrap_or_else(|error| !is_damage(&error))
+        {
+            return;
         }
-    }
-
-    /// Whether the next pass must execute all that this one has.
-    pub fn is_any_missing(&self) -> bool {
-        matches!(self, Self::Looking { is_any_missing: true, .. })
+        self.is_any_missing = true;
+        if let Some(store) = &self.new
+            && let Err(error) = record_of_close(state, at, store.generation()).store(store)
+        {
+            tracing::error!(seq = at.0, %error, "cannot store a day's open instructions");
+        }
     }
 }

@@ -140,7 +140,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, tabled, gaps) = Default::default();
         Ok(Self {
-            closes: Closes::new(&survey.store, store),
+            closes: Closes::new(&survey.store, store, survey.doubt.is_some()),
             survey,
             output,
             open: OpenBatch::after(sealed.last()),
@@ -517,7 +517,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             && is_sealed_here
             && self.registry.position().seq == self.last_seq
             && self.output.is_none()
-            && !self.closes.is_any_missing()
+            && !self.closes.is_any_missing
             && self.kept.lost().next().is_none()
             && !self.gaps.has_losses()
         {
