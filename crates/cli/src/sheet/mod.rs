@@ -33,6 +33,7 @@ pub use cells::Columns;
 pub use claims::{Claim, Held};
 use keelhaul_clearing::{BrokerId, files::Line};
 pub use reports::Report;
+pub use rows::first_cells;
 
 use crate::{amounts::Catalog, output};
 

@@ -65,6 +65,19 @@ impl Neighbours<'_> {
     }
 }
 
+/// These cells of a file's first row, if it has them all.
+pub fn first_cells<const N: usize>(
+    file: impl Read,
+    columns: &'static [&'static str; N],
+) -> Option<[String; N]> {
+    let layout = Layout { required: columns, allows: |_| true, could_be_row: Box::new(|_| false) };
+    let mut rows = Rows::open(file, layout).ok()?;
+    rows.advance().ok()?.then_some(())?;
+    let cells =
+        columns.iter().filter_map(|&column| Some(rows.cells().find(|it| it.0 == column)?.1.to_owned()));
+    Vec::from_iter(cells).try_into().ok()
+}
+
 impl<'a> Rows<'a> {
     pub fn open(file: impl Read + 'a, layout: Layout<'a>) -> anyhow::Result<Self> {
         let (mut file, mut head) = (keelhaul_environment::decoded(file), Vec::new());

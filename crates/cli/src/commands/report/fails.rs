@@ -1,12 +1,12 @@
 //! A day's fails: the instructions that were due by its close, and still open.
 
-use std::path::Path;
+use std::{fs::File, path::Path};
 
 use anyhow::Context;
 use keelhaul_clearing::{AccountId, AssetId, Date};
 use keelhaul_client::{Client, Code, Failure, rpc::InstructionRecord};
 
-use crate::sheet::{Names, Report};
+use crate::sheet::{Names, Report, first_cells};
 
 pub const COLUMNS: &[&str] = &[
     "instruction",
@@ -56,10 +56,9 @@ pub async fn write(
 /// Whether a file's first fail shows that it was written for a date.
 pub fn are_of(path: &Path, date: Date) -> bool {
     let date_in_file = || {
-        let mut reader = csv::Reader::from_path(Some(path).filter(|it| it.is_file())?).ok()?;
-        let first = reader.records().next()?.ok()?;
-        let cell = |name| first.get(COLUMNS.iter().position(|it| *it == name)?);
-        cell("settle_date")?.parse::<Date>().ok()?.0.checked_add(cell("age")?.parse().ok()?)
+        let file = File::open(Some(path).filter(|it| it.is_file())?).ok()?;
+        let [due, age] = first_cells(file, &["settle_date", "age"])?;
+        due.parse::<Date>().ok()?.0.checked_add(age.parse().ok()?)
     };
     date_in_file() == Some(date.0)
 }
