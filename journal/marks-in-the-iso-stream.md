@@ -7,11 +7,9 @@
 | take the command out | It was the fallback, had the attempt failed. |
 | refuse any trade whose `CmonId` and accounts were ever accepted | It needs nothing new in the stream. But it forbids giving a cancelled trade again, and a rejected message that was abandoned, or replaced with another `CmonId`, could still be accepted later. |
 | keep the facts in memos | A recovery from the base ledger loses those. |
-| a mark before every message | It is the simplest to reason about. It doubles the transactions, with 16 bytes each that the ledger cannot compress, and fills a broker's log with failures. |
-| **a mark only for a rejection that could turn out otherwise, and before an `instruct` that equals an earlier one** | Plain traffic has none. |
+| a mark only for a rejection that could turn out otherwise, and before an `instruct` that equals an earlier one | **Built first,** since plain traffic then has none. It fixed all three. A second independent test broke it within minutes, in three ways: a first entry still had no name, so a new message could claim a finished one's; the rule against needless halves went by today's accounts, and rejected a true resend; and an accepted message was known only by today's translation of it. |
+| **a mark before every `instruct`, and for each such rejection** | Nothing is guessed, and it has less code than the one above. It doubles an instruction's transactions, with 16 bytes that the ledger cannot compress, and puts failures in a broker's log. |
 
-Only the last was built, and the others have no figures. A mark is a trade that overflows, as `submit --close` uses, with 124 bits of a digest in its quantity and price. It needs no new operation or level.
+Only the last two were built, and nothing was timed. Our wrong guess was that exactness could be bought only where it seemed to be needed. A mark is a trade that overflows, as `submit --close` uses, so it needs no new operation or level. Its quantity holds 62 bits of the `TxId`'s digest, and its price 62 of the whole message's. Both together tell a resend. The first, with the transaction, finds the entry of a message that was written anew.
 
-A rejection is written after its mark, so two copies cannot accept and reject the same message: the stream's number decides. A client may split a request between a mark and its `instruct`, and be killed. That mark then stands before a stranger. It does no harm, since the first entry with a transaction ignores marks, and any later one brings its own.
-
-**What remains.** After a recovery from the base ledger alone, a new message with the very `CmonId`, accounts and terms of a first entry is taken for it, if it comes before the resend. The guide has resends go first.
+A rejection is written after its mark, so two copies cannot accept and reject the same message: the stream's number decides. A client may split a request between a mark and its `instruct`, and be killed. That mark then names nothing, as the next `instruct` brings its own.

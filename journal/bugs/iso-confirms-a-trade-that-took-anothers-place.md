@@ -6,8 +6,10 @@
 
 **Cause.** A broker sees nothing of that time, so the command still followed the first, and a subtraction wrapped.
 
-**Fix.** A delivery of another asset, or of more than is left, ends the following. The venue shows a broker nothing that would tell two uses of one `ref` apart, so a replacement in the same asset that is no larger is still confirmed under the first `TxId`, with the amounts that moved. To follow nothing after a move would be exact, but would also lose every true confirmation after a return.
+**What failed.** We first stopped following at a delivery of another asset, or of more than was left. A second independent test settled the larger trade in parts, and had the old instruction's sese.020 cancel the new one. The venue shows a broker nothing that tells two uses of one `ref` apart.
 
-**Test.** `a_larger_trade_that_took_an_instructions_place_while_its_account_was_away_is_not_confirmed_as_it`.
+**Fix.** An instruction whose account has been away is followed no further. Its next event gets one sese.024 that says so, and its cancellation is denied. That deletes the reckoning of an unknown remainder.
 
-**Cost.** None.
+**Tests.** `a_larger_trade_that_took_an_instructions_place_while_its_account_was_away_is_not_taken_for_it`. The test that expected confirmations after a return now expects that advice.
+
+**Cost.** A true settlement after such a return gets that advice, and no sese.025.

@@ -6,8 +6,8 @@
 
 **Cause.** A resend [claimed](../attacking-iso-20022.md#a-resend-whose-reference-is-lost) the oldest accepted entry with its transaction. That was a guess, and we had argued that at worst two `TxId`s were swapped. That holds only if everything is resent, and only by messages that made entries.
 
-**Fix.** Every `instruct` that equals an earlier one follows [a mark](../marks-in-the-iso-stream.md) that names its message, so each entry has one claimant, and the order of preference is deleted. A message that was rejected, or that is a needless half, claims nothing.
+**Fix.** Every `instruct` follows [a mark](../marks-in-the-iso-stream.md) that names its message, so each entry has one claimant, and the order of preference is deleted. A first fix marked only duplicates, and a second independent test broke it: that page has how.
 
-**Test.** `after_a_recovery_from_the_ledger_alone_each_of_several_equal_messages_finds_its_own_entry`. The older test of resends counts one more entry in its stream, the mark of its duplicate.
+**Test.** `after_a_recovery_from_the_ledger_alone_each_of_several_equal_messages_finds_its_own_entry`. The older tests of kills and resends count two entries in the stream for each instruction.
 
-**Cost.** One failed transaction for each such duplicate.
+**Cost.** One failed transaction for each instruction.

@@ -68,8 +68,6 @@ pub struct Settlement {
     pub fees: u64,
     /// The coupons that the seller passed on.
     pub claim: u64,
-    /// Whether it is known how much settled before it, and how much remains.
-    pub is_rest_known: bool,
 }
 
 /// What assets and accounts are called.
@@ -125,14 +123,14 @@ impl Names<'_> {
         xml.put("TxIdDtls/AcctSvcrTxId", of.seq);
         xml.movement("TxIdDtls", of);
         xml.put("TxIdDtls/CmonId", &of.common_id);
-        if is_partial && (moved.is_rest_known || of.stage == Stage::Settled) {
+        if is_partial {
             xml.put("AddtlParams/PrtlSttlm", if of.stage == Stage::Settled { "PARC" } else { "PAIN" });
         }
         xml.put("TradDtls/SttlmDt/Dt/Dt", of.deal.settle_date);
         xml.put("TradDtls/FctvSttlmDt/Dt/Dt", date);
         self.security(&mut xml, "FinInstrmId", asset);
         self.quantity(&mut xml, "QtyAndAcctDtls/SttldQty/Qty", asset, moved.quantity);
-        if is_partial && moved.is_rest_known {
+        if is_partial {
             self.quantity(&mut xml, "QtyAndAcctDtls/PrevslySttldQty", asset, earlier);
             self.quantity(&mut xml, "QtyAndAcctDtls/RmngToBeSttldQty", asset, of.left());
         }

@@ -22,10 +22,12 @@ use crate::{
     intake::{Memo, denial, fingerprint},
     mark::Mark,
     request::Side,
-    state::{Cursor, Instruction, Stage, Step, digest},
+    state::{Cursor, Instruction, Stage, Step},
     statements,
 };
 
+pub const NOT_FOLLOWED: &str =
+    "its account has been with another broker, so it gets no more answers here: see the API or the statement";
 const MATCHED: Status = Status("MtchgSts/Mtchd", None);
 
 pub struct Follower<'a, 'state> {
@@ -46,13 +48,11 @@ impl Follower<'_, '_> {
             let before = replace(&mut self.cursor.mark, Mark::read(transaction));
             if let Some(mark) = self.cursor.mark {
                 self.step.add_mark(mark)?;
-            } else if let Operation::Instruct { .. } = transaction.operation {
-                let is_repeat = self.step.is_instructed(transaction)?;
+            } else if let (Operation::Instruct { .. }, Some(mark)) = (&transaction.operation, before) {
+                self.step.add_sent(mark)?;
                 if !entry.note.borrowed().has_text() {
-                    let name = before.filter(|_| is_repeat).unwrap_or(Mark::of(digest(transaction)));
-                    self.step.add_nameless(name, logged.seq)?;
+                    self.step.add_nameless(mark, transaction, logged.seq)?;
                 }
-                self.step.add_instructed(transaction)?;
             }
         }
         self.answer(logged, entry).await
@@ -115,7 +115,7 @@ impl Follower<'_, '_> {
         match transaction.operation {
             Operation::Instruct { id, ref deal, held } => {
                 if is_ok {
-                    self.instructed(id, ends_wait, held && !is_own)?;
+                    self.instructed(id, (held && !is_own).then(|| self.hold(transaction.by)))?;
                 }
                 match message.and_then(|(tx_id, memo)| Some((tx_id, Memo::read(memo)?))) {
                     Some((tx_id, memo)) if is_ok => {
@@ -136,15 +136,13 @@ impl Follower<'_, '_> {
             }
             _ if !is_ok => Ok(()),
             Operation::SetHold { id, held } => {
-                let Some(instruction) = self.step.open_instruction(id)? else { return Ok(()) };
-                let status = match (held, transaction.by) {
-                    (true, BrokerId::VENUE) => Status::because("SttlmSts/Pdg", "PRSY", "the venue holds it"),
-                    (true, _) => hold(is_own),
-                    (false, by) => {
-                        let other = if by == BrokerId::VENUE { "the venue" } else { "the other side" };
-                        let who = if is_own { "you" } else { other };
-                        Status::because("SttlmSts/Pdg", "OTHR", format_args!("{who} released a hold"))
-                    }
+                let Some(instruction) = self.followed(id)? else { return Ok(()) };
+                let other = if transaction.by == BrokerId::VENUE { "the venue" } else { "the other side" };
+                let released = format_args!("{} released a hold", if is_own { "you" } else { other });
+                let status = if held {
+                    self.hold(transaction.by)
+                } else {
+                    Status::because("SttlmSts/Pdg", "OTHR", released)
                 };
                 self.advise(&instruction, &[status])
             }
@@ -162,20 +160,22 @@ impl Follower<'_, '_> {
         }
     }
 
-    fn instructed(&mut self, id: InstructionId, is_matched: bool, is_held: bool) -> anyhow::Result<()> {
-        match self.step.open_instruction(id)? {
-            Some(mut instruction) if is_matched && instruction.stage == Stage::Unmatched => {
-                instruction.stage = Stage::Matched;
-                self.step.save(&instruction)?;
-                self.advise(
-                    &instruction,
-                    &Vec::from_iter([MATCHED].into_iter().chain(is_held.then(|| hold(false)))),
-                )
-            }
-            // It ended unseen, while another broker carried the account, and this is a new one.
-            Some(_) => self.step.stop_following(id),
-            None => Ok(()),
+    /// The open instruction with this id. One whose account has been with another broker gets a last answer that says so,
+    /// since a broker sees nothing of that time.
+    fn followed(&mut self, id: InstructionId) -> anyhow::Result<Option<Instruction>> {
+        let Some(instruction) = self.step.open_instruction(id)? else { return Ok(None) };
+        if self.step.has_seen_all(&instruction, self.seq)? {
+            return Ok(Some(instruction));
         }
+        self.step.stop_following(id)?;
+        self.advise(&instruction, &[Status::because("SttlmSts/Pdg", "OTHR", NOT_FOLLOWED)]).map(|()| None)
+    }
+
+    fn instructed(&mut self, id: InstructionId, hold: Option<Status>) -> anyhow::Result<()> {
+        let Some(mut instruction) = self.followed(id)? else { return Ok(()) };
+        instruction.stage = Stage::Matched;
+        self.step.save(&instruction)?;
+        self.advise(&instruction, &Vec::from_iter([MATCHED].into_iter().chain(hold)))
     }
 
     async fn accepted(
@@ -203,25 +203,33 @@ impl Follower<'_, '_> {
         let unmatched = || Status::because("MtchgSts/Umtchd", "CMIS", "the other side has not instructed");
         let mut statuses =
             vec![Status("PrcgSts/AckdAccptd", None), if is_matched { MATCHED } else { unmatched() }];
-        if is_held {
-            statuses.push(hold(true));
-        } else if is_matched && self.is_held_by_other_side(id).await? {
-            statuses.push(hold(false));
-        }
+        let holder = if is_matched { self.earlier_holder(id).await? } else { None };
+        statuses.extend(match (is_held, holder) {
+            (true, Some(_)) => Some(Status::because("SttlmSts/Pdg", "BOTH", "both sides are held")),
+            (true, None) => Some(self.hold(BrokerId(self.cursor.broker))),
+            (false, holder) => holder.map(|by| self.hold(by)),
+        });
         self.advise(&instruction, &statuses)
     }
 
-    /// Only the side that instructed first can have held it so far, with its `instruct` or since.
-    async fn is_held_by_other_side(&self, id: InstructionId) -> anyhow::Result<bool> {
-        let last = self.history(id, 1..self.seq).await?.into_iter().rev().find_map(|(_, it)| {
-            let is_others = it.by() != u32::from(self.cursor.broker);
-            match it.operation? {
-                Typed::Instruct(instruct) => Some(is_others && instruct.held()),
-                Typed::SetHold(change) => Some(is_others && change.held),
-                _ => None,
-            }
-        });
-        Ok(last == Some(true))
+    /// Who has held the side that instructed first, if any did. Another use of the id ended with a `cancel` or a `settle`.
+    async fn earlier_holder(&self, id: InstructionId) -> anyhow::Result<Option<BrokerId>> {
+        let Some((_, last)) = self.history(id, 1..self.seq).await?.pop() else { return Ok(None) };
+        let is_held = match &last.operation {
+            Some(Typed::Instruct(instruct)) => instruct.held(),
+            Some(Typed::SetHold(change)) => change.held,
+            _ => false,
+        };
+        Ok(is_held.then_some(BrokerId(last.by().try_into()?)))
+    }
+
+    fn hold(&self, by: BrokerId) -> Status {
+        let (code, words) = match by {
+            BrokerId::VENUE => ("PRSY", "the venue holds it"),
+            _ if by.0 == self.cursor.broker => ("PREA", "you hold it"),
+            _ => ("PRCY", "the other side holds it"),
+        };
+        Status::because("SttlmSts/Pdg", code, words)
     }
 
     async fn reason(&self, result: Outcome, id: InstructionId, deal: Deal) -> anyhow::Result<Reason> {
@@ -292,7 +300,7 @@ impl Follower<'_, '_> {
 
     fn cancelled(&mut self, id: InstructionId, by: BrokerId, is_done: bool) -> anyhow::Result<()> {
         let is_own = by.0 == self.cursor.broker;
-        let Some(mut instruction) = self.step.open_instruction(id)? else { return Ok(()) };
+        let Some(mut instruction) = self.followed(id)? else { return Ok(()) };
         if !is_done {
             return if is_own {
                 Ok(())
@@ -317,18 +325,15 @@ impl Follower<'_, '_> {
     /// Each item's legs begin with its delivery.
     fn settled(&mut self, items: &[Item], legs: &[Leg], date: Date) -> anyhow::Result<()> {
         let mut groups = legs.chunk_by(|_, next| next.kind != "delivery");
-        for Item { id, quantity } in items {
+        for Item { id, .. } in items {
             let sides = (Some(id.seller.0), Some(id.buyer.0));
             let legs = groups.find(|legs| legs[0].kind == "delivery" && (legs[0].from, legs[0].to) == sides);
-            let is_wanted = |_: &Instruction| self.recalled.is_none_or(|it| it == *id);
-            let Some(mut instruction) = self.step.open_instruction(*id)?.filter(is_wanted) else { continue };
-            let legs =
-                legs.with_context(|| format!("transaction {} has an item without a delivery", self.seq))?;
-            // It ended unseen, while another broker carried the account, and this is a new one.
-            if legs[0].asset != instruction.deal.asset.0 || legs[0].amount > instruction.left() {
-                self.step.stop_following(*id)?;
+            if self.recalled.is_some_and(|it| it != *id) {
                 continue;
             }
+            let Some(mut instruction) = self.followed(*id)? else { continue };
+            let legs =
+                legs.with_context(|| format!("transaction {} has an item without a delivery", self.seq))?;
             let sum = |kinds: &[&str], from: Side| {
                 let is_wanted =
                     |leg: &&Leg| kinds.contains(&&*leg.kind) && leg.from == from.pick(sides.0, sides.1);
@@ -339,11 +344,8 @@ impl Follower<'_, '_> {
                 cash: sum(&["cash"], Side::Receive),
                 fees: sum(&["fee", "charge"], instruction.side),
                 claim: sum(&["claim"], Side::Deliver),
-                is_rest_known: quantity.is_none() || self.step.has_seen_all(&instruction)?,
             };
-            // An item without a quantity takes all that is left, whatever settled while another broker had the account.
-            instruction.settled =
-                quantity.map_or(instruction.deal.quantity.0, |_| instruction.settled + moved.quantity);
+            instruction.settled += moved.quantity;
             instruction.stage = if instruction.left() == 0 { Stage::Settled } else { Stage::Matched };
             self.write(self.names.confirmation(&instruction, &moved, date))?;
             if let Some(denial) = denial(instruction.stage) {
@@ -383,7 +385,7 @@ impl Follower<'_, '_> {
                     buyer: AccountId(it.buyer),
                     reference: Ref(it.r#ref),
                 };
-                if let Some(instruction) = self.step.open_instruction(id)?
+                if let Some(instruction) = self.followed(id)?
                     && instruction.stage == Stage::Matched
                     && instruction.deal.settle_date <= date
                     && instruction.seq <= end
@@ -405,11 +407,6 @@ impl Follower<'_, '_> {
     fn write(&mut self, answer: Answer) -> anyhow::Result<()> {
         self.step.answer(self.seq, answer)
     }
-}
-
-fn hold(is_own: bool) -> Status {
-    let (code, words) = if is_own { ("PREA", "you hold it") } else { ("PRCY", "the other side holds it") };
-    Status::because("SttlmSts/Pdg", code, words)
 }
 
 fn failing(record: &InstructionRecord, side: Side, date: Date) -> Status {

@@ -16,6 +16,7 @@ use keelhaul_client::{Client, Code, Failure};
 use crate::{
     AccountNames, Event,
     answers::{Answer, Names, Reason, Status},
+    follow::NOT_FOLLOWED,
     inbox::Taken,
     mark::Mark,
     request::{Cancel, Instruct, Message, NO_REFERENCE, Request, Side, Terms},
@@ -150,8 +151,7 @@ impl Intake<'_> {
     /// Deals with the first files, up to one that depends on the result of another.
     pub fn plan<'a>(&self, step: &mut Step, files: &'a [Taken]) -> anyhow::Result<Plan<'a>> {
         let (mut plan, mut under_way, mut instructed) = (Plan::default(), HashMap::new(), HashSet::new());
-        let (mark, mut marked) =
-            (|digest| (Mark::of(digest).transaction(self.broker), Note::None), HashSet::new());
+        let (entry, mut marked) = (|mark: Mark| (mark.transaction(self.broker), Note::None), HashSet::new());
         for Taken { path, message, .. } in files {
             let verdict = match &message.request {
                 Request::Instruct(instruct) => self.instruct(step, message, instruct)?,
@@ -163,22 +163,21 @@ impl Intake<'_> {
                 _ if sent.is_some() => break,
                 Verdict::Submit(transaction, note) => {
                     match transaction.operation {
-                        Operation::Cancel { id } | Operation::Instruct { id, .. }
-                            if instructed.contains(&id) =>
-                        {
-                            break;
+                        Operation::Cancel { id } if instructed.contains(&id) => break,
+                        Operation::Instruct { id, .. } => {
+                            instructed.insert(id);
+                            plan.request.push(entry(Mark::naming(message)));
                         }
-                        Operation::Instruct { id, .. } => _ = instructed.insert(id),
                         _ => {}
-                    }
-                    if step.is_instructed(&transaction)? {
-                        plan.request.push(mark(fingerprint(&transaction, &note)));
                     }
                     under_way.insert(&message.tx_id, fingerprint(&transaction, &note));
                     plan.request.push((transaction, note));
                 }
-                Verdict::Refuse(it) if it.needs_mark && !step.is_marked(Mark::of(it.answer.subject))? => {
-                    plan.request.extend(marked.insert(it.answer.subject).then(|| mark(it.answer.subject)));
+                Verdict::Refuse(it)
+                    if it.needs_mark && !step.is_marked(Mark::rejecting(it.answer.subject))? =>
+                {
+                    let subject = it.answer.subject;
+                    plan.request.extend(marked.insert(subject).then(|| entry(Mark::rejecting(subject))));
                     plan.refusals.push((path, it));
                 }
                 Verdict::Refuse(it) => it.write(step, self.position - 1, path, self.report)?,
@@ -196,16 +195,8 @@ impl Intake<'_> {
         message: &Message,
     ) -> anyhow::Result<Option<(InstructionId, u64, Note)>> {
         let Request::Instruct(Ok(instruct)) = &message.request else { return Ok(None) };
-        let Ok((transaction, note, (id, side))) = self.translate(message, instruct) else { return Ok(None) };
-        let own_name = Mark::of(fingerprint(&transaction, &note));
-        let is_known = step.instruction(&message.tx_id)?.is_some()
-            || step.is_marked(Mark::of(message.digest))?
-            || step.is_answered(fingerprint(&transaction, &note))?;
-        if is_known || self.is_needless_half(id, side) {
-            return Ok(None);
-        }
-        let name = if step.is_marked(own_name)? { own_name } else { Mark::of(digest(&transaction)) };
-        Ok(step.claim_nameless(name)?.map(|seq| (id, seq, note)))
+        let Ok((transaction, note, (id, _))) = self.translate(message, instruct) else { return Ok(None) };
+        Ok(step.claim_nameless(Mark::naming(message), &transaction)?.map(|seq| (id, seq, note)))
     }
 
     fn instruct(
@@ -214,7 +205,7 @@ impl Intake<'_> {
         message: &Message,
         instruct: &Result<Instruct, Reason>,
     ) -> anyhow::Result<Verdict> {
-        if step.is_answered(message.digest)? {
+        if step.is_answered(message.digest)? || step.is_sent(Mark::naming(message))? {
             return Ok(Verdict::Resend);
         }
         let translated = instruct.as_ref().map_err(Reason::clone).and_then(|it| self.translate(message, it));
@@ -229,7 +220,7 @@ impl Intake<'_> {
                 Reason::new("REFE", "another instruction was accepted with this TxId, and is unchanged")
             }
             Ok((transaction, note, (id, side))) => match self.check_sides(id, side) {
-                Ok(()) if step.is_marked(Mark::of(message.digest))? => rejected_before("TxId"),
+                Ok(()) if step.is_marked(Mark::rejecting(message.digest))? => rejected_before("TxId"),
                 Ok(()) => return Ok(Verdict::Submit(transaction, note)),
                 Err(reason) => reason,
             },
@@ -265,18 +256,13 @@ impl Intake<'_> {
         if !self.carried.contains(&side.pick(id.seller, id.buyer)) {
             return Err(Reason::new("SAFE", "you do not carry the account in QtyAndAcctDtls"));
         }
-        if self.is_needless_half(id, side) {
+        if side == Side::Receive && self.carried.contains(&id.seller) {
             return Err(Reason::new(
                 "ICAG",
                 "you carry both accounts, so send only the DELI, which instructs both sides",
             ));
         }
         Ok(())
-    }
-
-    /// Such a message would make the same `instruct` as its other half.
-    fn is_needless_half(&self, id: InstructionId, side: Side) -> bool {
-        side == Side::Receive && self.carried.contains(&id.seller)
     }
 
     fn cancel(
@@ -292,7 +278,7 @@ impl Intake<'_> {
         let (subject, has_own_id) = (digest(&(message.digest, own_id)), own_id != message.tx_id);
         let status = match (cancel, &instruction) {
             (Err(reason), _) => rejected(reason.clone().coded("OTHR")),
-            _ if step.is_marked(Mark::of(subject))? => rejected(rejected_before("BizMsgIdr")),
+            _ if step.is_marked(Mark::rejecting(subject))? => rejected(rejected_before("BizMsgIdr")),
             (_, None) => {
                 rejected(Reason::new("NRGN", format_args!("no instruction has the TxId {}", message.tx_id)))
             }
@@ -307,7 +293,9 @@ impl Intake<'_> {
                     if step.is_answered(fingerprint(&transaction, &note))? {
                         return Ok(Verdict::Resend);
                     }
-                    let Some(denial) = denial(it.stage) else {
+                    let is_followed = step.has_seen_all(it, self.position)?;
+                    let lost = (!is_followed).then(|| Status::because("PrcgSts/Dnd", "OTHR", NOT_FOLLOWED));
+                    let Some(denial) = denial(it.stage).or(lost) else {
                         return Ok(Verdict::Submit(transaction, note));
                     };
                     // It may be the very request that did so, whose note a recovery has lost.

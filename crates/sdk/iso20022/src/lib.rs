@@ -196,11 +196,10 @@ impl Desk<'_> {
         let Options { broker, accounts, report, .. } = self.options;
         let files = inbox.take(report)?;
         self.catch_up().await?;
-        let in_doubt = intake::accounts_in_doubt(&self.state.step()?, accounts, &files)?;
-        let carried = intake::carried(&self.client, broker, in_doubt).await?;
-        self.recall(&files, &carried).await?;
+        self.recall(&files).await?;
         let files = intake::put_in_order(&self.state.step()?, files)?;
-        let mut rest = &files[..];
+        let in_doubt = intake::accounts_in_doubt(&self.state.step()?, accounts, &files)?;
+        let (carried, mut rest) = (intake::carried(&self.client, broker, in_doubt).await?, &files[..]);
         while !rest.is_empty() {
             let names = Names { assets: self.assets.as_ref().expect("catching up read them"), accounts };
             let intake = Intake { broker, names, carried: &carried, position: self.cursor.position, report };
@@ -233,10 +232,11 @@ impl Desk<'_> {
     }
 
     /// Answers those files whose entries have lost their notes, so that they count as resends.
-    async fn recall(&mut self, files: &[Taken], carried: &HashSet<AccountId>) -> anyhow::Result<()> {
+    async fn recall(&mut self, files: &[Taken]) -> anyhow::Result<()> {
         let Options { broker, accounts, report, .. } = self.options;
         let names = Names { assets: self.assets.as_ref().expect("catching up read them"), accounts };
-        let intake = Intake { broker, names, carried, position: self.cursor.position, report };
+        let intake =
+            Intake { broker, names, carried: &HashSet::new(), position: self.cursor.position, report };
         let (client, mut step) = (&self.client, self.state.step()?);
         let mut follower =
             Follower { client, names, step: &mut step, cursor: &mut self.cursor, seq: 0, recalled: None };

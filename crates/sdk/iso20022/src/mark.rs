@@ -1,26 +1,36 @@
-//! What the stream must remember of a message, where an `instruct` or a `cancel` cannot say it.
+//! Which message an entry of the stream came from, and which were rejected.
 //!
-//! A mark is a trade whose value overflows, so it fails in every state. Its two numbers hold a digest, which therefore
-//! reaches every copy of the command, and outlasts a recovery that loses all notes. It stands
-//!
-//! - for a message that was rejected for a cause that may pass, so that no resend of it is ever accepted, and
-//! - just before an `instruct` that equals an earlier one, so that a resend of either message finds its own entry.
+//! A mark is a trade whose value overflows, so it fails in every state. Its two numbers hold digests, which therefore reach
+//! every copy of the command, and outlast a recovery that loses all notes. One stands just before each `instruct`, and one
+//! for each message that was rejected for a cause that may pass, so that no resend of it is ever accepted.
 
 use keelhaul_clearing::{AccountId, Amount, AssetId, BrokerId, Movement, Operation, Price, Transaction};
 use serde::{Deserialize, Serialize};
 
-use crate::state::Digest;
+use crate::{
+    request::Message,
+    state::{Digest, digest},
+};
 
 const NO_ASSET: AssetId = AssetId(u32::MAX);
 const LARGE: u64 = 1 << 62;
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Mark(u64, u64);
 
 impl Mark {
-    pub fn of(digest: Digest) -> Self {
-        let (number, large) = (u128::from_be_bytes(digest), |half| LARGE | half as u64 >> 2);
-        Self(large(number >> 64), large(number))
+    /// It goes before this message's `instruct`.
+    pub fn naming(message: &Message) -> Self {
+        Self(large(digest(&message.tx_id)), large(message.digest))
+    }
+
+    pub fn rejecting(subject: Digest) -> Self {
+        Self(large(digest(&("rejected", subject))), large(subject))
+    }
+
+    /// What stays the same if a message is written anew, with other descriptive fields.
+    pub fn tx_id(self) -> u64 {
+        self.0
     }
 
     pub fn transaction(self, by: BrokerId) -> Transaction {
@@ -40,4 +50,8 @@ impl Mark {
             _ => None,
         }
     }
+}
+
+fn large(digest: Digest) -> u64 {
+    LARGE | u128::from_be_bytes(digest) as u64 >> 2
 }

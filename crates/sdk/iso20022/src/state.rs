@@ -99,11 +99,10 @@ enum Key<'a> {
     Open(InstructionId),
     Answered(Digest),
     Marked(Mark),
-    /// The stream has an `instruct` with this digest.
-    Instructed(Digest),
-    /// The entry of the stream that has lost its note, and that no resend has claimed. It goes by its mark, or if it was
-    /// the first with its transaction by that.
-    Nameless(Mark),
+    /// An `instruct` follows this mark.
+    Sent(Mark),
+    /// The entry of the stream that has lost its note, and that no resend has claimed, by its mark's `TxId`.
+    Nameless(u64, &'a Transaction),
     /// The last transaction that gave this account to another broker.
     Departure(AccountId),
 }
@@ -208,9 +207,11 @@ impl Step<'_> {
         self.put(Key::Departure(account), &seq)
     }
 
-    /// Whether the broker has carried its account all along, and so has seen every part that has settled.
-    pub fn has_seen_all(&self, instruction: &Instruction) -> anyhow::Result<bool> {
-        Ok(self.get::<u64>(Key::Departure(instruction.account()))?.is_none_or(|it| it < instruction.seq))
+    /// Whether the broker has carried its account from its `instruct` up to this transaction. If not, it may have ended unseen,
+    /// and another may have its id.
+    pub fn has_seen_all(&self, instruction: &Instruction, seq: u64) -> anyhow::Result<bool> {
+        let departure = self.get::<u64>(Key::Departure(instruction.account()))?;
+        Ok(departure.is_none_or(|it| !(instruction.seq..=seq).contains(&it)))
     }
 
     pub fn is_marked(&self, mark: Mark) -> anyhow::Result<bool> {
@@ -221,21 +222,22 @@ impl Step<'_> {
         self.put(Key::Marked(mark), &())
     }
 
-    pub fn is_instructed(&self, transaction: &Transaction) -> anyhow::Result<bool> {
-        Ok(self.get::<()>(Key::Instructed(digest(transaction)))?.is_some())
+    pub fn is_sent(&self, mark: Mark) -> anyhow::Result<bool> {
+        Ok(self.get::<()>(Key::Sent(mark))?.is_some())
     }
 
-    pub fn add_instructed(&mut self, transaction: &Transaction) -> anyhow::Result<()> {
-        self.put(Key::Instructed(digest(transaction)), &())
+    pub fn add_sent(&mut self, mark: Mark) -> anyhow::Result<()> {
+        self.put(Key::Sent(mark), &())
     }
 
-    pub fn add_nameless(&mut self, name: Mark, seq: u64) -> anyhow::Result<()> {
-        self.put(Key::Nameless(name), &seq)
+    pub fn add_nameless(&mut self, mark: Mark, transaction: &Transaction, seq: u64) -> anyhow::Result<()> {
+        self.put(Key::Nameless(mark.tx_id(), transaction), &seq)
     }
 
-    pub fn claim_nameless(&mut self, name: Mark) -> anyhow::Result<Option<u64>> {
-        let seq = self.get(Key::Nameless(name))?;
-        self.changes.open_table(TABLE)?.remove(&*encoded(&Key::Nameless(name)))?;
+    pub fn claim_nameless(&mut self, mark: Mark, transaction: &Transaction) -> anyhow::Result<Option<u64>> {
+        let key = || Key::Nameless(mark.tx_id(), transaction);
+        let seq = self.get(key())?;
+        self.changes.open_table(TABLE)?.remove(&*encoded(&key()))?;
         Ok(seq)
     }
 

@@ -69,7 +69,11 @@ async fn kills_resends_and_second_copies_apply_and_answer_everything_once() {
         assert_eq!(counts.iter().find(|it| *it.1 != 1), None);
         assert_eq!(counts.len(), 4 * TRADES);
         let stream = venue.broker(desk.broker, 0).get("/v1/streams/iso20022").await.unwrap();
-        assert_eq!(stream["next"].to_string().trim_matches('"'), (TRADES + 1).to_string());
+        assert_eq!(
+            stream["next"].to_string().trim_matches('"'),
+            (2 * TRADES + 1).to_string(),
+            "each has a mark"
+        );
     }
     let bought = operator.get("/v1/accounts/20").await.unwrap()["balances"]["2"].take();
     assert_eq!(bought, (TRADES * 500_000).to_string());
@@ -129,5 +133,5 @@ async fn two_desks_with_their_own_messages_ride_out_lost_nodes_and_a_close_witho
     assert_eq!(["AckdAccptd", "sese.025", "semt.002"].map(count), [trade, trade, 10]);
     assert_eq!(answers[0].len(), 2 * trade + 10);
     assert_eq!(count(&format!("<FaceAmt>{}<", 5_000 * 40 * nodes.len())), 1);
-    assert_eq!(venue.broker(1, 0).get("/v1/streams/iso20022").await.unwrap()["next"], trade + 1);
+    assert_eq!(venue.broker(1, 0).get("/v1/streams/iso20022").await.unwrap()["next"], 2 * trade + 1);
 }

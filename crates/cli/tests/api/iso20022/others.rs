@@ -78,7 +78,8 @@ async fn a_trade_that_the_api_has_instructed_is_not_instructed_again() {
 }
 
 #[tokio::test]
-async fn what_settles_while_another_broker_carries_the_account_is_counted_when_it_returns() {
+async fn an_instruction_whose_account_has_been_with_another_broker_is_told_once_that_it_gets_no_more_answers()
+{
     let Some(prowide) = &mut Prowide::start() else { return };
     let venue = list(without_clerks()).await;
     let (seller, buyer) = (Desk::new(&venue, 1), Desk::new(&venue, 2));
@@ -97,23 +98,17 @@ async fn what_settles_while_another_broker_carries_the_account_is_counted_when_i
     seller.send("1", prowide.write(&delivery("new"), json!({})));
     seller.send("2", prowide.write(&delivery("part"), json!({"partial": "PART"})));
     seller.send("3", prowide.write(&delivery("part"), json!({"write": "sese.020"})));
-    seller.expect(prowide, &["S-new|=SAFE", "sese.027|Dnd|not_permitted"]);
+    seller.expect(prowide, &["S-new|=SAFE", "sese.027|Dnd|with another broker"]);
     venue.apply(&[carry(1), settle(1, "part", json!({"quantity": 100_000}))]).await;
-    let [(_, part)] = &seller.answers(1)[..] else { panic!("one part has settled") };
-    let part = prowide.read(part).join("\n");
-    assert!(
-        part.contains("SttldQty/Qty/FaceAmt=1000\n")
-            && !["Prevsly", "Rmng", "PAIN"].iter().any(|it| part.contains(it)),
-        "{part}"
-    );
+    seller.expect(prowide, &["sese.024|CmonId=part|no more answers"]);
     venue.apply(&[settle(1, "part", json!({}))]).await;
     let rest = "CmonId=part|PARC|SttldQty/Qty/FaceAmt=2000\n|PrevslySttldQty/FaceAmt=3000\n|RmngToBeSttldQty/FaceAmt=0\n";
     buyer.expect(prowide, &["CmonId=part|PAIN", "CmonId=part|PAIN", "CmonId=gone", rest]);
-    seller.expect(prowide, &[rest]);
+    seller.expect(prowide, &[]);
 }
 
 #[tokio::test]
-async fn a_larger_trade_that_took_an_instructions_place_while_its_account_was_away_is_not_confirmed_as_it() {
+async fn a_larger_trade_that_took_an_instructions_place_while_its_account_was_away_is_not_taken_for_it() {
     let Some(prowide) = &mut Prowide::start() else { return };
     let venue = list(without_clerks()).await;
     let seller = Desk::new(&venue, 1);
@@ -123,6 +118,9 @@ async fn a_larger_trade_that_took_an_instructions_place_while_its_account_was_aw
     let larger = json!({"op": "instruct", "asset": 2, "quantity": 800_000, "settle_date": "2028-01-14"});
     let [cancel, larger] = [json!({"op": "cancel"}), larger].map(|it| item(10, 20, "moved", it));
     let settle = json!({"op": "settle", "items": [item(10, 20, "moved", json!({}))]});
-    venue.apply(&[carry(3), cancel, larger, carry(1), settle]).await;
-    seller.expect(prowide, &[]);
+    venue.apply(&[carry(3), cancel, larger, carry(1)]).await;
+    seller.send("1", prowide.write(&delivery("moved"), json!({"write": "sese.020"})));
+    seller.expect(prowide, &["sese.027|Dnd|with another broker"]);
+    venue.apply(&[settle]).await;
+    seller.expect(prowide, &["sese.024|no more answers"]);
 }

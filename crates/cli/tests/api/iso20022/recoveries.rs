@@ -75,7 +75,11 @@ async fn resend_all_after_losing(folders: &[&str]) {
     send_all(&anew);
     let again = anew.answers(0);
     let stream = venue.broker(1, 0).get("/v1/streams/iso20022").await.unwrap();
-    assert_eq!((&stream["next"], venue.bonds(11).await), (&json!(8), json!("500000")), "six and a mark");
+    assert_eq!(
+        (&stream["next"], venue.bonds(11).await),
+        (&json!(13), json!("500000")),
+        "six, each with a mark"
+    );
     assert_eq!(again, first);
     send_all(&anew);
     anew.expect(prowide, &[]);
@@ -159,7 +163,9 @@ async fn after_a_recovery_from_the_ledger_alone_each_of_several_equal_messages_f
         &[["TxId=second|Umtchd", "TxId=S-own|AckdAccptd", "TxId=S-own|sese.025"].as_slice(), &rejections]
             .concat(),
     );
-    desk.send("1", &cancelled);
+    desk.send("1", prowide.write(&delivery("twice"), json!({"tx": "third"})));
+    desk.expect(prowide, &["TxId=third|already_exists"]);
+    desk.send("1", cancelled.replace("001.11", "001.12"));
     desk.expect(prowide, &["TxId=first|AckdAccptd", "TxId=first|PrcgSts/Canc"]);
     assert_eq!(venue.bonds(11).await, "500000");
 

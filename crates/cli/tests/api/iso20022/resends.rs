@@ -55,11 +55,14 @@ async fn answers_that_are_written_again_keep_their_names_though_their_text_has_c
     desk.send("1", prowide.write(&delivery("after-the-close"), json!({})));
     let mut first = desk.answers(11);
     venue.apply(&[json!({"op": "set_date", "date": "2028-01-15"})]).await;
-    desk.send("2", prowide.write(&delivery("next-day"), json!({})));
+    let accepted = prowide.write(&delivery("next-day"), json!({}));
+    desk.send("2", &accepted);
     first.extend(desk.answers(1));
 
     fs::remove_dir_all(desk.dir.path().join("out.state")).unwrap();
-    fs::write(desk.dir.path().join("names.csv"), "name,account\nACME,10\n").unwrap();
+    // The resend now names another buyer.
+    fs::write(desk.dir.path().join("names.csv"), "name,account\nACME,10\n20,21\n").unwrap();
+    desk.send("2", &accepted);
     assert!(desk.command().args(["--once", "--accounts", "names.csv"]).status().unwrap().success());
     let mut again = desk.collect();
     assert!(again.iter().any(|it| it.1.contains("ACME")));
@@ -82,4 +85,9 @@ async fn a_hold_is_advised_whichever_side_came_first_and_the_venue_is_not_taken_
         .await;
     venue.apply(&[json!({"op": "cancel", "seller": 10, "buyer": 20, "ref": reference})]).await;
     seller.expect(prowide, &["=PRSY|the venue holds it", "=CANS|the venue cancelled it"]);
+
+    buyer.send("1", prowide.write(&receipt("held"), json!({"held": true, "tx": "again"})));
+    buyer.answers(4);
+    seller.send("1", prowide.write(&delivery("held"), json!({"held": true, "tx": "again"})));
+    seller.expect(prowide, &["/Mtchd|=BOTH"]);
 }
