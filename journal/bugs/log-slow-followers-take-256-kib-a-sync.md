@@ -28,6 +28,6 @@ The ledgers share all three, and the mirrors the first. The archives have none o
 
 A second run of the new code is left out, as the machine did not carry the load even before the fault. The old code's best run may owe that to an election, which can give the lead to a slow disk.
 
-**Tests.** `a_replica_whose_syncs_are_slow_is_handed_megabytes_for_each_but_never_without_bound` in [links.rs](../../crates/platform/runtime/tests/links.rs), and the first two in [slow_disks.rs](../../crates/platform/replicated-log/tests/log/slow_disks.rs). Each counts the bytes of a sync.
+**Tests.** `a_replica_whose_syncs_are_slow_is_handed_megabytes_for_each_but_never_without_bound` in [links.rs](../../crates/platform/runtime/tests/links.rs), and the first two in [slow_disks.rs](../../crates/platform/replicated-log/tests/log/slow_disks.rs). Each counts the bytes of a sync. With the window alone as it was, a simulated sync of 100 ms stored 1.3 MB of the 3 MB that came meanwhile, and one of a recovery 0.5 MB.
 
 **Cost.** A replica may hold 8 MiB more, and a leader may queue 12 MiB for a slow follower. A request for a range now names its size. A sync still stores at most about 6 MiB, or what the sockets' buffers hold if that is less.

@@ -498,8 +498,7 @@ pub struct SequencerStatus {
 /// To or from a sequencer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LogMessage {
-    /// From a gateway to the leader. When a commit is late it goes to the followers too, which keep it in case they
-    /// come to lead.
+    /// From a gateway to the leader. When a commit is late, an empty one tells the followers that work waits.
     Propose(Proposal),
     /// The same, to a follower that is to pass it on to the leader.
     Relay(Proposal),
@@ -585,4 +584,7 @@ pub enum LogMessage {
     AskLineage(Stretch),
     /// The answer: that stretch and those before it, newest first.
     Lineage(Vec<Stretch>),
+    /// From the leader, after a pong or back through a relay, while a gateway's bundles wait for their commit: it has
+    /// those before this number, so copies of them would only add to its load. That promises no commit.
+    Holds(Channel, u64),
 }

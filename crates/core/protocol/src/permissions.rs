@@ -115,7 +115,7 @@ fn permits_log(message: &LogMessage, link: Link) -> bool {
             (link.is(&[Resolver], &[Resolver, Sequencer]) && objection.life.resolver == link.from)
                 || link.is(&[Sequencer], &[Resolver])
         }
-        LogMessage::Committed(_) => link.is(&[Sequencer], &[Gateway, Sequencer]),
+        LogMessage::Committed(_) | LogMessage::Holds(..) => link.is(&[Sequencer], &[Gateway, Sequencer]),
         LogMessage::Ping(..) => link.is(&[Gateway], &[Sequencer]),
         LogMessage::Pong(..) => link.is(&[Sequencer], &[Gateway]),
         LogMessage::Status(_) => link.is(&[Sequencer], &[Gateway, Sequencer, Resolver, Archive]),

@@ -5,6 +5,9 @@
 //! ignores, so a replica that returns from a partition disturbs nobody. A leader that should no longer lead resigns
 //! and says so, which spares its followers the wait for their timeout.
 //!
+//! A follower is silent while it syncs, and an election would only give it more to sync. So a leader that hears no quorum
+//! first falls silent itself. Followers that are awake then replace it, and those that were syncing answer, and it goes on.
+//!
 //! Silence alone says little, since an idle leader is silent for a whole heartbeat. But while work is known to wait for
 //! the leader, every wait here is cut to the *patience*, which is a few round trips.
 
@@ -12,7 +15,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use keelhaul_protocol::{
     Histogram, Io, Site, Topology,
-    timing::{Backoff, Periodic},
+    timing::{Backoff, FAILOVER_MAX, HEALTHY_LAG_MAX, Periodic},
 };
 use raft::{
     StateRole,
@@ -35,12 +38,16 @@ const HANDOVER_DELAY_MAX: Duration = Duration::from_secs(300);
 const LEAD_PROOF_TIME: Duration = HANDOVER_DELAY_MIN.saturating_mul(2);
 /// Replicas that start together are cleared to join at different moments. Those of the preferred site may be this late.
 const HEAD_START: Duration = Duration::from_millis(200);
+/// A leader whose write has taken this long makes way, since only a follower can be excused. It has by then been unhealthy
+/// for long enough to say why.
+const HUNG_WRITE_MAX: Duration = HEALTHY_LAG_MAX.saturating_mul(2);
 
 /// Why a leader gives up its term.
 #[derive(Clone, Copy, Debug)]
 enum Resignation {
-    /// It can commit nothing, but its followers may still hear it, and would then never elect another.
+    /// It can commit nothing, and no sync explains that.
     QuorumIsSilent,
+    DiskHangs,
     HeirIsQuicker,
     PreferredSiteIsReady(Site),
     /// A leader never changes its own standing, so another must let it go.
@@ -129,6 +136,10 @@ impl Election {
     pub fn step(&mut self, member: &mut Member, message: Message, incarnation: Incarnation) {
         let Message { msg_type: kind, from, term, commit, reject, log_term, index, .. } = message;
         let context = message.context.clone();
+        if kind == MessageType::MsgRequestPreVote && member.is_unheard() {
+            // That one is awake, and will say no more to this leader.
+            self.followers.clear();
+        }
         let is_ignored = match kind {
             MessageType::MsgRequestPreVote => member.is_leader() || self.has_heard_leader_lately(member),
             // A vote for an earlier incarnation was a judgement of another log.
@@ -161,7 +172,7 @@ impl Election {
                 {
                     // The old leader woke between the two rounds and sent more entries, so this candidate may well lose.
                     self.outdone = from;
-                    self.await_leader(member);
+                    self.awaited_since.get_or_insert(member.now());
                     self.campaign_after(member, member.timers.patience() / 2);
                 }
             }
@@ -194,16 +205,33 @@ impl Election {
         }
     }
 
-    /// Notes that work waits for the leader.
+    /// Notes that work waits for the leader. Word that came while this replica was held up may be of that very delay.
     pub fn await_leader(&mut self, member: &Member) {
-        self.awaited_since.get_or_insert(member.now());
+        if !member.timers.has_just_woken() {
+            self.awaited_since.get_or_insert(member.now());
+        }
+    }
+
+    /// Notes that the leader of this term has fallen silent, as it hears no quorum.
+    pub fn on_unheard(&mut self, member: &Member, term: u64) {
+        if term == member.raft.term {
+            self.await_leader(member);
+        }
+    }
+
+    /// Notes that a peer is recovering, so that no sync is the cause of its silence as a follower.
+    pub fn on_recovering(&mut self, member: &Member, peer: Peer) {
+        if member.is_unheard() {
+            self.followers.remove(&peer);
+        }
     }
 
     /// Campaigns, resigns or sends heartbeats, as is due. Returns the waking time at which to be called again.
+    /// `write_time` is how long the disk has been at its present write.
     pub fn advance(
         &mut self,
         member: &mut Member,
-        is_disk_hung: bool,
+        write_time: Duration,
         may_stand: bool,
         io: &mut dyn Io,
     ) -> Duration {
@@ -223,12 +251,22 @@ impl Election {
             }
         }
         if member.is_leader()
-            && let Some(cause) = self.cause_to_resign(member, is_disk_hung)
+            && let Some(cause) = self.cause_to_resign(member, write_time, io)
         {
             self.resign(member, cause, io);
         }
+        let is_unheard =
+            member.is_leader() && !self.has_quorum(member, member.timers.quorum_timeout(), true, |_| true);
+        if is_unheard && member.unheard_since.is_none() {
+            tracing::debug!(term = member.raft.term, "no quorum answers; falling silent");
+            member.broadcast(&PeerMessage::Unheard(member.raft.term), io);
+        }
+        member.unheard_since = is_unheard.then(|| member.unheard_since.unwrap_or(now));
         if !member.is_leader() {
             return self.campaign_at(member);
+        }
+        if is_unheard {
+            return Duration::MAX;
         }
         if self.heartbeat.due(now) {
             self.send_heartbeats(member);
@@ -373,7 +411,20 @@ impl Election {
         }
     }
 
-    fn cause_to_resign(&mut self, member: &Member, is_disk_hung: bool) -> Option<Resignation> {
+    /// Whether there is a quorum among this leader's own copy, if that counts, and the followers that it has heard `within` some time.
+    fn has_quorum(
+        &self,
+        member: &Member,
+        within: Duration,
+        has_own_copy: bool,
+        is_up: impl Fn(Peer) -> bool,
+    ) -> bool {
+        let heard =
+            self.followers.iter().filter(|&(&peer, it)| member.now() < it.heard_at + within && is_up(peer));
+        member.is_quorum(heard.map(|(&peer, _)| peer).chain(has_own_copy.then_some(member.raft.id)).collect())
+    }
+
+    fn cause_to_resign(&mut self, member: &Member, write_time: Duration, io: &dyn Io) -> Option<Resignation> {
         let now = member.now();
         let heir = (member.peers() & member.counted()).iter().min_by_key(|&peer| self.turn(member, peer));
         let is_outranked = heir.is_some_and(|heir| self.ranking.is_outranked(member, heir));
@@ -392,11 +443,13 @@ impl Election {
                     .get(peer)
                     .is_some_and(|sent| sent.matched >= member.raft.raft_log.committed)
         };
-        let working =
-            self.followers.iter().filter(|(_, it)| now < it.heard_at + member.timers.quorum_timeout());
-        let own_copy = (!is_disk_hung).then_some(member.raft.id);
-        if !member.is_quorum(working.map(|(&peer, _)| peer).chain(own_copy).collect()) {
-            Some(Resignation::QuorumIsSilent)
+        let (timeout, is_disk_sound) = (member.timers.quorum_timeout(), write_time < HEALTHY_LAG_MAX);
+        if !self.has_quorum(member, timeout, is_disk_sound, |_| true) {
+            let is_up = |peer| !io.has_stopped(member.node_of(peer));
+            let may_be_syncing = is_disk_sound && self.has_quorum(member, FAILOVER_MAX, true, is_up);
+            (!may_be_syncing).then_some(Resignation::QuorumIsSilent)
+        } else if write_time >= HUNG_WRITE_MAX {
+            Some(Resignation::DiskHangs)
         } else if is_outranked {
             Some(Resignation::HeirIsQuicker)
         } else {
@@ -419,7 +472,9 @@ impl Election {
         self.ranking.on_resignation(member);
         member.broadcast(&PeerMessage::Resign(member.raft.term), io);
         member.step_down(member.raft.term);
-        self.campaign_after(member, member.timers.timeout());
+        // The others have had the time of its silence to go first.
+        let silence = member.unheard_since.map_or(Duration::ZERO, |since| member.now() - since);
+        self.campaign_after(member, member.timers.timeout().saturating_sub(silence));
     }
 }
 

@@ -48,6 +48,8 @@ pub struct Member {
     pub compared_from: Option<u64>,
     /// The voters that it counts on an operator's word, until the roster changes.
     vouched: Peers,
+    /// Since when it has led without hearing a quorum.
+    pub unheard_since: Option<Duration>,
     pub lives: Lives,
     pub raft: Raft<RaftStorage>,
     pub timers: Timers,
@@ -98,6 +100,7 @@ impl Member {
             witnessed: u64::MAX,
             compared_from: None,
             vouched: Peers::NONE,
+            unheard_since: None,
             lives,
             raft: Raft::new(&config, storage, &no_logger).map_err(Fatal::other)?,
             timers: Timers::new(settings),
@@ -191,6 +194,11 @@ impl Member {
 
     pub fn is_leader(&self) -> bool {
         self.raft.state == StateRole::Leader
+    }
+
+    /// Whether it leads, but sends neither heartbeats nor new entries until a quorum answers again.
+    pub fn is_unheard(&self) -> bool {
+        self.is_leader() && self.unheard_since.is_some()
     }
 
     /// Whether a newer life of this replica is known.

@@ -8,10 +8,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use keelhaul_protocol::{
-    Fatal, Histogram, Io, Time,
-    timing::{CatchUp, HEALTHY_LAG_MAX},
-};
+use keelhaul_protocol::{Fatal, Histogram, Io, Time, timing::CatchUp};
 use raft::eraftpb::{Message, MessageType};
 
 use crate::{
@@ -74,7 +71,7 @@ impl Persistence {
             if let Some(durable) = durable {
                 let (began, _) = std::mem::replace(&mut self.handed_over_at, (now, member.now()));
                 if durable.index > member.raft.raft_log.persisted {
-                    member.timers.sync_time = io.now().saturating_sub(began);
+                    member.timers.note_sync(io.now().saturating_sub(began));
                 }
                 member.raft.on_persist_entries(durable.index, durable.term);
             }
@@ -99,9 +96,9 @@ impl Persistence {
         self.disk.is_behind() && !self.disk.is_current()
     }
 
-    /// Whether one write has taken that long. It goes by the waking time, so that no pause is blamed on the disk.
-    pub fn is_hung(&self, member: &Member) -> bool {
-        member.now() >= self.handed_over_at.1 + HEALTHY_LAG_MAX
+    /// How long the disk has been at its present write. It goes by the waking time, so that no pause is blamed on the disk.
+    pub fn write_time(&self, member: &Member) -> Duration {
+        member.now().saturating_sub(self.handed_over_at.1)
     }
 
     /// Whether entries may be written on another thread. A leader that is a quorum gains nothing by that. One whose
@@ -124,7 +121,7 @@ impl Persistence {
             save(member)?;
             let last = member.log().last();
             member.raft.on_persist_entries(last.index, last.term);
-            member.timers.sync_time = io.now().saturating_sub(began);
+            member.timers.note_sync(io.now().saturating_sub(began));
             self.sync_times.observe(1, member.timers.sync_time);
         }
         Ok(())

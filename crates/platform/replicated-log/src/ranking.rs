@@ -46,7 +46,7 @@ struct Rival {
     best_score: Option<(Duration, Duration)>,
     /// The shortest round trip of late, which shows the distance and no stall.
     distance: Option<Duration>,
-    /// What its last write to its disk took.
+    /// What the slower of its last two writes to its disk took.
     sync_time: Duration,
 }
 
@@ -86,7 +86,7 @@ impl Ranking {
     /// Answers this turn's pings, and sends its own if they are due. Returns when the next are due.
     pub fn advance(&mut self, _: &Durable, member: &mut Member, io: &mut dyn Io) -> Duration {
         for (peer, sent) in self.unanswered.drain(..) {
-            member.send(peer, &PeerMessage::Pong { sent, sync_time: member.timers.sync_time }, io);
+            member.send(peer, &PeerMessage::Pong { sent, sync_time: member.timers.slower_sync_time() }, io);
         }
         let now = member.now();
         let due = self.ping_at.unwrap_or(now);
@@ -113,8 +113,12 @@ impl Ranking {
         self.rivals.entry(from).or_default().sync_time = sync_time;
         let Rival { round_trip: mean, samples, answered_at, distance, .. } =
             self.rivals.entry(from).or_default();
+        // Any leader would wait for a slow disk that it needs, so the peer's syncs must not make this one seem worse.
+        let is_disk_slow = sync_time > member.timers.heartbeat && *samples > 0;
+        let syncing = if is_disk_slow { syncing_silence(sync_time) } else { Duration::ZERO };
+        let sample = round_trip.saturating_sub(syncing).max(round_trip.min(*mean));
         *samples = SAMPLES.min(*samples + 1);
-        *mean = (*mean * (*samples - 1) + round_trip.min(*mean + OUTLIER_MAX)) / *samples;
+        *mean = (*mean * (*samples - 1) + sample.min(*mean + OUTLIER_MAX)) / *samples;
         *answered_at = member.now();
         // It creeps up, in case a route has become longer.
         *distance =

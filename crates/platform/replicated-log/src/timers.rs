@@ -43,7 +43,8 @@ pub struct Timers {
     pub longest_round_trip: Duration,
     /// What the last write to this replica's disk took.
     pub sync_time: Duration,
-    /// The same for the peers whose votes it would need.
+    sync_time_before: Duration,
+    /// What a write takes the peers whose votes it would need.
     pub voters_sync_time: Duration,
     /// What the log has grown by in this period, and in the last.
     pub saved_bytes: usize,
@@ -51,6 +52,8 @@ pub struct Timers {
     period_end: Duration,
     clock: Time,
     now: Duration,
+    /// When a gap between two turns was last cut short.
+    woke_at: Duration,
     term: u64,
     recent_elections: u32,
     stable_since: Duration,
@@ -68,7 +71,11 @@ impl Timers {
 
     /// Takes a reading of the node's clock, and notices elections by the term.
     pub fn observe(&mut self, clock: Time, term: u64) {
-        self.now += clock.saturating_sub(self.clock).min(2 * self.heartbeat);
+        let gap = clock.saturating_sub(self.clock);
+        self.now += gap.min(2 * self.heartbeat);
+        if gap > 2 * self.heartbeat {
+            self.woke_at = self.now;
+        }
         self.clock = clock;
         if self.now >= self.period_end {
             (self.saved_before, self.period_end) =
@@ -85,6 +92,16 @@ impl Timers {
         }
     }
 
+    /// Notes what a write to the disk took.
+    pub fn note_sync(&mut self, took: Duration) {
+        self.sync_time_before = std::mem::replace(&mut self.sync_time, took);
+    }
+
+    /// The slower of the last two writes. A ping that comes during one is answered after the next.
+    pub fn slower_sync_time(&self) -> Duration {
+        self.sync_time.max(self.sync_time_before)
+    }
+
     /// How fast the log grows.
     pub fn bytes_per_second(&self) -> f64 {
         self.saved_bytes.max(self.saved_before) as f64 / LOAD_PERIOD.as_secs_f64()
@@ -98,6 +115,11 @@ impl Timers {
     /// The waking time.
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    /// Whether it may still be reading what came while it was paused, starved or stuck in an fsync.
+    pub fn has_just_woken(&self) -> bool {
+        self.now < self.woke_at + self.heartbeat
     }
 
     /// What the node's clock will read at a waking time, or in one heartbeat if that is sooner.

@@ -46,7 +46,7 @@ pub fn bound_in_flight(member: &mut Member, ranking: &Ranking, append: &mut Mess
 /// Sends one more append to each slow follower that is behind and has room. The library fills a window only as it is
 /// answered, and then only as far as one turn may read.
 pub fn refill(member: &mut Member, ranking: &Ranking) {
-    if !member.is_leader() {
+    if !member.is_leader() || member.is_unheard() {
         return;
     }
     for peer in member.peers().iter() {

@@ -44,7 +44,7 @@ pub enum PeerMessage {
     },
     Pong {
         sent: Time,
-        /// What the sender's last write to its disk took. It says nothing during the next.
+        /// What the slower of the sender's last two writes took. It says nothing during the next.
         sync_time: Time,
     },
     /// From a replica that is recovering: what is the state of your log?
@@ -70,6 +70,8 @@ pub enum PeerMessage {
         /// Those that its entries carry.
         changes: Vec<Roster>,
     },
+    /// From the leader of this term: it hears no quorum, and says no more until it does.
+    Unheard(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,9 +6,10 @@
 //!
 //! 1. After a few milliseconds the followers are told that work waits, so that they replace a stalled leader at once.
 //!    They are not sent the bundles. Most commits are only late, and five times the bytes would make them later.
-//! 2. Next, one follower is asked to relay them, in case only the link to the leader is broken. New bundles go that way
+//!    While the leader, in answer to the pings, says that it holds the oldest, the log is only slow, and that is all.
+//! 2. Otherwise one follower is asked to relay them, in case only the link to the leader is broken. New bundles go that way
 //!    too, for as long as the relayed copy is the one that gets an answer first.
-//! 3. From then on all are sent again, to everybody, less and less often.
+//! 3. From then on they are sent again, to the leader and through one follower after another, less and less often.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -112,8 +113,11 @@ pub(crate) struct Proposer<Ticket> {
     /// How long a commit takes, and how far that strays, in seconds.
     commit_time: MovingAverage,
     commit_deviation: MovingAverage,
-    /// How often the commit timer has fired since the last commit.
+    /// How often the commit timer has fired since the last commit, or since the leader last held the oldest bundle.
     commit_timeouts: usize,
+    /// The leader has said that it holds the bundles before this number, and whether it has since the last timeout.
+    first_unheld: u64,
+    has_leader_answered: bool,
     /// The next bundle that each sequencer is to be sent. One that is missing is sent all that are uncommitted.
     next_for: BTreeMap<NodeId, u64>,
     /// The leader, while a sequencer that answers is in touch with it.
@@ -140,6 +144,8 @@ impl<Ticket> Proposer<Ticket> {
             commit_time: MovingAverage::new(COMMIT_TIME_WEIGHT),
             commit_deviation: MovingAverage::new(COMMIT_TIME_WEIGHT),
             commit_timeouts: 0,
+            first_unheld: 0,
+            has_leader_answered: false,
             next_for: BTreeMap::new(),
             leader: None,
             relay: None,
@@ -270,6 +276,15 @@ impl<Ticket> Proposer<Ticket> {
     pub fn forget_leader(&mut self) {
         self.leader = None;
         self.relay = None;
+        self.first_unheld = 0;
+    }
+
+    /// Notes that the leader holds the bundles before this number.
+    pub fn on_held(&mut self, from: NodeId, is_from_leader: bool, channel: Channel, before: u64) {
+        let is_route = is_from_leader || self.relay.is_some_and(|(relay, _)| relay == from);
+        if is_route && self.channel == Some(channel) {
+            (self.first_unheld, self.has_leader_answered) = (before, true);
+        }
     }
 
     /// Notes that bundles are committed, and if that is news, says how long the last of them took.
@@ -326,19 +341,20 @@ impl<Ticket> Proposer<Ticket> {
         let leader = cluster.sequencers.reachable_leader(now, SEQUENCER_PING_TIMEOUT);
         // After a cut it starts afresh too, as clients come back long before a timeout that has grown would end.
         if let (None, Some(leader)) = (std::mem::replace(&mut self.leader, leader), leader) {
-            self.next_for.remove(&leader);
+            self.next_for.insert(leader, self.first_unheld);
             self.restart_commit_timer(now, now);
             self.answer_timer = RetryTimer::start(now, ANSWER_TIMEOUT);
         }
-        let timeouts = self.commit_timeouts;
+        let commit_due = self.commit_timer.due;
         let retry_at = self.retry(cluster, io);
+        let is_late = self.commit_timer.due != commit_due;
         self.relay.take_if(|(_, until)| now >= *until);
         for sequencer in cluster.topology.of(Role::Sequencer) {
             if self.relay.is_some_and(|(relay, _)| relay == sequencer) {
                 self.send_to(sequencer, LogMessage::Relay, io);
-            } else if Some(sequencer) == leader || self.commit_timeouts > 2 {
+            } else if Some(sequencer) == leader {
                 self.send_to(sequencer, LogMessage::Propose, io);
-            } else if self.commit_timeouts > timeouts {
+            } else if is_late {
                 let nothing = Proposal { first_uncommitted: self.first_uncommitted, bundles: Vec::new() };
                 io.send(sequencer, LogMessage::Propose(nothing).into());
             }
@@ -356,17 +372,26 @@ impl<Ticket> Proposer<Ticket> {
             return Some(self.answer_timer.due);
         }
         if self.commit_timer.fires(now) {
-            if let Some(attempt) = self.commit_timeouts.checked_sub(1) {
-                // The relay has until the next timeout to prove itself.
-                let relay = cluster.sequencers.relay(attempt, now);
-                self.relay = relay.map(|relay| (relay, self.commit_timer.due));
-                // Most commits are only late, and copies would hold up the new bundles behind them.
-                self.next_for
-                    .retain(|&sequencer, _| attempt == 0 && relay.is_some_and(|relay| relay != sequencer));
-            }
-            self.commit_timeouts += 1;
+            self.on_commit_timeout(cluster, now);
         }
         Some(self.answer_timer.due.min(self.commit_timer.due))
+    }
+
+    /// Decides which ways the uncommitted bundles take again, if any.
+    fn on_commit_timeout(&mut self, cluster: &ClusterView, now: Time) {
+        if std::mem::take(&mut self.has_leader_answered) && self.first_uncommitted < self.first_unheld {
+            // It may be the relay that brought them there.
+            self.relay.iter_mut().for_each(|(_, until)| *until = self.commit_timer.due.max(*until));
+            self.commit_timeouts = 0;
+        } else if let Some(attempt) = self.commit_timeouts.checked_sub(1) {
+            // The relay has until the next timeout to prove itself.
+            let relay = cluster.sequencers.relay(attempt, now);
+            self.relay = relay.map(|relay| (relay, self.commit_timer.due));
+            // Most commits are only late, and copies would hold up the new bundles behind them.
+            self.next_for
+                .retain(|&sequencer, _| attempt == 0 && relay.is_some_and(|relay| relay != sequencer));
+        }
+        self.commit_timeouts += 1;
     }
 
     /// Every job that it holds, sent or not.

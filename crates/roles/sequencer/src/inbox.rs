@@ -1,7 +1,7 @@
 //! The bundles that gateways have sent to this sequencer, and that it has not appended.
 //!
 //! A leader empties its inbox at once, unless a bundle has overtaken another or the log's queue is full. A follower is
-//! sent bundles only to relay, or when no leader answers. It keeps them, so that if it is elected it can append them without
+//! sent bundles only to relay, or by a gateway that takes it for the leader. It keeps them, so that if it is elected it can append them without
 //! waiting for the gateways to hear of that.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -88,6 +88,14 @@ impl Inbox {
         });
         let (arrived_at, queue) = ready.min_by_key(|(arrived_at, _)| *arrived_at)?;
         queue.pop_if(|_| arrived_at <= until)
+    }
+
+    /// If a gateway's next bundle is here: its channel, and the first number that [`Self::take_next`] would not find.
+    pub fn in_line(&self, gateway: NodeId, appended: impl Fn(Channel) -> u64) -> Option<(Channel, u64)> {
+        let queue = self.queues.get(&gateway)?;
+        let next = appended(queue.channel).max(queue.first_uncommitted);
+        let last = (next..u64::MAX).take_while(|number| queue.bundles.contains_key(number)).last()?;
+        Some((queue.channel, last + 1))
     }
 
     /// Forgets the gateways that have stopped sending. Most likely the leader has committed their bundles after all, and

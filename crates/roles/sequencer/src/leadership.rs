@@ -115,6 +115,7 @@ pub struct Leadership {
     /// The `set_date`s since the last seal. A new leader does not know how many there are, so it seals first.
     unsealed_dates: usize,
     channels: BTreeMap<NodeId, OpenChannel>,
+    is_backed_up: bool,
     /// Subscribers that have an entry which this log had not reached: that entry, and the one appended on hearing so.
     ahead: BTreeMap<NodeId, (LogIndex, LogIndex)>,
 }
@@ -132,6 +133,7 @@ impl Leadership {
             cuts,
             unsealed_dates: UNSEALED_DATES_MAX,
             channels: BTreeMap::new(),
+            is_backed_up: false,
             ahead: BTreeMap::new(),
         }
     }
@@ -200,7 +202,21 @@ impl Leadership {
             self.cuts.iter_mut().for_each(|cut| cut.is_owed = true);
             count += 1;
         }
+        self.is_backed_up = !replica.has_room();
         count
+    }
+
+    /// Whether bundles wait in the inbox for room in the log.
+    pub fn is_backed_up(&self) -> bool {
+        self.is_backed_up
+    }
+
+    /// If bundles of a gateway wait for their commit or for room: its channel, and the number that follows the last of them.
+    pub fn waiting(&self, gateway: NodeId, inbox: &Inbox) -> Option<(Channel, u64)> {
+        let open = self.channels.get(&gateway).filter(|open| !open.uncommitted.is_empty());
+        inbox
+            .in_line(gateway, |channel| self.appended(channel))
+            .or(open.map(|open| (open.channel, open.next)))
     }
 
     /// A channel's bundles are appended once each and in order, and acknowledged in that order.

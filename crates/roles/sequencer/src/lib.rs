@@ -1,7 +1,7 @@
 //! The sequencer: a replicated log of [`Command`]s, and nothing more.
 //!
 //! The leader appends what is proposed, seals a batch every period, and tells a gateway when its bundles are
-//! committed. Nobody depends on the leader, though. Every sequencer keeps late bundles in its `inbox`, relays proposals
+//! committed. Nobody depends on the leader, though. Every sequencer keeps the bundles that it is sent in its `inbox`, relays proposals
 //! to the leader and its answers back, says who leads, pushes the log to its subscribers, and prunes what the archives have released. Before
 //! the log starts cold, `witnesses` holds it to all that was made from it.
 
@@ -171,6 +171,7 @@ impl Sequencer {
                 io.send_each(self.topology.of(Role::Resolver).filter(|&other| other != from), message)
             }
             LogMessage::Committed(news) => io.send(news.channel.gateway, message.into()),
+            LogMessage::Holds(channel, _) => io.send(channel.gateway, message.into()),
             LogMessage::Ping(sent, uptime, testimony) => {
                 self.clocks.tell(from, uptime, io);
                 let keys = &self.halt_keys;
@@ -186,6 +187,7 @@ impl Sequencer {
                     io.uptime(),
                 )?;
                 io.send(from, LogMessage::Pong(sent, self.status(), attestation.map(Box::new)).into());
+                self.tell_what_waits(from, from, io);
             }
             LogMessage::Subscribe { have, limit, rewind } if self.topology.nodes.contains(&from) => {
                 self.subscribers.subscribe(from, have, limit, rewind, io.now());
@@ -218,7 +220,20 @@ impl Sequencer {
             None => self.replica.await_leader(io),
         }
         self.bundles_received += proposal.bundles.len() as u64;
+        let relayed_for = relay.and(proposal.bundles.first()).map(|bundle| bundle.channel.gateway);
         self.inbox.add(proposal, relay.is_some(), io.now());
+        if let Some(gateway) = relayed_for {
+            self.tell_what_waits(gateway, from, io);
+        }
+    }
+
+    /// As the leader, says how far it holds a gateway's bundles, if any of them is yet to be committed.
+    fn tell_what_waits(&self, gateway: NodeId, to: NodeId, io: &mut dyn Io) {
+        if let Some((channel, before)) =
+            self.leadership.as_ref().and_then(|it| it.waiting(gateway, &self.inbox))
+        {
+            io.send(to, LogMessage::Holds(channel, before).into());
+        }
     }
 
     /// The leader, if a proposal from this sender should go on to it. Nothing is relayed twice, so nothing can circle.
@@ -265,11 +280,12 @@ impl Sequencer {
         let outage = self.replica.outage().or(self.attester.outage().map(Into::into));
         let outage = outage.or(doubt.map(|doubt| OutageKind::Clocks(doubt).into()));
         let outage = outage.or(self.disk_watch.is_exhausted().then(|| OutageKind::NoLeader.into()));
+        let is_in_touch = outage.is_none() && !self.replica.is_unheard();
         SequencerStatus {
             term: self.replica.term(),
-            leader: if outage.is_none() { self.replica.leader() } else { None },
+            leader: self.replica.leader().filter(|_| is_in_touch),
             committed: self.replica.committed(),
-            head: if outage.is_none() { self.replica.head() } else { None },
+            head: self.replica.head().filter(|_| is_in_touch),
             pruned: self.replica.pruned(),
             outage,
         }
@@ -341,7 +357,9 @@ impl Node for Sequencer {
         }
         self.track_leadership(io.now())?;
         let grace = if self.leadership.is_some() { self.clocks.stamp_wait_max() } else { Duration::ZERO };
-        self.inbox.expire(io.now(), grace);
+        if !self.leadership.as_ref().is_some_and(Leadership::is_backed_up) {
+            self.inbox.expire(io.now(), grace);
+        }
         self.clocks.follow_roster(self.replica.other_voters());
         self.clocks.advance(self.leadership.is_some(), self.replica.leader().is_some(), io);
         let peers = self.topology.of(Role::Sequencer).filter(|&peer| peer != self.id);

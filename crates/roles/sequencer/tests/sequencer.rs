@@ -737,6 +737,46 @@ fn a_saturated_leader_leaves_the_pushing_to_its_followers_until_its_load_falls()
     assert_eq!(bundles(scene.wait(200)), [0, 1, 2]);
 }
 
+fn held(heard: Vec<(NodeId, LogMessage)>) -> Vec<(NodeId, u64)> {
+    let before =
+        |(from, said)| if let LogMessage::Holds(CHANNEL, it) = said { Some((from, it)) } else { None };
+    heard.into_iter().filter_map(before).collect()
+}
+
+#[test]
+fn the_leader_says_which_bundles_it_holds_while_they_wait_for_their_commit() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let followers = Vec::from_iter(scene.topology.of(Role::Sequencer).filter(|&id| id != leader));
+    followers.iter().for_each(|&id| scene.world.set_paused(id, true));
+    scene.tell(GATEWAY, &proposal(0, [0, 1, 3]));
+    assert_eq!(held(scene.tell(GATEWAY, &ping(None))), [(leader, 2)]);
+    followers.iter().for_each(|&id| scene.world.set_paused(id, false));
+    scene.wait(30);
+    assert_eq!(held(scene.tell(GATEWAY, &ping(None))), []);
+
+    let LogMessage::Propose(relayed) = proposal(2, [2, 3]) else { unreachable!() };
+    scene.world.send(GATEWAY, followers[0], LogMessage::Relay(relayed).into());
+    assert_eq!(held(scene.wait(30)), [(leader, 4), (followers[0], 4)]);
+}
+
+/// The gateway sends each bundle once.
+#[test]
+fn bundles_that_find_the_log_full_wait_for_its_slow_followers() {
+    let mut scene = Scene::new();
+    let leader = scene.leader().unwrap();
+    let followers = Vec::from_iter(scene.topology.of(Role::Sequencer).filter(|&id| id != leader));
+    followers.iter().for_each(|&id| scene.world.set_slow(id, Some(Duration::from_millis(40))));
+    for number in 0..24 {
+        let LogMessage::Propose(mut large) = proposal(0, [number]) else { unreachable!() };
+        large.bundles[0].key_proofs = vec![KeyProof::of("a key"); 1_500_000 / size_of::<KeyProof>()];
+        scene.world.send(GATEWAY, leader, LogMessage::Propose(large).into());
+        scene.wait(1);
+    }
+    let last = acknowledgements(scene.wait(1_000)).pop();
+    assert_eq!(last.map(|(_, news)| news.through), Some(23));
+}
+
 #[test]
 fn a_follower_relays_a_proposal_and_its_acknowledgement() {
     let mut scene = Scene::new();

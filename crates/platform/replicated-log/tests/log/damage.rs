@@ -141,6 +141,7 @@ fn a_lost_file_is_not_filled_with_the_entries_that_it_overruled() {
     // A further term begins a further file.
     cluster.world.set_paused(node(other), true);
     cluster.load_for(400);
+    cluster.until("the leader resigns", |cluster| cluster.host(victim).unwrap().replica.leader().is_none());
     cluster.world.set_paused(node(other), false);
     cluster.load_for(1_000);
     assert!(segments(&cluster, victim).into_iter().max().unwrap() > lost);

@@ -74,3 +74,60 @@ fn a_slow_replica_that_recovers_copies_megabytes_with_each_sync() {
     let bytes_a_sync = 800 * ENTRY_BYTES / (cluster.disks[slow].syncs() - before) as usize;
     assert!(bytes_a_sync > 1_500_000, "{bytes_a_sync}");
 }
+
+/// Neighbours on one disk make both followers stall at once, with no warning.
+#[test]
+fn no_election_comes_of_followers_that_stall_in_a_sync_now_and_then() {
+    let mut cluster = cluster();
+    let [_, one, other] = cluster.ranks();
+    for stall_ms in [70, 100, 250, 600, 1_000].into_iter().cycle().take(20) {
+        let lag = |cluster: &Cluster, index| cluster.host(index).unwrap().lag;
+        let before = [one, other].map(|index| (index, lag(&cluster, index)));
+        for index in [one, other] {
+            cluster
+                .world
+                .call(node(index), |host: &mut Host, _| host.sync_time = Duration::from_millis(stall_ms));
+        }
+        cluster.propose();
+        while before.iter().any(|&(index, before)| lag(&cluster, index) == before) {
+            cluster.world.run_for(Duration::from_micros(10));
+        }
+        for index in [one, other] {
+            cluster.world.call(node(index), |host: &mut Host, _| host.sync_time = Duration::ZERO);
+            cluster.world.set_paused(node(index), true);
+        }
+        cluster.load_for(stall_ms);
+        // A gateway has long told them that work waits, and that is the last thing that they read.
+        [one, other].into_iter().for_each(|index| cluster.world.set_paused(node(index), false));
+        cluster.world.run_for(Duration::from_micros(50));
+        for index in [one, other] {
+            cluster.world.call(node(index), |host: &mut Host, io| host.replica.await_leader(io));
+        }
+        cluster.world.run_for(Duration::from_millis(30));
+        assert!(cluster.load_for(500) < 10);
+    }
+    assert_eq!(cluster.elections(), 1);
+}
+
+/// Whoever led would need one of them.
+#[test]
+fn a_leader_is_not_outranked_for_its_followers_slow_disks() {
+    let mut cluster = cluster();
+    let [_, one, other] = cluster.ranks();
+    for sync_time in [SYNC / 3, SYNC, Duration::ZERO] {
+        [one, other].into_iter().for_each(|index| set_sync_time(&mut cluster, index, sync_time));
+        cluster.load_for(10_000);
+    }
+    assert_eq!(cluster.elections(), 1);
+}
+
+#[test]
+fn a_leader_that_hears_no_quorum_says_so_at_once_and_resigns_once_no_sync_can_explain_it() {
+    let mut cluster = cluster();
+    let [leader] = cluster.ranks();
+    cluster.isolate(&[leader]);
+    cluster.load_for(70);
+    assert!(cluster.host(leader).unwrap().replica.is_unheard());
+    cluster.load_for(1_200);
+    assert_eq!(cluster.host(leader).unwrap().replica.leader(), None);
+}

@@ -144,6 +144,24 @@ fn a_leader_whose_disk_hangs_is_not_healthy() {
     }
 }
 
+/// Only a follower can be excused, and until it is, no other replica can restart.
+#[test]
+fn a_leader_whose_disk_hangs_resigns_though_both_followers_answer() {
+    let (mut cluster, [leader, _], gate) = led_from_a_stalling_disk();
+    let stall = gate.write().unwrap();
+    cluster.load_for(100);
+    cluster.world.run_for(HEALTHY_LAG_MAX);
+    // In its next turn it would wait for its disk, and with it the test's thread.
+    let has_resigned = (0..1_000_000).any(|_| {
+        cluster.world.run_for(Duration::from_micros(5));
+        cluster.host(leader).unwrap().replica.leading().is_none()
+    });
+    assert!(has_resigned, "it leads on");
+    cluster.world.set_paused(node(leader), true);
+    assert!(cluster.load_for(1_000) < 100);
+    drop(stall);
+}
+
 /// On shared machines, reading one file took long enough for the followers to replace their leader.
 #[test]
 fn the_search_for_damage_does_not_read_on_the_replicas_thread() {

@@ -259,15 +259,18 @@ impl<Ticket> Gateway<Ticket> {
 
     fn on_log_message(&mut self, from: NodeId, message: LogMessage, io: &mut dyn Io) {
         let now = io.now();
+        let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
         let status = match message {
             LogMessage::Committed(news) => {
-                let is_from_leader = self.cluster.sequencers.leader.is_some_and(|leader| leader.id == from);
                 if let Some(delay) = self.proposer.on_committed(news, is_from_leader, now) {
                     self.commits.observe(1, delay);
                     self.admission.on_committed(delay);
                     self.stages.on_committed(news.through, now);
                 }
                 return;
+            }
+            LogMessage::Holds(channel, before) => {
+                return self.proposer.on_held(from, is_from_leader, channel, before);
             }
             LogMessage::Pong(sent, status, attestation) => {
                 attestation.into_iter().for_each(|it| self.cluster.on_attestation(*it, now));

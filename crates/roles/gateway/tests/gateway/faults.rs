@@ -149,6 +149,55 @@ fn a_gateway_that_was_cut_off_serves_at_full_speed_as_soon_as_it_says_that_it_is
 }
 
 #[test]
+fn a_gateway_sends_no_copy_of_a_bundle_that_a_slow_leader_holds_but_repeats_one_that_was_lost() {
+    let mut scene = Scene::new(0, 100_000, Settings::default());
+    scene.model.borrow_mut().says_what_it_holds = true;
+    let slow_commits = |is_lossy| {
+        move |_, to: keelhaul_protocol::NodeId, message: &Message| match message {
+            Message::Log(LogMessage::Committed(_))
+            | Message::Results(keelhaul_protocol::results::ResultMessage::Results(_)) => {
+                Delivery::Delay(ms(400))
+            }
+            Message::Log(LogMessage::Propose(it)) if is_lossy && to.index == 0 && !it.bundles.is_empty() => {
+                Delivery::Drop
+            }
+            _ => Delivery::Pass,
+        }
+    };
+    let copies = |scene: &Scene| scene.world.report(gateway(0)).unwrap().metric("bundles_resent_total");
+    scene.world.set_filter(slow_commits(false));
+    for mark in 0..200 {
+        scene.call(0, mark, submission(1, None, [mark]));
+        scene.world.run_for(ms(5));
+    }
+    assert_eq!((0..1_000).flat_map(|_| scene.step()).filter(|(_, reply)| reply.is_ok()).count(), 200);
+    assert_eq!(copies(&scene), 0);
+
+    scene.world.set_filter(slow_commits(true));
+    scene.call(0, 1, submission(1, None, [200]));
+    scene.world.run_for(ms(10));
+    scene.world.set_filter(slow_commits(false));
+    assert!(scene.ask(0, submission(1, None, [201])).is_ok());
+    assert!(copies(&scene) > 0 && scene.model.borrow().marks.iter().copied().eq(0..202));
+}
+
+/// They may be late because the followers are slow.
+#[test]
+fn a_gateway_proposes_bundles_to_no_follower_however_late_they_are() {
+    let mut scene = Scene::new(0, 100_000, Settings::default());
+    scene.world.set_filter(|_, to, message| match message {
+        Message::Log(LogMessage::Propose(proposal)) => {
+            assert!(to.index == 0 || proposal.bundles.is_empty(), "{to} was sent bundles");
+            Delivery::Drop
+        }
+        _ => Delivery::Pass,
+    });
+    scene.call(0, 1, submission(1, None, [1]));
+    scene.world.run_for(ms(2_000));
+    assert!(scene.world.report(gateway(0)).unwrap().metric("bundles_resent_total") > 0);
+}
+
+#[test]
 fn a_heavy_load_gets_through_a_network_that_swaps_messages() {
     let mut scene = Scene::new(0, 200_000, Settings::default());
     scene.world.set_network_conditions(NetworkConditions { jitter: ms(5), ..NetworkConditions::RELIABLE });

@@ -37,6 +37,8 @@ pub struct Model {
     /// Whether the majority is lost just after the next bundle is committed.
     pub is_doomed: bool,
     pub lacks_lease: bool,
+    /// Whether the leader says so with each pong, for tests in which commits are slow.
+    pub says_what_it_holds: bool,
     pub rate: u64,
     /// By how much the work takes longer than the resolvers report, as when machines are shared.
     pub slowdown: f64,
@@ -292,6 +294,13 @@ impl Node for Part {
                 return Ok(());
             }
             Message::Log(LogMessage::Ping(sent, ..)) => {
+                let answers = model.answered.iter().chain(model.queue.iter().map(|(_, answer)| answer));
+                if model.says_what_it_holds
+                    && model.status().leader == Some(self.id)
+                    && let Some(last) = answers.rev().find(|answer| answer.channel.gateway == from)
+                {
+                    io.send(from, LogMessage::Holds(last.channel, last.number + 1).into());
+                }
                 Message::Log(LogMessage::Pong(sent, model.status(), None))
             }
             Message::Results(ResultMessage::Resend { channel, from }) => {
