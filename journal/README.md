@@ -17,6 +17,14 @@ If you read only a few, read these, in this order:
 
 ## All entries
 
+**The repairs of version 0.6**
+
+- [Keeping a close](keeping-a-close.md)
+- [Marks in the ISO 20022 stream](marks-in-the-iso-stream.md)
+- [One rule for CSV](one-rule-for-csv.md)
+- [Searching past removed keys](searching-past-removed-keys.md)
+- [Tests that disturb each other](tests-that-disturb-each-other.md)
+
 **The decisions of version 0.6**
 
 - [A back office tries CSV and references](a-back-office-tries-csv-and-references.md)

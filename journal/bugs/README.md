@@ -4,6 +4,47 @@ Outside checks of 0.3 and 0.5 found most of these, and attempts to break their r
 which test shows it and what the repair cost. Some are mended only in part, or not at all: [the known issues](../../docs/known-issues.md) list those.
 [What the repairs cost](../what-the-repairs-cost.md) has the speed and the formats.
 
+## Found in 0.6
+
+- [Go and Java repeated and dropped lines of a statement that was newest first](clients-newest-first-statement-repeats-lines.md)
+- [A damaged record of a close passed for none](closes-damage-passes-for-no-record.md)
+- [The venue's fails lacked its own reference](closes-lack-the-venues-own-reference.md)
+- [A recovery that lost nothing disowned the fails of earlier days](closes-recovery-disowns-a-record.md)
+- [A day's fails were lost if the archives restarted while the store was away](closes-restart-in-a-store-outage.md)
+- [A rotation during an outage of the store ended the record of every later close](closes-rotation-ends-the-records.md)
+- [A dry run passed a request that was too large](core-dry-run-passes-a-request-that-is-too-large.md)
+- [One dry run stopped both resolvers](core-dry-run-stops-both-resolvers.md)
+- [A second payout stalled a split book](core-second-payout-stalls-a-split-book.md)
+- [An unquoted `1,250.00 €` paid 1.00](csv-amount-with-a-currency-sign-is-paid-short.md)
+- [A file that was still being copied paid 12.00 for 1250.00](csv-cut-file-pays-part-of-an-amount.md)
+- [Reading CSV took time in proportion to the assets](csv-is-slow-with-many-assets.md)
+- [A spreadsheet turned the reference `000417` into 417](csv-references-become-numbers.md)
+- [Payments above the header were dropped, and a title was taken for the header](csv-rows-above-the-header-are-dropped.md)
+- [One stray quote dropped all later rows](csv-stray-quote-swallows-rows.md)
+- [25,000 units of a fund were moved as 25](csv-thousands-are-paid-as-decimals.md)
+- [Answers that `iso20022` wrote again had other names](iso-answers-come-again-under-other-names.md)
+- [`iso20022` confirmed a cancelled instruction with another's settlement](iso-confirms-a-trade-that-took-anothers-place.md)
+- [A resend by a hard link stopped `iso20022`](iso-hard-link-stops-the-inbox.md)
+- [`iso20022` missed an earlier hold, and blamed the other side for the venue's acts](iso-holds-and-the-venue-are-misreported.md)
+- [A message that `iso20022` had rejected was accepted when it was resent](iso-rejected-message-is-accepted-later.md)
+- [After a recovery, a resent sese.023 took another message's entry](iso-resend-claims-the-wrong-entry.md)
+- [A second copy of `iso20022` could end as it took over](iso-second-copy-ends-as-it-takes-over.md)
+- [Slow disks bring copies and elections](log-slow-disks-bring-copies-and-elections.md)
+- [Slow followers take 256 KiB a sync](log-slow-followers-take-256-kib-a-sync.md)
+- [`open-day` showed one bond as unfunded, and left another unpaid](open-day-previews-the-wrong-bond-as-short.md)
+- [A halted venue that had lost its ledger had no way back](recovery-halted-venue-without-its-ledger.md)
+- [An interrupted recovery voided every key](recovery-interrupted-voids-the-keys.md)
+- [`recover --new-ledger` brought replaced secrets back](recovery-new-ledger-revives-replaced-secrets.md)
+- [`recover --new-ledger` refused for ever once a founding ledger had been removed](recovery-new-ledger-waits-for-founders.md)
+- [A second new ledger passed for the first](recovery-second-new-ledger-passes-for-the-first.md)
+- [A recovery from `plan.json` alone wrote no files for the hosts](recovery-writes-no-host-files.md)
+- [`report` deleted the only copy of a day's fails, and its exit code could hide that](report-deletes-a-good-file.md)
+- [A holiday's report had a fail that was not due](report-holiday-has-a-fail-that-was-not-due.md)
+- [`rotate` left the store's old key valid after 1.5 s of SlowDown, and said that the old secrets were gone](rotate-gives-up-at-slowdown.md)
+- [A used-up pledge stopped the repeat of its `capture`](submit-lookup-stands-before-a-repeat.md)
+- [The venue's key paid a broker's CSV file a second time](submit-venues-key-pays-a-brokers-csv-again.md)
+- [A node of aaf7d2d3 was not refused by its successor](upgrade-forgotten-node-is-not-refused.md)
+
 ## The log and the clocks
 
 - [An id that was called `expired` could be applied after a recovery with slow clocks](log-expired-in-a-gap-then-applied.md)
@@ -408,7 +449,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A late receipt passed once the log was pruned beyond it](log-late-receipt-passes-once-the-log-is-pruned.md)
 - [A leader keeps resigning beside a slower disk](log-leader-keeps-resigning-beside-a-slower-disk.md)
 - [A leader misjudges slow and hung disks](log-leader-misjudges-slow-and-hung-disks.md)
-- [A leader with a hung disk is never excused (open)](log-leader-with-a-hung-disk-is-never-excused.md)
+- [A leader with a hung disk is never excused](log-leader-with-a-hung-disk-is-never-excused.md)
 - [A replica that is taken off the list rejoins for ever, and fills the disks](log-leaver-rejoins-for-ever-and-fills-disks.md)
 - [A log waits though a majority is up (open)](log-majority-waits-for-the-third.md)
 - [A venue that was bootstrapped from a copy of its plan cannot be resized](log-no-resizing-after-bootstrap-elsewhere.md)

@@ -123,10 +123,10 @@ fn a_node_of_another_release_is_refused_and_told_apart() {
 
 #[test]
 fn the_wire_version_is_raised_whenever_a_message_changes() {
-    let messages = blake3::hash(include_bytes!("../../../../../tests/golden/messages.schema")).to_hex();
-    assert_eq!(
-        (WIRE_VERSION, &messages[..8]),
-        (11, "4460c1ae"),
-        "raise the version, and then note both here"
+    let schemas = concat!(
+        include_str!("../../../../../tests/golden/messages.schema"),
+        include_str!("../../../../../tests/golden/consensus.schema")
     );
+    let hash = blake3::hash(schemas.as_bytes()).to_hex();
+    assert_eq!((WIRE_VERSION, &hash[..8]), (11, "554f2316"), "raise the version, and then note both here");
 }

@@ -1,0 +1,25 @@
+# Tests that disturb each other
+
+**The problem.** CI refused two of four submissions, each for one test, and a different one failed nearly every time. An independent review, by a model, read the tests for classes of cause. Only the first row below was reproduced. The others are mechanisms that were read, and which failure each one caused is not known.
+
+| cause | change | instead of |
+|---|---|---|
+| A true bug: [a copy of `iso20022` ended](bugs/iso-second-copy-ends-as-it-takes-over.md), 3 times in 9 on busy cores | fixed | |
+| Every venue kept its background work to the last quarter of the cores, at a low priority, and CI runs some twenty at once. | The venue's id chooses the quarter. | No confinement in tests, which would leave it untested. |
+| Tests ran Maven, Go, npm and pip against the network, three Mavens at once on one repository. | `tools/fetch-packages` fills the caches first, and every test on real processes has a network of its own, so none can download. | Each tool's offline flag alone, which a new test can forget. |
+| The browser ignored a failed navigation, threw Chromium's log away, and did not check its clicks. It shared the host's network, whose changes abort a load. | It fails at once with the cause, has its own network, and counts as three cores. | |
+| Three tests judge a real deadline in the shared queue, and one ran a real clock at niceness 19. | The three run alone at the end, with the same limits. The fourth has the usual priority. | |
+| Twelve property tests drew new cases in each run. | `.cargo/config.toml` gives them all a seed. | A seed in each, which a thirteenth would lack. |
+| Set-up failed if another program held apt's lock. | It waits. | |
+
+Two things went wrong on the way. The generated Go client needs a package only if the description has a `oneOf`, so an empty description fetched too little. And Java's gRPC prints a warning on a machine without a network card, which broke the guide's expected output, so each test's network has one that leads nowhere.
+
+## Two failures on simulated time
+
+`a_gateway_that_awaits_the_backup…` and `a_bad_sector_beyond_the_tables_end…` each failed once, in a run whose log is gone.
+
+SIMULATED
+
+## Not done
+
+Hash maps in simulated roles still have random seeds. The scenario `majority_back_without_the_third` does not assert its precondition.
