@@ -39,7 +39,25 @@ On leases it is a far read, also for a revoked authority and in a copied block. 
 ## A dry run's limit
 
 Its work besides rules was guessed from the accounts that it names, so a `pay_holders` of one account counted as one, though it may remove 32 rows. The overlay now counts every read, seek and write.
-As with rules, a dry run is cut short only by much work *and* much time, so a pause of the machine refuses nobody.
 
-Each pass also repeated all that work for 0.5 ms more of rules, and nothing counted the repeats. Counting them against one limit would have refused long honest dry runs.
-So a pass may now spend as much on rules as on the rest, which makes the passes few, and those that are thrown away have a limit of their own. The longest pass can be twice as long for it.
+Each pass also repeated all that work for 0.5 ms more of rules. A pass may now spend as much on rules as on the rest, up to 20 ms, which makes the passes few.
+
+| limit on the other work | what came of it |
+|---|---|
+| 20,000,000 and 20 ms for a pass, and as much for all passes that are thrown away | Built first, and [wrong](bugs/core-dry-run-within-its-limits-is-refused.md). The guess was that few passes would never reach the second limit. But the work thrown away is about the rules' cost, and other brokers can add passes. |
+| the first of those alone, with `fits` by count | Not built. It would refuse 24,000 transfers during an event, or not, by the machine's speed. |
+| none | Not built. 8,000 `pay_holders` that collect garbage would hold the thread for about 0.4 s: 5,137 took 0.22 to 0.26 s. |
+| **100,000,000 for a pass, by count alone** | Chosen. It is the least round number above the dearest transfers that were measured. |
+
+One pass, in a development build on three shared cores:
+
+| dry run | work | time |
+|---|--:|--:|
+| 7,900 trades | 3,200,000 | 5 to 12 ms |
+| 8,000 trades during an event | 12,200,000 | 11 to 16 ms |
+| 8,000 `pay_holders` of one account | 25,600,000 | 13 to 25 ms |
+| 24,000 trades in groups, during an event | 36,500,000 | 38 to 50 ms |
+| 40 `issue`s of 1,000 accounts, during an event | 40,000,000 | 18 to 27 ms |
+| 24,992 transfers that each join two paid ranges | 87,000,000 | 97 ms |
+
+Nothing limits the number of passes but the rules' own limit and the read's deadline. Execution goes on between them, each is charged to its reader, and a broker's wait while its gateway is short of time.

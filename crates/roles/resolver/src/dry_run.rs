@@ -5,14 +5,14 @@
 //! of earlier passes where they still hold, and runs a little more of the rules. The first to reach the end is the answer.
 //! A dear call goes on meanwhile, on the `sideline`.
 //!
-//! Work is counted in units of a rule's cost. A dry run is cut short once it has taken both much processor time and much
-//! work. Time alone would blame it for a pause of the machine, so no clock has a say in its work.
-//! That limit holds for each of three things: its rules, the present pass, and the passes that were thrown away.
+//! Work is counted in units of a rule's cost. A dry run is cut short once its rules have taken both much processor time and
+//! much work, or once a pass has done much other work. The clock can only let it go further, so it is never blamed for a
+//! pause of the machine. One that is cut short gives only as many results as it would get whatever the clock says.
 
 mod fair_queue;
 mod sideline;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{
     BrokerId, InstructionId, Operation, Packed, RuleId, Rules, Shortfall, Status, Transaction, View, answer,
@@ -30,8 +30,10 @@ use crate::overlay::Overlay;
 /// The limit on what is [`Spent`].
 const TIME_MAX: Duration = Duration::from_millis(20);
 const WORK_MAX: u64 = 2 * COST_MAX as u64;
+/// The limit on a pass's work on its overlay, without its rules' reads. 25,000 transfers that each join paid ranges stay below it.
+const OVERLAY_WORK_MAX: u64 = 100_000_000;
 /// A pass begins no call after its rules have taken this long, or as many units of work as this has nanoseconds.
-/// Its rules may also take as much as the rest of it has, or a long dry run would be repeated for every few calls.
+/// Its rules may also take as much as the rest of it has, up to `TIME_MAX`, or a long dry run would be repeated for every few calls.
 const PASS_TIME: Duration = Duration::from_micros(500);
 /// That is doubled up to so many times, whenever a pass gets no further because the earlier verdicts have gone stale.
 const DOUBLINGS_MAX: u32 = 3;
@@ -48,7 +50,7 @@ const FAILURE_WORK: u64 = 10_000;
 type Call = (ModuleHash, Arguments);
 type Answers = Vec<(HostCall, i64)>;
 
-/// What some part of a dry run has taken.
+/// What a dry run's rules have taken.
 #[derive(Clone, Copy, Default)]
 struct Spent {
     work: u64,
@@ -88,6 +90,7 @@ struct Remembered {
     call: Call,
     answers: Answers,
     verdict: Verdict,
+    work: u64,
 }
 
 /// What one dry run's rules have done so far.
@@ -118,6 +121,16 @@ impl RuleWork {
     /// Whether a pass would only wait for the sideline again.
     pub fn is_blocked(&mut self) -> bool {
         self.is_waiting && self.side_call.as_mut().is_some_and(|(_, call)| !call.has_news())
+    }
+
+    /// The place of the first transaction with a call that only the clock has allowed.
+    fn first_past_work_max(&self) -> Option<usize> {
+        let mut before = 0;
+        self.calls.iter().find_map(|(&(place, _), known)| {
+            let is_past = before > WORK_MAX;
+            before += known.work;
+            is_past.then_some(place)
+        })
     }
 
     fn await_side_call(&mut self, view: &impl View, time: Duration) -> Option<(Ending, Answers)> {
@@ -176,7 +189,7 @@ impl<'a> MeteredRules<'a> {
         view: &impl View,
     ) -> Option<(Ending, Answers)> {
         let (call, done) = ((module.hash(), *arguments), &mut *self.done);
-        let more_time = Duration::from_nanos(self.other_work);
+        let more_time = Duration::from_nanos(self.other_work).min(TIME_MAX);
         if done.side_call.as_ref().is_some_and(|(under_way, _)| *under_way == call) {
             return done.await_side_call(view, PASS_TIME + more_time);
         }
@@ -210,6 +223,10 @@ impl<'a> MeteredRules<'a> {
 
 impl<V: View> Rules<V> for MeteredRules<'_> {
     fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
+        // A transaction may go on calling, but that takes the pass no further.
+        if self.is_cut_short {
+            return Run::ABANDONED.verdict;
+        }
         let module = view.rule(rule).expect("an asset's rule is installed");
         let (place, call) = (self.next_call, (module.hash(), *arguments));
         self.next_call.1 += 1;
@@ -219,11 +236,9 @@ impl<V: View> Rules<V> for MeteredRules<'_> {
         if let Some(known) = self.done.calls.get(&place).filter(holds) {
             return known.verdict;
         }
-        if !self.is_cut_short
-            && let Some((Ending { verdict, work, time }, answers)) = self.make(rule, module, arguments, view)
-        {
+        if let Some((Ending { verdict, work, time }, answers)) = self.make(rule, module, arguments, view) {
             self.done.spent.add(work, time);
-            self.done.calls.insert(place, Remembered { call, answers, verdict });
+            self.done.calls.insert(place, Remembered { call, answers, verdict, work });
             if holds(&&self.done.calls[&place]) {
                 return verdict;
             }
@@ -233,16 +248,32 @@ impl<V: View> Rules<V> for MeteredRules<'_> {
     }
 }
 
+/// Tells the work of rules' reads from the rest. Their cost has paid for those, and a pass repeats only some of them.
+struct OverlayRules<'a> {
+    metered: MeteredRules<'a>,
+    meter: Rc<Cell<u64>>,
+    read_work: u64,
+}
+
+impl<V: View> Rules<V> for OverlayRules<'_> {
+    fn verdict(&mut self, rule: RuleId, arguments: &Arguments, view: &V) -> Verdict {
+        let before = self.meter.get();
+        let verdict = self.metered.verdict(rule, arguments, view);
+        self.read_work += self.meter.get() - before;
+        verdict
+    }
+}
+
 /// A dry run that is under way.
 pub(crate) struct DryRun {
+    /// How many transactions it was sent with.
+    sent: usize,
     /// As many of the first ones as may be tried.
     transactions: Vec<Transaction>,
     wants_legs: bool,
     pub rules: RuleWork,
     /// The furthest call that any pass has come to.
     furthest: (usize, usize),
-    /// What the passes that did not reach the end have taken.
-    thrown_away: Spent,
 }
 
 impl DryRun {
@@ -256,16 +287,10 @@ impl DryRun {
             transactions.extend(is_allowed.then_some(transaction));
             is_allowed && work < WORK_MAX && transactions.len() < REQUEST_TRANSACTIONS_MAX
         });
-        Self {
-            transactions,
-            wants_legs,
-            rules: RuleWork::of(broker),
-            furthest: (0, 0),
-            thrown_away: Spent::default(),
-        }
+        Self { sent: packed.len(), transactions, wants_legs, rules: RuleWork::of(broker), furthest: (0, 0) }
     }
 
-    /// Makes one pass. If no other is to follow, it gives what the first transactions would come to.
+    /// Makes one pass. If no other is to follow, it gives what the transactions would come to, or the first that fit.
     pub fn pass(
         &mut self,
         exact: &State,
@@ -273,25 +298,24 @@ impl DryRun {
         sideline: Option<&Sideline>,
         io: &dyn Io,
     ) -> Option<Vec<Rehearsed>> {
-        let (mut view, began) = (Overlay::new(exact), io.processor_time());
-        let time = || io.processor_time() - began;
-        let mut rules = MeteredRules::new(exact, runner, sideline, &mut self.rules, io);
-        let mut found = Vec::new();
+        let metered = MeteredRules::new(exact, runner, sideline, &mut self.rules, io);
+        let (mut view, mut found) = (Overlay::new(exact), Vec::new());
+        let mut rules = OverlayRules { metered, meter: view.meter(), read_work: 0 };
         for (place, transaction) in self.transactions.iter().enumerate() {
-            // Reading the clock takes as long as a transfer, so the work is asked first.
-            let is_too_much = view.work() > WORK_MAX && time() > TIME_MAX;
+            let is_too_much = view.work() - rules.read_work > OVERLAY_WORK_MAX;
             if is_too_much || transaction.check_level(view.feature_level()).is_err() {
                 break;
             }
-            (rules.next_call, rules.other_work) = ((place, 0), view.work());
+            (rules.metered.next_call, rules.metered.other_work) = ((place, 0), view.work());
             let (outcome, detail) = execute_in_detail(transaction, &mut view, &mut rules);
-            if rules.is_cut_short {
-                let reached = rules.next_call;
+            if rules.metered.is_cut_short {
+                let reached = rules.metered.next_call;
                 self.rules.doublings += u32::from(reached <= self.furthest && !self.rules.is_waiting);
                 self.furthest = self.furthest.max(reached);
-                self.thrown_away.add(view.work(), time());
-                let is_too_much = self.rules.spent.is_too_much() || self.thrown_away.is_too_much();
-                return (is_too_much || self.rules.doublings > DOUBLINGS_MAX).then_some(found);
+                if self.rules.spent.is_too_much() || self.rules.doublings > DOUBLINGS_MAX {
+                    break;
+                }
+                return None;
             }
             let mut legs = Vec::new();
             if self.wants_legs {
@@ -299,6 +323,9 @@ impl DryRun {
                 for_each_leg(transaction, outcome, detail.as_ref(), terms, |leg| legs.push(leg));
             }
             found.push(Rehearsed { outcome, reason: detail.and_then(|detail| detail.reason()), legs });
+        }
+        if found.len() < self.sent {
+            found.truncate(self.rules.first_past_work_max().unwrap_or(usize::MAX));
         }
         Some(found)
     }

@@ -1,6 +1,6 @@
 //! The exact state, with changes on top that have not happened, for a dry run.
 
-use std::{cell::Cell, collections::BTreeMap, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc};
 
 use keelhaul_clearing::{
     Account, AccountId, Amount, Asset, AssetId, Authority, BrokerId, Date, FeatureLevel, Leg, RowKey,
@@ -37,17 +37,22 @@ struct Changes {
 pub(crate) struct Overlay<'a> {
     exact: &'a State,
     changes: Changes,
-    work: Cell<u64>,
+    work: Rc<Cell<u64>>,
 }
 
 impl<'a> Overlay<'a> {
     pub fn new(exact: &'a State) -> Self {
-        Self { exact, changes: Changes::default(), work: Cell::new(0) }
+        Self { exact, changes: Changes::default(), work: Rc::default() }
     }
 
     /// What its reads and writes have taken so far, in units of a rule's cost.
     pub fn work(&self) -> u64 {
         self.work.get()
+    }
+
+    /// That count, for reading while a transaction has the overlay.
+    pub fn meter(&self) -> Rc<Cell<u64>> {
+        self.work.clone()
     }
 
     fn count(&self, work: u64) {

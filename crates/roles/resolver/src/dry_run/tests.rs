@@ -136,16 +136,50 @@ impl Io for Timeless {
     }
 }
 
+/// How many of these transactions get results.
+fn count_answered(serial: &Serial, request: &[Transaction], io: &dyn Io) -> usize {
+    let (mut run, mut runner) =
+        (DryRun::new(BrokerId::VENUE, &request.iter().collect(), false), Runner::new());
+    (0..1_000).find_map(|_| run.pass(serial.state(), &mut runner, None, io)).unwrap().len()
+}
+
 #[test]
-fn a_dry_run_without_rules_is_cut_short_by_much_work_that_takes_much_time() {
-    let tried = |size, io: &dyn Io| {
-        let (serial, request) = growth::payments_collect_garbage(size, growth::Order::Ascending);
-        let mut run = DryRun::new(BrokerId::VENUE, &request.iter().collect(), false);
-        run.pass(serial.state(), &mut Runner::new(), None, io).unwrap().len()
-    };
-    assert_eq!((tried(2_000, &Timeless), tried(100, &Pausing::default())), (2_000, 100));
-    let count = tried(2_000, &Pausing::default());
-    assert!((100..1_000).contains(&count), "{count} were tried");
+fn much_work_without_rules_cuts_a_dry_run_short_at_one_place_whatever_the_clock_says() {
+    let (serial, request) = growth::payments_collect_garbage(8_000, growth::Order::Ascending);
+    let fits = count_answered(&serial, &request, &Timeless);
+    assert!((1_000..6_000).contains(&fits), "{fits} were tried");
+    assert_eq!(count_answered(&serial, &request, &Pausing::default()), fits);
+    assert_eq!(count_answered(&serial, &request[..fits], &Pausing::default()), fits);
+}
+
+#[test]
+fn a_slow_machine_answers_a_dry_run_of_50_000_accounts_during_an_event() {
+    let (serial, request) = growth::transfers_join_ranges(6_248, growth::Order::Descending);
+    assert_eq!(count_answered(&serial, &request, &Pausing::default()), request.len());
+}
+
+/// A machine on which each call takes a millisecond.
+#[derive(Default)]
+struct Steady(Cell<Time>);
+
+impl Io for Steady {
+    fn now(&self) -> Time {
+        self.0.replace(self.0.get() + Duration::from_millis(1))
+    }
+
+    fn send(&mut self, _: NodeId, _: Message) {}
+
+    fn random(&mut self) -> u64 {
+        0
+    }
+}
+
+#[test]
+fn the_calls_that_fit_on_a_quick_machine_fit_on_a_slow_one() {
+    let (serial, request) = (venue(), vec![call(READS); 30]);
+    assert_eq!(count_answered(&serial, &request[..10], &Steady::default()), 10);
+    let fits = count_answered(&serial, &request, &Steady::default());
+    assert_eq!((fits, count_answered(&serial, &request[..fits], &Pausing::default())), (3, 3));
 }
 
 /// So many groups of 16 payments in cash, and then calls with this quantity.
@@ -166,10 +200,38 @@ fn a_long_dry_run_is_not_repeated_for_every_few_calls() {
 }
 
 #[test]
-fn passes_that_are_thrown_away_count_against_a_dry_run() {
+fn calls_after_many_payments_are_answered_however_many_passes_they_take() {
+    let ((serial, mut run), mut runner) = (payments_then_calls(1_000, RETURNS, 40), Runner::new());
+    let io = Pausing::default();
+    let found = (0..100).find_map(|_| run.pass(serial.state(), &mut runner, None, &io));
+    assert_eq!(found.map(|found| found.len()), Some(1_040));
+}
+
+#[test]
+fn passes_that_wait_for_anothers_call_do_not_count_against_a_dry_run() {
     let ((serial, mut run), sideline) = (payments_then_calls(1_000, READS, 1), Sideline::default());
-    let (_obstacle, mut runner, io) =
-        (obstruct(&sideline, serial.state()), Runner::new(), Pausing::default());
-    let found = (0..20).find_map(|_| run.pass(serial.state(), &mut runner, Some(&sideline), &io));
-    assert_eq!(found.map(|found| found.len()), Some(1_000));
+    let (obstacle, mut runner, io) = (obstruct(&sideline, serial.state()), Runner::new(), Pausing::default());
+    let mut pass = || run.pass(serial.state(), &mut runner, Some(&sideline), &io);
+    assert!((0..20).all(|_| pass().is_none()));
+    drop(obstacle);
+    assert_eq!(std::iter::repeat_with(pass).flatten().next().unwrap().len(), 1_001);
+}
+
+#[test]
+fn a_rules_reads_are_not_counted_as_other_work() {
+    let (serial, mut runner, mut done) = (venue(), Runner::new(), RuleWork::default());
+    let view = Overlay::new(serial.state());
+    let metered = MeteredRules::new(serial.state(), &mut runner, None, &mut done, &Timeless);
+    let mut rules = OverlayRules { metered, meter: view.meter(), read_work: 0 };
+    rules.verdict(RuleId(1), &DEAR_ARGUMENTS, &view);
+    assert!(view.work() > 0);
+    assert_eq!(rules.read_work, view.work());
+}
+
+#[test]
+fn calls_after_the_one_that_ends_a_pass_do_not_count_as_reached() {
+    let (serial, mut runner, mut done) = (venue(), Runner::new(), RuleWork::default());
+    let mut rules = MeteredRules::new(serial.state(), &mut runner, None, &mut done, &Timeless);
+    (0..5).for_each(|_| _ = rules.verdict(RuleId(1), &DEAR_ARGUMENTS, serial.state()));
+    assert_eq!(rules.next_call, (0, 2));
 }

@@ -66,7 +66,7 @@ fn paying(ranges: u32) -> Serial {
     serial
 }
 
-fn transfers_join_ranges(size: u32, order: Order) -> Scene {
+pub(crate) fn transfers_join_ranges(size: u32, order: Order) -> Scene {
     let gifts = order.every_other(FIRST + 1, 4 * size);
     let gifts = Vec::from_iter(
         gifts.map(|to| format!(r#"{{"op":"transfer","from":1,"to":{to},"asset":2,"amount":1}}"#)),

@@ -28,8 +28,10 @@ pub async fn dry_run(
     let (count, service) = (transactions.len(), service.with_permit(broker, WORK).await?);
     let found = service.read(Read::DryRun(transactions, wants_legs), None).await?.1.unwrap_dry_run();
     if found.len() < count {
-        let message =
-            format!("a dry run may take about 20 ms, in which {} of these transactions fit", found.len());
+        let message = format!(
+            "this is too much work for a dry run, in which {} of these transactions fit",
+            found.len()
+        );
         return Err(Code::TooLarge.because(message).with_fits(found.len() as u32));
     }
     memory.add(ITEM_BYTES * found.iter().map(|it| it.legs.len()).sum::<usize>())?;
