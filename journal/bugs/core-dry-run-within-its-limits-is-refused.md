@@ -24,3 +24,4 @@ and `the_calls_that_fit_on_a_quick_machine_fit_on_a_slow_one`.
 
 **The planted bugs.** The earlier fix had also rewritten `miss-a-new-paid-range` and `keep-a-leased-authority` to leave out an insertion, which hid a key that was removed and put back as well.
 Each now changes the search instead, so that it misses only keys that the state lacks.
+The swarm catches both. With the first, a panic on a worker thread sometimes aborts the test before it is named as failed: 3 of 60 runs of level 2. The search then says UNDECIDED.
