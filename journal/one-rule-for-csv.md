@@ -19,7 +19,23 @@ Only the last in each row was built. The others fail on a case, so they have no 
 | Is a line above the header a title? | Refuse one with several cells: `Exported,2027-01-14` is a title. | Refuse it if it could be a row |
 | May a cell have line breaks? | Never: addresses and wrapped headings have them. | Unless two of its lines could be rows |
 
-The shape of halves is the one judgement that is left. `500,4711` and `500,3 months rent` are two cells, and `500,17` and `500,12 chairs` are refused, since a word could be a currency.
+The shape of halves is the one judgement that is left. `500,4711`, `500,17/2027` and `500,4 January 2027` are two cells.
+
+## Refusals that stay
+
+An independent test, by a model, called these ordinary. Each has a second reading, in which accepting it loses money or a day.
+
+| refused | its twin |
+|---|---|
+| `500,123 Main Street,Rent`, `500,3 months rent` | `1,250 US dollars,INV-17` and `12,5 euros net` in a short row. Counting the words was tried, and [paid short](bugs/csv-split-amount-is-still-paid-short.md). |
+| `500,27A`, `500,100-A`, `500,1st`, `500,5%` | `12,50F`, `1,250-EUR`, `1,5m`, `99,5%`. Only a list of all that people write after a number could tell them apart. |
+| `500, 17` | `12, 50`, typed with a space |
+| `500;2027.01` in a row that is shorter than the header | `12;50.00`, with a stray delimiter |
+| The titles `Order, Monday` and `Transfer,2027-01-04` | A row whose other cells are wrong or missing |
+| The title `Bank,OP` | A header with a wrong column. Looking further for a better one [dropped rows](bugs/csv-rows-before-a-second-header-are-dropped.md). |
+| The title `As of 4 January` in a calendar's column `closed` | `Friday 26 March` |
+
+A row's length decides nothing between commas, since a short row that spills is as long as a full one. Quotes or `.00` on the amount settle each of the first four.
 
 ## What was tried on it
 

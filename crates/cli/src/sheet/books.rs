@@ -17,10 +17,15 @@ pub type Books = BTreeMap<(AccountId, AssetId), u64>;
 
 /// Reads the columns `account`, `asset` and `amount`. Others are ignored.
 pub fn read_books(file: impl Read, names: &Names) -> anyhow::Result<Books> {
+    // One wrong name does not make a row a title.
     let could_be_row = |fields: Fields<'_>| {
+        let cells = ["account", "asset", "amount"].map(|it| fields.get(it));
+        let [Some(account), Some(asset), Some(_)] = cells else { return false };
+        names.accounts.find(account).is_ok() || names.assets.find(asset).is_ok()
+    };
+    let is_valid = |fields: Fields<'_>| {
         fields.get("account").is_some_and(|it| names.accounts.find(it).is_ok())
             && fields.get("asset").is_some_and(|it| names.assets.find(it).is_ok())
-            && fields.get("amount").is_some()
     };
     let required = &["account", "asset", "amount"];
     let mut rows =
@@ -37,7 +42,7 @@ pub fn read_books(file: impl Read, names: &Names) -> anyhow::Result<Books> {
         let amount = amount.with_context(|| rows.describe("amount"))?;
         rows.ensure_no_spill(
             |column, cells| column == "amount" && unit().is_ok_and(|unit| cells.could_be_halves(unit)),
-            could_be_row,
+            is_valid,
         )?;
         rows.ensure_whole(|column, begun| match column {
             "account" => names.accounts.could_change(begun),

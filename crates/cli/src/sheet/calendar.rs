@@ -7,8 +7,7 @@ use chrono::{Datelike, NaiveDate, Weekday};
 use keelhaul_clearing::Date;
 
 use super::{
-    cells::could_be_value,
-    dates::{self, date, looks_like_date},
+    dates::{self, could_be_date, date, looks_like_date},
     fields::Fields,
     header::Layout,
     rows::Rows,
@@ -27,7 +26,7 @@ impl Calendar {
     pub fn read(file: impl Read) -> anyhow::Result<Self> {
         let could_be_row = Box::new(|fields: Fields<'_>| {
             fields.get(COLUMN).is_some_and(|it| {
-                looks_like_date(it) || it.parse::<Weekday>().is_ok() || it.eq_ignore_ascii_case(NO_WEEKEND)
+                could_be_date(it) || names_weekday(it) || it.eq_ignore_ascii_case(NO_WEEKEND)
             })
         });
         let layout = Layout { required: &[COLUMN], allows: |_| true, could_be_row };
@@ -40,7 +39,7 @@ impl Calendar {
             // A holiday may be named `1 May`, but that beside a weekday means that the weekday is not the day.
             let is_day = |cell: &str| {
                 looks_like_date(cell)
-                    || weekday.is_some() && (cell.parse::<Weekday>().is_ok() || could_be_value(cell))
+                    || weekday.is_some() && (cell.parse::<Weekday>().is_ok() || could_be_date(cell))
             };
             if let Some((other, _)) = rows.cells().find(|&(name, cell)| name != COLUMN && is_day(cell)) {
                 bail!("{}: give each day a row of its own, under `{COLUMN}`", rows.describe(other));
@@ -87,6 +86,12 @@ impl Calendar {
     }
 }
 
+/// As `Sat.`, `Saturdays` and `Good Friday` do.
+fn names_weekday(cell: &str) -> bool {
+    let is_weekday = |word: &str| word.trim_end_matches(['s', 'S']).parse::<Weekday>().is_ok();
+    cell.split(|it: char| !it.is_alphabetic()).any(is_weekday)
+}
+
 fn naive(date: Date) -> NaiveDate {
     NaiveDate::from_epoch_days(date.0.cast_signed()).expect("a date lies before 2200")
 }
@@ -97,7 +102,7 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
     let day = |text: &str| text.parse::<Date>().unwrap();
     for text in [
         "closed,name\nSaturday\nSunday\n2027-03-26,Good Friday\n2027-03-29,Easter Monday",
-        "Closed,Alder Exchange\rAs of,2027-01-04\rClosed;Name\rSat\rSun\r2027-03-26;\"Good Friday\n(1 May)\"\r2027-03-29",
+        "Alder Exchange 2027\rAs of;2027-01-04\rClosed;Name\rSat\rSun\r2027-05-01;1 May\r2027-03-26;\"Good Friday\n(Easter)\"\r2027-03-29",
         "\u{feff}Holidays;;\r\n\r\nName;Closed;Day\r\n;SAT;\r\n;sun;\r\n;;\r\nGood Friday;26.03.2027;Friday\r\n;29-Mar-2027;",
     ] {
         let calendar = read(text).unwrap();
@@ -116,6 +121,11 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
         ("closed,name\nSunday\n2027-03-26,\"Good Friday\n2027-03-29,Easter Monday\n", "cell B3"),
         ("closed,name\nSunday\n2027-03-26,\"Good Friday\n2027-03-29,Easter Monday\"\n", "cell B3"),
         ("2027-03-26,Good Friday\nclosed,name\nSunday\n", "cell A1"),
+        ("closed,name\n26-Mar-27,Good Friday\nclosed,name\nSunday\n", "cell A2"),
+        ("Saturdays\nclosed\nSunday\n", "cell A1"),
+        ("closed,name\nSunday\nFriday, 26. März\n", "cell B3"),
+        ("closed,until\nSunday\n2027-12-24,31-Dec-27\n", "cell B3"),
+        ("closed,until\nSunday\n2027-12-24,31. Dezember 2027\n", "cell B3"),
         ("closed\nSunday\n2027-03-2", "add a line end"),
         ("closed\n2027-03-26", "no weekend"),
         ("2027-03-26", "no header"),

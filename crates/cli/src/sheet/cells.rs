@@ -34,7 +34,7 @@ fn could_be_formula(text: &str) -> bool {
 }
 
 /// Whether a spreadsheet could take it for a number, a date or a time, and so save it changed. `417` comes back as it is.
-pub fn could_be_value(text: &str) -> bool {
+fn could_be_value(text: &str) -> bool {
     if text.bytes().all(|it| it.is_ascii_digit()) {
         return text.len() > KEPT_DIGITS_MAX || (text.len() > 1 && text.starts_with('0'));
     }
@@ -54,7 +54,7 @@ pub fn could_be_value(text: &str) -> bool {
 
 /// Whether a spreadsheet could run or change it, or [`unguarded`] would.
 fn needs_guard(cell: &str) -> bool {
-    let rest = cell.trim_start_matches(|it: char| it == '\'' || it.is_whitespace());
+    let rest = cell.trim_start_matches(|it: char| it == '\'' || it.is_whitespace()).trim_end();
     could_be_formula(rest)
         || could_be_value(rest)
         || ["true", "false"].iter().any(|it| rest.eq_ignore_ascii_case(it))
@@ -126,10 +126,9 @@ impl Columns {
 #[test]
 fn text_stays_text_and_is_read_back() {
     let written = |column, cell| {
-        let (mut row, mut record) = (Vec::new(), super::records::Record::default());
+        let mut row = Vec::new();
         Columns::new(&[column]).write_row(&mut row, [cell]).unwrap();
-        super::records::Records::new(&row[..], b',').read(&mut record).unwrap();
-        assert_eq!(unguarded(record.cell(0)), cell);
+        assert_eq!(read_by_another(&row).concat(), cell);
         String::from_utf8(row).unwrap().trim_end().to_owned()
     };
     let formulas = ["=1+1", "@a", "-2+3", "+1", "'=a", "-0012", "-12.50"];
@@ -155,4 +154,24 @@ fn text_stays_text_and_is_read_back() {
     assert_eq!([written("memo", "a,\"b\""), written("memo", "a;b")], ["\"a,\"\"b\"\"\"", "\"a;b\""]);
     assert_eq!([written("amount", "-12.50"), written("date", "2027-01-04")], ["-12.50", "2027-01-04"]);
     assert_eq!(written("amount", "-5 smallest units"), "'-5 smallest units");
+}
+
+#[test]
+fn a_row_of_several_cells_is_read_back_by_another_reader() {
+    let cells =
+        ["=1+1", "@a", "-2+3", "+1", "'=a", "'tis", "-12.50", "a,\"b\"", "a;b", "500", "0", "417 ", ""];
+    let mut columns = ["memo"; 13];
+    (columns[6], columns[9]) = ("amount", "amount");
+    let mut row = Vec::new();
+    Columns::new(&columns).write_row(&mut row, cells).unwrap();
+    assert_eq!(
+        str::from_utf8(&row).unwrap(),
+        "'=1+1,'@a,'-2+3,'+1,''=a,'tis,-12.50,\"a,\"\"b\"\"\",\"a;b\",\"500\",0,417 ,\n"
+    );
+    assert_eq!(read_by_another(&row), cells);
+}
+
+#[cfg(test)]
+fn read_by_another(row: &[u8]) -> Vec<String> {
+    csv::Reader::from_reader(row).headers().unwrap().iter().map(|it| unguarded(it).to_owned()).collect()
 }

@@ -22,9 +22,23 @@ pub fn could_grow(begun: Begun<'_>) -> bool {
         .any(|longer| date(cell).ok() != Some(longer))
 }
 
-/// Whether it is a date in any order, such as `03/26/27`, even one that [`date`] refuses.
+/// Whether it could name a day in any form or language. Each has a number that is no year.
+pub fn could_be_date(cell: &str) -> bool {
+    !numbers(cell).all(is_year)
+}
+
+/// Whether it has a day and a year, as `03/26/27`, `26-Mar-27` and `26. März 2027` have, even if [`date`] refuses it.
 pub fn looks_like_date(cell: &str) -> bool {
     let is_number = |part: &str| (1..=4).contains(&part.len()) && part.bytes().all(|it| it.is_ascii_digit());
-    let parts = || cell.split(['/', '.', '-']);
-    date(cell).is_ok() || (parts().count() == 3 && parts().all(is_number))
+    let parts = Vec::from_iter(cell.split(['/', '.', '-']).take(4));
+    matches!(parts[..], [first, _, last] if is_number(first) && is_number(last))
+        || (numbers(cell).any(is_year) && numbers(cell).any(|it| matches!(it.parse(), Ok(1..=31_u8))))
+}
+
+fn numbers(cell: &str) -> impl Iterator<Item = &str> {
+    cell.split(|it: char| !it.is_numeric()).filter(|it| !it.is_empty())
+}
+
+fn is_year(number: &str) -> bool {
+    number.len() == 4 && matches!(number.parse(), Ok(1970..2200_u16))
 }

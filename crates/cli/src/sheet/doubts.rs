@@ -6,8 +6,10 @@ use keelhaul_clearing::{
 };
 
 use super::{
-    Names, dates,
-    fields::{COMMON_REF, Fields, SMALLEST_UNITS, Spelling},
+    Names,
+    accounts::Accounts,
+    dates,
+    fields::{COMMON_REF, Fields, SMALLEST_UNITS, Spelling, kind_of},
     header::keyword,
     rows::{Begun, Neighbours},
 };
@@ -18,13 +20,17 @@ pub fn is_note(column: &str) -> bool {
     matches!(column, "reference" | "memo")
 }
 
-/// Every operation has a field, so its name alone is a title.
-pub fn could_be_row(fields: Fields<'_>) -> bool {
+/// Every operation has a field, so its name alone is a title. An account with an amount is a row whatever its `op` says.
+pub fn could_be_row(fields: Fields<'_>, accounts: &Accounts) -> bool {
     let is_operation = |cell| {
         let object = serde_json::json!({"op": keyword(cell)}).to_string();
         json::parse(object.as_bytes(), None).err().is_none_or(|fault| fault.field.as_deref() != Some("op"))
     };
-    fields.0.len() > 1 && fields.get("op").is_some_and(is_operation)
+    let cells_of = |kind| fields.0.iter().filter(move |it| kind_of(it.0) == Some(kind)).map(|it| it.1);
+    let is_payment = fields.0.len() > 2
+        && cells_of(FieldKind::Account).any(|it| accounts.find(it).is_ok())
+        && cells_of(FieldKind::Amount).any(|it| it.contains(|it: char| it.is_ascii_digit()));
+    is_payment || (fields.0.len() > 1 && fields.get("op").is_some_and(is_operation))
 }
 
 /// A row that has been read as a transaction.

@@ -33,26 +33,26 @@ pub struct Header {
 }
 
 impl Header {
-    /// `head` is the file's first [`HEAD_BYTES`].
+    /// The first line with all the required columns, so that no row under one is ever skipped. `head` is the file's first
+    /// [`HEAD_BYTES`].
     pub fn find(head: &[u8], layout: &Layout<'_>) -> anyhow::Result<Self> {
         let readings = [b',', b';', b'\t'].map(|delimiter| (delimiter, records_of(head, delimiter)));
-        let mut candidates = Vec::new();
-        for (delimiter, records) in &readings {
-            let headers = records.iter().filter_map(|it| Self::of(it, *delimiter, layout));
-            candidates.extend(headers.map(|header| (header, records)));
-        }
+        let firsts = readings.iter().filter_map(|(delimiter, records)| {
+            records.iter().find_map(|it| Some((Self::of(it, *delimiter, layout)?, it)))
+        });
         // Of two readings of one line, the one with more columns has found the delimiter.
-        candidates.sort_by_key(|(it, _)| (it.line, std::cmp::Reverse(it.columns.len())));
-        candidates.dedup_by_key(|(it, _)| it.line);
-        let (first, records) = candidates.first().with_context(|| missing(&readings[0].1, layout))?;
-        // A title may have the columns' names in it too, so the header is the last such line before any row.
-        let first_row = records.iter().find(|it| it.line > first.line && first.rows_in(it, layout) > 0);
-        let end = first_row.map_or(u64::MAX, |it| it.line);
-        let (header, records) =
-            candidates.into_iter().rfind(|(it, _)| it.line < end).expect("the first is one");
-        for record in records.iter().take_while(|it| it.line <= header.line) {
-            header.check(record, layout)?;
+        let (header, record) = firsts
+            .min_by_key(|(it, _)| (it.line, std::cmp::Reverse(it.columns.len())))
+            .with_context(|| missing(&readings[0].1, layout))?;
+        for (delimiter, records) in &readings {
+            // A row that was pasted from another file may have another delimiter.
+            let is_line =
+                |it: &&Record| *delimiter == header.delimiter || (it.len() > 1 && !it.has_line_breaks);
+            for title in records.iter().take_while(|it| it.line < header.line).filter(is_line) {
+                header.check_title(title, layout)?;
+            }
         }
+        header.check_names(record, layout)?;
         Ok(header)
     }
 
@@ -62,18 +62,18 @@ impl Header {
         has_all.then_some(Self { columns, delimiter, line: record.line })
     }
 
-    /// Checks a title, or the header's own record.
-    fn check(&self, record: &Record, layout: &Layout<'_>) -> anyhow::Result<()> {
-        if record.line < self.line {
-            let place = self.columns.iter().position(|it| it == layout.required[0]).expect("it is required");
-            ensure!(
-                self.rows_in(record, layout) == 0,
-                "{}: could begin a row, but is above the header in line {}: move it below, or delete it",
-                self.address(record.line, place),
-                self.line
-            );
-            return Ok(());
-        }
+    fn check_title(&self, record: &Record, layout: &Layout<'_>) -> anyhow::Result<()> {
+        let place = self.columns.iter().position(|it| it == layout.required[0]).expect("it is required");
+        ensure!(
+            self.rows_in(record, layout) == 0,
+            "{}: could begin a row, but is above the header in line {}: move it below, or delete it",
+            self.address(record.line, place),
+            self.line
+        );
+        Ok(())
+    }
+
+    fn check_names(&self, record: &Record, layout: &Layout<'_>) -> anyhow::Result<()> {
         self.ensure_well_formed(record, 0, layout)?;
         let mut seen = HashSet::new();
         for (place, name) in self.columns.iter().enumerate().filter(|(_, name)| !name.is_empty()) {

@@ -6,14 +6,21 @@
 use std::io::{BufRead, BufReader, Cursor, Read};
 
 use anyhow::{bail, ensure};
+use keelhaul_clearing::json::FieldKind;
 
 use super::{
     cells::unguarded,
-    fields::{Fields, SMALLEST_UNITS},
+    dates::date,
+    fields::{Fields, SMALLEST_UNITS, kind_of},
     header::{ECHO_CHARACTERS_MAX, HEAD_BYTES, Header, Layout},
     records::{Record, Records},
 };
 use crate::amounts::Unit;
+
+/// The most cells over which one amount can spill: it has 19 digits, and India groups them in twos.
+const SPILL_CELLS_MAX: usize = 10;
+/// A row's amounts that are taken to spill at once, as a quantity and its price can.
+const AMOUNTS_MAX: usize = 3;
 
 pub struct Rows<'a> {
     records: Records<Box<dyn BufRead + 'a>>,
@@ -61,7 +68,7 @@ pub struct Neighbours<'a> {
 impl Neighbours<'_> {
     /// Whether they could be an amount such as `12,50` that was typed between commas without quotes.
     pub fn could_be_halves(&self, unit: Unit<'_>) -> bool {
-        self.is_at_comma && unit.could_be_halves(self.first, self.rest)
+        self.is_at_comma && unit.could_be_halves(self.first, self.rest) && date(self.rest).is_err()
     }
 }
 
@@ -109,17 +116,21 @@ impl<'a> Rows<'a> {
         self.header.name(self.record.cells())
     }
 
-    /// Fails if an amount could go on in the next cell. A row that spills one cell and leaves out a last one is no longer than
-    /// the header, so it is read a second time with the two as one amount. `is_valid` says whether that makes a row.
+    /// Fails if an amount could go on in the next cells. A row that spills and leaves out its last cells is no longer than
+    /// the header, so it is read again with each such run of cells as one amount. `is_valid` says whether that makes a row.
     pub fn ensure_no_spill(
         &self,
         could_be_one: impl Fn(&str, Neighbours<'_>) -> bool,
         is_valid: impl Fn(Fields<'_>) -> bool,
     ) -> anyhow::Result<()> {
         let (columns, record) = (&self.header.columns, &self.record);
+        let is_at_comma = self.header.delimiter == b',';
+        // No number is written with a semicolon or a tab, so only a short row gives cause to look for a stray one.
+        if !is_at_comma && record.len() == columns.len() {
+            return Ok(());
+        }
         for place in 0..record.len() - 1 {
             let (first, rest) = (record.cell(place), record.cell(place + 1));
-            let is_at_comma = self.header.delimiter == b',';
             let could_spill = !(first.is_empty()
                 || rest.is_empty()
                 || record.is_quoted(place)
@@ -131,16 +142,41 @@ impl<'a> Rows<'a> {
             if !could_spill {
                 continue;
             }
-            // Any valid amount stands for the two, as theirs may be wrong in a second way.
-            let amount = format!("1{SMALLEST_UNITS}");
-            let joined = record.cells().take(place).chain([&*amount]).chain(record.cells().skip(place + 2));
+            let cells = Vec::from_iter(record.cells());
             ensure!(
-                !is_valid(Fields(&Vec::from_iter(self.header.name(joined)))),
+                !self.is_valid_joined(&cells, place, AMOUNTS_MAX, &is_valid),
                 "{}: could be one number with the next cell: if so put quotes around it, and if not add `.00`",
                 self.describe(&columns[place])
             );
         }
         Ok(())
+    }
+
+    /// Whether the cells make a row if a run of them from `place` on is one amount, and up to so many `amounts` have spilled.
+    fn is_valid_joined(
+        &self,
+        cells: &[&str],
+        place: usize,
+        amounts: usize,
+        is_valid: &impl Fn(Fields<'_>) -> bool,
+    ) -> bool {
+        let is_digit = |it: char| it.is_ascii_digit();
+        let goes_on = |cells: &[&str], next: usize| {
+            cells[next - 1].ends_with(is_digit) && cells[next].starts_with(is_digit)
+        };
+        let is_amount = |place: usize| {
+            matches!(kind_of(&self.header.columns[place]), Some(FieldKind::Amount | FieldKind::Price))
+        };
+        // Any valid amount stands for the run, as its own may be wrong in a second way.
+        let amount = format!("1{SMALLEST_UNITS}");
+        let further = (place + 2..cells.len()).take(SPILL_CELLS_MAX).take_while(|&it| goes_on(cells, it));
+        std::iter::once(place + 1).chain(further).any(|last| {
+            let joined = [&cells[..place], &[&*amount], &cells[last + 1..]].concat();
+            let mut later =
+                (place + 1..joined.len() - 1).filter(|&it| goes_on(&joined, it + 1) && is_amount(it));
+            is_valid(Fields(&Vec::from_iter(self.header.name(joined.iter().copied()))))
+                || (amounts > 1 && later.any(|it| self.is_valid_joined(&joined, it, amounts - 1, is_valid)))
+        })
     }
 
     /// Fails if the file ends within this row, and more bytes `could_change` what a column says.

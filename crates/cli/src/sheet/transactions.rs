@@ -31,7 +31,9 @@ pub fn read<'a>(
     mut on_claim: impl FnMut(Claim, &Catalog) -> anyhow::Result<()> + 'a,
 ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Line>> + 'a> {
     let allows = |name: &str| name == COMMON_REF || kind_of(name).is_some();
-    let layout = Layout { required: &["op"], allows, could_be_row: Box::new(doubts::could_be_row) };
+    let accounts = names.accounts.clone();
+    let could_be_row = Box::new(move |fields: Fields<'_>| doubts::could_be_row(fields, &accounts));
+    let layout = Layout { required: &["op"], allows, could_be_row };
     let mut rows = Rows::open(file, layout)?;
     let mut openings = Openings::default();
     let mut next = move || {

@@ -63,17 +63,22 @@ pub fn could_grow(text: &str, scale: i32) -> bool {
 }
 
 /// Whether two texts could be the halves of one number that has a comma in it. That number need not be valid: it may be
-/// inexact, or have any currency after it, and its first half is still not what was meant.
+/// inexact, or have any words after it, and its first half is still not what was meant.
 pub fn could_be_halves(first: &str, rest: &str, scale: i32) -> bool {
     let is_digit = |it: char| it.is_ascii_digit();
     let (digits, tail) = rest.split_at(rest.find(|it| !is_digit(it)).unwrap_or(rest.len()));
     if digits.is_empty() || !first.ends_with(is_digit) || split(first).is_some() {
         return false;
     }
+    // In `14.01.2027`, `14-Jan-27` and `17/4` the digits begin a longer code, and are no number of their own.
+    let is_code = |tail: &str| {
+        tail.starts_with(['.', '-', '/', ':'])
+            && tail.split_whitespace().next().is_some_and(|it| it.contains(is_digit))
+    };
     let after_decimals = tail.strip_prefix('.').map_or(tail, |it| it.trim_start_matches(is_digit));
-    let as_thousands = digits.len() == 3 && could_lead_thousands(first) && !after_decimals.contains(is_digit);
+    let as_thousands = digits.len() == 3 && could_lead_thousands(first) && !is_code(after_decimals);
     let fits = digits.len() <= 2 || digits.trim_end_matches('0').len() as i64 <= scale.into();
-    as_thousands || (fits && !tail.contains(is_digit) && tail.split_whitespace().nth(1).is_none())
+    as_thousands || (fits && !is_code(tail))
 }
 
 fn could_lead_thousands(text: &str) -> bool {

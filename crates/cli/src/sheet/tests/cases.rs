@@ -51,6 +51,10 @@ fn an_amount_that_spills_is_refused_even_if_it_is_wrong_in_a_second_way() {
         "1,250.125",
         "1, 250.00",
         "1,250 US dollars",
+        "1,250.00 B31 nominal",
+        "1,250 b31",
+        "12,50 € net",
+        "12,5 euros net",
     ];
     for cells in spills.into_iter().chain([
         "EUR 1,250.00",
@@ -63,11 +67,14 @@ fn an_amount_that_spills_is_refused_even_if_it_is_wrong_in_a_second_way() {
         assert!(read(&payment(&format!("EUR,{cells}\n"))).is_err(), "{cells}");
     }
     assert_refused(&payment("EUR,12,50.00\n").replace(',', ";"), "one number");
+    assert_refused("op,from,asset,amount,to,reference,memo\ntransfer,10,EUR,1,250,000.00,20\n", "one number");
     assert_refused("op,account,asset,cash_amount,units\norder,10,GROW,0,50\n", "one number");
     for cells in [
         "500,4711",
         "500,2027-01-14",
-        "500,3 months rent",
+        "500,\"3 months rent\"",
+        "500,4 January 2027",
+        "500,17/2027",
         "\"500\",17",
         "500,\"17\"",
         "500,'000417",
@@ -140,6 +147,18 @@ fn quotes_are_strict_and_may_have_spaces_around_them() {
 }
 
 #[test]
+fn a_mistyped_row_is_no_title() {
+    let good = payment("EUR,7.00\n");
+    for row in ["transfre,10,20,EUR,500.00", ",10,20,EUR,500.00", "transfer;10;20;EUR;500.00"] {
+        assert_refused(&format!("{row}\n{good}"), "above the header");
+    }
+    assert_refused(&format!("Bank,OP\n{good}from,to,op,asset,amount\n10,20,transfer,EUR,7.00\n"), "cell A1");
+    read(&format!("Broker,12,Date,2027-01-04\nTotal,,,EUR,7.00\n{good}")).unwrap();
+    let books = read_books(&b"Smtih,EUR,5.00\naccount,asset,amount\n"[..], &names());
+    assert!(books.unwrap_err().to_string().contains("above the header"));
+}
+
+#[test]
 fn an_endless_row_is_refused() {
     for (start, byte) in [("\"", b'\n'), ("", b','), ("", b'x'), ("", b' ')] {
         let head = payment(&format!("EUR,1.00,{start}"));
@@ -166,7 +185,15 @@ fn a_cell_that_has_lost_its_meaning_or_has_two_is_refused() {
 #[test]
 fn books_and_names_may_have_titles_and_other_columns() {
     let books = |text: &str| read_books(text.as_bytes(), &names()).map_err(|error| format!("{error:#}"));
-    for next in ["2027-01-14", "14.01.2027", "14-Jan-2027", "99.5", "12 High Street", "\"Two\nlines\""] {
+    for next in [
+        "2027-01-14",
+        "14.01.2027",
+        "14-Jan-2027",
+        "99.5",
+        "14 January 2027",
+        "\"12 High Street\"",
+        "\"Two\nlines\"",
+    ] {
         let text = format!("Account,12345\naccount,asset,amount,other\nSmith,EUR,3750,{next}\n");
         assert_eq!(Vec::from_iter(books(&text).unwrap().into_values()), [375_000]);
     }

@@ -1,9 +1,14 @@
 //! Each property is checked on seeded sheets of every kind, each saved in a random way.
 
-use rand::{SeedableRng, rngs::StdRng};
+use chrono::{Days, NaiveDate};
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use super::{
-    names,
+    names, read_lines,
     sheets::{Facts, Kind, NOTE, Saved, Sheet},
 };
 
@@ -130,4 +135,100 @@ fn a_row_above_the_header_is_refused() {
             assert!(format!("{error:#}").contains("above the header"), "{text:?}: {error:#}");
         }
     });
+}
+
+#[test]
+fn no_line_under_a_header_is_skipped_when_the_header_comes_again() {
+    for_each_file(100, |_, saved, read| {
+        for row in &saved.rows {
+            let mistyped = row.replace(|it: char| it.is_alphanumeric(), "x");
+            let text =
+                [&*saved.title, &saved.header, &mistyped, &saved.header, &saved.rows.concat()].concat();
+            read(text.as_bytes()).expect_err(&text);
+        }
+    });
+}
+
+#[test]
+fn a_holiday_in_any_form_and_place_is_closed_or_refused() {
+    let forms = [
+        "%F",
+        "%d-%b-%y",
+        "%A, %B %-d, %Y",
+        "%-d. Jänner %Y",
+        "%Y%m%d",
+        "%b%d",
+        "%m%d",
+        "%Y年%-m月%-d日",
+        "%D",
+    ];
+    let names = names();
+    for seed in 0..1000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let day = NaiveDate::from_ymd_opt(2027, 1, 1).unwrap() + Days::new(random.random_range(0..31));
+        let holiday = format!("{};Holiday", day.format(forms.choose(&mut random).unwrap()));
+        let mut lines = vec!["closed;name", "no weekend", &holiday];
+        lines.extend(random.random_bool(0.3).then_some("closed;name"));
+        lines.shuffle(&mut random);
+        let text = format!("Holidays 2027\n{}\n", lines.join("\n"));
+        let facts = Kind::Calendar.read(text.as_bytes(), &names);
+        assert!(facts.ok().is_none_or(|it| it == [day.to_string()].into()), "{text:?}");
+    }
+}
+
+/// A header and a transfer, with the columns in any order before the notes.
+fn transfer(amount: &str, notes: &[&str], delimiter: &str, random: &mut StdRng) -> String {
+    let mut cells = [("op", "transfer"), ("from", "10"), ("to", "20"), ("asset", "EUR"), ("amount", amount)];
+    cells.shuffle(random);
+    let header = [&cells.map(|it| it.0)[..], &["reference", "memo"]].concat();
+    let row = [&cells.map(|it| it.1)[..], notes].concat();
+    format!("{}\n{}\n", header.join(delimiter), row.join(delimiter))
+}
+
+#[test]
+fn an_amount_with_commas_and_no_quotes_is_refused_whatever_follows_it() {
+    let words = ["", " ", " ", "€", "EUR", "euros", "net", "b31", "(2 of 3)", "/month"];
+    let names = names();
+    for seed in 0..5000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut amount = random.random_range(1..1000).to_string();
+        let groups = random.random_range(0..3);
+        (0..groups).for_each(|_| amount += &format!(",{:03}", random.random_range(0..1000)));
+        amount += if groups == 0 { [",5", ",50"] } else { ["", ".50"] }.choose(&mut random).unwrap();
+        for place in 0..random.random_range(0..4) {
+            amount += if place == 0 && random.random() { "" } else { " " };
+            amount += words.choose(&mut random).unwrap();
+        }
+        let text = transfer(&amount, &["INV-17"][..random.random_range(0..2)], ",", &mut random);
+        assert!(read_lines(text.as_bytes(), &names).is_err(), "{text:?}");
+    }
+}
+
+#[test]
+fn a_full_row_between_semicolons_or_tabs_may_have_any_reference() {
+    let names = names();
+    for seed in 0..1000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let tail = ["", ".", ".01", ",5", " Main Street", "-A", "A"].choose(&mut random).unwrap();
+        let reference = format!("{}{tail}", random.random_range(1..3000));
+        let text =
+            transfer("500", &[&reference, "Rent"], [";", "\t"].choose(&mut random).unwrap(), &mut random);
+        let read = |text: &str| read_lines(text.as_bytes(), &names).expect(text).remove(0).transaction;
+        assert_eq!(read(&text), read("op,from,to,asset,amount\ntransfer,10,20,EUR,500.00\n"));
+    }
+}
+
+#[test]
+fn two_amounts_with_commas_and_no_quotes_are_refused() {
+    let amounts = ["1,250", "1,250.00", "12,50", "1,000,000.00", "99,5", "7.00"];
+    let names = names();
+    for seed in 0..5000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let [quantity, price] = [&amounts[..5], &amounts].map(|it| *it.choose(&mut random).unwrap());
+        let mut cells = [("buyer", "10"), ("seller", "20"), ("quantity", quantity), ("price", price)];
+        cells.shuffle(&mut random);
+        let [header, row] = [cells.map(|it| it.0).join(","), cells.map(|it| it.1).join(",")];
+        let text = format!("op,asset,{header},reference,memo\ntrade,B31,{row}\n");
+        assert!(read_lines(text.as_bytes(), &names).is_err(), "{text:?}");
+    }
 }

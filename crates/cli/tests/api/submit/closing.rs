@@ -75,6 +75,11 @@ async fn the_venue_closes_no_stream_until_it_says_whose() {
     assert!(venue.refusal(&submit("--close day")).contains("say whose stream to close"));
     assert!(venue.said("--close day --for 0").contains("0 lines"));
     assert!(venue.said("--close day --for 1").contains("1 lines"));
+
+    venue.write("keyless", &[r#"{"op":"transfer","by":700,"from":10,"to":11,"asset":1,"amount":1}"#]);
+    venue.run(&submit("keyless --stream night --for 700"));
+    assert!(venue.refusal(&submit("--close night")).contains("say whose stream to close"));
+    assert!(venue.said("--close night --for 700").contains("1 lines"));
 }
 
 #[tokio::test]
