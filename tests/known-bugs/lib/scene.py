@@ -78,7 +78,7 @@ class Venue(Cluster):
         return require(within(60, find), "there is no leader")
 
 
-def main(scenario):
+def main(scenario, kind=Venue):
     """Runs `scenario(venue)` on the program that the script was given. It returns what it saw if the bug showed."""
     if len(sys.argv) != 2:
         print(f"usage: {sys.argv[0]} PROGRAM")
@@ -86,7 +86,7 @@ def main(scenario):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         with tempfile.TemporaryDirectory(prefix="keelhaul-bug-", ignore_cleanup_errors=True) as work:
-            with Venue(os.path.abspath(sys.argv[1]), Path(work)) as venue:
+            with kind(os.path.abspath(sys.argv[1]), Path(work)) as venue:
                 seen = scenario(venue)
     except Exception:
         traceback.print_exc()
