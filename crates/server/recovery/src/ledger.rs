@@ -42,8 +42,12 @@ impl Anchors {
     /// The last transaction that only the venue can have put there, given the headers that it has kept itself, which are of
     /// the same chain.
     pub fn authentic_through(&self, own: impl Iterator<Item = Header>) -> Seq {
-        let adjoining = own.filter(|header| header.first.0 <= self.last().0 + 1).map(|header| header.last);
-        if self.is_signed { self.last() } else { adjoining.max().unwrap_or_default() }
+        let mut own = Vec::from_iter(own.map(|header| (header.first, header.last)));
+        own.sort_unstable();
+        let signed = if self.is_signed { self.last() } else { Seq(0) };
+        own.into_iter().fold(signed, |through, (first, last)| {
+            if first.0 <= through.max(self.last()).0 + 1 { through.max(last) } else { through }
+        })
     }
 
     /// The newest header, and those before it back to `oldest`.
@@ -58,7 +62,7 @@ impl Anchors {
     }
 }
 
-/// The transactions that the ledger has published or the mirrors have certified, read forwards.
+/// The transactions that the ledger has published or the mirrors hold, read forwards.
 #[derive(Default)]
 pub(crate) struct Bodies {
     published: Option<Published>,
@@ -68,7 +72,7 @@ pub(crate) struct Bodies {
 
 impl Bodies {
     /// Some of the transactions after one and up to `last`, which all follow the batch `sealed`. There are none if the
-    /// ledger lacks them.
+    /// ledger and the mirrors lack them.
     pub fn read(
         &mut self,
         survey: &mut Survey,
@@ -90,14 +94,31 @@ impl Bodies {
             .collect())
     }
 
-    /// The annex of the batch after `sealed`, unless the ledger lacks it. It is empty if that batch has none.
+    /// The annex of the batch after `sealed`, unless they all lack it. It is empty if that batch has none.
     pub fn annex(&mut self, survey: &mut Survey, sealed: BatchNumber) -> anyhow::Result<Option<Bytes>> {
         let frame = self.seek(survey, sealed, |frame| frame.header.number > sealed)?;
         Ok(frame.filter(|frame| frame.header.number.0 == sealed.0 + 1).map(|frame| frame.annex.clone()))
     }
 
-    /// Reads on to the first frame that is wanted, which must follow the batch `sealed`.
+    /// The first frame that is wanted, which must follow the batch `sealed`. The mirrors may have a batch that the ledger
+    /// has lost or has yet to anchor, and then the venue's own header vouches for it.
     fn seek(
+        &mut self,
+        survey: &mut Survey,
+        sealed: BatchNumber,
+        is_wanted: impl Fn(&DecodedFrame) -> bool,
+    ) -> anyhow::Result<Option<&DecodedFrame>> {
+        let next = survey.batches.get(&BatchNumber(sealed.0 + 1)).map(|batch| batch.header);
+        let unanchored = next.filter(|header| header.last > survey.anchors.last());
+        if self.seek_on_ledger(survey, sealed, &is_wanted)?.is_none()
+            && let Some(header) = unanchored
+        {
+            self.frame = from_mirrors(survey, header)?.or(self.frame.take());
+        }
+        Ok(self.frame.as_ref().filter(|frame| is_wanted(frame)))
+    }
+
+    fn seek_on_ledger(
         &mut self,
         survey: &mut Survey,
         sealed: BatchNumber,
@@ -109,15 +130,8 @@ impl Bodies {
         while !self.frame.as_ref().is_some_and(&is_wanted) {
             let Some(published) = &mut self.published else { return Ok(None) };
             let Some(mut frame) = published.next_frame(survey.ledger)? else { return Ok(None) };
-            if frame.transactions.is_empty()
-                && frame.header.number > sealed
-                && let Some((annex, transactions)) =
-                    mirrors::fetch(survey.mirrors, &survey.annex_keys, &frame.header, |time| {
-                        _ = survey.ledger.pause(time)
-                    })?
-            {
-                (frame.first, frame.transactions, frame.annex) =
-                    (frame.header.first, transactions.iter().collect(), annex);
+            if frame.transactions.is_empty() && frame.header.number > sealed {
+                frame = from_mirrors(survey, frame.header)?.unwrap_or(frame);
             }
             if let Some(before) = self.frame.take().filter(|before| before.header == frame.header) {
                 frame.annex = before.annex;
@@ -126,4 +140,16 @@ impl Bodies {
         }
         Ok(self.frame.as_ref())
     }
+}
+
+/// A whole batch.
+fn from_mirrors(survey: &mut Survey, header: Header) -> anyhow::Result<Option<DecodedFrame>> {
+    let body =
+        mirrors::fetch(survey.mirrors, &survey.annex_keys, &header, |time| _ = survey.ledger.pause(time))?;
+    Ok(body.map(|(annex, transactions)| DecodedFrame {
+        header,
+        first: header.first,
+        transactions: transactions.iter().collect(),
+        annex,
+    }))
 }

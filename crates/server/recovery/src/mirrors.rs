@@ -1,4 +1,4 @@
-//! The mirrors, as a source of the batches for which the base ledger has only a certificate.
+//! The mirrors, as a source of the batches for which the base ledger has only a certificate, or nothing.
 
 use std::{fmt::Display, io, time::Duration};
 
@@ -19,7 +19,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Gives the bytes of the file of a header's body, which may be damaged, or none if the mirror lacks it. An error shows neither.
 pub type ReadBodyFile = Box<dyn Fn(&Header) -> anyhow::Result<Vec<u8>>>;
 
-/// A mirror's folder, or a mirror that runs. What it gives is believed only by the hash in a header on the ledger.
+/// A mirror's folder, or a mirror that runs. What it gives is believed only by the hash in a header.
 pub struct MirrorSource {
     /// What the operator calls it.
     pub name: String,

@@ -476,7 +476,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let (has_none, found) = (tabled.as_ref().is_some_and(Bytes::is_empty), tabled.and_then(open));
         if has_none
             || found.as_ref().is_some_and(|(_, annex)| annex.span() == batch)
-            || *batch.end() > self.survey.anchors.last()
+            || *batch.end() > self.survey.anchors.last() && self.survey.mirrors.is_empty()
         {
             return Ok(found);
         }

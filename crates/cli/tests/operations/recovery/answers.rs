@@ -424,3 +424,25 @@ fn up_moves_a_store_only_if_asked_and_then_no_old_plan_recovers_from_the_stale_o
     let reason = venue.recovery_fails();
     assert!(reason.contains("moved to another store"), "{reason}");
 }
+
+#[test]
+fn a_new_ledger_takes_a_lost_file_from_the_mirrors_with_its_streams() {
+    let venue = Venue::new();
+    let (mirrors, publish) = (Some(2), Some(keelhaul_protocol::mirror::Publish::Never));
+    drop(start(&venue.dir, Options { mirrors, publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
+    let desk = Desk::open(&venue);
+    desk.settle(&desk.pay(1, on("desk", 1), &[2]));
+    let lost = gained(&venue, "store/transactions", || _ = desk.settle(&desk.pay(1, on("late", 1), &[3])));
+    let last = desk.settle(&desk.pay(1, on("desk", 2), &[4]));
+    drop(desk);
+    // The backup then begins after that file.
+    venue.recover();
+    lost.iter().try_for_each(fs::remove_file).unwrap();
+    venue.destroy(&[SEQUENCERS, ARCHIVES, LEDGERS].concat());
+
+    let report = recover(&venue.dir, " --new-ledger --confirm");
+    assert_eq!(kept(&report), last);
+    let desk = Desk::resume(&venue);
+    assert_eq!(desk.pay(1, on("late", 1), &[3])["replayed"], true);
+    assert_eq!(desk.settle(&desk.pay(1, on("late", 2), &[5])), last + 1);
+}
