@@ -98,3 +98,27 @@ fn a_replaced_key_opens_no_later_annex_and_any_plan_recovers_from_the_ledger_alo
     await_settlement(&connection, venue.submit(&connection, 100));
     assert_eq!([&stolen_later, &file()].map(|it| opened_with(it, &cluster).0), [550, 700]);
 }
+
+#[test]
+fn the_archives_store_the_lists_of_a_retired_key_again() {
+    let venue = Venue::new();
+    let cluster = venue.start();
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    for step in 1..=3 {
+        keelhaul(&venue.dir, "rotate --dir .");
+        crate::rotation::await_credentials(&cluster, step);
+    }
+    let lists = contents(&venue.path("store/keys"));
+    let are_back = || {
+        // An idle venue is checked less often.
+        venue.submit(&connection, 1);
+        lists.iter().all(|(path, hash)| fs::read(path).is_ok_and(|it| blake3::hash(&it) == *hash))
+    };
+    fs::write(venue.path("store/keys/0.1"), "damaged").unwrap();
+    until("one copy is mended from the other", are_back);
+    lists.keys().try_for_each(fs::remove_file).unwrap();
+    until("both are mended from memory", are_back);
+    drop(cluster);
+    assert!(kept(&recover(&venue.dir, "")) > 100);
+}

@@ -153,12 +153,7 @@ impl VenueStore {
         if let Some(list) = self.keys.0.lists.lock().get(&version) {
             return Ok(list.clone());
         }
-        let read = |name: &String| {
-            let object = self.objects.get(name)?;
-            let (bytes, proof) = object.split_at(object.len().saturating_sub(size_of::<Proof>()));
-            self.verify_from(version + 1, name, bytes, proof)
-                .map(|()| Arc::<[Listed]>::from(bytes.as_chunks().0))
-        };
+        let read = |name: &String| self.read_list(version, name);
         let names = list_names(version);
         let list = read(&names[0]).or_else(|_| read(&names[1])).map_err(|error| {
             let advice = "put it back, or give `recover` --accept-replaced-key";
@@ -169,6 +164,40 @@ impl VenueStore {
         })?;
         self.keys.0.lists.lock().insert(version, list.clone());
         Ok(list)
+    }
+
+    fn read_list(&self, version: usize, name: &str) -> io::Result<Arc<[Listed]>> {
+        let object = self.objects.get(name)?;
+        let (bytes, proof) = object.split_at(object.len().saturating_sub(size_of::<Proof>()));
+        self.verify_from(version + 1, name, bytes, proof).map(|()| Arc::from(bytes.as_chunks().0))
+    }
+
+    /// Whether any key is retired, so that the store may need [its list](Self::mend_key_lists).
+    pub fn has_retired_keys(&self) -> bool {
+        self.keys.ring().oldest_valid > 0
+    }
+
+    /// Stores each missing or damaged copy of a retired key's list again, from the other copy or from memory, and names those.
+    ///
+    /// A store that was empty when the venue moved there has no list and needs none. Any other's objects show such a lack.
+    pub fn mend_key_lists(&self) -> io::Result<Vec<String>> {
+        let mut mended = Vec::new();
+        // A list is proven by a later key, which may be retired too.
+        for version in (0..self.keys.ring().oldest_valid).rev() {
+            let mut lost = Vec::new();
+            for name in list_names(version) {
+                match if_intact(self.read_list(version, &name))? {
+                    Some(list) => _ = self.keys.0.lists.lock().insert(version, list),
+                    None => lost.push(name),
+                }
+            }
+            let Some(list) = self.keys.0.lists.lock().get(&version).cloned() else { continue };
+            for name in lost {
+                self.put(&name, self.with_proof(&name, list.as_flattened()))?;
+                mended.push(name);
+            }
+        }
+        Ok(mended)
     }
 
     /// Retires every key before the one in use. It shuts out whoever still writes with one, and then lists the proofs that

@@ -1,6 +1,6 @@
 //! Checking the whole backup against the archive's files, over and over, while the archive can still mend it.
 //!
-//! A check reads the newest snapshot, then every piece in order, and then every page of headers. What is missing or
+//! A check reads the lists of retired keys, the newest snapshot, every piece in order, and every page of headers. What is missing or
 //! damaged it uploads again from the archive's files, except for a snapshot, which is replaced by a fresh one. What the
 //! store will not give it leaves alone, and counts as a hole. It deletes what the archive has pruned, but only what lies
 //! before a snapshot that it has just read through.
@@ -164,6 +164,10 @@ struct Check {
 
 impl Check {
     async fn run(mut self, snapshot: LogIndex) -> Result<(), JobError> {
+        if self.store.has_retired_keys() {
+            let mended = self.step("keys", |check| Ok(check.store.mend_key_lists()?)).await?;
+            mended.iter().flatten().for_each(|key| self.note_damage(key, true));
+        }
         let verified = if self.check_snapshot(snapshot).await? { snapshot } else { LogIndex(0) };
         // The pieces are needed only for the headers that follow the pages.
         let (end, page_count) = (Place::of(&self.end), self.end.headers.0 / PAGE_HEADERS);
