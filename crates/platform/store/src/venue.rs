@@ -270,6 +270,16 @@ impl VenueStore {
         })
     }
 
+    /// The view of the generation that has the store now, for an operator whose plan may be from before a recovery.
+    pub fn as_newest(&self) -> io::Result<Self> {
+        let Marks { newest, names, .. } = self.read_marks()?;
+        let Some(newest) = newest.filter(|&newest| newest > self.owner.generation) else {
+            return Ok(self.clone());
+        };
+        let name = names.into_iter().find(|it| it.0 == newest).map(|it| it.1);
+        Ok(self.of_generation(newest).named(name.unwrap_or_default()))
+    }
+
     /// The number and the name of every recovery that has taken this store, and had drawn a name.
     pub fn names(&self) -> io::Result<BTreeSet<(u32, [u8; 16])>> {
         Ok(self.read_marks()?.names)

@@ -34,6 +34,9 @@ const FORBIDDEN: &str = "the base ledger would not take this plan's succession: 
                          with files from this plan.json";
 const RETIRED: &str = "this plan.json is from before a `keelhaul rotate`, which has replaced its secrets; use the newest \
                        one, or if that is lost, replace this one's secrets first";
+const UNKNOWN_MIRRORS: &str = "this plan.json is from before the venue had mirrors, whose certificates the archives have \
+                               accepted; use the newest one, or if that is lost, give `init` or `up` the venue's --mirrors \
+                               and --publish again";
 const NOT_LOST: &str = "the base ledger holds entries, so it is not lost: recover without --new-ledger. If too few of its \
                         disks survive to resume it, stop those ledgers and move their folders away";
 const USED: &str = "the ledgers' folders are of the base ledger that an earlier `recover --new-ledger` began, and the venue has \
@@ -132,6 +135,7 @@ impl Predecessor {
             (is_retired, RETIRED),
             (!may_append, FORBIDDEN),
             (is_below_floor, BELOW_FLOOR),
+            (claims.is_some_and(|claims| claims.shows_unknown_mirrors(sources)), UNKNOWN_MIRRORS),
             (is_false, OVERSTATED),
         ];
         let obstacle = obstacles.into_iter().find_map(|(holds, obstacle)| holds.then(|| obstacle.to_owned()));
@@ -364,8 +368,8 @@ fn lost_to(winner: GenerationName) -> String {
 
 fn describe_forgery(BatchNumber(batch): BatchNumber) -> String {
     format!(
-        "the base ledger has a certificate though this venue never had a mirror, so the signing key is stolen: replace \
-         the secrets, and give --correct --disown {batch}"
+        "the base ledger has a certificate though by this plan.json the venue never had a mirror. If it has been given \
+         some since, use the newest plan.json. If not, the signing key is stolen: replace the secrets, and give --correct --disown {batch}"
     )
 }
 

@@ -25,6 +25,11 @@ impl Unvouched {
         Ok(Some(Self { vouched: ledger.watermarks_at(finality.vouched.min(finality.height))?, claimed }))
     }
 
+    /// Whether the venue has had mirrors that the operator's plan does not know. No archive vouches for a certificate otherwise.
+    pub fn shows_unknown_mirrors(self, sources: &Sources) -> bool {
+        !sources.trusts_certificates && self.vouched.certified.is_some()
+    }
+
     /// The batch to disown, if a thief has certified any and the operator has not disowned that yet.
     pub fn forged_certificate(self, sources: &Sources) -> Option<BatchNumber> {
         let first = self.vouched.published.next_batch();

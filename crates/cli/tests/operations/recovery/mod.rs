@@ -10,6 +10,7 @@ mod holes;
 mod keys;
 mod losses;
 mod new_ledger;
+mod older_plans;
 mod refusals;
 mod store_key;
 mod survivors;

@@ -79,7 +79,7 @@ impl LocalCluster {
         let mut ports = Ports::new(options.base_port.or(plan.base_port));
         let store_before = plan.store();
         options.apply(&mut plan, &mut ports)?;
-        plan.take_up_store(&store_before, options.store_change)?;
+        plan.take_up_store(&store_before, &options)?;
         crate::recovery::ensure_store_is_ours(&plan)?;
         plan.leave_stores()?;
         plan_lock.write(&plan)?;

@@ -142,7 +142,7 @@ pub fn init(machines: &Path, dir: &Path, options: &Options) -> anyhow::Result<Pl
     if plan.is_new() {
         plan.check_sites()?;
     }
-    plan.take_up_store(&before.store(), options.store_change)?;
+    plan.take_up_store(&before.store(), options)?;
     plan.leave_stores()?;
     lock.write(&plan)?;
     plan.begin_machine_files(&machine_files)?;

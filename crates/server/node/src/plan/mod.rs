@@ -10,6 +10,7 @@ mod machines;
 mod migration;
 mod options;
 mod placement;
+mod publishing;
 mod rotation;
 mod secrets;
 mod sites;
@@ -102,6 +103,9 @@ pub struct Plan {
     /// What `init` has just done to the hosts' files.
     #[serde(skip)]
     pub machine_changes: MachineChanges,
+    /// Whether the store could not be told of the `--publish` that has just been given.
+    #[serde(skip)]
+    pub is_mode_unrecorded: bool,
     format: u32,
     /// Those with which this generation of the venue began.
     pub(crate) formats: Formats,

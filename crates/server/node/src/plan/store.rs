@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 use keelhaul_recovery::Leases;
 use keelhaul_store::{Standing, VenueStore};
 
-use super::{DRAFT, Plan};
+use super::{DRAFT, Options, Plan};
 use crate::Config;
 
 /// Why `init` or `up` is given another store than the plan's.
@@ -23,13 +23,35 @@ pub enum StoreChange {
 }
 
 impl Plan {
-    /// Takes up the store that the plan now names, where it named the one `before`.
-    pub(crate) fn take_up_store(&mut self, before: &str, change: Option<StoreChange>) -> anyhow::Result<()> {
-        if self.is_new() {
-            return self.found_store();
-        }
+    /// Takes up the store that the plan now names, where it named the one `before`, and has it agree on `--publish`.
+    pub(crate) fn take_up_store(&mut self, before: &str, options: &Options) -> anyhow::Result<()> {
         // A store that is away is not needed.
-        let is_in_reach = self.follow_store_key().is_ok();
+        let is_in_reach = !self.is_new() && self.follow_store_key().is_ok();
+        if is_in_reach && options.publish.is_none() {
+            self.ensure_may_keep_mode(&self.store_at(&self.store())?)?;
+        }
+        let id_before = self.store_id.clone();
+        if self.is_new() {
+            self.found_store()?;
+        } else {
+            self.change_store(before, options.store_change, is_in_reach)?;
+        }
+        let is_founded = self.store_id != id_before;
+        let store = self.store_at(&self.store()).ok().filter(|_| is_in_reach || is_founded);
+        // A record that could not be read before must not give way to an older plan's mode now.
+        let is_due =
+            |store: &VenueStore| options.publish.is_some() || self.ensure_publishes_no_more(store).is_ok();
+        let is_recorded = store.filter(is_due).is_some_and(|store| self.record_mode(&store).is_ok());
+        self.is_mode_unrecorded = !is_recorded && options.publish.is_some_and(|mode| !mode.is_always());
+        Ok(())
+    }
+
+    fn change_store(
+        &mut self,
+        before: &str,
+        change: Option<StoreChange>,
+        is_in_reach: bool,
+    ) -> anyhow::Result<()> {
         let (after, store) = (self.store(), self.store_at(&self.store()));
         let standing = store.as_ref().ok().filter(|_| is_in_reach).and_then(|store| store.standing().ok());
         match change {
@@ -40,7 +62,8 @@ impl Plan {
             }
             Some(StoreChange::Copy) if after != before => {
                 let store = store?;
-                let standing = store.standing().with_context(|| format!("cannot read {after}"))?;
+                let standing = store.as_newest().and_then(|store| store.standing());
+                let standing = standing.with_context(|| format!("cannot read {after}"))?;
                 ensure!(
                     matches!(standing, Standing::Ours | Standing::Left | Standing::Misplaced),
                     "{after}: {standing}"
@@ -107,7 +130,7 @@ impl Plan {
         }
         let found = || {
             keelhaul_store::make(&location)?;
-            let store = config.open_store()?.patient();
+            let store = config.open_store()?.patient().as_newest()?;
             if store.standing()? == Standing::Empty {
                 location.ensure_is_literal().map_err(anyhow::Error::msg)?;
             }
@@ -123,7 +146,7 @@ impl Plan {
             return Ok(());
         }
         self.save()?;
-        let refuses = |store: VenueStore| store.standing().is_ok() && store.leave().is_err();
+        let refuses = |store: VenueStore| store.as_newest().is_ok_and(|store| store.leave().is_err());
         let mut urls = std::mem::take(&mut self.stores_to_leave);
         urls.retain(|url| self.store_at(url).is_ok_and(refuses));
         self.stores_to_leave = urls;

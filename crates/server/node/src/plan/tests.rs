@@ -991,6 +991,28 @@ fn a_recovered_venue_moves_its_store_and_moves_back() {
 }
 
 #[test]
+fn a_plan_from_before_a_recovery_follows_the_store_to_where_it_has_moved_since() {
+    for change in [StoreChange::Move, StoreChange::Copy] {
+        let dir = TempDir::new().unwrap();
+        let old = try_init(&dir, MACHINES, &[]).unwrap();
+        let generation_name = Some(keelhaul_protocol::settlement::GenerationName([7; 16]));
+        let new = Plan { generation: 1, generation_name, ..old.clone() };
+        new.write().unwrap();
+        read(&new, "archive-0").open_store().unwrap().take_over().unwrap();
+        copy_store(&dir, "store", "second");
+        let running = read(&init_with_store(&dir, "second", Some(StoreChange::Move)).unwrap(), "archive-0");
+
+        old.write().unwrap();
+        let followed = read(&init_with_store(&dir, "second", Some(change)).unwrap(), "archive-0");
+        let standing = |store: keelhaul_store::VenueStore| store.standing().unwrap();
+        assert_eq!(standing(followed.open_store().unwrap()), keelhaul_store::Standing::Superseded(1));
+        for store in [followed.open_store().unwrap().as_newest().unwrap(), running.open_store().unwrap()] {
+            assert_eq!(standing(store), keelhaul_store::Standing::Ours);
+        }
+    }
+}
+
+#[test]
 fn neither_init_nor_rotate_nor_recover_changes_a_plan_that_another_command_has_read() {
     let dir = TempDir::new().unwrap();
     let list = format!("127.0.0.1 {ONE_OF_EACH}");

@@ -159,8 +159,8 @@ fn archive_config(plan: &Plan) -> anyhow::Result<Config> {
 /// Nor can it tell damage from the objects of a later key, unless it `has_followed` the store's.
 fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, sources: &mut Sources, report: &mut Report) {
     let config = plan.store_config().context("the nodes' files cannot be made from plan.json");
-    if let Err(error) = config.and(has_followed).and_then(|()| new_ledger::ensure_not_replaced(plan, sources))
-    {
+    let is_usable = config.and(has_followed).and_then(|()| new_ledger::ensure_not_replaced(plan, sources));
+    if let Err(error) = is_usable.and_then(|()| plan.ensure_publishes_no_more(&sources.store)) {
         report.kept = None;
         report.refusal.get_or_insert(format!("{error:#}"));
     }
