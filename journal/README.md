@@ -23,7 +23,9 @@ If you read only a few, read these, in this order:
 - [Marks in the ISO 20022 stream](marks-in-the-iso-stream.md)
 - [One rule for CSV](one-rule-for-csv.md)
 - [Searching past removed keys](searching-past-removed-keys.md)
+- [Taking `iso20022` out](taking-iso-20022-out.md)
 - [Tests that disturb each other](tests-that-disturb-each-other.md)
+- [What the first repairs of 0.6 cost](what-the-repairs-of-0.6-cost.md)
 
 **The decisions of version 0.6**
 

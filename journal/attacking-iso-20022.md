@@ -1,5 +1,7 @@
 # Attacking `iso20022`
 
+*The command has been [taken out](taking-iso-20022-out.md).*
+
 *Which entry a resend claims has since been decided by [marks](marks-in-the-iso-stream.md).*
 
 **The promise.** Each message is applied once, and each answer is written once and is true. [The first tests](iso-20022.md) killed the command and a gateway. These do what they left out, and are in `crates/cli/tests/api/iso20022/`.

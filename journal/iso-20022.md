@@ -1,5 +1,7 @@
 # ISO 20022 between two folders
 
+*The command has been [taken out](taking-iso-20022-out.md).*
+
 **The problem.** A back office speaks sese.023 and expects sese.024 back, as files. Its transport resends, its writer may be slow, its reader deletes what it has read, and the command may be killed anywhere. An instruction's `ref` is free again once it has settled, so the venue alone would take a late resend for a new trade.
 
 ## Applying a message once

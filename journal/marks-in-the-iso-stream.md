@@ -1,5 +1,7 @@
 # Marks in the ISO 20022 stream
 
+*The command has been [taken out](taking-iso-20022-out.md).*
+
 **The problem.** The first outside test of `iso20022` made it settle a trade twice in two ways, and tell an open instruction that it was cancelled. [One](bugs/iso-rejected-message-is-accepted-later.md) needed a rejection that only one copy knew of, and [the others](bugs/iso-resend-claims-the-wrong-entry.md) an entry whose `TxId` was lost. So the stream lacked two facts about messages, and the command guessed at them.
 
 | option | why not, or why |

@@ -12,13 +12,16 @@
 | Twelve property tests drew new cases in each run. | `.cargo/config.toml` gives them all a seed. | A seed in each, which a thirteenth would lack. |
 | Set-up failed if another program held apt's lock. | It waits. | |
 
-Two things went wrong on the way. The generated Go client needs a package only if the description has a `oneOf`, so an empty description fetched too little. And Java's gRPC prints a warning on a machine without a network card, which broke the guide's expected output, so each test's network has one that leads nowhere.
+Two things went wrong on the way. The generated Go client needs a package only if the description has a `oneOf`, so an empty description fetched too little. And Java's gRPC prints a warning on a machine without a network card, which broke the guide's expected output, so each test's network has one that leads nowhere. With only an IPv6 address on that, `localhost` was no longer found for IPv4, and two other tests failed.
 
 ## Two failures on simulated time
 
 `a_gateway_that_awaits_the_backup…` and `a_bad_sector_beyond_the_tables_end…` each failed once, in a run whose log is gone.
 
-SIMULATED
+We built the commits of that hour.
+
+- **The second fails at 7100e135, and passes at 382d5ffe,** eight minutes later. So it was that build, and not the load. What failed is the test's own precondition, that losing those files leaves the end unknown and a gap for the ledger to fill, before any bad sector is planted. We did not trace which commit between them restored it.
+- **The first passes at both, and 100 times of 100 at 39dfb97d.** We found no build on which it fails, and no sign that the simulation does not repeat. Its cause stays unknown.
 
 ## Not done
 

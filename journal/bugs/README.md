@@ -14,12 +14,17 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A rotation during an outage of the store ended the record of every later close](closes-rotation-ends-the-records.md)
 - [A dry run passed a request that was too large](core-dry-run-passes-a-request-that-is-too-large.md)
 - [One dry run stopped both resolvers](core-dry-run-stops-both-resolvers.md)
+- [A dry run within its limits was refused](core-dry-run-within-its-limits-is-refused.md)
 - [A second payout stalled a split book](core-second-payout-stalls-a-split-book.md)
 - [An unquoted `1,250.00 €` paid 1.00](csv-amount-with-a-currency-sign-is-paid-short.md)
+- [A calendar dropped holidays that it could not read](csv-calendar-drops-holidays.md)
 - [A file that was still being copied paid 12.00 for 1250.00](csv-cut-file-pays-part-of-an-amount.md)
 - [Reading CSV took time in proportion to the assets](csv-is-slow-with-many-assets.md)
+- [`500;2027.01` was refused](csv-ordinary-references-are-refused.md)
 - [A spreadsheet turned the reference `000417` into 417](csv-references-become-numbers.md)
 - [Payments above the header were dropped, and a title was taken for the header](csv-rows-above-the-header-are-dropped.md)
+- [Rows before a second header were dropped](csv-rows-before-a-second-header-are-dropped.md)
+- [`1,250,000.00` and `12,50 € net` were paid short](csv-split-amount-is-still-paid-short.md)
 - [One stray quote dropped all later rows](csv-stray-quote-swallows-rows.md)
 - [25,000 units of a fund were moved as 25](csv-thousands-are-paid-as-decimals.md)
 - [Answers that `iso20022` wrote again had other names](iso-answers-come-again-under-other-names.md)
@@ -34,13 +39,17 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`open-day` showed one bond as unfunded, and left another unpaid](open-day-previews-the-wrong-bond-as-short.md)
 - [A halted venue that had lost its ledger had no way back](recovery-halted-venue-without-its-ledger.md)
 - [An interrupted recovery voided every key](recovery-interrupted-voids-the-keys.md)
+- [`recover --new-ledger` did not ask the mirrors](recovery-new-ledger-ignores-the-mirrors.md)
 - [`recover --new-ledger` brought replaced secrets back](recovery-new-ledger-revives-replaced-secrets.md)
 - [`recover --new-ledger` refused for ever once a founding ledger had been removed](recovery-new-ledger-waits-for-founders.md)
+- [A recovery from an older plan published a private venue's trades](recovery-older-plan-publishes-private-trades.md)
 - [A second new ledger passed for the first](recovery-second-new-ledger-passes-for-the-first.md)
 - [A recovery from `plan.json` alone wrote no files for the hosts](recovery-writes-no-host-files.md)
 - [`report` deleted the only copy of a day's fails, and its exit code could hide that](report-deletes-a-good-file.md)
 - [A holiday's report had a fail that was not due](report-holiday-has-a-fail-that-was-not-due.md)
 - [`rotate` left the store's old key valid after 1.5 s of SlowDown, and said that the old secrets were gone](rotate-gives-up-at-slowdown.md)
+- [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
+- [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
 - [A used-up pledge stopped the repeat of its `capture`](submit-lookup-stands-before-a-repeat.md)
 - [The venue's key paid a broker's CSV file a second time](submit-venues-key-pays-a-brokers-csv-again.md)
 - [A node of aaf7d2d3 was not refused by its successor](upgrade-forgotten-node-is-not-refused.md)

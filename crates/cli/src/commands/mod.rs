@@ -19,7 +19,6 @@ mod holders;
 mod id;
 mod init;
 mod instruction;
-mod iso20022;
 mod keys;
 mod machine;
 mod node;
@@ -86,7 +85,6 @@ commands! {
     OpenDay: open_day,
     CloseDay: close_day,
     Report: report,
-    Iso20022: iso20022,
     Set: set,
     Balance: balance,
     Statement: statement,

@@ -14,7 +14,6 @@ mod frames;
 mod gateways;
 mod ids;
 mod inputs;
-mod iso20022;
 mod level_2;
 mod level_4;
 mod lives;

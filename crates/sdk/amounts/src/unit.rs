@@ -62,11 +62,6 @@ impl Unit<'_> {
         numbers::parse(number, self.scale, self.notation()).with_context(|| format!("`{number} {unit}`"))
     }
 
-    /// Reads a number from a format that has no marks between thousands, such as XML.
-    pub fn parse_decimal(self, number: &str) -> anyhow::Result<u64> {
-        numbers::parse(number, self.scale, Notation::Decimals)
-    }
-
     /// Whether more characters could give another value to a text that [`Self::parse`] reads.
     pub fn could_grow(self, text: &str) -> bool {
         self.before_unit(text).is_none() && numbers::could_grow(self.after_unit(text), self.scale)
@@ -81,12 +76,7 @@ impl Unit<'_> {
 
     /// As in `12.50`. Three decimals could be thousands, so they get a fourth, as in `1.5000`.
     pub fn number(self, value: impl Into<i128>) -> String {
-        self.decimal(value) + if self.scale == 3 { "0" } else { "" }
-    }
-
-    /// With just the unit's decimals, for a format that has no marks between thousands.
-    pub fn decimal(self, value: impl Into<i128>) -> String {
-        numbers::format(value.into(), self.scale)
+        numbers::format(value.into(), self.scale) + if self.scale == 3 { "0" } else { "" }
     }
 
     /// As in `12.50 EUR`.
@@ -132,9 +122,8 @@ fn what_is_written_is_read_back_at_every_scale() {
         for value in [0, 1, 1000, 1234, 120_000, keelhaul_clearing::Amount::MAX.0] {
             assert_eq!(unit.parse(&unit.number(value)).unwrap(), value);
             assert_eq!(unit.parse(&unit.words(value)).unwrap(), value);
-            assert_eq!(unit.parse_decimal(&unit.decimal(value)).unwrap(), value);
         }
     }
     let unit = Unit { symbol: Some("F"), scale: 3 };
-    assert_eq!([unit.number(1500), unit.decimal(1500)], ["1.5000", "1.500"]);
+    assert_eq!(unit.number(1500), "1.5000");
 }
