@@ -8,7 +8,7 @@ use keelhaul_clearing::Amount;
 pub enum Notation {
     /// Nothing is known, so such a number is refused.
     Unknown,
-    /// It begins the decimals, as in a per cent, which is never in the thousands, or in XML.
+    /// It begins the decimals, as in a per cent, which is never in the thousands.
     Decimals,
 }
 
