@@ -34,6 +34,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A message that `iso20022` had rejected was accepted when it was resent](iso-rejected-message-is-accepted-later.md)
 - [After a recovery, a resent sese.023 took another message's entry](iso-resend-claims-the-wrong-entry.md)
 - [A second copy of `iso20022` could end as it took over](iso-second-copy-ends-as-it-takes-over.md)
+- [A deaf leader blocks elections on slow disks (open)](log-deaf-leader-blocks-elections.md)
 - [Slow disks bring copies and elections](log-slow-disks-bring-copies-and-elections.md)
 - [Slow followers take 256 KiB a sync](log-slow-followers-take-256-kib-a-sync.md)
 - [`open-day` showed one bond as unfunded, and left another unpaid](open-day-previews-the-wrong-bond-as-short.md)
