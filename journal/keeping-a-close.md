@@ -33,6 +33,8 @@ What is kept is bounded:
 
 A correction vouches only for the checkpoint that it began with, whose root was true. It executes all that follows on the whole state, so it makes those records again at little cost. Any other recovery does so if the rehearsal finds one missing, and begins at the checkpoint that an archive had kept for it.
 
+A record is missing if the *new* generation could not read it whole: [an independent test](bugs/closes-recovery-leaves-a-record-unmade.md) found four ways round the first test of that. Only the end of a pass shows how far the recovery vouches for the state, so the second pass takes that figure from the rehearsal. A recovery that cannot read or store a record stops.
+
 The lineages of 0.6.0 hold all that is needed, so no format changed. But a correction by 0.6.0 made no records, and nothing shows whether those after its checkpoint are true. They stay `not_found`.
 
 ## What it costs

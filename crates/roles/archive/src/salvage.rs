@@ -54,6 +54,8 @@ pub struct Remains {
     pub last_sign: (Seq, String),
     /// The checkpoint before a close that the archive was yet to record, if the history from there to its newest is whole.
     pub before_unrecorded: Option<LogIndex>,
+    /// The closes whose records the archive had made and was yet to store, each with whether its file is intact.
+    pub unstored_closes: BTreeMap<Seq, bool>,
     pub(crate) checkpoints: Vec<Position>,
     /// Its history in parts that are read at once, each with its last entry.
     pub(crate) parts: Vec<(Position, Part)>,
@@ -84,6 +86,7 @@ impl Remains {
             beyond_end,
             last_sign,
             before_unrecorded: None,
+            unstored_closes: BTreeMap::new(),
             checkpoints,
             parts,
             origin,
@@ -135,6 +138,13 @@ impl Remains {
             remains.flaws.push(format!("its history ends at transaction {held}, but once reached {shown}"));
         }
         remains.before_unrecorded = remains.find_unrecorded(&mut files)?;
+        for at in outbox::list(&*files.disk)? {
+            let is_intact = outbox::read(&mut *files.disk, at)?.is_some();
+            // An archive that runs may have stored it meanwhile.
+            if is_intact || outbox::list(&*files.disk)?.contains(&at) {
+                remains.unstored_closes.insert(at, is_intact);
+            }
+        }
         Ok(remains)
     }
 
@@ -157,7 +167,8 @@ impl Remains {
     /// Stores the records of closes that the archive had made, and was yet to store. Each names the generation that made it.
     pub fn store_closes(&mut self, store: &VenueStore) -> io::Result<()> {
         let Origin::Folder(Files { disk, .. }) = &mut self.origin else { return Ok(()) };
-        outbox::list(&**disk)?.into_iter().try_for_each(|at| outbox::upload(&mut **disk, at, store).map(drop))
+        let mut intact = self.unstored_closes.iter().filter(|(_, is_intact)| **is_intact);
+        intact.try_for_each(|(&at, _)| outbox::upload(&mut **disk, at, store).map(drop))
     }
 
     /// Looks for signs in a file of writes, or in a registry that has lost its manifest.

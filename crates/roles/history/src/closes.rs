@@ -75,9 +75,16 @@ impl CloseRecord {
         store.private().put(&directory_key(self.at), directory.clone())
     }
 
-    /// Whether the store has a record that counts for its generation. It reads none of the parts.
+    /// Whether the store has a record that counts for its generation, with all its parts. It reads them.
     pub fn is_in(store: &VenueStore, at: Seq) -> io::Result<bool> {
-        Ok(read_directory(store, at)?.is_some())
+        let Some(directory) = read_directory(store, at)? else { return Ok(false) };
+        let row_count = directory.values().map(|list| list.end).max().unwrap_or(0);
+        for part in 0..row_count.div_ceil(PART_ROWS as u64) {
+            if read::<Packed<Unsettled>>(store, &part_key(at, part), at)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }
 

@@ -86,16 +86,17 @@ impl OldKeys {
         epoch > Epoch(0) && !registry.keys().contains(&(epoch.hold(), None))
     }
 
+    /// The last transaction that is the same in what was kept and in every generation that may have come before.
+    pub fn shared_through(&self, kept: &Kept) -> u64 {
+        // What was published may be an unknown generation's, under numbers that the earlier ones gave to other transactions.
+        let shared = kept.lost().map(|(first, _)| first - 1).fold(told_through(kept), u64::min);
+        if self.lacks_recovery { 0 } else { shared }
+    }
+
     /// Adds the recovery that has kept this much.
     pub fn succeed(&self, name: GenerationName, kept: &Kept) -> NewKeys {
         let Recoveries(mut list) = self.recoveries.clone();
-        // Brokers may have been told of other transactions under the numbers of an end that was overruled.
-        let kept_through = if kept.is_end_known { kept.kept_through } else { kept.certain_through };
-        let kept_through =
-            kept.results_change_from().map_or(kept_through, |first| kept_through.min(first - 1));
-        // What was published may be an unknown generation's, under numbers that the earlier ones gave to other transactions.
-        let shared = kept.lost().map(|(first, _)| first - 1).fold(kept_through, u64::min);
-        let unknown = Recovery::unknown(if self.lacks_recovery { 0 } else { shared });
+        let (kept_through, unknown) = (told_through(kept), Recovery::unknown(self.shared_through(kept)));
         let count = list.len() + usize::from(self.lacks_recovery || kept.follows_rival);
         list.resize(count.max(self.latest_epoch.0.into()), unknown);
 
@@ -114,4 +115,11 @@ impl OldKeys {
         });
         NewKeys { recoveries: Recoveries(list), secrets }
     }
+}
+
+/// The last transaction that brokers are told was kept.
+fn told_through(kept: &Kept) -> u64 {
+    // Brokers may have been told of other transactions under the numbers of an end that was overruled.
+    let kept_through = if kept.is_end_known { kept.kept_through } else { kept.certain_through };
+    kept.results_change_from().map_or(kept_through, |first| kept_through.min(first - 1))
 }

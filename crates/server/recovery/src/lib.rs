@@ -46,6 +46,7 @@ mod unvouched;
 use std::{io, time::Duration};
 
 use anyhow::Context;
+use keelhaul_clearing::Seq;
 use keelhaul_disk::Disk;
 use keelhaul_ledger_format::SigningKey;
 use keelhaul_protocol::{
@@ -126,7 +127,7 @@ pub enum Stage {
     /// Loading and hashing a checkpoint.
     Loading,
     /// Going through the history, in which it has `reached` one transaction and will end with about the `last`.
-    Replaying { reached: keelhaul_clearing::Seq, last: keelhaul_clearing::Seq },
+    Replaying { reached: Seq, last: Seq },
     /// Taking the base ledger, and waiting for the old generation's lease to run out.
     Succeeding,
 }
@@ -258,7 +259,13 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let mut survey = Survey::take(sources, rehearsal.suspect, &mut report)?;
     let earlier =
         (survey.lineage.generation == rehearsed.generation && survey.doubt.is_none()).then_some(earlier);
-    survey.store_closes(&store);
+    survey.closes_kept_through = earlier.as_ref().map_or(Seq(0), |earlier| {
+        let mut kept = earlier.kept.clone();
+        predecessor.qualify(&mut kept);
+        Seq(survey.keys.shared_through(&kept))
+    });
+    let earlier = earlier.filter(|it| it.last_close <= survey.closes_kept_through);
+    survey.store_closes(&store)?;
     let mut rebuilt = survey.rebuild(Some(&store), earlier)?;
     survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);

@@ -48,6 +48,8 @@ pub(crate) struct Rebuilt {
     pub annex_key: usize,
     /// The batch for which the log has halted the venue, unless that is lifted.
     pub halted_at: Option<u64>,
+    /// The last transaction of the last day whose end it executed.
+    pub last_close: Seq,
     /// The state and the registry after the last batch that had a header, if those are known exactly.
     pub checkpoint: Option<(Image, Registry)>,
 }
@@ -143,7 +145,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         let kept = Kept { executed_after: reached.seq.0, certain_through: reached.seq.0, ..Kept::default() };
         let (bodies, tabled, gaps) = Default::default();
         Ok(Self {
-            closes: Closes::new(&survey.store, store, survey.doubt.is_some()),
+            closes: Closes::new(survey, store),
             survey,
             output,
             open: OpenBatch::after(sealed.last()),
@@ -584,6 +586,7 @@ impl<'a, 'b> Replay<'a, 'b> {
         self.survey.ensure_store_ends_by(last)?;
 
         let Self { survey, mut registry, mut serial, sealed, .. } = self;
+        self.closes.outcome?;
         let closed_through = self.gaps.finish(&mut registry, survey.assurances.ids_made_by)?;
         (self.kept.streams_lost_through, self.kept.are_all_ids_lost) =
             (closed_through.map(|it| it.0), registry.are_all_ids_lost());
@@ -625,6 +628,7 @@ impl<'a, 'b> Replay<'a, 'b> {
             time,
             annex_key,
             halted_at,
+            last_close: self.closes.last,
             checkpoint: self.checkpoint,
         })
     }

@@ -11,6 +11,7 @@ use keelhaul_protocol::{
     Role,
     archive::Position,
     chain::Link,
+    log::LogIndex,
     settlement::{BatchNumber, Header},
 };
 use keelhaul_sequencing::{AnnexKeys, Registry};
@@ -50,6 +51,10 @@ pub(crate) struct Survey<'a> {
     /// The backup, and then each archive's folder, with their names.
     pub archives: Vec<(String, Remains)>,
     pub logs: Logs,
+    /// The pass begins at no later entry, so that it meets the closes that no archive has a record of.
+    pub latest_start: Option<LogIndex>,
+    /// The last transaction at which a record of this generation will count for the next. Only a rehearsal shows that.
+    pub closes_kept_through: Seq,
     /// Every header that any of them has. All are of one chain, which may have gaps beyond the ledger's end.
     pub batches: BTreeMap<BatchNumber, Batch>,
     batch_ends: Vec<Seq>,
@@ -111,7 +116,11 @@ impl<'a> Survey<'a> {
                 }
                 (None, Role::Archive) => {
                     let remains = Remains::of_folder(folder.disk.share()).with_context(unreadable)?;
-                    report.note_flaws(&folder.name, remains.describe(), &remains.flaws);
+                    let mut flaws = remains.flaws.clone();
+                    for (at, _) in remains.unstored_closes.iter().filter(|(_, is_intact)| !**is_intact) {
+                        flaws.push(format!("the record of the close at transaction {at} is damaged"));
+                    }
+                    report.note_flaws(&folder.name, remains.describe(), &flaws);
                     archives.push((folder.name.clone(), remains));
                 }
                 (None, _) => {
@@ -143,8 +152,10 @@ impl<'a> Survey<'a> {
         let incomplete_from =
             if completes { tables.first_incomplete().context("cannot read the store")? } else { None };
         incomplete_from.into_iter().for_each(|first| tables.doubt_after(Seq(first.0 - 1)));
-        Ok(Self {
+        let mut survey = Self {
             incomplete_from,
+            latest_start: archives.iter().filter_map(|(_, remains)| remains.before_unrecorded).min(),
+            closes_kept_through: Seq(u64::MAX),
             lineage,
             store,
             ledger: &mut *sources.ledger,
@@ -167,14 +178,16 @@ impl<'a> Survey<'a> {
             later_backups,
             annex_keys: sources.annex_keys.clone(),
             progress: sources.progress,
-        })
+        };
+        survey.begin_before_damaged_closes()?;
+        Ok(survey)
     }
 
     /// The checkpoints before which no header is missing, the newest first, each with the archive that has it.
     /// None is past a close that an archive was yet to record, so that the pass records it.
     pub fn checkpoints(&self) -> Vec<(Position, usize)> {
         let chained = self.batches.keys().zip(1..).take_while(|(batch, number)| batch.0 == *number).count();
-        let latest = self.archives.iter().filter_map(|(_, remains)| remains.before_unrecorded).min();
+        let latest = self.latest_start;
         self.checkpoints_where(|position| {
             position.batch.0 <= chained as u64
                 && !self.doubts(position.batch)
@@ -235,15 +248,6 @@ impl<'a> Survey<'a> {
     pub fn trim_tables(&self, store: &VenueStore) -> io::Result<()> {
         self.tables.unindex_holes(self.needed_after(), self.unindexed_through(), store)?;
         self.tables.trim(store)
-    }
-
-    /// Stores the records of closes that wait in the archives' folders, which are about to be replaced.
-    pub fn store_closes(&mut self, store: &VenueStore) {
-        for (name, remains) in &mut self.archives {
-            if let Err(error) = remains.store_closes(store) {
-                tracing::error!(name, %error, "cannot store a day's open instructions");
-            }
-        }
     }
 
     /// The last transaction at which a hole takes its run out of the index.

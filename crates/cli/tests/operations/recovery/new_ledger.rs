@@ -126,6 +126,27 @@ fn a_plan_that_accepts_replaced_secrets_is_refused_though_the_ledger_that_knew_o
 }
 
 #[test]
+fn a_plan_that_accepts_replaced_secrets_is_refused_after_a_move_to_an_empty_store() {
+    let venue = Venue::new();
+    let plan = || serde_json::from_slice::<Value>(&fs::read(venue.path("plan.json")).unwrap()).unwrap();
+    drop(venue.start());
+    let [_, _, mut old_plan] = [(); 3].map(|()| (plan(), keelhaul(&venue.dir, "rotate --dir .")).0);
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    let store_change = Some(keelhaul_node::StoreChange::Move);
+    let cluster = start(&venue.dir, Options { store_change, ..Options::default() });
+    let connection = Connection::new(&cluster.manifest());
+    await_settlement(&connection, venue.submit(&connection, 100));
+    drop(cluster);
+    fs::remove_dir_all(venue.path("data")).unwrap();
+
+    // So it is once `init` has told it of the move.
+    old_plan["store_id"] = plan()["store_id"].clone();
+    fs::write(venue.path("plan.json"), old_plan.to_string()).unwrap();
+    let said = failure(&mut recover_command(&venue.dir, " --new-ledger --confirm"));
+    assert!(said.contains("from before a `keelhaul rotate`"), "{said}");
+}
+
+#[test]
 fn a_second_new_ledger_does_not_begin_from_the_folders_that_the_first_has_left_behind() {
     let (venue, saved) = (Venue::new(), TempDir::new().unwrap());
     let trade = |count| {

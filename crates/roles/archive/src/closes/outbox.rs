@@ -45,6 +45,11 @@ pub(super) fn save(disk: &mut dyn Disk, close: &CloseRecord) -> io::Result<()> {
 
 /// Copies a record to the store. False if its file is missing or damaged.
 pub(crate) fn upload(disk: &mut dyn Disk, at: Seq, store: &VenueStore) -> io::Result<bool> {
+    read(disk, at)?.map_or(Ok(false), |close| close.store(store).map(|()| true))
+}
+
+/// There is none if its file is missing or damaged.
+pub(crate) fn read(disk: &mut dyn Disk, at: Seq) -> io::Result<Option<CloseRecord>> {
     let (name, mut offset) = (name(at), 0);
     let mut next = || {
         let payload = or_missing(record::read(disk, &name, offset).map(Result::ok))?;
@@ -52,9 +57,9 @@ pub(crate) fn upload(disk: &mut dyn Disk, at: Seq, store: &VenueStore) -> io::Re
         io::Result::Ok(payload)
     };
     let heading = next()?.and_then(|it| postcard::from_bytes::<Heading>(&it).ok());
-    let Some((_, count)) = heading.filter(|it| it.0 == at) else { return Ok(false) };
+    let Some((_, count)) = heading.filter(|it| it.0 == at) else { return Ok(None) };
     let objects = (0..count).map(|_| Ok(next()?.map(Into::into))).collect::<io::Result<Option<_>>>()?;
-    objects.map_or(Ok(false), |objects| CloseRecord { at, objects }.store(store).map(|()| true))
+    Ok(objects.map(|objects| CloseRecord { at, objects }))
 }
 
 pub(super) fn remove(disk: &mut dyn Disk, at: Seq) -> io::Result<()> {

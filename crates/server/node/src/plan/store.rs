@@ -131,10 +131,17 @@ impl Plan {
         let found = || {
             keelhaul_store::make(&location)?;
             let store = config.open_store()?.patient().as_newest()?;
-            if store.standing()? == Standing::Empty {
+            let is_empty = store.standing()? == Standing::Empty;
+            if is_empty {
                 location.ensure_is_literal().map_err(anyhow::Error::msg)?;
             }
-            anyhow::Ok(store.found()?)
+            store.found()?;
+            // Only that mark tells a plan from before a rotation's last step that it accepts dropped secrets.
+            let versions = self.store_key_versions;
+            if is_empty && versions.in_use > 0 && versions.oldest_valid == versions.in_use {
+                store.retire_older_keys(keelhaul_archive::proofs_in)?;
+            }
+            anyhow::Ok(())
         };
         found().with_context(|| format!("cannot make the venue's store at {location}"))
     }
