@@ -24,6 +24,7 @@ If you read only a few, read these, in this order:
 - [One rule for CSV](one-rule-for-csv.md)
 - [Searching past removed keys](searching-past-removed-keys.md)
 - [Taking `iso20022` out](taking-iso-20022-out.md)
+- [Testing the first repairs of 0.6](testing-the-first-repairs-of-0.6.md)
 - [Tests that disturb each other](tests-that-disturb-each-other.md)
 - [What the first repairs of 0.6 cost](what-the-repairs-of-0.6-cost.md)
 

@@ -10,6 +10,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A damaged record of a close passed for none](closes-damage-passes-for-no-record.md)
 - [The venue's fails lacked its own reference](closes-lack-the-venues-own-reference.md)
 - [A recovery that lost nothing disowned the fails of earlier days](closes-recovery-disowns-a-record.md)
+- [A recovery still lost a day's fails, in four ways](closes-recovery-leaves-a-record-unmade.md)
 - [A day's fails were lost if the archives restarted while the store was away](closes-restart-in-a-store-outage.md)
 - [A rotation during an outage of the store ended the record of every later close](closes-rotation-ends-the-records.md)
 - [A dry run passed a request that was too large](core-dry-run-passes-a-request-that-is-too-large.md)
@@ -43,6 +44,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`recover --new-ledger` did not ask the mirrors](recovery-new-ledger-ignores-the-mirrors.md)
 - [`recover --new-ledger` brought replaced secrets back](recovery-new-ledger-revives-replaced-secrets.md)
 - [`recover --new-ledger` refused for ever once a founding ledger had been removed](recovery-new-ledger-waits-for-founders.md)
+- [After a move to an empty store, an old plan brought replaced secrets back](recovery-old-plan-passes-after-a-move.md)
 - [A recovery from an older plan published a private venue's trades](recovery-older-plan-publishes-private-trades.md)
 - [A second new ledger passed for the first](recovery-second-new-ledger-passes-for-the-first.md)
 - [A recovery from `plan.json` alone wrote no files for the hosts](recovery-writes-no-host-files.md)
@@ -50,6 +52,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A holiday's report had a fail that was not due](report-holiday-has-a-fail-that-was-not-due.md)
 - [`rotate` left the store's old key valid after 1.5 s of SlowDown, and said that the old secrets were gone](rotate-gives-up-at-slowdown.md)
 - [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
+- [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
 - [A used-up pledge stopped the repeat of its `capture`](submit-lookup-stands-before-a-repeat.md)
 - [The venue's key paid a broker's CSV file a second time](submit-venues-key-pays-a-brokers-csv-again.md)

@@ -153,7 +153,7 @@ impl Plan {
             return Ok(());
         }
         self.save()?;
-        let refuses = |store: VenueStore| store.as_newest().is_ok_and(|store| store.leave().is_err());
+        let refuses = |store: VenueStore| store.standing().is_ok() && store.leave().is_err();
         let mut urls = std::mem::take(&mut self.stores_to_leave);
         urls.retain(|url| self.store_at(url).is_ok_and(refuses));
         self.stores_to_leave = urls;

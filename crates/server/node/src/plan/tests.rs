@@ -1013,6 +1013,21 @@ fn a_plan_from_before_a_recovery_follows_the_store_to_where_it_has_moved_since()
 }
 
 #[test]
+fn a_plan_from_before_a_recovery_does_not_mark_the_current_store_as_left() {
+    let dir = TempDir::new().unwrap();
+    let old = try_init(&dir, MACHINES, &[]).unwrap();
+    let generation_name = Some(keelhaul_protocol::settlement::GenerationName([7; 16]));
+    let new = Plan { generation: 1, generation_name, ..old.clone() };
+    new.write().unwrap();
+    let current = read(&new, "archive-0").open_store().unwrap();
+    current.take_over().unwrap();
+
+    old.write().unwrap();
+    init_with_store(&dir, "empty", Some(StoreChange::Move)).unwrap();
+    assert_eq!(current.standing().unwrap(), keelhaul_store::Standing::Ours);
+}
+
+#[test]
 fn neither_init_nor_rotate_nor_recover_changes_a_plan_that_another_command_has_read() {
     let dir = TempDir::new().unwrap();
     let list = format!("127.0.0.1 {ONE_OF_EACH}");
