@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """`recover --new-ledger` works after a resize, whether the ledgers run on empty folders or not.
 
-A venue with five ledgers loses every machine, and the new list has three (steps 1 and 3 of "The base ledger is lost"). All three
-run on empty folders. `recover` waits 30 s for the two that are lost and off the list, and then says to run every ledger.
-It works once the three are stopped. With CONTROL=1 they are never started.
+A venue with five ledgers loses every machine, and the new list has three (steps 1 and 3 of "The base ledger is lost").
+All three run on empty folders. `recover` waits 30 s for the two that are lost and off the list, and then says to run
+every ledger. It works once the three are stopped. With CONTROL=1 they are never started.
 """
 
 import shutil
@@ -27,7 +27,8 @@ def scenario(venue):
     code, _, said = venue.recover("--confirm", "--new-ledger")
     if code:
         venue.kill(*list(venue.pids))
-        return f"recover says {said.strip()!r}. With the ledgers stopped it exits with {venue.recover('--confirm', '--new-ledger')[0]}"
+        again = venue.recover("--confirm", "--new-ledger")[0]
+        return f"recover says {said.strip()!r}. With the ledgers stopped it exits with {again}"
 
 
 main(scenario)
