@@ -14,6 +14,17 @@ Three independent tests, by models, attacked 39dfb97d, and then a new one attack
 
 [The known issues](../docs/known-issues.md) describe the open ones, and link their scripts. None of those has had an attempt of its own.
 
+## The 63 earlier scripts
+
+They were written against aaf7d2d3, and run again on a development build of b747a802.
+
+| verdict | scripts | |
+|---|--:|---|
+| fixed | 33 | |
+| fixed, but the script no longer sets up | 1 | The second payout's book now splits only when the resolver's thread is full. With `resolver.sharded_bytes_min=0` it shows at 39dfb97d, and passes here. A second model checked that. |
+| need only their upgrade steps | 2 | the Rust library and `submit` of 0.5 |
+| open, and not tried | 27 | Two of the Rust client's are races, and show in only some runs. |
+
 ## Two seesaws
 
 - **Dry runs.** Counting the passes that are thrown away refused honest dry runs. Not counting them lets two hostile ones repeat 24,000 transfers for each slow call. No limit on passes satisfies both. A pass should go on where the last one stopped, or wait until its broker's debt of time is paid. The replaced tests no longer bound repeated passes.

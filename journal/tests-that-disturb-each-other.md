@@ -23,6 +23,15 @@ We built the commits of that hour.
 - **The second fails at 7100e135, and passes at 382d5ffe,** eight minutes later. So it was that build, and not the load. What failed is the test's own precondition, that losing those files leaves the end unknown and a gap for the ledger to fill, before any bad sector is planted. We did not trace which commit between them restored it.
 - **The first passes at both, and 100 times of 100 at 39dfb97d.** We found no build on which it fails, and no sign that the simulation does not repeat. Its cause stays unknown.
 
+## Whole runs of CI
+
+| commit | machine | result |
+|---|---|---|
+| ed2b5400 | a load of 250 to 370 from other work | Three tests failed, all while the card lacked an IPv4 address. Two said that `localhost` was not found. The third, of the clients under TLS, said only `unavailable`, and we take it for the same. The black box's `crosscheck` had answers after over 5 s, and nothing wrong. |
+| b747a802 | its own | passed, in 937 s |
+
+So no whole run has passed on busy cores, and the tests on real processes have not been run ten times over. `an_overruled_tail…` also failed once in its set-up at a load of 400, outside the queue: it still races a timer of 2 s, and now only runs alone.
+
 ## Not done
 
 Hash maps in simulated roles still have random seeds. The scenario `majority_back_without_the_third` does not assert its precondition.

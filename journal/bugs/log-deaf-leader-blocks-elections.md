@@ -8,6 +8,6 @@
 
 **No fix was tried.** A repeated pre-vote of the same candidate and term should not renew the wait.
 
-The same test found that five sequencers still elect when three followers stall, 24 times in 24: one pre-vote makes a silent leader resign, though its sender has no majority either. And with syncs of 100 ms at 50,000 a second, 3 runs of 4 refused 7 to 45%. The control refused 2 to 4% too, on a crowded machine, so that is only a lead.
+The same test found that five sequencers still elect when three followers stall, 24 times in 24: one pre-vote makes a silent leader resign, though its sender has no majority either. And with syncs of 100 ms at 50,000 a second, 3 runs of 4 refused 7 to 45%. The control refused 2 to 4% too, on a crowded machine, so that is only a lead. On 16 idle cores, three runs and three controls refused nobody.
 
 **Tests.** The three scripts `log-deaf-leader-*`, `log-five-sequencers-*` and `log-slow-syncs-*` in tests/known-bugs are expected to fail.

@@ -10,4 +10,6 @@
 
 **Test.** `the_wire_version_is_raised_whenever_a_message_changes`.
 
+That test's own script now finds the old nodes refused. It cannot go on to its feeds, since after a whole stop the logs wait for the forgotten host's replicas.
+
 **Cost.** An upgrade from aaf7d2d3 is one stop, like every other.
