@@ -152,9 +152,44 @@ Each came once. The calm seconds had a p99 of 50 to 180 ms, so smaller effects c
 
 A resolver's loss no longer collapses the other. But the one that returned was not ready until the load had ended, 38 s later. **Returns still hurt more than losses,** and we have not traced either.
 
-## What stands in the way
+## What stood in the way then
 
 - **Machines whose hosts steal a third cannot show a p99 of 25 ms.** The next measurement needs cores of its own, and a network that is not a tunnel.
 - **A resolver on eight cores** stops at about 500,000 a second here, with half of its machine idle.
 - **Statements on S3, and the largest feeds,** are late by seconds at the burst's rate.
 - **Loading** takes twenty times its estimate, on the resolver's one thread.
+
+## The whole minute on one machine, for 3dbb7fe2
+
+Runs of 24 s had ended before the phase `close` reaches its costly bond, and whole minutes were refused in part. The question is now what the processor time is spent on, which one machine can answer.
+So this is `benchmarks/where.py run` at a seventh, 30,000,000 accounts, on a virtual machine of 32 cores, with the load beside the venue. Nothing was stolen.
+Compilers ran during the loading and the draining, so only the burst's rows are fair. [The raw results](../benchmarks/results/where/3dbb7fe2.txt) have all.
+
+**574,479 of 18,000,000 were refused.** A request's limit is 3.5 round trips on loopback and one sync.
+
+| phase, ms | limit | typical | slowest 1% | the first gateway had finished | the last | why it was last |
+|---|--:|--:|--:|--:|--:|---|
+| **a request** | 0.7 | 48 | refused | | | |
+| from the gateway and back to it | 0.7 | 32 | 442 | 432 | 451 | waiting for others |
+| `queue` | 0 | 0.4 | 125 | 118 | 130 | the same |
+| `commit` | 0.65 | 3.2 | 23 | 22 | 23 | the same |
+| `executors` | 0 | 10.5 | 110 | 102 | 117 | the same |
+| `resolver` | 0 | 12 | 236 | 234 | 237 | the same |
+| `delivery` | 0.03 | 1.8 | 19 | 19 | 19 | the same |
+
+| role | processes | cores each: computing | sending | on disk | µs a transaction | its busiest thread ran | waited for a core | slept for |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| executor | 4 | 1.22 | 0.02 | 0 | 17.1 | 38% | 22% | messages 38% |
+| resolver | 2 | 2.28 | 0.11 | 0 | 16.5 | 39% | 27% | timers 24%, threads 10% |
+| gateway | 2 | 1.79 | 0.50 | 0 | 15.8 | 47% | 30% | timers 13%, messages 9% |
+| archive | 3 | 0.97 | 0.02 | 0.12 | 11.5 | 39% | 16% | threads 44% |
+| sequencer | 3 | 0.18 | 0.06 | 0.09 | 3.4 | 32% | 22% | messages 37%, disk 9% |
+| referee | 1 | 0.78 | 0 | 0 | 2.7 | 45% | 16% | threads 39% |
+| the load | 1 | 2.92 | 0.89 | 0.01 | 13.2 | 36% | 27% | timers 34% |
+
+### What it says
+
+1. **The machine is full, and no thread is.** Every role's thread waits for a core for a fifth to a third of its time. So each role must be given less to do.
+2. **Full means 26 cores here.** With 50 to 90 threads runnable, `vmstat` showed 15 to 20% idle throughout. Our guess is a kernel that packs threads onto few virtual cores, as its command line suggests. We left that as it is.
+3. **The profile is flat.** Compiled rules take 9 µs, system calls 13 with the load's, the allocator 6.8 and copying 3.4. No function of ours takes 3.
+4. **In the costly bond's seconds** the executors went from 5 cores to 8, as no more were to be had, and the resolvers fell from 4.7 to 3.5.
