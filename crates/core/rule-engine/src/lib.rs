@@ -5,7 +5,8 @@
 //!
 //! - The *interpreter* counts one instruction at a time, just as the contract is worded. It starts at once,
 //!   and needs time and memory only in proportion to the module.
-//! - *Native code* comes from a copy of the module that has been rewritten to count for itself.
+//! - *Native code* comes from a copy of the module that has been rewritten to count for itself. It skips a loop
+//!   whose outcome this process already knows.
 //!
 //! A [`Runner`] interprets a rule until it has been compiled in the background, which begins when it is
 //! [prepared](prepare) or has proved busy. A module
@@ -13,14 +14,17 @@
 //! turns out to take longer than its cost allows.
 
 mod cache;
+mod cards;
 mod compiler;
 mod interpreter;
 mod isolation;
 mod leaves;
 mod lower;
+mod memo;
 mod meter;
 mod native;
 mod program;
+mod pure_loops;
 mod runner;
 mod sandbox;
 mod space;

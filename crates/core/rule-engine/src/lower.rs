@@ -10,7 +10,7 @@
 use wasmparser::{BlockType, FunctionBody, Operator, Parser, Payload, Result};
 
 use crate::{
-    program::{Body, Program, Signature},
+    program::{Body, OuterLoop, Program, Signature},
     step::{Branch, Bulk, Kind, Step, from_i32},
 };
 
@@ -62,23 +62,25 @@ impl Lowering {
         let declared: u32 = code.get_locals_reader()?.into_iter().flatten().map(|(count, _)| count).sum();
         let (parameters, first_label) = (signature.parameters(), self.program.labels.len());
         let (locals, start) = (parameters + declared as usize, self.program.steps.len());
+        let first_loop = self.program.outer_loops.len();
         self.body = Body { steps: start..start, parameters, locals, ..Body::default() };
         self.height = locals;
         self.open_block(Signature::new(0, signature.results()), None, false);
 
         let mut operators = code.get_operators_reader()?;
         while !operators.eof() {
-            let operator = operators.read()?;
+            let (operator, offset) = operators.read_with_offset()?;
             if !self.skips(&operator) {
                 self.body.looped_instructions +=
                     usize::from(self.open.last().is_some_and(|it| it.loop_depth > 0));
-                self.add(&operator);
+                self.add(&operator, offset);
                 self.body.height_max = self.body.height_max.max(self.height);
             }
         }
         assert!(self.open.is_empty(), "a valid function ends all its blocks");
         self.program.steps.push(Step::End { results: signature.results() as u32 });
         self.body.steps.end = self.program.steps.len();
+        self.body.outer_loops = first_loop..self.program.outer_loops.len();
         self.body.labels = self.program.labels.len() - first_label;
         self.program.bodies.push(std::mem::take(&mut self.body));
         Ok(())
@@ -96,11 +98,23 @@ impl Lowering {
         self.skipped_depth.is_some()
     }
 
-    fn add(&mut self, operator: &Operator<'_>) {
+    fn add(&mut self, operator: &Operator<'_>, offset: usize) {
         match *operator {
             Operator::Nop => {}
             Operator::Block { blockty } => self.open_block(self.block_signature(blockty), None, false),
-            Operator::Loop { blockty } => self.open_block(self.block_signature(blockty), None, true),
+            Operator::Loop { blockty } => {
+                let (signature, start) = (self.block_signature(blockty), self.program.steps.len());
+                self.open_block(signature, None, true);
+                if let Some(&Open { loop_depth: 1, branch: Branch { depth, .. }, .. }) = self.open.last() {
+                    let has_operands = signature.parameters() + signature.results() > 0;
+                    self.program.outer_loops.push(OuterLoop {
+                        offset,
+                        steps: start..start,
+                        depth,
+                        has_operands,
+                    });
+                }
+            }
             Operator::If { blockty } => {
                 let else_label = self.new_label();
                 self.program.steps.push(Step::If { else_label });
@@ -119,6 +133,10 @@ impl Lowering {
                 self.height = usize::from(open.branch.height) + open.signature.results();
                 self.place(open.else_label);
                 self.place((!open.is_loop).then_some(open.branch.label));
+                if open.is_loop && open.loop_depth == 1 {
+                    let outer = self.program.outer_loops.last_mut().expect("it was added when it began");
+                    outer.steps.end = self.program.steps.len();
+                }
             }
             _ => {
                 let step = self.step(operator);
@@ -209,6 +227,7 @@ impl Lowering {
             label: self.new_label(),
             height: (self.height - signature.parameters()) as u16,
             carried: if is_loop { signature.parameters() } else { signature.results() } as u16,
+            depth: self.open.len() as u16,
         };
         let loop_depth = self.open.last().map_or(0, |outer| outer.loop_depth) + usize::from(is_loop);
         self.body.loop_depth_max = self.body.loop_depth_max.max(loop_depth);

@@ -1,6 +1,9 @@
 //! Native code from Wasmtime, and the imports through which it asks its host.
 
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{
+    LazyLock, OnceLock,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use keelhaul_rules::{
     Host,
@@ -10,8 +13,10 @@ use keelhaul_rules::{
 use wasmtime::{Caller, Config, Engine, Instance, Linker, Memory, Store, StoreLimits, Trap};
 
 use crate::{
+    memo::{self, Memoizer},
     meter,
     program::Program,
+    pure_loops,
     sandbox::Needs,
     unpaid,
     watchdog::{Stopwatch, Ticker},
@@ -25,12 +30,23 @@ scoped_tls_hkt::scoped_thread_local! {
     pub(crate) static mut HOST: for<'a> &'a mut (dyn Host + 'a)
 }
 
+/// The memories of a sandbox.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Memories {
+    /// The one that the rule sees.
+    pub own: Option<Memory>,
+    /// The one that only metering sees. A sandbox for a single call has none.
+    pub scratch: Option<Memory>,
+}
+
 /// What the imports know of the call under way.
 #[derive(Default)]
 pub(crate) struct CallState {
     pub answers: Vec<i64>,
     pub abandoned: bool,
     pub stopwatch: Stopwatch,
+    pub memories: Memories,
+    pub memoizer: Memoizer,
     /// Kept here because Wasmtime looks for them nowhere else.
     pub limits: StoreLimits,
 }
@@ -65,6 +81,9 @@ fn new_linker(is_watched: bool) -> wasmtime::Result<Linker<CallState>> {
             _ => linker.func_wrap(module, name, |call: Call, a, b, c| call_host(call, import, &[a, b, c])),
         }?;
     }
+    let [recall, remember] = memo::IMPORTS;
+    linker.func_wrap(imports::MODULE, recall, memo::recall)?;
+    linker.func_wrap(imports::MODULE, remember, memo::remember)?;
     Ok(linker)
 }
 
@@ -83,16 +102,18 @@ fn call_host(mut call: Caller<'_, CallState>, import: &Import, operands: &[i64])
 pub(crate) struct Code {
     module: wasmtime::Module,
     pub needs: Needs,
+    /// No other code of this process has had it, not even an earlier compilation of the same rule.
+    pub id: u64,
 }
 
 /// What [`Code::load`] takes: the code, and a byte that says whether it is watched. Nothing bounds the memory and the time
 /// that this needs.
 pub(crate) fn compile(wasm: &[u8], program: &Program) -> wasmtime::Result<Vec<u8>> {
-    let inlined = meter::rewrite(wasm, program, true)?;
-    let (metered, is_watched) = match unpaid::is_all_paid(&inlined, program)? {
-        false if unpaid::is_small(program) => (meter::rewrite(wasm, program, false)?, false),
-        is_paid => (inlined, !is_paid),
-    };
+    // What memoizing adds runs at most once in a call, so it is left out of what must be paid for.
+    let is_paid = unpaid::is_all_paid(&meter::rewrite(wasm, program, true, &[])?, program)?;
+    let inlines = is_paid || !unpaid::is_small(program);
+    let is_watched = inlines && !is_paid;
+    let metered = meter::rewrite(wasm, program, inlines, &pure_loops::find(program))?;
     let mut compiled = linker(is_watched).engine().precompile_module(&metered)?;
     compiled.push(is_watched.into());
     Ok(compiled)
@@ -105,24 +126,22 @@ impl Code {
     pub unsafe fn load(compiled: &[u8], program: &Program) -> wasmtime::Result<Self> {
         let (&is_watched, code) =
             compiled.split_last().ok_or_else(|| wasmtime::Error::msg("there is no code"))?;
+        static LOADS: AtomicU64 = AtomicU64::new(0);
         let needs = Needs::of(program, is_watched != 0);
         // SAFETY: the caller vouches for it.
         Ok(Self {
             module: unsafe { wasmtime::Module::deserialize(linker(needs.is_watched).engine(), code) }?,
             needs,
+            id: LOADS.fetch_add(1, Relaxed),
         })
     }
 
-    pub fn instantiate(
-        &self,
-        program: &Program,
-        memory: Option<Memory>,
-        store: &mut Store<CallState>,
-    ) -> wasmtime::Result<Instance> {
+    pub fn instantiate(&self, program: &Program, store: &mut Store<CallState>) -> wasmtime::Result<Instance> {
         let linker = linker(self.needs.is_watched);
-        let functions =
-            program.imports.iter().flat_map(|it| linker.get(&mut *store, imports::MODULE, it.name));
-        let imports = Vec::from_iter(functions.chain(memory.map(Into::into)));
+        let Memories { own, scratch } = store.data().memories;
+        let names = program.imports.iter().map(|import| import.name).chain(memo::IMPORTS);
+        let functions = names.flat_map(|name| linker.get(&mut *store, imports::MODULE, name));
+        let imports = Vec::from_iter(functions.chain(own.into_iter().chain(scratch).map(Into::into)));
         Instance::new(store, &self.module, &imports)
     }
 }

@@ -12,9 +12,11 @@ use wasmparser::{
     Result, TypeRef, ValType,
 };
 
-use crate::step::{Branch, Step, from_i32};
+use crate::step::{Branch, Bulk, Step, from_i32};
 
 pub(crate) const PAGE_BYTES: usize = 65_536;
+/// An instance with a larger table takes too much memory to be kept, and its calls pay enough for a new one.
+const KEPT_ELEMENTS_MAX: usize = 1024;
 
 /// Initial contents for the memory or the table.
 pub(crate) struct Segment<T> {
@@ -75,6 +77,19 @@ pub(crate) struct Body {
     pub looped_instructions: usize,
     /// How many loops lie one within another.
     pub loop_depth_max: usize,
+    /// Its part of the program's `outer_loops`.
+    pub outer_loops: Range<usize>,
+}
+
+/// A loop that lies in no other of its function.
+pub(crate) struct OuterLoop {
+    /// Where its `loop` instruction is in the module.
+    pub offset: usize,
+    pub steps: Range<usize>,
+    /// That of a branch to it.
+    pub depth: u16,
+    /// Whether it has parameters or results.
+    pub has_operands: bool,
 }
 
 /// A valid rule. An i32 is kept in a `u64`, with its upper half 0.
@@ -91,6 +106,7 @@ pub(crate) struct Program {
     /// The step at which each label stands.
     pub labels: Vec<u32>,
     pub table_branches: Vec<Branch>,
+    pub outer_loops: Vec<OuterLoop>,
     pub check: u32,
     pub globals: Vec<(wasmparser::GlobalType, u64)>,
     pub memory: Option<Pages>,
@@ -108,13 +124,34 @@ impl Program {
         &self.steps[body.steps.clone()]
     }
 
+    /// The body of a function, unless it is an import.
+    pub fn body(&self, function: u32) -> Option<&Body> {
+        Some(&self.bodies[(function as usize).checked_sub(self.imports.len())?])
+    }
+
+    /// All the functions that the table can ever hold.
+    pub fn table_functions(&self) -> impl Iterator<Item = u32> {
+        self.elements.iter().flat_map(|segment| segment.items.iter().flatten().copied())
+    }
+
+    /// Whether one instance is kept for call after call. A changed table or a dropped segment cannot be put back.
+    pub fn is_reusable(&self) -> bool {
+        let is_lasting = |step: &Step| {
+            matches!(
+                step,
+                Step::DataDrop(_) | Step::ElemDrop(_) | Step::Bulk(Bulk::TableCopy | Bulk::TableInit(_))
+            )
+        };
+        self.table_elements <= KEPT_ELEMENTS_MAX && !self.steps.iter().any(is_lasting)
+    }
+
     /// About how much memory it takes.
     pub fn size_bytes(&self) -> usize {
         fn bytes<T>(items: &Vec<T>) -> usize {
             items.capacity() * size_of::<T>()
         }
-        let code =
-            bytes(&self.steps) + bytes(&self.labels) + bytes(&self.table_branches) + bytes(&self.bodies);
+        let jumps = bytes(&self.labels) + bytes(&self.table_branches) + bytes(&self.outer_loops);
+        let code = bytes(&self.steps) + jumps + bytes(&self.bodies);
         let declarations =
             bytes(&self.types) + bytes(&self.globals) + bytes(&self.data) + bytes(&self.elements);
         // One byte of the module can be an element of a segment.

@@ -49,6 +49,7 @@ impl Runner {
             self.rules.entry(module.hash()).or_insert_with(|| (cache::get(module), TimeBudget::new()));
         rule.mark_used();
         (self.awaits_compiler, self.interpreted_cost) = (rule.code.get().is_none(), 0);
+        self.sandboxes.recalled_cost = 0;
         let Some(Some(code)) = rule.code.get().filter(|_| !time_budget.is_overrun()) else {
             let run = Run::of(
                 interpreter::call(&rule.program, arguments, host, &mut self.interpreted_cost),
@@ -83,6 +84,11 @@ impl Runner {
     /// What the interpreter spent on the last call. Every trap is found there, so this is what a call cost before it trapped.
     pub fn interpreted_cost(&self) -> u64 {
         self.interpreted_cost
+    }
+
+    /// The part of the last call's cost that took no time, because the outcome of a loop was known from an earlier call.
+    pub fn recalled_cost(&self) -> u64 {
+        self.sandboxes.recalled_cost
     }
 
     /// Waits until a rule is compiled, and says whether it runs as native code. Only measurements and tests need this.

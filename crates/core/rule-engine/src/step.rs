@@ -13,6 +13,8 @@ pub(crate) struct Branch {
     pub label: u32,
     pub height: u16,
     pub carried: u16,
+    /// How many blocks enclose its target, the function's own included.
+    pub depth: u16,
 }
 
 /// The instructions that cost their length on top.

@@ -30,7 +30,7 @@ pub(crate) fn is_small(program: &Program) -> bool {
 pub(crate) fn is_all_paid(metered: &[u8], program: &Program) -> wasmparser::Result<bool> {
     let is_entry_called =
         program.steps.iter().any(|step| matches!(step, &Step::Call(it) if it == program.check))
-            || program.elements.iter().any(|segment| segment.items.contains(&Some(program.check)));
+            || program.table_functions().any(|function| function == program.check);
     let mut bodies = program.bodies.iter().zip(program.imports.len() as u32..);
     for payload in Parser::new(0).parse_all(metered) {
         if let Payload::CodeSectionEntry(code) = payload?
@@ -126,7 +126,7 @@ fn work_is_unpaid_if_any_way_round_a_loop_or_through_a_function_skips_it() {
             format!("(module (global (mut i64) (i64.const 0)) {fields} ({check} {body} (i64.const 0)))");
         let wasm = wat::parse_str(text.replace("WORK", &work).replace("COND", "(local.get $c)")).unwrap();
         let program = crate::lower::module(&wasm);
-        is_all_paid(&meter::rewrite(&wasm, &program, true).unwrap(), &program).unwrap()
+        is_all_paid(&meter::rewrite(&wasm, &program, true, &[]).unwrap(), &program).unwrap()
     };
     for (body, expected) in [
         ("(if COND (then WORK))", true),

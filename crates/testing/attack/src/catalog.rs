@@ -159,10 +159,13 @@ fn rule(fields: &str, body: &str) -> String {
 
 impl Attack {
     fn rule(self, cost_max: u32) -> Option<String> {
-        // Each turn of this loop costs 7.
+        // Each turn of this loop costs 7. It has a result, as the engine would otherwise skip it in all calls but the first.
         let work = |cost: u32| {
             let turn = "(local.tee $i (i32.add (local.get $i) (i32.const 1)))";
-            format!("(loop (br_if 0 (i32.lt_u {turn} (i32.const {}))))", cost.min(cost_max / 20 * 19) / 7)
+            let turns = cost.min(cost_max / 20 * 19) / 7;
+            format!(
+                "(drop (loop (result i32) (br_if 0 (i32.lt_u {turn} (i32.const {turns}))) (i32.const 0)))"
+            )
         };
         // This is about as much as a call in the `heavy` workload.
         let (work, utmost) = (work(1_900_000), work(u32::MAX));

@@ -41,6 +41,38 @@ fn memory_starts_afresh() {
 }
 
 #[test]
+fn every_byte_that_a_store_or_a_bulk_instruction_writes_starts_afresh() {
+    // The low half of `$n` is where to write, and the high half a length. It reads the 512 bytes at each end first.
+    let (at, length) =
+        ("(i32.wrap_i64 (local.get $n))", "(i32.wrap_i64 (i64.shr_u (local.get $n) (i64.const 32)))");
+    let mut writes = Vec::new();
+    for store in
+        ["i32.store", "i32.store8", "i32.store16", "i64.store", "i64.store8", "i64.store16", "i64.store32"]
+    {
+        writes.extend(
+            [0, 127].map(|offset| format!("({store} offset={offset} {at} ({}.const -1))", &store[..3])),
+        );
+    }
+    writes.push(format!("(memory.fill {at} (i32.const 1) {length})"));
+    writes.push(format!("(memory.copy {at} (i32.const 4096) {length})"));
+    writes.push(format!("(memory.init $more {at} (i32.const 0) {length})"));
+    for (write, pages) in writes.iter().flat_map(|write| [(write, 1), (write, 16)]) {
+        let (ones, end) = ("1".repeat(300), pages << 16);
+        let fields = format!(r#"(memory {pages}) (data (i32.const 4096) "{ones}") (data $more "{ones}")"#);
+        let words = (0..512).chain(end - 512..end).step_by(8);
+        let read =
+            String::from_iter(words.map(|address| format!("(i64.or (i64.load (i32.const {address})))")));
+        let mut rule = Both::new(module(&fields, &format!("(i64.const 0) {read} {write}")));
+        for address in (120..130).chain([0, end - 257, end - 129, end - 8, end - 3, end]) {
+            for length in [0, 9, 129, 257] {
+                rule.call_answering(&arguments(length << 32 | address), 0);
+                assert_eq!(rule.call_answering(&arguments(8192), 0).0.verdict, Verdict::Charge(0), "{write}");
+            }
+        }
+    }
+}
+
+#[test]
 fn the_table_and_the_segments_start_afresh() {
     let fields = r#"(memory 1) (data $d "x") (table 2 funcref) (elem (i32.const 0) $one $two) (elem $e func $two)
         (func $one (result i32) (i32.const 1)) (func $two (result i32) (i32.const 2))"#;

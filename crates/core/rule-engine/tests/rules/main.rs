@@ -4,6 +4,7 @@ mod differential;
 mod extremes;
 mod isolation;
 mod limits;
+mod memo;
 mod validation;
 
 use keelhaul_rule_engine::{Runner, explain};
