@@ -1,15 +1,16 @@
 //! Whether a compiler could make a rule do much work that it does not pay for, so that the watchdog must be able to stop it.
 //!
 //! It can hoist code out of a loop, from a branch that is never taken, and it can move a frame's values about wherever paths
-//! join. So one round of a loop, or one call of a function, does at worst *all* that lies within it. If even the cheapest way
-//! through pays for that, no call can run away.
+//! join. It can also sink arithmetic to where its result is first needed, which may be inside a later loop. So one round of a
+//! loop, or one call of a function, does at worst *all* that lies within it, and all the arithmetic before it. If even the
+//! cheapest way through pays for that, no call can run away.
 
 use wasmparser::{FunctionBody, Operator, Parser, Payload};
 
 use crate::{
     meter,
     program::{Body, Program},
-    step::Step,
+    step::{Kind, Step},
 };
 
 /// With no more than this in any function's loops and frame, the slowest rule that the search found stays within
@@ -23,7 +24,20 @@ const UNREACHED: u64 = u64::MAX;
 
 /// Whether a module has too little to hide work in, as long as none of it is inlined.
 pub(crate) fn is_small(program: &Program) -> bool {
-    program.bodies.iter().all(|body| body.looped_instructions + body.height_max <= SMALL_WORK_MAX)
+    program.bodies.iter().all(|body| {
+        let (mut unlooped, mut sinkable) = (body.steps.start, 0);
+        for outer in &program.outer_loops[body.outer_loops.clone()] {
+            sinkable +=
+                program.steps[unlooped..outer.steps.start].iter().filter(|&&step| may_sink(step)).count();
+            unlooped = outer.steps.end;
+        }
+        body.looped_instructions + sinkable + body.height_max <= SMALL_WORK_MAX
+    })
+}
+
+/// Whether a step may have no effect but its result, so that the compiler can put it off.
+fn may_sink(step: Step) -> bool {
+    matches!(step, Step::Select) || matches!(step.kind(), Some(Kind::Unary | Kind::Binary | Kind::Division))
 }
 
 /// Whether every loop and function of a metered module pays for the most that it can do.
@@ -47,12 +61,15 @@ pub(crate) fn is_all_paid(metered: &[u8], program: &Program) -> wasmparser::Resu
 
 /// A block that is open. Each cost is the least with which that place can be reached from the function's start.
 struct Block {
-    /// For a loop, the cost and the work at its top.
+    /// For a loop, the cost at its top, and the work before it that cannot sink into it.
     top: Option<(u64, u64)>,
     /// Of the branches to its label.
     branched: u64,
     /// For an `if`, of the way round its first arm.
     skipped: u64,
+    /// The arithmetic before it. Once in an `else`, that of the first arm instead, which cannot sink into the second.
+    sinkable: u64,
+    has_else: bool,
 }
 
 fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Result<bool> {
@@ -60,8 +77,10 @@ fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Re
     let declared: u32 = code.get_locals_reader()?.into_iter().flatten().map(|(count, _)| count).sum();
     let frame = (body.parameters + declared as usize + body.height_max - body.locals) as u64;
     let operators = code.get_operators_reader()?.into_iter().collect::<Result<Vec<_>, _>>()?;
-    let block = |top, skipped| self::Block { top, branched: UNREACHED, skipped };
+    let block =
+        |top, skipped| self::Block { top, branched: UNREACHED, skipped, sinkable: 0, has_else: false };
     let (mut open, mut cost, mut work) = (vec![block(None, UNREACHED)], prepaid, 0);
+    let mut sinkable = 0;
     for (place, operator) in operators.iter().enumerate() {
         if let [LocalGet { local_index }, I64Const { value }, I64Sub, ..] = operators[place..]
             && local_index == meter::fuel_local(body.locals as u32)
@@ -75,17 +94,21 @@ fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Re
         };
         match operator {
             Block { .. } => open.push(block(None, UNREACHED)),
-            Loop { .. } => open.push(block(Some((cost, work)), UNREACHED)),
-            If { .. } => open.push(block(None, cost)),
+            Loop { .. } => open.push(block(Some((cost, work - sinkable)), UNREACHED)),
+            If { .. } => open.push(self::Block { sinkable, ..block(None, cost) }),
             Br { relative_depth } | BrIf { relative_depth } => branch(*relative_depth),
             BrTable { targets } => targets.targets().flatten().chain([targets.default()]).for_each(branch),
             Return => branch(innermost as u32),
             Else => {
                 branch(0);
-                cost = std::mem::replace(&mut open[innermost].skipped, UNREACHED);
+                let arms = &mut open[innermost];
+                cost = std::mem::replace(&mut arms.skipped, UNREACHED);
+                (sinkable, arms.sinkable, arms.has_else) = (arms.sinkable, sinkable - arms.sinkable, true);
             }
             End => {
-                let self::Block { top, branched, skipped } = open.remove(innermost);
+                let self::Block { top, branched, skipped, sinkable: first_arm, has_else } =
+                    open.remove(innermost);
+                sinkable += if has_else { first_arm } else { 0 };
                 let ways_in = [cost, skipped].into_iter().filter(|&it| it != UNREACHED).count();
                 work += if branched != UNREACHED || ways_in > 1 { frame } else { 0 };
                 match top {
@@ -102,15 +125,25 @@ fn is_paid(code: &FunctionBody<'_>, body: &Body, prepaid: u64) -> wasmparser::Re
         if matches!(operator, Br { .. } | BrTable { .. } | Return | Unreachable) {
             cost = UNREACHED;
         }
-        work += match operator {
+        let moves = match operator {
             LocalGet { .. } | LocalSet { .. } | LocalTee { .. } | I32Const { .. } | I64Const { .. } => 1,
             Block { .. } | Loop { .. } | Else | End | Nop | Drop | Unreachable => 0,
             // One by a constant cannot trap, so it may be hoisted, and becomes several instructions.
-            _ if Step::computing(operator).and_then(Step::kind) == Some(crate::step::Kind::Division) => {
+            _ if Step::computing(operator).and_then(Step::kind) == Some(Kind::Division) => {
                 3 * INSTRUCTION_MOVES
             }
             _ => INSTRUCTION_MOVES,
         };
+        work += moves;
+        // A branch needs its condition at once, and every loop the fuel.
+        let is_needed = match operators.get(place + 1) {
+            Some(If { .. } | BrIf { .. }) => true,
+            Some(&LocalSet { local_index }) => local_index == meter::fuel_local(body.locals as u32),
+            _ => false,
+        };
+        if !is_needed && (matches!(operator, Select) || Step::computing(operator).is_some_and(may_sink)) {
+            sinkable += moves;
+        }
     }
     // A function that never returns is entered no more often than there are frames.
     Ok(work <= cost.saturating_mul(UNIT_MOVES))
@@ -132,6 +165,10 @@ fn work_is_unpaid_if_any_way_round_a_loop_or_through_a_function_skips_it() {
         ("(if COND (then WORK))", true),
         ("(loop WORK (br_if 0 COND))", true),
         ("(loop (if COND (then WORK) (else WORK)) (br_if 0 COND))", true),
+        ("(loop (br_if 0 COND)) WORK", true),
+        ("(if COND (then WORK) (else (loop (br_if 0 COND))))", true),
+        ("(if COND (then WORK) (else (nop))) (loop (br_if 0 COND))", false),
+        ("WORK (loop (br_if 0 COND))", false),
         ("(loop (if COND (then WORK)) (br_if 0 COND))", false),
         ("(loop (if COND (then) (else WORK)) (br_if 0 COND))", false),
         ("(loop (br_if 0 COND) WORK (br_if 0 COND))", false),

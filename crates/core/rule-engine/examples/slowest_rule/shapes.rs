@@ -102,7 +102,14 @@ pub fn slow_once_compiled() -> Vec<(&'static str, Module)> {
                (br 0))",
         "i64 ".repeat(400)
     );
+    let sunk = format!(
+        "(local.set $a (local.get $x) {})
+         (drop (loop (result i64) (if (i64.ne (global.get 0) (i64.const -77))
+           (then (global.set 0 (i64.add (global.get 0) (local.get $a)))) (else (return (i64.const 1)))) (br 0)))",
+        "(i64.popcnt) (i64.mul (local.get 5))".repeat(1500)
+    );
     vec![
+        ("code that the compiler sinks into a loop", module("(global (mut i64) (i64.const 0))", &sunk)),
         ("free loops in a row", endless("", &"(loop)".repeat(5000))),
         ("as much hoisting as goes unwatched", hoisted("(i64.clz) (i64.popcnt)".repeat(30))),
         (

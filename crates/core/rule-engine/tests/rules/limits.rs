@@ -198,6 +198,22 @@ fn so_it_does_in_a_call_that_would_be_abandoned() {
     assert!(!rule.runner.compile(&rule.module), "it is still native code");
 }
 
+/// The compiler puts off the 3,000 instructions until their result is needed, and so runs them on every turn of the loop.
+#[test]
+fn a_rule_whose_work_sinks_into_a_loop_goes_back_to_the_interpreter() {
+    let body = format!(
+        "(local.set 6 (local.get 5) {})
+         (loop (result i64)
+           (if (i64.ne (global.get 0) (i64.const -77))
+             (then (global.set 0 (i64.add (global.get 0) (local.get 6)))) (else (return (i64.const 1))))
+           {AGAIN} (i64.const 0))",
+        "(i64.popcnt) (i64.mul (local.get 5))".repeat(1500)
+    );
+    let mut rule = Both::new(module("(global (mut i64) (i64.const 0))", &body));
+    assert_eq!(rule.call(600_000).verdict, Verdict::Charge(0));
+    assert!(!rule.runner.compile(&rule.module), "it is still native code");
+}
+
 /// Speculation abandons the calls that read what is not yet known, and a broker can send thousands of those in a row.
 #[test]
 fn a_rule_stays_native_code_however_many_of_its_calls_are_abandoned() {
