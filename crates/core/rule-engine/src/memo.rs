@@ -8,13 +8,11 @@
 //! A process has one memo, and it holds only what that process has computed. So two executors still reach a verdict
 //! independently, and the audit independently of both.
 
-use std::{
-    hash::{BuildHasher, RandomState},
-    sync::{LazyLock, Mutex, MutexGuard},
-};
+mod entries;
 
-use lru::LruCache;
-use rustc_hash::FxBuildHasher;
+use std::sync::LazyLock;
+
+use entries::Entries;
 use wasmtime::Caller;
 
 use crate::{
@@ -29,11 +27,8 @@ pub(crate) const IMPORTS: [&str; 2] = ["recall", "remember"];
 pub(crate) const COST_AT: usize = MARKS_BYTES.next_multiple_of(64);
 pub(crate) const VALUES_AT: usize = COST_AT + size_of::<u64>();
 
-/// Roughly the most memory that the memo takes.
-const BYTES_MAX: usize = 32 << 20;
-/// What an entry takes besides its key and its outcome.
-const ENTRY_BYTES: usize = 96;
-const SHARDS: usize = 64;
+static MEMO: LazyLock<Entries> = LazyLock::new(Entries::new);
+
 /// A loop that begins or ends with more dirty cards is not remembered.
 const CARDS_MAX: usize = 64;
 
@@ -111,7 +106,7 @@ pub(crate) fn recall(
     if !fits {
         return -1;
     }
-    let (hash, key_bytes) = (MEMO.hasher.hash_one(&memoizer.entry), memoizer.entry.len());
+    let (hash, key_bytes) = (entries::hash(&memoizer.entry), memoizer.entry.len());
     if !MEMO.complete(hash, &mut memoizer.entry) {
         memoizer.missed = Some(hash);
         return -1;
@@ -201,73 +196,4 @@ fn take<const BYTES: usize>(from: &mut &[u8]) -> [u8; BYTES] {
 
 fn take_into(from: &mut &[u8], to: &mut [u8]) {
     to.copy_from_slice(from.split_off(..to.len()).expect("an entry is whole"));
-}
-
-struct Memo {
-    /// Seeded, so that no rule can choose keys that collide.
-    hasher: RandomState,
-    shards: [Mutex<Shard>; SHARDS],
-}
-
-struct Shard {
-    /// By the hashes of their keys.
-    entries: LruCache<u64, Box<[u8]>, FxBuildHasher>,
-    bytes: usize,
-}
-
-static MEMO: LazyLock<Memo> = LazyLock::new(Memo::new);
-
-impl Memo {
-    fn new() -> Self {
-        let shard =
-            |_| Mutex::new(Shard { entries: LruCache::unbounded_with_hasher(FxBuildHasher), bytes: 0 });
-        Self { hasher: RandomState::new(), shards: std::array::from_fn(shard) }
-    }
-
-    /// Running the loop is better than waiting for a thread that may have lost its core.
-    fn shard(&self, hash: u64) -> Option<MutexGuard<'_, Shard>> {
-        self.shards[hash as usize % SHARDS].try_lock().ok()
-    }
-
-    /// Appends its outcome to a key, if that is known.
-    fn complete(&self, hash: u64, key: &mut Vec<u8>) -> bool {
-        let Some(mut shard) = self.shard(hash) else { return false };
-        let outcome = shard.entries.get(&hash).and_then(|entry| entry.strip_prefix(&key[..]));
-        outcome.map(|outcome| key.extend_from_slice(outcome)).is_some()
-    }
-
-    fn add(&self, hash: u64, entry: &[u8]) {
-        let Some(mut shard) = self.shard(hash) else { return };
-        shard.bytes += ENTRY_BYTES + entry.len();
-        if let Some(replaced) = shard.entries.put(hash, entry.into()) {
-            shard.bytes -= ENTRY_BYTES + replaced.len();
-        }
-        while shard.bytes > BYTES_MAX / SHARDS
-            && let Some((_, evicted)) = shard.entries.pop_lru()
-        {
-            shard.bytes -= ENTRY_BYTES + evicted.len();
-        }
-    }
-}
-
-#[test]
-fn another_key_with_the_same_hash_is_a_miss() {
-    let (memo, mut key) = (Memo::new(), vec![1, 2]);
-    memo.add(7, &[1, 2, 9]);
-    assert!(!memo.complete(7, &mut vec![1, 3]));
-    assert!(memo.complete(7, &mut key));
-    assert_eq!(key, [1, 2, 9]);
-}
-
-#[test]
-fn a_full_memo_drops_what_was_used_least_recently() {
-    let (memo, entry) = (Memo::new(), [0; 4000]);
-    let hashes = (0..1000).map(|number| number * SHARDS as u64);
-    for hash in hashes.clone() {
-        memo.add(hash, &entry);
-        memo.add(hash, &entry);
-        assert!(memo.complete(0, &mut Vec::new()));
-    }
-    let kept = hashes.filter(|&hash| memo.complete(hash, &mut Vec::new())).count();
-    assert_eq!(kept, BYTES_MAX / SHARDS / (ENTRY_BYTES + entry.len()));
 }
