@@ -69,7 +69,7 @@ fn write_frame(to: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
 }
 
 fn compile_here(wasm: &[u8]) -> Result<Vec<u8>, String> {
-    native::compile(wasm, &lower::module(wasm)).map_err(|error| error.to_string())
+    native::compile(wasm, &lower::module(wasm)).map_err(|error| format!("{error:#}"))
 }
 
 /// Starting a child takes as long as compiling a small rule, so each serves until it ends or this is dropped.

@@ -23,7 +23,7 @@
 use wasm_encoder::{BlockType, InstructionSink, MemArg, ValType};
 use wasmparser::Operator;
 
-use super::{Meter, encoded, value_type};
+use super::{Meter, value_type};
 use crate::{
     memo::{COST_AT, VALUES_AT},
     program::Program,
@@ -80,15 +80,17 @@ pub(super) fn branch(pure: &PureLoop, depth: u32, operator: &Operator<'_>) -> Op
         None if depth - relative >= pure.depth => relative,
         None => relative + pure.exits.len() as u32 + 2,
     };
-    Some(match operator {
-        Operator::Br { relative_depth } => encoded(|code| code.br(label(*relative_depth))),
-        Operator::BrIf { relative_depth } => encoded(|code| code.br_if(label(*relative_depth))),
+    let mut bytes = Vec::new();
+    let mut code = InstructionSink::new(&mut bytes);
+    match operator {
+        Operator::Br { relative_depth } => code.br(label(*relative_depth)),
+        Operator::BrIf { relative_depth } => code.br_if(label(*relative_depth)),
         Operator::BrTable { targets } => {
-            let labels = Vec::from_iter(targets.targets().flatten().map(label));
-            encoded(|code| code.br_table(labels, label(targets.default())))
+            code.br_table(Vec::from_iter(targets.targets().flatten().map(label)), label(targets.default()))
         }
         _ => return None,
-    })
+    };
+    Some(bytes)
 }
 
 /// Moves variables to and from the scratch, where each takes eight bytes.

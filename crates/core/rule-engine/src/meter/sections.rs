@@ -13,8 +13,8 @@ use wasmparser::TypeSectionReader;
 use crate::{cards::SCRATCH_PAGES, memo, program::Program};
 
 /// A function's index in the metered module, where the memo's imports come before the rule's own functions.
-pub(super) fn renumbered(program: &Program, function: u32) -> u32 {
-    function + if (function as usize) < program.imports.len() { 0 } else { memo::IMPORTS.len() as u32 }
+pub(super) fn renumbered(own_imports: u32, function: u32) -> u32 {
+    function + if function < own_imports { 0 } else { memo::IMPORTS.len() as u32 }
 }
 
 /// The module's types, and then those of the new entry, `recall` and `remember`. The entry takes the arguments and the fuel,
@@ -84,14 +84,21 @@ pub(super) fn globals(program: &Program) -> GlobalSection {
 
 pub(super) fn exports(program: &Program) -> ExportSection {
     let mut section = ExportSection::new();
-    section.export(ENTRY, ExportKind::Func, renumbered(program, program.function_types.len() as u32));
+    section.export(
+        ENTRY,
+        ExportKind::Func,
+        renumbered(program.imports.len() as u32, program.function_types.len() as u32),
+    );
     section
 }
 
 pub(super) fn elements(program: &Program) -> ElementSection {
     let mut section = ElementSection::new();
     for segment in &program.elements {
-        let items = segment.items.iter().map(|item| item.map(|function| renumbered(program, function)));
+        let items = segment
+            .items
+            .iter()
+            .map(|item| item.map(|function| renumbered(program.imports.len() as u32, function)));
         let expression =
             |item: Option<u32>| item.map_or(ConstExpr::ref_null(HeapType::FUNC), ConstExpr::ref_func);
         let items = match items.clone().collect::<Option<Vec<_>>>() {

@@ -279,3 +279,34 @@ fn a_loop_whose_states_begin_to_repeat_is_skipped_after_a_long_time_without() {
     assert!((0..100).any(|_| skipped(0)));
     assert!((0..100).all(|_| skipped(0)));
 }
+
+#[test]
+fn a_skipped_loop_leaves_by_the_same_way_with_the_locals_that_are_read_there() {
+    // `$n` chooses the way out, and each way reads another local.
+    let body = "(local $a i64) (local $b i64) (local $c i64) (local $round i32)
+        (block (block
+          (loop (local.set $a (i64.const 10)) (local.set $b (i64.const 20)) (local.set $c (i64.const 30))
+            (br_if 0 (i32.lt_u (local.tee $round (i32.add (local.get $round) (i32.const 1))) (i32.const 1000)))
+            (block (br_table 0 2 3 (i32.wrap_i64 (local.get $n)))))
+          (return (local.get $a)))
+          (return (local.get $b)))
+        (local.get $c)";
+    let mut rule = Both::new(module("", body));
+    for way in 0..3 {
+        assert_eq!(rule.call(way).verdict, Verdict::Charge(10 * (way as u64 + 1)));
+        assert!(rule.runner.recalled_cost() > 0);
+    }
+}
+
+#[test]
+fn a_loop_sees_how_the_memory_has_grown_and_one_that_grows_it_is_run() {
+    let (grow, size) = ("(memory.grow (i32.wrap_i64 (local.get $n)))", "(i64.extend_i32_u (memory.size))");
+    let growing = format!("(loop (drop {grow}) (br_if 0 (i32.const 0))) {size}");
+    let measuring = format!("{LOCALS} (drop {grow}) {} (local.get $sum)", summing(size));
+    for (body, factor) in [(growing, 1), (measuring, 1000)] {
+        let mut rule = Both::new(module("(memory 1)", &body));
+        for pages in [0, 1, 2, 1] {
+            assert_eq!(rule.call(pages).verdict, Verdict::Charge(factor * (1 + pages as u64)));
+        }
+    }
+}
