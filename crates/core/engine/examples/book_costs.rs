@@ -13,7 +13,7 @@ use std::{
 
 use clap::Parser;
 use keelhaul_clearing::{Packed, RuleId, Rules, Seq, Shard, Transaction, View, Write, answer, execute};
-use keelhaul_engine::{Book, Engine, Sharding, Slice, Totals, Waiting, Workers};
+use keelhaul_engine::{Book, Engine, Slice, Totals, Waiting, Workers};
 use keelhaul_protocol::speculation::Trace;
 use keelhaul_rules::{Arguments, HostCall, Verdict};
 use keelhaul_state::State;
@@ -177,7 +177,7 @@ fn main() {
         rig.trace(&traffic);
     }
     let mut times = Times::default();
-    rig.engine.sharding = Sharding::new(batch, 0, 0);
+    rig.engine.batch_size = (cores.get() > 2).then_some(batch);
     traffic.chunks(step).for_each(|batch| rig.waiting.push(batch.to_vec()));
     let before = processor_times();
     let blocks = Vec::from_iter((0..txs).step_by(step).map(|_| rig.run(step, &mut times)));

@@ -3,14 +3,14 @@
 //! The caller drives the engine one [step](Engine::step) at a time, and handles its messages in between. It gets
 //! the results in *runs*, whose lengths it chooses: a resolver asks for one run for each entry of the log.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use keelhaul_clearing::{Packed, Seq, Transaction, Write};
 use keelhaul_protocol::speculation::{Key, Trace};
 use keelhaul_state::{Catalog, State};
 
 use crate::{
-    book::{Book, Sharding, Split, commit},
+    book::{Book, Split, commit},
     forecast::FORECAST_COST,
     lookahead::{self, Call, Walk},
     packing::{Runs, Unpacked},
@@ -32,6 +32,8 @@ const LOOKAHEAD_MAX: usize = 512;
 
 /// A copied block that credits so many accounts at once is applied to the whole book.
 const CREDIT_ACCOUNTS_MAX: u32 = 16;
+/// The catalogs of a split book share their assets. Once so many have changed it is made whole for a step, to settle them.
+const CHANGED_ASSETS_MAX: usize = 8192;
 
 /// Calls that take longer are about to be struck, and running several at once would only make a step longer.
 const LOOKAHEAD_CALL_TIME_MAX: Duration = Duration::from_millis(50);
@@ -47,6 +49,10 @@ pub struct Totals {
     pub planned: u64,
     /// Their reads of what was not leased.
     pub far_reads: u64,
+    /// How often it split the book.
+    pub splits: u64,
+    /// How often the caller waited for all the writes to a split book.
+    pub drains: u64,
     /// Rounds of looking ahead.
     pub lookahead_rounds: u64,
     /// Rules that were run to their end while looking ahead.
@@ -83,8 +89,8 @@ pub struct Engine {
     pub blocks_switched_at: Option<Seq>,
     /// Whether the next transactions can be struck. If not, even the slowest calls are run side by side.
     pub may_be_struck: bool,
-    /// When it splits the book. By default it never does.
-    pub sharding: Sharding,
+    /// If the book is to be split, how many movements make a runner's batch. By default it stays whole.
+    pub batch_size: Option<usize>,
     worker_states: Vec<WorkerState>,
     /// The transactions that are executed and not yet packed.
     journal: Unpacked,
@@ -120,7 +126,7 @@ impl Engine {
             switched_at: None,
             blocks_switched_at: None,
             may_be_struck: false,
-            sharding: Sharding::default(),
+            batch_size: None,
             journal: Unpacked::default(),
             calls: Vec::new(),
             runs: Vec::new(),
@@ -170,23 +176,27 @@ impl Engine {
         self.totals
     }
 
-    /// Splits the book if that pays, and has runners begin on the transactions that are `waiting`, from the next one on.
+    /// Splits the book if [that is wanted](Self::batch_size), and has runners begin on the transactions that are `waiting`, from the next one on.
     /// Those `through` this one must have all the traces that they will get. Otherwise it makes the book whole.
     ///
     /// Returns false if a step would now wait for a runner. The scheduler will have news when that is done.
     pub fn expect(&mut self, book: &mut Book, waiting: &Waiting, through: Seq) -> bool {
-        let Range { start, end } = waiting.seqs();
-        let count = end.0.min(through.0.saturating_add(1)).saturating_sub(start.0) as usize;
-        if self.looks_ahead()
-            || self.sharding.is_loading(waiting)
-            || !self.sharding.pays(book, &self.workers, count)
-        {
+        let Some(Split { leased, ahead, .. }) = self.split(book, self.looks_ahead()) else { return true };
+        ahead.expect(leased, &self.traces, waiting, through);
+        !ahead.awaits(waiting.seqs().start)
+    }
+
+    /// Gives the book the form that is wanted, unless the caller `needs_whole`, and returns it if it is split.
+    fn split<'a>(&mut self, book: &'a mut Book, needs_whole: bool) -> Option<&'a mut Split> {
+        self.totals.drains += u64::from(book.is_drained());
+        let needs_whole =
+            needs_whole || book.is_split() && book.catalog().changed_apart() >= CHANGED_ASSETS_MAX;
+        let Some(batch_size) = self.batch_size.filter(|_| !needs_whole) else {
             book.whole_mut();
-            return true;
-        }
-        let split = book.split(&self.workers, self.sharding.batch_size());
-        split.ahead.expect(&split.leased, &self.traces, waiting, through);
-        !split.ahead.awaits(start)
+            return None;
+        };
+        self.totals.splits += u64::from(!book.is_split());
+        Some(book.split(&self.workers, batch_size))
     }
 
     /// While few rules run here, finding the next ones would take longer than running each in its turn.
@@ -200,12 +210,13 @@ impl Engine {
     pub fn step(&mut self, book: &mut Book, first: Seq, transactions: &[Transaction]) -> Step<'_> {
         let transactions = &transactions[..transactions.len().min(STEP_MAX)];
         self.calls.clear();
-        let looks_ahead = self.looks_ahead();
-        let runs_through = if looks_ahead { Seq(0) } else { Seq(u64::MAX) };
+        let runs_through = if self.looks_ahead() { Seq(0) } else { Seq(u64::MAX) };
         let passed = if transactions.is_empty() {
             PassResult::default()
-        } else if book.is_split() && !looks_ahead {
-            self.pass_on_leases(book, first, transactions)
+        } else if book.is_split()
+            && let Some(split) = self.split(book, self.looks_ahead())
+        {
+            self.pass_on_leases(split, first, transactions)
         } else {
             self.pass_on_whole(book.whole_mut(), first, transactions, runs_through)
         };
@@ -255,8 +266,8 @@ impl Engine {
         passed
     }
 
-    fn pass_on_leases(&mut self, book: &mut Book, first: Seq, transactions: &[Transaction]) -> PassResult {
-        let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());
+    fn pass_on_leases(&mut self, split: &mut Split, first: Seq, transactions: &[Transaction]) -> PassResult {
+        let Split { leased, ahead, .. } = split;
         let Self { traces, calls, unfinished, journal, budget, totals, .. } = self;
         let (runner, far_reads) = (&mut self.worker_states[0].runner, leased.far_reads());
         let verdicts = Verdicts::new(traces, runner, calls, unfinished, *budget, Seq(u64::MAX));
@@ -306,10 +317,8 @@ impl Engine {
     /// Finishes a run by applying the writes that another node has packed for it. All that the engine has executed
     /// and not packed must be the beginning of that run.
     pub fn apply(&mut self, book: &mut Book, writes: &Packed<Write>) {
-        let is_split = self.sharding.pays(book, &self.workers, writes.len().max(self.workers.backlog));
         let mut writes = writes.iter().skip(self.journal.abandon()).peekable();
-        if is_split {
-            let Split { leased, ahead, .. } = book.split(&self.workers, self.sharding.batch_size());
+        if let Some(Split { leased, ahead, .. }) = self.split(book, false) {
             ahead.abandon();
             // Each account of a credit would be a far read. Only the venue makes them, and wide ones mostly as it loads its book.
             let is_narrow =
@@ -317,7 +326,7 @@ impl Engine {
             std::iter::from_fn(|| writes.next_if(is_narrow)).for_each(|write| leased.apply(&write));
             ahead.end_step(leased);
         }
-        if !is_split || writes.peek().is_some() {
+        if !book.is_split() || writes.peek().is_some() {
             book.whole_mut().apply_all(writes);
         }
     }

@@ -28,7 +28,7 @@ mod verdicts;
 mod waiting;
 mod workers;
 
-pub use book::{Book, Sharding};
+pub use book::Book;
 pub use conflict::{Conflict, find_conflict};
 pub use engine::{Engine, STEP_MAX, Step, Totals};
 pub use forecast::{Expected, FORECAST_COST, Forecast, Moment};

@@ -35,8 +35,6 @@ pub struct Workers {
     pub backlog: usize,
     /// Whether so many keep coming that all work is shared out, however little waits.
     pub is_busy: bool,
-    /// Whether the calling thread needs help so badly that the book may be [split](crate::Sharding).
-    pub may_split: bool,
 }
 
 enum ForkJoin {
@@ -82,7 +80,7 @@ impl Workers {
     }
 
     fn new(count: NonZero<usize>, fork_join: ForkJoin, pool: Pool) -> Self {
-        Self { count, fork_join, pool, size_min: 1, backlog: 0, is_busy: false, may_split: true }
+        Self { count, fork_join, pool, size_min: 1, backlog: 0, is_busy: false }
     }
 
     /// For lanes, and other jobs that own their data.

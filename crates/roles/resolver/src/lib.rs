@@ -25,6 +25,7 @@
 //! | `dispatch` | which transactions go to which executor, and what is done when one is late |
 //! | `block_fetcher` | when to catch up by applying another node's blocks in place of executing |
 //! | `load_gauge` | how much of its work the node's thread gives to the workers |
+//! | `splitter` | when they execute too, on a split book |
 //! | `holdups` | which brokers the gateways should restrain, for their slow calls to rules |
 
 mod archive_watch;
@@ -47,6 +48,7 @@ mod recent_requests;
 mod rule_list;
 mod settings;
 mod sieve;
+mod splitter;
 mod strikes;
 mod subscription;
 mod turn;
@@ -87,6 +89,7 @@ use self::{
     pipeline::Pipeline,
     publisher::Publisher,
     read_service::{PendingRead, ReadService},
+    splitter::Splitter,
     strikes::Strikes,
     subscription::Subscription,
     turn::{Readiness, Timers},
@@ -113,6 +116,7 @@ pub struct Resolver {
     archive_watch: ArchiveWatch,
     timers: Timers,
     load_gauge: LoadGauge,
+    splitter: Splitter,
     subscription: Subscription,
     fence: Fence,
     block_fetcher: BlockFetcher,
@@ -144,9 +148,8 @@ impl Resolver {
         let pipeline = Pipeline::new(State::genesis(Shard::WHOLE), Registry::default());
         let (has_threads, scheduler) = (!workers.are_simulated(), workers.scheduler().clone());
         workers.size_min = settings.parallel_transactions_min;
-        let mut engine =
+        let engine =
             Engine::new(workers).with_budget(u64::from(settings.strike_after_us) * SLOWEST_COST_PER_US);
-        engine.sharding = settings.sharding();
         Self {
             id,
             topology: topology.clone(),
@@ -156,6 +159,7 @@ impl Resolver {
             archive_watch: ArchiveWatch::new(id, topology),
             timers: Timers::default(),
             load_gauge: LoadGauge::new(&settings, engine.workers.count()),
+            splitter: Splitter::new(&settings, engine.workers.count()),
             subscription: Subscription::new(id, topology),
             fence: Fence::default(),
             block_fetcher: BlockFetcher::default(),

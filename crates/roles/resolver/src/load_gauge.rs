@@ -9,12 +9,12 @@ use std::{ops::Range, time::Duration};
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Io, Time};
 
-use crate::Settings;
+use crate::{Settings, pipeline::Pipeline};
 
 const WINDOW: Duration = Duration::from_millis(25);
 /// It takes so many quiet windows in a row to end a load. A stall of the log or the executors is shorter.
 const QUIET_WINDOWS: u32 = 8;
-/// The thread gives more away once it has run for more than these shares of so many windows in a row. It takes some back
+/// The thread gives work away once it has run for more than these shares of so many windows in a row. It takes that back
 /// once it has run for less, by when it has time for that too.
 const SHARES: Range<f64> = 0.5..0.85;
 const FULL_WINDOWS: u32 = 3;
@@ -23,53 +23,52 @@ const EAGER_SHARES: Range<f64> = 0.25..0.5;
 const EAGER_CORES_MIN: usize = 8;
 /// With fewer cores, work is shared out only under a backlog, since handing it over costs more than they can spare.
 const SHARING_CORES_MIN: usize = 4;
-/// On four, a split book is a sixth faster for nearly three times the processor time.
-const SPLITTING_CORES_MIN: usize = 6;
 
-/// In the order of what they cost.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Help {
-    /// Workers help only with a backlog.
-    #[default]
-    None,
-    /// They decode, admit, pack and publish.
-    Stages,
-    /// They execute too, on a split book.
-    Runners,
+/// What the thread did in one window.
+#[derive(Clone, Copy)]
+pub(crate) struct Window {
+    /// The share of the time for which it ran.
+    pub share: f64,
+    /// The transactions that it got through, for a window of the usual length.
+    pub executed: f64,
+    /// Whether it had shown before that it needs the workers.
+    pub had_help: bool,
 }
 
 pub(crate) struct LoadGauge {
-    /// When the window began, and the thread's processor time and what had been sequenced by then.
-    began: (Time, Time, Seq),
+    /// When the window began, and the thread's processor time and what had been sequenced and executed by then.
+    began: (Time, Time, [Seq; 2]),
     traffic: Traffic,
     strain: Strain,
+    /// Tests get help whatever the thread's time.
+    is_forced: bool,
     cores: usize,
 }
 
 impl LoadGauge {
     pub fn new(settings: &Settings, cores: usize) -> Self {
-        let (least, most) = match cores {
-            _ if settings.sharded_bytes_min == 0 => (Help::Runners, Help::Runners),
-            SPLITTING_CORES_MIN.. => (Help::None, Help::Runners),
-            _ => (Help::None, Help::Stages),
-        };
         Self {
             began: Default::default(),
             traffic: Traffic { limit: settings.parallel_transactions_min, ..Traffic::default() },
-            strain: Strain { help: least, least, most, ..Strain::default() },
+            strain: Strain::default(),
+            is_forced: settings.sharded_bytes_min == 0,
             cores,
         }
     }
 
-    /// It must be called in every turn.
-    pub fn note(&mut self, sequenced: Seq, now: Time, io: &dyn Io) {
+    /// It must be called in every turn, and gives the window that has ended, if one has.
+    pub fn note(&mut self, pipeline: &Pipeline, now: Time, io: &dyn Io) -> Option<Window> {
         let (since, ran_before, before) = self.began;
-        if now >= since + WINDOW {
-            let (ran, windows) = (io.processor_time(), (now - since).div_duration_f64(WINDOW));
-            let transactions = sequenced.0.saturating_sub(before.0) as f64 / windows;
-            self.end_window(transactions, ran.saturating_sub(ran_before).div_duration_f64(now - since));
-            self.began = (now, ran, sequenced);
+        if now < since + WINDOW {
+            return None;
         }
+        self.began = (now, io.processor_time(), [pipeline.sequenced(), pipeline.executed()]);
+        let ((_, ran, seqs), windows) = (self.began, (now - since).div_duration_f64(WINDOW));
+        let [sequenced, executed] = [0, 1].map(|it| seqs[it].0.saturating_sub(before[it].0) as f64 / windows);
+        let share = ran.saturating_sub(ran_before).div_duration_f64(now - since);
+        let window = Window { share, executed, had_help: self.strain.needs_help };
+        self.end_window(sequenced, share);
+        Some(window)
     }
 
     fn end_window(&mut self, transactions: f64, share: f64) {
@@ -80,11 +79,9 @@ impl LoadGauge {
 
     /// Whether the stages are shared out, however little waits. Light traffic fills the thread only with small turns or rules.
     pub fn is_busy(&self) -> bool {
-        self.cores >= SHARING_CORES_MIN && self.traffic.is_heavy() && self.strain.help >= Help::Stages
-    }
-
-    pub fn may_split(&self) -> bool {
-        self.strain.help == Help::Runners
+        self.cores >= SHARING_CORES_MIN
+            && self.traffic.is_heavy()
+            && (self.strain.needs_help || self.is_forced)
     }
 }
 
@@ -111,12 +108,10 @@ impl Traffic {
     }
 }
 
-/// The help that the thread has shown that it needs.
+/// Whether the thread has shown that it needs the workers to decode, admit, pack and publish.
 #[derive(Default)]
 struct Strain {
-    help: Help,
-    least: Help,
-    most: Help,
+    needs_help: bool,
     full_windows: u32,
     slack_windows: u32,
 }
@@ -126,13 +121,8 @@ impl Strain {
     fn note(&mut self, share: f64, usual: Range<f64>) {
         self.full_windows = if share > usual.end { self.full_windows + 1 } else { 0 };
         self.slack_windows = if share < usual.start { self.slack_windows + 1 } else { 0 };
-        let help = match (self.full_windows, self.slack_windows, self.help) {
-            (FULL_WINDOWS, _, Help::None) | (_, QUIET_WINDOWS, Help::Runners) => Help::Stages,
-            (FULL_WINDOWS, ..) => Help::Runners,
-            (_, QUIET_WINDOWS, _) => Help::None,
-            _ => return,
-        };
-        (self.help, self.full_windows, self.slack_windows) = (help.clamp(self.least, self.most), 0, 0);
+        self.needs_help =
+            self.full_windows >= FULL_WINDOWS || self.needs_help && self.slack_windows < QUIET_WINDOWS;
     }
 }
 
@@ -151,7 +141,7 @@ fn heavy_traffic_begins_quickly_outlasts_a_stall_and_ends() {
 }
 
 #[test]
-fn a_thread_gets_help_step_by_step_while_it_is_full_and_gives_it_up_once_it_has_slack() {
+fn a_thread_gets_help_while_it_is_full_and_gives_it_up_once_it_has_slack() {
     let help_after = |settings: Settings, cores, transactions| {
         let mut gauge = LoadGauge::new(&settings, cores);
         let loads = [
@@ -168,13 +158,11 @@ fn a_thread_gets_help_step_by_step_while_it_is_full_and_gives_it_up_once_it_has_
         ];
         loads.map(|(windows, share)| {
             (0..windows).for_each(|_| gauge.end_window(transactions, share));
-            gauge.strain.help as u8
+            u8::from(gauge.strain.needs_help)
         })
     };
     let (usual, light, heavy) = (Settings::default(), 100.0, 10_000.0);
-    assert_eq!(help_after(usual, 8, heavy), [0, 0, 2, 2, 2, 2, 2, 2, 2, 0]);
-    assert_eq!(help_after(usual, 8, light), [0, 0, 0, 1, 1, 2, 2, 2, 1, 0]);
-    assert_eq!(help_after(usual, 6, heavy), [0, 0, 0, 1, 1, 2, 2, 2, 1, 0]);
-    assert_eq!(help_after(usual, 4, heavy), [0, 0, 0, 1, 1, 1, 1, 1, 0, 0]);
-    assert_eq!(help_after(Settings { sharded_bytes_min: 0, ..usual }, 4, light), [2; 10]);
+    assert_eq!(help_after(usual, 8, heavy), [0, 0, 1, 1, 1, 1, 1, 1, 1, 0]);
+    assert_eq!(help_after(usual, 8, light), [0, 0, 0, 1, 1, 1, 1, 1, 0, 0]);
+    assert_eq!(help_after(usual, 6, heavy), [0, 0, 0, 1, 1, 1, 1, 1, 0, 0]);
 }

@@ -2,7 +2,7 @@
 
 use std::{num::NonZero, time::Duration};
 
-use keelhaul_engine::{Sharding, Workers};
+use keelhaul_engine::Workers;
 use serde::{Deserialize, Serialize};
 
 /// Where rules run whose reads keep going stale.
@@ -51,8 +51,8 @@ pub struct Settings {
     /// While more come in every 25 ms and the node's thread is full, that work is always shared out.
     #[default(4096)]
     pub parallel_transactions_min: usize,
-    /// A smaller state is never split among the cores, as it mostly stays in the cache. A larger one is split while the
-    /// node's thread is full, given six cores. With 0, any state is split whenever it has work, which is for tests.
+    /// A smaller state is never split among the cores, as it mostly stays in the cache. Given six cores, a larger one is split
+    /// once the node's thread is full, for as long as that helps. With 0, any state is split under a backlog, which is for tests.
     #[default(64 << 20)]
     pub sharded_bytes_min: u64,
     /// Who reads for a chunk.
@@ -74,12 +74,6 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn strike_after(&self) -> Duration {
         Duration::from_micros(self.strike_after_us.into())
-    }
-
-    /// The state is split once half as many transactions wait as are worth decoding in parallel.
-    pub(crate) fn sharding(&self) -> Sharding {
-        let waiting_min = self.parallel_transactions_min / 2;
-        Sharding::new((waiting_min / 4).clamp(8, 256), waiting_min, self.sharded_bytes_min).loading_whole()
     }
 
     /// Threads for a resolver that will run on the calling thread.

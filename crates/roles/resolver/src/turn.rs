@@ -68,8 +68,10 @@ impl Resolver {
             self.dispatcher.release(&self.pipeline, &mut self.validator).min(self.pipeline.sequenced());
         let workers = &mut self.validator.engine.workers;
         workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
-        self.load_gauge.note(self.pipeline.sequenced(), now, io);
-        (workers.is_busy, workers.may_split) = (self.load_gauge.is_busy(), self.load_gauge.may_split());
+        if let Some(window) = self.load_gauge.note(&self.pipeline, now, io) {
+            self.splitter.note(window, || self.pipeline.book.whole().used_bytes());
+        }
+        workers.is_busy = self.load_gauge.is_busy();
         self.intake.feed(&mut self.pipeline, &self.validator.engine.workers, now);
         self.obey_rulings(io);
         self.object_if_due(now, io);
@@ -150,6 +152,8 @@ impl Resolver {
             // What is executed costs little to release, and its brokers are waiting.
             let limit = self.strikes.roster.limit();
             let Validator { engine, usage, .. } = &mut self.validator;
+            engine.batch_size =
+                self.splitter.batch_size(self.pipeline.sequenced().0 - self.pipeline.executed().0);
             if has_room && let Some(release) = self.pipeline.release(limit, !is_late, engine) {
                 self.publisher.push(release, usage, executors, &engine.workers);
             } else if is_late {

@@ -14,7 +14,6 @@ mod phases;
 mod plans;
 mod runner;
 mod scratch;
-mod sharding;
 
 use std::sync::OnceLock;
 
@@ -23,7 +22,6 @@ use keelhaul_scheduler::Scheduler;
 use keelhaul_state::{Catalog, State};
 
 pub(crate) use self::commit::commit;
-pub use self::sharding::Sharding;
 use self::{
     ahead::Ahead,
     leased::Leased,
@@ -108,6 +106,11 @@ impl Book {
     /// Whether it is executed on leased values.
     pub fn is_split(&self) -> bool {
         self.as_split().is_some()
+    }
+
+    /// Whether the caller has waited for all the writes since the last step.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.as_split().is_some_and(|split| split.loan.get().is_some())
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! The engine on real threads, against one transaction at a time, which is what `keelhaul replay` runs.
 
 use keelhaul_clearing::{Outcome, RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Book, Engine, Executed, Sharding, Source, Totals, Waiting, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Source, Totals, Waiting, Workers};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -74,7 +74,7 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
     let work = || {
         let mut book = genesis();
         let mut engine = Engine::new(Workers::threads(threads.try_into().unwrap()).unwrap());
-        engine.sharding = Sharding::new([16, 100][seed as usize % 2], 0, 0);
+        engine.batch_size = (threads > 2).then_some([16, 100][seed as usize % 2]);
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
         engine.blocks_switched_at = Some(Seq((log.len() / 2 / ENTRY * ENTRY) as u64));
         traces

@@ -6,7 +6,7 @@ use std::{
 };
 
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Seq, Transaction, View, Write};
-use keelhaul_engine::{Book, Engine, Sharding, Waiting};
+use keelhaul_engine::{Book, Engine, Waiting};
 use keelhaul_state::{Serial, State};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
@@ -21,6 +21,9 @@ fn partitions(state: &State) -> impl Iterator<Item = (u16, Vec<Write>)> {
 pub struct Disturbances<'a> {
     log: &'a [Transaction],
     random: SmallRng,
+    batch_size: Option<usize>,
+    /// The book is split once more than this waits, and until an eighth as much does.
+    waiting_min: usize,
     /// How often each kind comes.
     odds: [f64; 6],
     /// It follows the engine, and has executed so many.
@@ -30,14 +33,14 @@ pub struct Disturbances<'a> {
 }
 
 impl<'a> Disturbances<'a> {
-    pub fn new(log: &'a [Transaction], seed: u64, engine: &mut Engine) -> Self {
+    pub fn new(log: &'a [Transaction], seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let bytes_min = pick(&mut random, &[0, 0, 0, 0, u64::MAX]);
-        engine.sharding =
-            Sharding::new(pick(&mut random, &[1, 2, 3, 8, 40]), pick(&mut random, &[0, 10, 300]), bytes_min);
+        let may_split = pick(&mut random, &[true, true, true, true, false]);
+        let batch_size = may_split.then_some(pick(&mut random, &[1, 2, 3, 8, 40]));
+        let waiting_min = pick(&mut random, &[0, 10, 300]);
         let mut odds = [(); _].map(|()| pick(&mut random, &[0.0, 0.0, 0.01, 0.1]));
         odds[1] = pick(&mut random, &[0.0, 0.0, 0.05, 0.5, 1.0]);
-        Self { log, random, odds, serial: (Serial::new(), 0), visits: Vec::new() }
+        Self { log, random, batch_size, waiting_min, odds, serial: (Serial::new(), 0), visits: Vec::new() }
     }
 
     fn comes(&mut self, kind: usize) -> bool {
@@ -55,6 +58,8 @@ impl<'a> Disturbances<'a> {
         };
         let mut waiting = Waiting::after(Seq(done as u64));
         waiting.push((done..end).map(told).collect());
+        let least = if book.is_split() { self.waiting_min / 8 } else { self.waiting_min };
+        engine.batch_size = self.batch_size.filter(|_| end - done > least);
         engine.expect(book, &waiting, Seq(u64::MAX));
         let time = Duration::from_micros(self.random.random_range(0..2000));
         if self.comes(2) && !engine.workers.are_simulated() {

@@ -1,7 +1,7 @@
 //! Batches whose runners all read the state from before the first, in cases that random traffic seldom makes.
 
 use keelhaul_clearing::{BrokerId, Seq, Status, Transaction, json};
-use keelhaul_engine::{Book, Engine, Executed, Sharding, Totals, Waiting, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Totals, Waiting, Workers};
 use keelhaul_state::Serial;
 
 use crate::differential::{genesis, pack};
@@ -30,7 +30,7 @@ fn execute(book: &mut Book, traffic: &[Transaction], batch_size: Option<usize>) 
     let mut waiting = Waiting::after(Seq(0));
     let mut engine = Engine::new(Workers::simulated(9.try_into().unwrap(), 0));
     (engine.switched_at, engine.blocks_switched_at) = (Some(Seq(0)), Some(Seq(0)));
-    engine.sharding = batch_size.map_or_else(Sharding::default, |size| Sharding::new(size, 0, 0));
+    engine.batch_size = batch_size;
     waiting.push(traffic.to_vec());
     while !waiting.front().is_empty() {
         engine.expect(book, &waiting, Seq(u64::MAX));
@@ -80,17 +80,16 @@ fn a_groups_trades_together_must_fit_what_is_left_of_a_limit() {
 }
 
 #[test]
-fn only_the_venues_loading_keeps_the_book_whole() {
-    for (by, is_split) in [(0, false), (1, true)] {
-        let open =
-            |first| format!(r#"{{"op":"open_accounts","by":{by},"first":{first},"count":1,"broker":1}}"#);
-        let (mut book, mut waiting) = (genesis(), Waiting::after(Seq(0)));
-        waiting.push(parse(&Vec::from_iter((1..300).map(open)).join("\n")));
-        let mut engine = Engine::new(Workers::simulated(4.try_into().unwrap(), 0));
-        engine.sharding = Sharding::new(16, 0, 0).loading_whole();
+fn each_split_is_counted_and_so_is_each_wait_for_all_its_writes() {
+    let (mut book, waiting) = (genesis(), Waiting::after(Seq(0)));
+    let mut engine = Engine::new(Workers::simulated(4.try_into().unwrap(), 0));
+    for batch_size in [None, Some(16), Some(16), None, Some(16)] {
+        engine.batch_size = batch_size;
         engine.expect(&mut book, &waiting, Seq(u64::MAX));
-        assert_eq!(book.is_split(), is_split);
+        assert_eq!(book.is_split(), batch_size.is_some());
+        book.whole();
     }
+    assert_eq!((engine.totals().splits, engine.totals().drains), (2, 2));
 }
 
 #[test]

@@ -335,7 +335,7 @@ fn run(seed: u64, log: Vec<Transaction>, is_disturbed: bool) -> Totals {
     workers.size_min = pick(random, &[1, 2, 50]);
     let (mut engine, mut book) = (Engine::new(workers), genesis());
     engine.blocks_switched_at = blocks_switched_at;
-    let mut disturbances = is_disturbed.then(|| Disturbances::new(&log, seed, &mut engine));
+    let mut disturbances = is_disturbed.then(|| Disturbances::new(&log, seed));
     let (stale, lost) = (pick(random, &[0.0, 0.002, 0.1]), pick(random, &[0.0, 0.05, 0.05, 1.0]));
     // Many rules without a valid trace make the book whole.
     let is_traced_well = is_disturbed && seed % 3 == 1;

@@ -1,7 +1,7 @@
 //! How many of the state's rows and authorities a request passes, at two sizes, wherever it can be executed.
 
 use keelhaul_clearing::{Seq, Status, Transaction, execute};
-use keelhaul_engine::{Book, Engine, Sharding, Waiting, Workers};
+use keelhaul_engine::{Book, Engine, Waiting, Workers};
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Serial, State, visits};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
@@ -113,7 +113,7 @@ fn count_visits(place: Place, before: &State, request: &[Transaction], after: &S
     // Simulated workers do their jobs on this thread.
     let mut engine = Engine::new(Workers::simulated(9.try_into().unwrap(), 0));
     if let Place::Split = place {
-        engine.sharding = Sharding::new(256, 0, 0);
+        engine.batch_size = Some(256);
     }
     waiting.push(request.to_vec());
     while !waiting.front().is_empty() {

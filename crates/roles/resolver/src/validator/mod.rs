@@ -156,6 +156,8 @@ impl Validator {
             .counter("leased_total", "Those committed on leased values.", engine.leased)
             .counter("planned_total", "Those of them that only a runner executed.", engine.planned)
             .counter("far_reads_total", "Their reads that had to lock the state.", engine.far_reads)
+            .counter("book_splits_total", "Times that the book was split among the cores.", engine.splits)
+            .counter("book_drains_total", "Waits for all the writes to a split book.", engine.drains)
             .counter("lookahead_runs_total", "Rule calls that were run side by side.", engine.lookahead_runs)
             .counter(
                 "rule_cost_validated_total",

@@ -29,9 +29,8 @@ impl Play {
         let mut random = StdRng::seed_from_u64(seed);
         let cores = NonZero::new(random.random_range(3..7)).unwrap();
         let mut venue = Venue::on(Workers::simulated(cores, seed), Settings::default());
-        let engine = &mut venue.resolver.validator.engine;
-        engine.sharding = keelhaul_engine::Sharding::new(*[1, 3, 8].choose(&mut random).unwrap(), 0, 0);
-        engine.workers.size_min = *[1, 1, 40].choose(&mut random).unwrap();
+        venue.resolver.splitter = crate::Splitter::eager(*[1, 3, 8].choose(&mut random).unwrap());
+        venue.resolver.validator.engine.workers.size_min = *[1, 1, 40].choose(&mut random).unwrap();
         // With a clock that moves, a turn ends while runners have plans at hand and writes are under way.
         venue.outside.starvation = [None, Some(Duration::from_micros(700))][random.random_range(0..2)];
         Self { venue, random, read_count: 0, log: Vec::new() }

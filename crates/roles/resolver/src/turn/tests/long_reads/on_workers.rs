@@ -17,7 +17,7 @@ impl Venue {
         while venue.resolver.pipeline.finished() < venue.resolver.received() {
             venue.turn();
         }
-        venue.resolver.validator.engine.sharding = keelhaul_engine::Sharding::new(256, 1_024, 0);
+        venue.resolver.splitter = crate::Splitter::eager(256);
         venue.gateway.tick = Duration::from_micros(200);
         for turn in 0..3 {
             venue.take_busy_turn(turn);
