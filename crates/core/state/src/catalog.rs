@@ -6,7 +6,10 @@ use keelhaul_clearing::{Asset, AssetId, Date, FeatureLevel, RuleId, Write};
 use keelhaul_rules::Module;
 use rustc_hash::FxBuildHasher;
 
-use crate::{assets::Assets, memory::Directory};
+use crate::{
+    assets::Assets,
+    memory::{Directory, list_of, with_lists},
+};
 
 /// The date, the feature level, the assets and the rules. Every shard holds all of it. Copies share the assets that neither changes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -63,7 +66,7 @@ impl Catalog {
 
     /// Starts loading the records of about [`PREFETCH_BATCH`](crate::PREFETCH_BATCH) assets.
     pub fn prefetch_assets(&self, assets: impl Iterator<Item = AssetId>) {
-        self.directory().get_all(&Vec::from_iter(assets), |asset| asset.0);
+        with_lists(|lists| _ = self.directory().get_all(&list_of(assets, lists), |asset| asset.0, lists));
     }
 
     #[inline]

@@ -11,7 +11,10 @@ use keelhaul_clearing::{
 use crate::{
     State,
     holder::{Flag, Holder, Slot},
-    memory::{Resizes, Search, ShortBytes, Tree, Trie, prefetch, prefetch_whole, push_if},
+    memory::{
+        Bump, List, Resizes, Search, ShortBytes, Tree, Trie, list_of, prefetch, prefetch_whole, push_if,
+        with_lists,
+    },
     partition::{RowName, place_of},
     prepared::Reader,
     shortcuts::Shortcuts,
@@ -23,7 +26,11 @@ use crate::{
 pub const PREFETCH_BATCH: usize = 64;
 
 /// Loads what the first batch of some transactions will touch. Returns how many those are, and where it is.
-pub(crate) fn load_first(reader: Reader<'_>, transactions: &[Transaction]) -> (usize, Loaded) {
+pub(crate) fn load_first<'l>(
+    reader: Reader<'_>,
+    transactions: &[Transaction],
+    lists: &'l Bump,
+) -> (usize, Loaded<'l>) {
     let mut steps = 0;
     let has_room = |transaction: &&Transaction| {
         let before = steps;
@@ -31,70 +38,83 @@ pub(crate) fn load_first(reader: Reader<'_>, transactions: &[Transaction]) -> (u
         before < PREFETCH_BATCH
     };
     let batch = &transactions[..transactions.iter().take_while(has_room).count()];
-    (batch.len(), Batch::of_transactions(reader, batch.iter()).load())
+    (batch.len(), Batch::of_transactions(reader, batch.iter(), lists).load())
 }
 
 impl State {
     /// Gets ready to execute the first of `transactions`, and returns for how many of them it did. This is quicker
     /// than [`Self::prefetch_for`], as it remembers where their balances are.
     pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
-        let (count, loaded) = load_first(self.reader(), transactions);
-        self.note(loaded);
-        count
+        with_lists(|lists| {
+            let (count, loaded) = load_first(self.reader(), transactions, lists);
+            self.note(loaded);
+            count
+        })
     }
 
     /// Gets ready to make a batch of writes.
     pub(crate) fn prepare_writes(&mut self, writes: &[Write]) {
-        self.note(Batch::of_writes(self, writes).load());
+        with_lists(|lists| self.note(Batch::of_writes(self, writes, lists).load()));
     }
 
     /// Starts loading what about [`PREFETCH_BATCH`] writes will touch.
     pub fn prefetch_writes(&self, writes: &[Write]) {
-        Batch::of_writes(self, writes).load();
+        with_lists(|lists| _ = Batch::of_writes(self, writes, lists).load());
     }
 
     /// Sets balances of this shard, in order. It is quicker than [`Self::apply_all`], and has no tables to warm up.
-    #[expect(unsafe_code, reason = "the addresses outlive the search")]
     pub fn set_balances(&mut self, balances: &[(AccountId, AssetId, Amount)]) {
-        for balances in balances.chunks(4 * PREFETCH_BATCH) {
-            let slots = self.slots(balances.iter().map(|change| (change.0, change)));
-            let searches = Vec::from_iter(slots.map(|(slot, change)| (&slot.balances, change.1, change)));
-            assert_eq!(searches.len(), balances.len(), "only open accounts change");
-            let (mut found, mut absent) =
-                (Vec::with_capacity(balances.len()), Vec::with_capacity(balances.len()));
-            // The changes of one balance take the same way down, and so stay in order.
-            Tree::find_all(searches, |(leaf, _, change), held| {
-                push_if(!held.is_null(), &mut found, (held, change.2));
-                push_if(held.is_null() | (change.2.0 == 0), &mut absent, (leaf, change, held.is_null()));
-            });
-            let mut batch = Batch::new(self.reader(), 0);
-            absent.iter().for_each(|&(leaf, change, _)| batch.expect_resize(leaf, change.0));
-            batch.resizes.prefetch();
-            let resized = Vec::from_iter(absent.into_iter().map(|(_, change, is_new)| (change, is_new)));
-            // SAFETY: they were just found in this state, which has not changed, and of which nothing is borrowed.
-            found.into_iter().for_each(|(held, amount)| unsafe { *held = amount });
-            // A balance that was found now has its last value, and is removed if that is 0.
-            for (&(account, asset, amount), is_new) in resized {
-                self.update(account, asset, |held| Some(if is_new { amount.0 } else { held }));
-            }
+        for batch in balances.chunks(4 * PREFETCH_BATCH) {
+            with_lists(|lists| self.set_batch(batch, lists));
+        }
+    }
+
+    #[expect(unsafe_code, reason = "the addresses outlive the search")]
+    fn set_batch(&mut self, balances: &[(AccountId, AssetId, Amount)], lists: &Bump) {
+        let slots = self.slots(balances.iter().map(|change| (change.0, change)), lists);
+        let searches = list_of(slots.map(|(slot, change)| (&slot.balances, change.1, change)), lists);
+        assert_eq!(searches.len(), balances.len(), "only open accounts change");
+        let (mut found, mut absent) =
+            (List::with_capacity_in(balances.len(), lists), List::with_capacity_in(balances.len(), lists));
+        // The changes of one balance take the same way down, and so stay in order.
+        Tree::find_all(searches, |(leaf, _, change), held| {
+            push_if(!held.is_null(), &mut found, (held, change.2));
+            push_if(held.is_null() | (change.2.0 == 0), &mut absent, (leaf, change, held.is_null()));
+        });
+        let mut batch = Batch::new(self.reader(), 0, lists);
+        absent.iter().for_each(|&(leaf, change, _)| batch.expect_resize(leaf, change.0));
+        batch.finish();
+        let resized = list_of(absent.into_iter().map(|(_, change, is_new)| (change, is_new)), lists);
+        // SAFETY: they were just found in this state, which has not changed, and of which nothing is borrowed.
+        found.into_iter().for_each(|(held, amount)| unsafe { *held = amount });
+        // A balance that was found now has its last value, and is removed if that is 0.
+        for (&(account, asset, amount), is_new) in resized {
+            self.update(account, asset, |held| Some(if is_new { amount.0 } else { held }));
         }
     }
 
     /// Starts loading what a batch of about [`PREFETCH_BATCH`] transactions will touch.
     pub fn prefetch_for<'a>(&self, transactions: impl IntoIterator<Item = &'a Transaction>) {
-        Batch::of_transactions(self.reader(), Vec::from_iter(transactions).iter().copied()).load();
+        with_lists(|lists| {
+            let transactions = list_of(transactions.into_iter(), lists);
+            Batch::of_transactions(self.reader(), transactions.iter().copied(), lists).load();
+        });
     }
 
     /// Starts loading about [`PREFETCH_BATCH`] balances and their neighbours, with their accounts' records.
     pub fn prefetch_balances(&self, balances: impl Iterator<Item = (AccountId, AssetId)>) {
-        let searches = self.slots(balances).map(|(slot, asset)| (&slot.balances, asset, ()));
-        Tree::find_all(searches.collect(), |(leaf, ..), _| leaf.prefetch_node());
+        with_lists(|lists| {
+            let searches = self.slots(balances, lists).map(|(slot, asset)| (&slot.balances, asset, ()));
+            Tree::find_all(list_of(searches, lists), |(leaf, ..), _| leaf.prefetch_node());
+        });
     }
 
     /// Starts loading the records of about [`PREFETCH_BATCH`] accounts, and all the balances of those that have few.
     pub fn prefetch_accounts(&self, accounts: impl Iterator<Item = AccountId>) {
-        let slots = Vec::from_iter(self.slots(accounts.map(|account| (account, ()))));
-        Tree::prefetch_nodes(slots.iter().map(|(slot, ())| &slot.balances));
+        with_lists(|lists| {
+            let slots = list_of(self.slots(accounts.map(|account| (account, ())), lists), lists);
+            Tree::prefetch_nodes(slots.iter().map(|(slot, ())| &slot.balances));
+        });
     }
 
     /// Starts loading the records of about [`PREFETCH_BATCH`] assets.
@@ -104,19 +124,27 @@ impl State {
 
     /// Starts loading about [`PREFETCH_BATCH`] rows, and their owners' rows around them.
     pub fn prefetch_rows(&self, keys: impl Iterator<Item = RowKey>) {
-        Tree::find_all(self.row_searches(&Vec::from_iter(keys)), |(leaf, ..), _| leaf.prefetch_node());
+        with_lists(|lists| {
+            Tree::find_all(self.row_searches(&list_of(keys, lists), lists), |(leaf, ..), _| {
+                leaf.prefetch_node()
+            });
+        });
     }
 
     /// A search for each key whose owner has any row in its table.
-    fn row_searches<'k>(&self, keys: &'k [RowKey]) -> Vec<Search<'_, RowName, ShortBytes, &'k RowKey>> {
+    fn row_searches<'k>(
+        &self,
+        keys: &'k [RowKey],
+        lists: &'k Bump,
+    ) -> List<'k, Search<'_, RowName, ShortBytes, &'k RowKey>> {
         let owners = keys.iter().filter_map(|key| {
             Some((self.partition_of(key.home())?.rows(key.table)?, place_of(key.home()), key))
         });
-        Trie::get_all(owners).map(|(rows, key)| (rows, (*key).into(), key)).collect()
+        list_of(Trie::get_all(owners, lists).map(|(rows, key)| (rows, (*key).into(), key)), lists)
     }
 
     #[expect(unsafe_code, reason = "the addresses outlive the search")]
-    fn note(&mut self, loaded: Loaded) {
+    fn note(&mut self, loaded: Loaded<'_>) {
         // SAFETY: they were just found in this state, every change of which keeps the shortcuts right.
         unsafe { loaded.note_in(&mut self.shortcuts) }
     }
@@ -125,10 +153,14 @@ impl State {
     pub(crate) fn slots<Tag: Copy>(
         &self,
         accounts: impl Iterator<Item = (AccountId, Tag)>,
+        lists: &Bump,
     ) -> impl ExactSizeIterator<Item = (&Slot, Tag)> {
-        Trie::get_all(accounts.filter_map(|(account, tag)| {
-            Some((self.partition_of(account)?.accounts(), place_of(account), tag))
-        }))
+        Trie::get_all(
+            accounts.filter_map(|(account, tag)| {
+                Some((self.partition_of(account)?.accounts(), place_of(account), tag))
+            }),
+            lists,
+        )
     }
 }
 
@@ -140,28 +172,29 @@ struct Wanted {
 }
 
 /// What is yet to be loaded.
-struct Batch<'a> {
+struct Batch<'a, 'l> {
+    lists: &'l Bump,
     state: &'a State,
     shortcuts: &'a Shortcuts,
-    touches: Vec<Touch>,
+    touches: List<'l, Touch>,
     /// The cash of each one's asset, once that is known.
-    cash: Vec<AssetId>,
-    accounts: Vec<Wanted>,
-    authorities: Vec<(AccountId, BrokerId)>,
-    rows: Vec<RowKey>,
-    found_rows: Vec<(RowKey, *mut ShortBytes)>,
+    cash: List<'l, AssetId>,
+    accounts: List<'l, Wanted>,
+    authorities: List<'l, (AccountId, BrokerId)>,
+    rows: List<'l, RowKey>,
+    found_rows: List<'l, (RowKey, *mut ShortBytes)>,
     resizes: Resizes<'a>,
 }
 
 /// Where things were found.
-pub(crate) struct Loaded {
-    slots: Vec<(*const Slot, Wanted)>,
-    balances: Vec<((AccountId, AssetId), *mut Amount)>,
-    authorities: Vec<((AccountId, BrokerId), *mut Authority)>,
-    rows: Vec<(RowKey, *mut ShortBytes)>,
+pub(crate) struct Loaded<'l> {
+    slots: List<'l, (*const Slot, Wanted)>,
+    balances: List<'l, ((AccountId, AssetId), *mut Amount)>,
+    authorities: List<'l, ((AccountId, BrokerId), *mut Authority)>,
+    rows: List<'l, (RowKey, *mut ShortBytes)>,
 }
 
-impl Loaded {
+impl Loaded<'_> {
     /// # Safety
     /// As for [`Addresses::note_all`](crate::shortcuts::Addresses::note_all).
     #[expect(unsafe_code, reason = "the addresses outlive the search")]
@@ -177,23 +210,24 @@ impl Loaded {
     }
 }
 
-impl<'a> Batch<'a> {
-    fn new(Reader { state, shortcuts }: Reader<'a>, touches: usize) -> Self {
+impl<'a, 'l: 'a> Batch<'a, 'l> {
+    fn new(Reader { state, shortcuts }: Reader<'a>, touches: usize, lists: &'l Bump) -> Self {
         Self {
+            lists,
             state,
             shortcuts,
-            touches: Vec::with_capacity(touches),
-            cash: Vec::with_capacity(touches),
-            accounts: Vec::with_capacity(2 * touches),
-            authorities: Vec::with_capacity(touches),
-            rows: Vec::new(),
-            found_rows: Vec::new(),
-            resizes: Resizes::default(),
+            touches: List::with_capacity_in(touches, lists),
+            cash: List::with_capacity_in(touches, lists),
+            accounts: List::with_capacity_in(2 * touches, lists),
+            authorities: List::with_capacity_in(touches, lists),
+            rows: List::new_in(lists),
+            found_rows: List::new_in(lists),
+            resizes: Resizes::new(lists),
         }
     }
 
-    fn of_writes(state: &'a State, writes: &[Write]) -> Self {
-        let (mut batch, mut assets) = (Self::new(state.reader(), writes.len()), Vec::new());
+    fn of_writes(state: &'a State, writes: &[Write], lists: &'l Bump) -> Self {
+        let (mut batch, mut assets) = (Self::new(state.reader(), writes.len(), lists), List::new_in(lists));
         let of =
             |account, asset, reach| Touch { accounts: [account; 2], asset, reach, trader: BrokerId::VENUE };
         for write in writes {
@@ -220,7 +254,7 @@ impl<'a> Batch<'a> {
                 | Write::FeatureLevel(_) => {}
             }
         }
-        state.prefetch_assets(assets.into_iter());
+        state.catalog().directory().get_all(&assets, |asset| asset.0, lists);
         batch
     }
 
@@ -228,8 +262,9 @@ impl<'a> Batch<'a> {
     fn of_transactions<'t>(
         reader @ Reader { state, .. }: Reader<'a>,
         transactions: impl ExactSizeIterator<Item = &'t Transaction> + Clone,
+        lists: &'l Bump,
     ) -> Self {
-        let mut batch = Self::new(reader, 2 * transactions.len());
+        let mut batch = Self::new(reader, 2 * transactions.len(), lists);
         if state.feature_level() > FeatureLevel::FIRST {
             transactions
                 .clone()
@@ -242,7 +277,9 @@ impl<'a> Batch<'a> {
         if !batch.touches.is_empty() {
             batch.accounts.push(Wanted { account: AccountId::FEES, touch: 0 });
         }
-        for (record, touch) in state.catalog().directory().get_all(&batch.touches, |touch| touch.asset.0) {
+        for (record, touch) in
+            state.catalog().directory().get_all(&batch.touches, |touch| touch.asset.0, lists)
+        {
             let &Touch { accounts: [one, other], asset, reach, .. } = touch;
             let index = batch.touches.element_offset(touch).expect("it is one of them");
             if (one == other) & (reach < Reach::Cash) {
@@ -269,12 +306,13 @@ impl<'a> Batch<'a> {
         self.touches.push(touch);
     }
 
-    fn load(mut self) -> Loaded {
-        let state = self.state;
-        let slots = Vec::from_iter(state.slots(self.accounts.iter().map(|&wanted| (wanted.account, wanted))));
+    fn load(mut self) -> Loaded<'l> {
+        let Self { state, lists, .. } = self;
+        let slots =
+            list_of(state.slots(self.accounts.iter().map(|&wanted| (wanted.account, wanted)), lists), lists);
         Tree::prefetch_few(slots.iter().map(|(slot, _)| &slot.balances));
 
-        let mut wanted = Vec::with_capacity(2 * slots.len());
+        let mut wanted = List::with_capacity_in(2 * slots.len(), lists);
         for &(slot, Wanted { account, touch }) in &slots {
             let (Touch { accounts, asset, reach, trader }, cash) =
                 (self.touches[touch as usize], self.cash[touch as usize]);
@@ -297,18 +335,24 @@ impl<'a> Batch<'a> {
         }
         let (balances, authorities) = (self.load_balances(&wanted), self.load_authorities());
         self.load_rows();
+        let slots = list_of(slots.iter().map(|&(slot, wanted)| (std::ptr::from_ref(slot), wanted)), lists);
+        Loaded { slots, balances, authorities, rows: self.finish() }
+    }
+
+    /// Starts loading what resizing will touch, and gives the rows that it has found.
+    fn finish(self) -> List<'l, (RowKey, *mut ShortBytes)> {
         self.resizes.prefetch();
-        let slots = slots.into_iter().map(|(slot, wanted)| (std::ptr::from_ref(slot), wanted)).collect();
-        Loaded { slots, balances, authorities, rows: self.found_rows }
+        self.found_rows
     }
 
     /// Which accounts are narrow and which balances are known is too random to branch on.
     fn load_balances(
         &mut self,
         wanted: &[Search<'a, AssetId, Amount, AccountId>],
-    ) -> Vec<((AccountId, AssetId), *mut Amount)> {
-        let [mut searches, mut absent] = [(); 2].map(|()| Vec::with_capacity(wanted.len()));
-        let mut found = Vec::with_capacity(wanted.len());
+    ) -> List<'l, ((AccountId, AssetId), *mut Amount)> {
+        let lists = self.lists;
+        let [mut searches, mut absent] = [(); 2].map(|()| List::with_capacity_in(wanted.len(), lists));
+        let mut found = List::with_capacity_in(wanted.len(), lists);
         for &search @ (balances, asset, account) in wanted {
             let (known, among_few) =
                 (self.shortcuts.balances.find((account, asset)), balances.find_among_few(asset));
@@ -328,9 +372,10 @@ impl<'a> Batch<'a> {
         found
     }
 
-    fn load_authorities(&self) -> Vec<((AccountId, BrokerId), *mut Authority)> {
-        let count = self.authorities.len();
-        let (mut found, mut unknown) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    fn load_authorities(&self) -> List<'l, ((AccountId, BrokerId), *mut Authority)> {
+        let (count, lists) = (self.authorities.len(), self.lists);
+        let (mut found, mut unknown) =
+            (List::with_capacity_in(count, lists), List::with_capacity_in(count, lists));
         for &(account, broker) in &self.authorities {
             let known = self.shortcuts.authorities.find((account, broker));
             push_if(!known.is_null(), &mut found, ((account, broker), known));
@@ -339,8 +384,9 @@ impl<'a> Batch<'a> {
         let givers = unknown
             .iter()
             .filter_map(|it| Some((self.state.partition_of(it.0)?.authorities(), place_of(it.0), it)));
-        let searches = Trie::get_all(givers).map(|(given, &(account, broker))| (given, broker, account));
-        Tree::find_all(searches.collect(), |(_, broker, account), record| {
+        let searches =
+            Trie::get_all(givers, lists).map(|(given, &(account, broker))| (given, broker, account));
+        Tree::find_all(list_of(searches, lists), |(_, broker, account), record| {
             push_if(!record.is_null(), &mut found, ((account, broker), record))
         });
         found.iter().for_each(|&(.., record)| prefetch_whole(record));
@@ -348,8 +394,8 @@ impl<'a> Batch<'a> {
     }
 
     fn load_rows(&mut self) {
-        let (state, keys) = (self.state, std::mem::take(&mut self.rows));
-        let searches = state.row_searches(&keys);
+        let (state, keys) = (self.state, std::mem::replace(&mut self.rows, List::new_in(self.lists)));
+        let searches = state.row_searches(&keys, self.lists);
         for key in keys.iter().take_while(|_| searches.len() < keys.len()) {
             if let Some(partition) = state.partition_of(key.home()).filter(|_| key.table.is_by_account())
                 && let Some(owners) = partition.rows(key.table)

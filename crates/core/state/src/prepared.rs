@@ -5,7 +5,7 @@ use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Authority, BrokerId
 use crate::{
     State,
     holder::{Flag, Holder},
-    memory::ShortBytes,
+    memory::{ShortBytes, with_lists},
     prefetch::load_first,
     shortcuts::Shortcuts,
 };
@@ -30,10 +30,12 @@ impl<'a> Prepared<'a> {
     /// As [`State::prepare`].
     #[expect(unsafe_code, reason = "the addresses outlive the search")]
     pub fn prepare(&mut self, transactions: &[Transaction]) -> usize {
-        let (count, loaded) = load_first(self.reader(), transactions);
-        // SAFETY: they were just found in a state that is borrowed, they are only read, and `new` forgets them.
-        unsafe { loaded.note_in(&mut self.shortcuts) };
-        count
+        with_lists(|lists| {
+            let (count, loaded) = load_first(self.reader(), transactions, lists);
+            // SAFETY: they were just found in a state that is borrowed, they are only read, and `new` forgets them.
+            unsafe { loaded.note_in(&mut self.shortcuts) };
+            count
+        })
     }
 
     /// It may be asked for anything, and is quick for what was prepared.

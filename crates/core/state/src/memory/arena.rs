@@ -6,6 +6,7 @@
 use std::ptr::{null_mut, with_exposed_provenance_mut};
 
 use super::{
+    Bump, List,
     pages::{self, PAGE_BYTES},
     prefetch, prefetch_all,
 };
@@ -207,10 +208,13 @@ impl Arena {
 }
 
 /// The size classes from which chunks are about to be taken, or to which they will be given back.
-#[derive(Default)]
-pub(crate) struct Resizes<'a>(Vec<&'a *mut Header>);
+pub(crate) struct Resizes<'a>(List<'a, &'a *mut Header>);
 
 impl<'a> Resizes<'a> {
+    pub fn new(lists: &'a Bump) -> Self {
+        Self(List::new_in(lists))
+    }
+
     /// Notes a likely call of [`Arena::resize`].
     #[inline]
     pub(super) fn expect(&mut self, arena: &'a Arena, chunk: *mut u8, before: usize, after: usize) {

@@ -6,7 +6,7 @@ use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use super::{Arena, Trie, arena::ALIGNMENT, prefetch_all, prefetch_whole};
+use super::{Arena, Bump, List, Trie, arena::ALIGNMENT, prefetch_all, prefetch_whole};
 
 const PLACE_BITS: u32 = 24;
 /// Tries of fewer records stay in the cache.
@@ -65,16 +65,22 @@ impl<T> Directory<T> {
 
     /// Looks up the ids of many items together, as [`Trie::get_all`] does, and starts loading the records. They come in no order.
     #[inline]
-    pub fn get_all<'a, Item>(&self, items: &'a [Item], id: impl Fn(&Item) -> u32) -> Vec<(&T, &'a Item)> {
+    pub fn get_all<'a, Item>(
+        &self,
+        items: &'a [Item],
+        id: impl Fn(&Item) -> u32,
+        lists: &'a Bump,
+    ) -> List<'a, (&T, &'a Item)> {
         prefetch_all(items.iter().filter_map(|item| self.recent.get(halves(id(item)).0)));
-        let (mut records, mut others) = (Vec::with_capacity(items.len()), Vec::new());
+        let (mut records, mut others) =
+            (List::with_capacity_in(items.len(), lists), List::with_capacity_in(items.len(), lists));
         for item in items {
             match self.recall(id(item)) {
                 Some(record) => records.push((record, item)),
                 None => others.extend(self.trie(id(item)).map(|trie| (trie, id(item), item))),
             }
         }
-        let others = Trie::get_all(others.into_iter());
+        let others = Trie::get_all(others.into_iter(), lists);
         records.extend(others.filter_map(|(boxed, item)| Some((self.remember(id(item), boxed)?, item))));
         prefetch_all(records.iter().map(|it| it.0));
         records.iter().for_each(|it| prefetch_whole(it.0));

@@ -15,6 +15,7 @@
 
 mod arena;
 mod directory;
+mod lists;
 mod pages;
 mod short_bytes;
 mod tree;
@@ -22,6 +23,7 @@ mod trie;
 
 pub(crate) use arena::{Arena, Resizes};
 pub(crate) use directory::Directory;
+pub(crate) use lists::{Bump, List, list_of, with_lists};
 pub(crate) use short_bytes::ShortBytes;
 pub(crate) use tree::{Search, Tree};
 pub(crate) use trie::Trie;
@@ -86,7 +88,7 @@ pub(crate) fn read_ahead<T>(
 
 /// Adds an item if it is wanted, without branching on that.
 #[inline]
-pub(crate) fn push_if<T: Copy>(is_wanted: bool, list: &mut Vec<T>, item: T) {
+pub(crate) fn push_if<T: Copy>(is_wanted: bool, list: &mut List<'_, T>, item: T) {
     let before = list.len();
     list.push(item);
     // SAFETY: it gets no longer.

@@ -8,7 +8,7 @@ use std::{hint::select_unpredictable, marker::PhantomData, ptr, slice};
 use keelhaul_clearing::AssetId;
 use wide::i32x4;
 
-use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes, push_if};
+use super::{Arena, List, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes, push_if};
 
 const FANOUT: usize = 32;
 /// Linux maps nothing higher unless it is asked to.
@@ -438,25 +438,28 @@ impl<K: Copy + Ord, V> Tree<K, V> {
     /// `visit` gets each search's leaf and the value's address, or null. That stays valid until the tree gains or loses a key, or is compacted.
     #[inline]
     pub fn find_all<'a, Tag: Copy>(
-        mut searches: Vec<Search<'a, K, V, Tag>>,
+        mut searches: List<'_, Search<'a, K, V, Tag>>,
         mut visit: impl FnMut(Search<'a, K, V, Tag>, *mut V),
     ) {
+        let (count, lists) = (searches.len(), *searches.allocator());
         let (mut deeper, mut ended) =
-            (Vec::with_capacity(searches.len()), Vec::with_capacity(searches.len()));
+            (List::with_capacity_in(count, lists), List::with_capacity_in(count, lists));
         while !searches.is_empty() {
             searches.iter().for_each(|(node, ..)| prefetch(node.start()));
             for (node, ..) in &searches {
                 prefetch_bytes(node.start(), Self::bytes::<V>(node.len()), FANOUT * size_of::<K>());
             }
             // With no branch between them, the processor makes several searches at once.
-            for (node, key, tag) in searches.drain(..) {
+            for &(node, key, tag) in &searches {
                 let index = node.search(key);
                 push_if(node.height() > 0, &mut deeper, (node.items::<Self>().wrapping_add(index), key, tag));
                 push_if(node.height() == 0, &mut ended, ((node, key, tag), index));
             }
             deeper.iter().for_each(|&(subtree, ..)| prefetch(subtree));
+            searches.clear();
             // SAFETY: a node above the leaves has a subtree for each key.
-            searches.extend(deeper.drain(..).map(|(subtree, key, tag)| (unsafe { &*subtree }, key, tag)));
+            searches.extend(deeper.iter().map(|&(subtree, key, tag)| (unsafe { &*subtree }, key, tag)));
+            deeper.clear();
         }
         for (search @ (leaf, key, _), index) in ended {
             let value = leaf.items::<V>().wrapping_add(index);

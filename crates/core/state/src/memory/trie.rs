@@ -5,7 +5,7 @@
 
 use std::{marker::PhantomData, ptr};
 
-use super::{Arena, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes};
+use super::{Arena, Bump, List, Resizes, arena::ALIGNMENT, prefetch, prefetch_bytes};
 
 const FANOUT: usize = 64;
 const LEVEL_BITS: u32 = FANOUT.ilog2();
@@ -246,11 +246,12 @@ impl<T: Default> Trie<T> {
     #[inline]
     pub fn get_all<'a, Tag: Copy>(
         wanted: impl Iterator<Item = (&'a Self, u32, Tag)>,
+        lists: &Bump,
     ) -> impl ExactSizeIterator<Item = (&'a T, Tag)>
     where
         T: 'a,
     {
-        let mut nodes = Vec::with_capacity(wanted.size_hint().1.unwrap_or(0));
+        let mut nodes = List::with_capacity_in(wanted.size_hint().1.unwrap_or(0), lists);
         wanted.for_each(|(trie, place, tag)| {
             if let Some(branch) = trie.branch(place) {
                 nodes.push((ptr::from_ref(branch).cast(), place, tag));
@@ -271,7 +272,7 @@ impl<T: Default> Trie<T> {
 /// # Safety
 /// Each points to a `Sparse<T>`.
 #[inline]
-unsafe fn descend<T, Tag: Copy>(nodes: &mut Vec<(*const (), u32, Tag)>, level: u32) {
+unsafe fn descend<T, Tag: Copy>(nodes: &mut List<'_, (*const (), u32, Tag)>, level: u32) {
     nodes.retain_mut(|(node, place, _)| {
         // SAFETY: the caller's promise.
         let item = unsafe { &*node.cast::<Sparse<T>>() }.find(digit(*place, level));
