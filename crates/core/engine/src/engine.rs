@@ -199,6 +199,12 @@ impl Engine {
         Some(book.split(&self.workers, batch_size))
     }
 
+    /// How many transactions a step should be [given together](Waiting::gather). A round of looking ahead ends where they do,
+    /// and a short round leaves cores idle and makes the next one short too.
+    pub fn horizon(&self) -> usize {
+        if self.looks_ahead() { LOOKAHEAD_MAX / 2 } else { 0 }
+    }
+
     /// While few rules run here, finding the next ones would take longer than running each in its turn.
     fn looks_ahead(&self) -> bool {
         self.excess > BUDGET / 2 && self.workers.count() > 1 && !(self.are_calls_slow && self.may_be_struck)

@@ -101,6 +101,17 @@ impl Waiting {
         }
     }
 
+    /// Has at least so many lie together at the [front](Self::front), or all that there are. It copies twice as many, so
+    /// each transaction is copied about twice at most while others wait behind it.
+    pub fn gather(&mut self, least: usize) {
+        if self.slices.len() > 1 && self.front().len() < least {
+            let first = self.seqs().start;
+            let copies = Vec::from_iter(self.iter(first..Seq(first.0 + 2 * least as u64)).cloned());
+            self.pass(Seq(first.0 + copies.len() as u64 - 1), &mut Vec::new());
+            self.slices.push_front(Slice::new(first, copies));
+        }
+    }
+
     /// As many of the first ones as lie together, which is at least one if there is any.
     pub fn front(&self) -> &[Transaction] {
         self.slices.front().map_or(&[], Deref::deref)
@@ -151,6 +162,9 @@ fn it_behaves_as_one_queue_whatever_is_shared() {
         end += added;
         first = random.random_range(first..=end.min(first + 200));
         waiting.pass(Seq(first - 1), &mut Vec::new());
+        let least = [0, 0, 5, 400][random.random_range(0..4)];
+        waiting.gather(least as usize);
+        assert!(waiting.front().len() as u64 >= (end - first).min(least));
         assert_eq!(waiting.seqs(), Seq(first)..Seq(end));
         assert_eq!(waiting.front().first().cloned(), (first..end).map(marked).next());
         let [from, to] = [(); 2].map(|()| random.random_range(first - 3..end + 3));

@@ -204,6 +204,7 @@ impl Pipeline {
         io: &dyn Io,
     ) -> bool {
         let allowed = through.0.saturating_sub(self.executed.0);
+        self.transactions.gather(validator.engine.horizon());
         let has_block = self.front().is_some_and(|entry| entry.fetched.is_some());
         if !has_block && !validator.engine.expect(&mut self.book, &self.transactions, through) {
             return false;

@@ -168,6 +168,30 @@ fn hostile_movements_between_rare_changes_to_records_give_the_serial_results() {
 }
 
 #[test]
+fn looking_ahead_takes_no_more_rounds_for_transactions_that_came_in_small_batches() {
+    let workload = Workload::new(Params::named("storm", 70_000, 5));
+    let (mut serial, traffic) = (Serial::new(), Vec::from_iter(workload.traffic().take(3000)));
+    serial.execute_all(&Vec::from_iter(workload.setup()));
+    let before = serial.state().clone();
+    serial.execute_all(&traffic);
+    let rounds = |batch_size: usize, gathers: bool| {
+        let (mut book, mut waiting) = (Book::new(before.clone()), Waiting::after(Seq(0)));
+        let mut engine = Engine::new(Workers::simulated(8.try_into().unwrap(), 0));
+        traffic.chunks(batch_size).for_each(|batch| waiting.push(batch.to_vec()));
+        while !waiting.front().is_empty() {
+            waiting.gather(if gathers { engine.horizon() } else { 0 });
+            let first = waiting.seqs().start;
+            let executed = engine.step(&mut book, first, waiting.front()).executed as u64;
+            waiting.pass(Seq(first.0 + executed - 1), &mut Vec::new());
+        }
+        assert!(book.whole().writes().eq(serial.state().writes()));
+        engine.totals().lookahead_rounds
+    };
+    let [together, gathered, apart] = [rounds(traffic.len(), false), rounds(130, true), rounds(130, false)];
+    assert!(gathered <= together + together / 50 && gathered < apart, "{together} {gathered} {apart}");
+}
+
+#[test]
 fn every_workload_gives_the_serial_results() {
     for (seed, name) in (1..).zip(["close", "plain", "flat", "chain", "storm", "storm-groups"]) {
         let log = workload_log(Params { param: Some(20), ..Params::named(name, 70_000, seed) }, 10_000);
