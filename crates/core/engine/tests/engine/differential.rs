@@ -1,7 +1,7 @@
 //! The engine on real threads, against one transaction at a time, which is what `keelhaul replay` runs.
 
 use keelhaul_clearing::{Outcome, RuleId, Rules, Seq, Shard, Transaction, View, answer, execute};
-use keelhaul_engine::{Book, Engine, Executed, Sharding, Source, Totals, Waiting, Workers};
+use keelhaul_engine::{Book, Engine, Executed, Source, Totals, Waiting, Workers};
 use keelhaul_protocol::speculation::{ReadSet, Trace};
 use keelhaul_rule_engine::Runner;
 use keelhaul_rules::{Arguments, Verdict};
@@ -74,7 +74,7 @@ fn run(log: &[Transaction], traces: &[Trace], threads: usize, seed: u64) -> Run 
     let work = || {
         let mut book = genesis();
         let mut engine = Engine::new(Workers::threads(threads.try_into().unwrap()).unwrap());
-        engine.sharding = Sharding::new([16, 100][seed as usize % 2], 0, 0);
+        engine.batch_size = (threads > 2).then_some([16, 100][seed as usize % 2]);
         engine.switched_at = Some(Seq(log.len() as u64 / 2));
         engine.blocks_switched_at = Some(Seq((log.len() / 2 / ENTRY * ENTRY) as u64));
         traces
@@ -165,6 +165,30 @@ fn hostile_movements_between_rare_changes_to_records_give_the_serial_results() {
         let log = Vec::from_iter(log.map(|(_, transaction)| transaction));
         check(&log, &traces(&log, 0.02, seed), seed);
     }
+}
+
+#[test]
+fn looking_ahead_takes_no_more_rounds_for_transactions_that_came_in_small_batches() {
+    let workload = Workload::new(Params::named("storm", 70_000, 5));
+    let (mut serial, traffic) = (Serial::new(), Vec::from_iter(workload.traffic().take(3000)));
+    serial.execute_all(&Vec::from_iter(workload.setup()));
+    let before = serial.state().clone();
+    serial.execute_all(&traffic);
+    let rounds = |batch_size: usize, gathers: bool| {
+        let (mut book, mut waiting) = (Book::new(before.clone()), Waiting::after(Seq(0)));
+        let mut engine = Engine::new(Workers::simulated(8.try_into().unwrap(), 0));
+        traffic.chunks(batch_size).for_each(|batch| waiting.push(batch.to_vec()));
+        while !waiting.front().is_empty() {
+            waiting.gather(if gathers { engine.horizon() } else { 0 });
+            let first = waiting.seqs().start;
+            let executed = engine.step(&mut book, first, waiting.front()).executed as u64;
+            waiting.pass(Seq(first.0 + executed - 1), &mut Vec::new());
+        }
+        assert!(book.whole().writes().eq(serial.state().writes()));
+        engine.totals().lookahead_rounds
+    };
+    let [together, gathered, apart] = [rounds(traffic.len(), false), rounds(130, true), rounds(130, false)];
+    assert!(gathered <= together + together / 50 && gathered < apart, "{together} {gathered} {apart}");
 }
 
 #[test]
