@@ -98,6 +98,13 @@ impl CheckpointLoader {
         self.reading.iter_mut().for_each(|reading| reading.unasked = 0);
     }
 
+    /// Where in the log a checkpoint stands, if this message is its first page and comes from the archive that is being asked.
+    pub fn opening(&self, from: NodeId, message: &ArchiveMessage) -> Option<Position> {
+        let ArchiveMessage::Page(shard, page) = message else { return None };
+        (Some(from) == self.archives.current() && *shard == self.shard && page.number == 0)
+            .then_some(page.position)
+    }
+
     /// Takes in a message if it is a page that is wanted. After the last it hands over what was loaded.
     pub fn receive(
         &mut self,

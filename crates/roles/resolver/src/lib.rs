@@ -93,7 +93,7 @@ use self::{
     validator::Validator,
 };
 
-/// A reload is given up after this long without a page, by when every archive has been asked.
+/// A reload is given up after this long without a first page, by when every archive has been asked.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// After a partition, links come back one by one. So long is given to those of the nodes that have the missing blocks.
@@ -175,7 +175,7 @@ impl Resolver {
         }
     }
 
-    /// Begins to load another state from `archive`. The present one is kept until that has come.
+    /// Begins to load another state from `archive`. The present one is kept until the first page has come.
     fn reload(&mut self, archive: NodeId, cause: &str, now: Time) {
         tracing::warn!(%archive, cause, finished = self.pipeline.finished().0, "loading the state afresh");
         let mut archives = ReplicaClient::new(self.id, Role::Archive, &self.topology);
@@ -188,10 +188,10 @@ impl Resolver {
     }
 
     fn on_page(&mut self, from: NodeId, page: ArchiveMessage, now: Time) -> Result<(), Fatal> {
-        let Readiness::Loading(loader) = &mut self.readiness else { return Ok(()) };
-        loader.yields = self.block_fetcher.peers(now).any(|(_, peer)| peer.finished > LogIndex(0));
-        if let Some(Loaded { state, registry, position }) = loader.receive(from, page, now)? {
-            assert_eq!(registry.position(), position, "a checkpoint's parts are of one moment");
+        if let Readiness::Loading(loader) = &self.readiness
+            && self.pipeline.finished() > LogIndex(0)
+            && let Some(position) = loader.opening(from, &page)
+        {
             let is_continued =
                 |(archive, status)| archive == from && self.archive_watch.log_continues_from(&status, now);
             if position.index < self.pipeline.finished()
@@ -200,19 +200,31 @@ impl Resolver {
                 self.keep_state("the log does not continue from that archive's checkpoint");
                 return Ok(());
             }
+            // A machine has room for one state. From here on, this is as if it had been restarted.
+            self.replace_state(State::genesis(Shard::WHOLE), Registry::default());
+        }
+        let Readiness::Loading(loader) = &mut self.readiness else { return Ok(()) };
+        loader.yields = self.block_fetcher.peers(now).any(|(_, peer)| peer.finished > LogIndex(0));
+        if let Some(Loaded { state, registry, position }) = loader.receive(from, page, now)? {
+            assert_eq!(registry.position(), position, "a checkpoint's parts are of one moment");
             tracing::info!(seq = position.seq.0, "loaded a checkpoint");
             self.catch_up = CatchUp::default();
             self.block_fetcher.pinned_at = Some(from);
             self.fence.on_load();
-            self.intake.clear();
-            self.validator.engine.restart();
-            self.pipeline = Pipeline::new(state, registry);
-            self.publisher = Publisher::new(&self.pipeline, self.validator.engine.workers.scheduler());
+            self.replace_state(state, registry);
             self.strikes.begin_life(position.index, self.settings.strike_after());
-            self.block_buffer = BlockBuffer::new(position.index);
             self.readiness = Readiness::CatchingUp(None);
         }
         Ok(())
+    }
+
+    /// Drops the state, and all that was on its way into it or out of it.
+    fn replace_state(&mut self, state: State, registry: Registry) {
+        self.intake.clear();
+        self.validator.engine.restart();
+        self.block_buffer = BlockBuffer::new(registry.position().index);
+        self.pipeline = Pipeline::new(state, registry);
+        self.publisher = Publisher::new(&self.pipeline, self.validator.engine.workers.scheduler());
     }
 
     /// Gives a reload up, and goes on with the state that it had.

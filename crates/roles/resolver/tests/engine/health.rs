@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_protocol::Role;
+use keelhaul_protocol::{Message, Role, archive::ArchiveMessage};
 use keelhaul_sim_world::Delivery;
 use keelhaul_workload::{Params, Workload};
 
@@ -48,6 +48,48 @@ fn a_node_that_is_cut_off_is_not_healthy_until_it_has_caught_up_again() {
         rig.world.heal();
         rig.wait_for("health", |rig| rig.is_ready(id));
     }
+}
+
+#[test]
+fn a_resolver_that_reloads_drops_its_state_once_the_first_page_of_the_next_has_come() {
+    let (mut rig, workload) = pruned_venue(7);
+    let away = node(Role::Resolver, 0);
+    let held = rig.metric(away, "executed_seq");
+    rig.cut_off(away, &Role::ALL);
+    for _ in 0..5 {
+        rig.send(workload.traffic().take(2000), 20);
+        rig.check();
+        rig.world.run_for(Duration::from_secs(1));
+    }
+    // Every checkpoint seems to have one more page, which never comes.
+    let first_page = std::rc::Rc::new(std::cell::Cell::new(None));
+    let caught = first_page.clone();
+    rig.world.set_filter(move |from, to, message| match message {
+        Message::Archive(ArchiveMessage::Page(shard, page)) if to == away && page.count < u32::MAX => {
+            let mut page = page.clone();
+            page.count = u32::MAX;
+            caught.set(Some((from, ArchiveMessage::Page(*shard, page))));
+            Delivery::Drop
+        }
+        _ => Delivery::Pass,
+    });
+    rig.world.heal();
+    let mut page = None;
+    assert!(rig.world.run_until(LONG, |_| {
+        page = first_page.take();
+        page.is_some()
+    }));
+    assert_eq!(rig.metric(away, "executed_seq"), held, "it keeps its state until another can be had");
+    let (archive, page) = page.unwrap();
+    rig.world.send(archive, away, page.into());
+    rig.world.run_for(Duration::from_millis(50));
+    assert_eq!(["executed_seq", "live_ids", "block_buffer_bytes"].map(|name| rig.metric(away, name)), [0; 3]);
+
+    rig.world.set_filter(|_, _, _| Delivery::Pass);
+    rig.wait_for("health", |rig| rig.is_ready(away));
+    rig.world.kill(node(Role::Resolver, 1));
+    rig.send(workload.traffic().take(100), 20);
+    rig.check();
 }
 
 #[test]
