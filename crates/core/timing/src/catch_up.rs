@@ -1,6 +1,6 @@
 //! Whether a node is keeping up with something that moves, which is what its health rests on.
 
-use crate::{HEALTHY_LAG_MAX, Time};
+use crate::{BACKLOG_TIME, HEALTHY_LAG_MAX, Time};
 
 /// Follows how recently a node had all that there was.
 ///
@@ -26,12 +26,41 @@ pub struct CatchUp<Head> {
     /// When the last goal that it reached was heard of.
     current_as_of: Option<Time>,
     is_current: bool,
+    /// The last head that another node told of, and when that was read.
+    last_told: Option<(Head, Time)>,
+    /// Until then, what it reads may have been said at any time during the last silence.
+    backlog_until: Time,
 }
 
 impl<Head> CatchUp<Head> {
     /// Learns where the head is. The goal stays until it is reached, or else it would never be under load.
     pub fn hear(&mut self, head: Head, now: Time) {
         self.goal.get_or_insert((head, now));
+    }
+
+    /// The same for a head that another node has told of, which may be old news.
+    ///
+    /// What was sent during a pause or a partition waits in the sockets, and is read afterwards. So after a silence, no
+    /// head counts until the node has listened for [`BACKLOG_TIME`] without another. Nor does one that is lower than
+    /// another which it has just heard, as one link may be slower than the rest.
+    pub fn hear_told(&mut self, head: Head, now: Time)
+    where
+        Head: Copy + Ord,
+    {
+        match self.last_told {
+            Some((_, read_at)) if now > read_at + BACKLOG_TIME => self.backlog_until = now + BACKLOG_TIME,
+            Some((last, _)) if head < last => return,
+            _ => {}
+        }
+        self.last_told = Some((head, now));
+        if now >= self.backlog_until {
+            self.hear(head, now);
+        }
+    }
+
+    /// Forgets what it had reached, as the node may now hold less.
+    pub fn start_over(&mut self) {
+        (self.goal, self.current_as_of, self.is_current) = (None, None, false);
     }
 
     /// Works out again whether the node is current, and says whether that has changed.
@@ -48,8 +77,28 @@ impl<Head> CatchUp<Head> {
         self.is_current
     }
 
-    /// Whether it knows of a head that it has yet to reach. If it is neither this nor current, it hears nothing.
+    /// Whether it has yet to reach a head, or to read up to one. If it is neither this nor current, it hears nothing.
     pub fn is_behind(&self) -> bool {
         self.goal.is_some()
+            || self.last_told.as_ref().is_some_and(|&(_, read_at)| read_at < self.backlog_until)
     }
+}
+
+#[test]
+fn heads_that_waited_in_a_socket_make_no_node_current() {
+    let mut catch_up = CatchUp::default();
+    let mut tell = |head: u64, held: u64, now_ms| {
+        let now = Time::from_millis(now_ms);
+        catch_up.hear_told(head, now);
+        catch_up.review(now, |&goal| held >= goal);
+        catch_up.is_current()
+    };
+    assert!(tell(10, 10, 0));
+    // It wakes, and is held up again before it has read all that waits.
+    assert_eq!([tell(10, 10, 30_000), tell(11, 11, 30_900), tell(12, 12, 33_000)], [false; 3]);
+    // A second link comes back late.
+    assert_eq!([tell(90, 12, 33_900), tell(12, 12, 34_000), tell(91, 12, 34_100)], [false; 3]);
+    assert!(tell(92, 91, 34_200));
+    // A log that was restored has a lower head for good.
+    assert!((35_000..45_000).step_by(500).all(|now_ms| tell(50, 91, now_ms)));
 }

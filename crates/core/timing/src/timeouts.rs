@@ -95,9 +95,14 @@ pub const ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS: Duration = ARCHIVE_HEARTBEAT_P
 
 /// A node is healthy only while it has all that there was this long ago.
 pub const HEALTHY_LAG_MAX: Duration = Duration::from_secs(4);
+/// A longer silence may have left old messages waiting on a link, and so long is ample to read them all.
+pub const BACKLOG_TIME: Duration = Duration::from_secs(1);
+assert_ascending!(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS.saturating_mul(2), BACKLOG_TIME);
 // Neither a failover nor a few lost heartbeats make a node unhealthy.
 assert_ascending!(
-    FAILOVER_MAX.saturating_add(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS.saturating_mul(4)),
+    FAILOVER_MAX
+        .saturating_add(ARCHIVE_HEARTBEAT_PERIOD_FOR_EXECUTORS.saturating_mul(4))
+        .saturating_add(BACKLOG_TIME),
     HEALTHY_LAG_MAX
 );
 

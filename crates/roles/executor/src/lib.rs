@@ -19,9 +19,10 @@ use std::{collections::VecDeque, num::NonZero, time::Duration};
 
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, ReplicaClient, Report, Role, Shard, Time, Topology,
-    archive::{ArchiveMessage, Position},
+    archive::ArchiveMessage,
     clerical::{ClerkMessage, Survey},
-    log::LogMessage,
+    log::{LogIndex, LogMessage},
+    settlement::BatchNumber,
     speculation::{ExecutorStatus, SpeculationMessage},
     timing::{self, CatchUp, HEALTHY_LAG_MAX, Periodic},
 };
@@ -52,7 +53,7 @@ pub struct Executor {
     shard_follower: ShardFollower,
     root_publisher: RootPublisher,
     /// Whether it has followed and hashed its shard as far as the archives have come.
-    catch_up: CatchUp<Position>,
+    catch_up: CatchUp<(LogIndex, BatchNumber)>,
     runs: VecDeque<ChunkRun>,
     context: RunContext,
     warm_up: WarmUp,
@@ -97,7 +98,7 @@ impl Executor {
         tracing::info!(shard = shard.index, "loading a shard afresh");
         self.shard_follower.reload(shard);
         self.root_publisher = RootPublisher::default();
-        self.catch_up = CatchUp::default();
+        self.catch_up.start_over();
     }
 
     fn on_speculation(&mut self, from: NodeId, message: SpeculationMessage, io: &mut dyn Io) {
@@ -145,7 +146,7 @@ impl Executor {
             ArchiveMessage::Status(status) if status.is_current => {
                 (self.shard_follower.rooted, self.shard_follower.archived) =
                     (status.rooted, status.stored.index);
-                self.catch_up.hear(status.stored, io.now())
+                self.catch_up.hear_told((status.stored.index, status.stored.batch), io.now())
             }
             ArchiveMessage::Deltas { shard, after, deltas } => {
                 self.shard_follower
@@ -172,8 +173,8 @@ impl Executor {
 
     fn review_catch_up(&mut self, now: Time) {
         let (held, hashed) = (self.shard_follower.loaded(), self.root_publisher.last_batch());
-        let has_reached = |goal: &Position| {
-            held.is_some_and(|held| held.head().index >= goal.index) && hashed >= goal.batch
+        let has_reached = |&(index, batch): &(LogIndex, BatchNumber)| {
+            held.is_some_and(|held| held.head().index >= index) && hashed >= batch
         };
         if self.catch_up.review(now, has_reached) {
             let is_current = self.catch_up.is_current();

@@ -184,7 +184,7 @@ impl Mirror {
             _ => false,
         };
         self.fetcher.archives.on_response_or_rotate(id, is_news);
-        self.catch_up.hear(self.newest, now);
+        self.catch_up.hear_told(self.newest, now);
         Ok(())
     }
 

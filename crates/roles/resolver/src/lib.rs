@@ -208,7 +208,7 @@ impl Resolver {
         if let Some(Loaded { state, registry, position }) = loader.receive(from, page, now)? {
             assert_eq!(registry.position(), position, "a checkpoint's parts are of one moment");
             tracing::info!(seq = position.seq.0, "loaded a checkpoint");
-            self.catch_up = CatchUp::default();
+            self.catch_up.start_over();
             self.block_fetcher.pinned_at = Some(from);
             self.fence.on_load();
             self.replace_state(state, registry);
@@ -243,7 +243,7 @@ impl Resolver {
                     self.timers.listening_until = now + RELINK_TIME;
                 }
                 if let Some(head) = status.head {
-                    self.catch_up.hear(head, now);
+                    self.catch_up.hear_told(head, now);
                 }
                 if status.leader == Some(from) {
                     self.archive_watch.hear_pruned(status.pruned, now);

@@ -383,7 +383,7 @@ impl Node for Sequencer {
             self.subscribers.push(&mut self.replica, io)?;
         }
         if let Some(head) = self.replica.head() {
-            self.catch_up.hear(head, io.now());
+            self.catch_up.hear_told(head, io.now());
         }
         self.catch_up.review(io.now(), |&head| self.replica.committed() >= head);
         if self.subscribers.has_more() || self.replica.committed() != committed {

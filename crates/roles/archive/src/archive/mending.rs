@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_protocol::{Role, Time, timing::CatchUp};
+use keelhaul_protocol::{Role, Time};
 
 use super::Archive;
 use crate::{
@@ -110,7 +110,8 @@ impl Archive {
         self.storage.batches.votes.note_sole_voters(&self.topology);
         self.root_checker = RootChecker::new(&self.files);
         // It may hold less than before, and must not pass for healthy on the strength of what it had.
-        (self.catch_up, self.scrub, self.damaged_file) = (CatchUp::default(), Scrub::default(), None);
+        self.catch_up.start_over();
+        (self.scrub, self.damaged_file) = (Scrub::default(), None);
         self.block_fetcher.delivered_at = now;
         self.refill.reset();
         self.refill_count += 1;

@@ -601,7 +601,7 @@ impl Node for Archive {
                 self.log_head = head.or(self.log_head);
                 head.into_iter()
                     .filter(|&head| head >= store_end)
-                    .for_each(|head| self.catch_up.hear(head, io.now()));
+                    .for_each(|head| self.catch_up.hear_told(head, io.now()));
                 Ok(())
             }
             _ => Ok(()),

@@ -51,6 +51,29 @@ fn a_node_that_is_cut_off_is_not_healthy_until_it_has_caught_up_again() {
 }
 
 #[test]
+fn a_node_that_wakes_and_has_read_only_old_messages_is_not_healthy() {
+    for role in [Role::Sequencer, Role::Resolver, Role::Executor, Role::Archive] {
+        let (mut rig, workload) = pruned_venue(2);
+        let is_follower = |(_, report): &(_, keelhaul_protocol::Report)| !report.leader;
+        let (id, _) = rig.reports(role).find(is_follower).unwrap();
+        rig.wait_for("health", |rig| rig.is_ready(id));
+        rig.world.set_paused(id, true);
+        rig.world.run_for(Duration::from_secs(1));
+        // The rest is further back in its sockets.
+        rig.cut_off(id, &Role::ALL);
+        rig.send(workload.traffic().take(100), 20);
+        rig.world.run_for(LONG);
+        rig.world.set_paused(id, false);
+        for _ in 0..40 {
+            rig.world.run_for(Duration::from_millis(50));
+            assert!(!rig.is_ready(id), "{id} is healthy");
+        }
+        rig.world.heal();
+        rig.wait_for("health", |rig| rig.is_ready(id));
+    }
+}
+
+#[test]
 fn a_resolver_that_reloads_drops_its_state_once_the_first_page_of_the_next_has_come() {
     let (mut rig, workload) = pruned_venue(7);
     let away = node(Role::Resolver, 0);
