@@ -80,17 +80,19 @@ fn a_resolver_that_reloads_drops_its_state_once_the_first_page_of_the_next_has_c
     let held = rig.metric(away, "executed_seq");
     rig.cut_off(away, &Role::ALL);
     for _ in 0..5 {
-        rig.send(workload.traffic().take(2000), 20);
+        rig.send(workload.traffic().take(2000), 5);
         rig.check();
-        rig.world.run_for(Duration::from_secs(1));
+        rig.world.run_for(Duration::from_secs(2));
     }
-    // Every checkpoint seems to have one more page, which never comes.
+    rig.prune_log();
+    rig.world.run_for(Duration::from_secs(2));
+    // A small checkpoint has one page. This makes that the first of many, of a checkpoint that no archive has.
     let first_page = std::rc::Rc::new(std::cell::Cell::new(None));
     let caught = first_page.clone();
     rig.world.set_filter(move |from, to, message| match message {
         Message::Archive(ArchiveMessage::Page(shard, page)) if to == away && page.count < u32::MAX => {
             let mut page = page.clone();
-            page.count = u32::MAX;
+            (page.count, page.checkpoint.layout) = (u32::MAX, !page.checkpoint.layout);
             caught.set(Some((from, ArchiveMessage::Page(*shard, page))));
             Delivery::Drop
         }
