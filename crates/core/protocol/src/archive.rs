@@ -238,6 +238,8 @@ pub struct ArchiveStatus {
     pub stored: Position,
     /// The last block that would survive a loss of power.
     pub durable: LogIndex,
+    /// The last of the later blocks that it keeps aside until it is refilled, if it does so. They are not safe there.
+    pub spooled: Option<LogIndex>,
     /// The last batch whose header is finished.
     pub rooted: BatchNumber,
     /// The newest later batch on whose root executors are known to have differed.
@@ -344,4 +346,6 @@ pub enum ArchiveMessage {
     Page(Shard, Box<Page>),
     /// From a gateway: an answer waits until the backup holds this entry.
     AwaitBackup(LogIndex),
+    /// From a resolver that no longer has the blocks that an archive asked for: it has those after this one.
+    BlocksBegin { after: LogIndex },
 }

@@ -214,6 +214,7 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
         ArchiveMessage::Page(..) => link.is(&[Archive], &[Gateway, Resolver, Executor]),
         ArchiveMessage::GetDeltas { .. } => link.is(&[Gateway, Executor, Clerk], &[Archive]),
         ArchiveMessage::Deltas { .. } => link.is(&[Archive], &[Gateway, Executor, Clerk]),
+        ArchiveMessage::BlocksBegin { .. } => link.is(&[Resolver], &[Archive]),
         ArchiveMessage::AwaitBackup(_) => link.is(&[Gateway], &[Archive]),
         ArchiveMessage::Roots(_) => link.is(&[Executor, Archive], &[Archive]),
         ArchiveMessage::GetRoots(_) => link.is(&[Archive], &[Executor, Archive]),

@@ -6,6 +6,7 @@
 //! | module | does |
 //! |---|---|
 //! | `block_fetcher`, `root_collector`, `site_watch` | pull in blocks, and the executors' roots |
+//! | `spool` | keeps new blocks aside while every archive waits for a refill |
 //! | `root_checker` | hashes what only one executor has voted on |
 //! | `storage` | holds the blocks, the batch headers and the checkpoints |
 //! | `records`, `files`, `block_writer` | put those on the disk |
@@ -44,6 +45,7 @@ mod scrub;
 mod server;
 mod settings;
 mod site_watch;
+mod spool;
 mod stages;
 mod storage;
 

@@ -8,7 +8,7 @@ use std::{
 
 use keelhaul_protocol::{
     Io, NodeId, Role, Time,
-    archive::{ArchiveMessage, Block, EncodedBlock},
+    archive::{ArchiveMessage, ArchiveStatus, Block, EncodedBlock},
     epochs::Epoch,
     log::{LogIndex, Request},
     timing::log_limited,
@@ -39,6 +39,7 @@ struct BlockReader {
 
 #[derive(Default)]
 pub(crate) struct BlockBuffer {
+    full_bytes: usize,
     /// The blocks after this one are here.
     after: LogIndex,
     /// Each has the size of all that were pushed before it.
@@ -55,8 +56,8 @@ pub(crate) fn size_of_block(block: &Block) -> usize {
 }
 
 impl BlockBuffer {
-    pub fn new(after: LogIndex) -> Self {
-        Self { after, ..Self::default() }
+    pub fn new(after: LogIndex, full_bytes: usize) -> Self {
+        Self { after, full_bytes, ..Self::default() }
     }
 
     pub fn after(&self) -> LogIndex {
@@ -73,7 +74,7 @@ impl BlockBuffer {
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes() > FULL_BYTES
+        self.bytes() > self.full_bytes
     }
 
     #[cfg(test)]
@@ -94,12 +95,18 @@ impl BlockBuffer {
     }
 
     /// Removes the blocks that are durable on all archives that can be heard, or on one if room is short.
-    /// It is not worth stopping the venue to keep blocks that the other resolver is making again.
-    pub fn trim(&mut self, durable: impl Iterator<Item = LogIndex>, are_made_again: bool, kept_bytes: usize) {
-        let (safe, kept_bytes) = match (self.bytes() > FULL_BYTES / 2, are_made_again) {
-            (false, _) => (durable.min(), kept_bytes),
-            (true, false) => (durable.max(), kept_bytes),
-            (true, true) => (Some(self.end()), FULL_BYTES / 2),
+    /// It is not worth stopping the venue to keep blocks that an archive has spooled, or the other resolver is making again.
+    /// The log still has their entries.
+    pub fn trim(
+        &mut self,
+        archives: impl Iterator<Item = ArchiveStatus>,
+        are_made_again: bool,
+        kept_bytes: usize,
+    ) {
+        let (safe, kept_bytes) = match (self.bytes() > self.full_bytes / 2, are_made_again) {
+            (false, _) => (archives.map(|it| it.durable).min(), kept_bytes),
+            (true, false) => (archives.map(|it| it.spooled.unwrap_or(it.durable)).max(), kept_bytes),
+            (true, true) => (Some(self.end()), self.full_bytes / 2),
         };
         while self.bytes() > kept_bytes
             && let Some((block, _)) = self.blocks.pop_front_if(|(block, _)| Some(block.index) <= safe)
@@ -148,6 +155,9 @@ impl BlockBuffer {
             io.send(node, ArchiveMessage::Blocks(blocks.collect(), epoch).into());
             reader.sent.0 += count as u64;
             reader.is_turned_away = count == 0;
+            if reader.is_turned_away && node.role == Role::Archive {
+                io.send(node, ArchiveMessage::BlocksBegin { after: self.after }.into());
+            }
             reader.in_flight.extend((count > 0).then_some(reader.sent));
             reader.not_before = if is_full { now } else { now + REPLY_GAP };
             if is_full {
@@ -204,16 +214,28 @@ mod tests {
     #[test]
     fn blocks_that_the_other_resolver_makes_again_do_not_fill_it() {
         for are_made_again in [false, true] {
-            let mut buffer = BlockBuffer::new(LogIndex(9));
+            let mut buffer = BlockBuffer::new(LogIndex(9), FULL_BYTES);
             (10..20).for_each(|index| buffer.push(block(index, FULL_BYTES / 8)));
-            buffer.trim([LogIndex(0)].into_iter(), are_made_again, 0);
+            buffer.trim([ArchiveStatus::default()].into_iter(), are_made_again, 0);
             assert_eq!(buffer.is_full(), !are_made_again);
         }
     }
 
     #[test]
+    fn blocks_that_are_only_spooled_are_kept_until_room_is_short() {
+        let mut buffer = BlockBuffer::new(LogIndex(9), 10_000);
+        let afters = [10, 11, 12].map(|index| {
+            buffer.push(block(index, 1_500));
+            let spooling = ArchiveStatus { spooled: Some(LogIndex(11)), ..ArchiveStatus::default() };
+            buffer.trim([spooling].into_iter(), false, 0);
+            buffer.after().0
+        });
+        assert_eq!(afters, [9, 9, 11]);
+    }
+
+    #[test]
     fn an_archive_that_is_behind_has_several_full_replies_on_their_way() {
-        let (mut buffer, mut io) = (BlockBuffer::new(LogIndex(0)), Replies::default());
+        let (mut buffer, mut io) = (BlockBuffer::new(LogIndex(0), FULL_BYTES), Replies::default());
         (1..=11).for_each(|index| buffer.push(block(index, REPLY_BYTES_MAX / 2)));
         let mut ask = |role, after| {
             buffer.want(NodeId { role, index: 0 }, LogIndex(after));

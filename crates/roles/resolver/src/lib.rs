@@ -170,7 +170,7 @@ impl Resolver {
             holdups: Holdups::default(),
             strikes: Strikes::new(id, settings.strike_after()),
             clock: VenueClock::default(),
-            block_buffer: BlockBuffer::new(LogIndex(0)),
+            block_buffer: BlockBuffer::new(LogIndex(0), settings.block_buffer_bytes_max),
             requests_unauthorized: 0,
         }
     }
@@ -222,7 +222,7 @@ impl Resolver {
     fn replace_state(&mut self, state: State, registry: Registry) {
         self.intake.clear();
         self.validator.engine.restart();
-        self.block_buffer = BlockBuffer::new(registry.position().index);
+        self.block_buffer = BlockBuffer::new(registry.position().index, self.settings.block_buffer_bytes_max);
         self.pipeline = Pipeline::new(state, registry);
         self.publisher = Publisher::new(&self.pipeline, self.validator.engine.workers.scheduler());
     }

@@ -65,6 +65,10 @@ pub struct Settings {
     /// repeats. The default is about three seconds of the close.
     #[default(32 << 20)]
     pub block_buffer_bytes: usize,
+    /// With more blocks than this, the resolver stops executing. Only simulations may change it.
+    #[serde(skip)]
+    #[default(crate::block_buffer::FULL_BYTES)]
+    pub block_buffer_bytes_max: usize,
     /// Requests are struck once their broker's calls to rules have taken this much longer than they usually do, or a rule's
     /// very slow calls this long. The penalties are multiples of it.
     #[default(250_000)]

@@ -251,7 +251,7 @@ impl Resolver {
         self.dispatcher.executor_pool().review(io);
         self.strikes.debts.review(now);
         self.block_buffer.trim(
-            self.block_fetcher.archives(now).map(|(_, status)| status.durable),
+            self.block_fetcher.archives(now).map(|(_, status)| status),
             self.archive_watch.is_helped,
             self.settings.block_buffer_bytes,
         );

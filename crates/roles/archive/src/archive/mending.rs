@@ -17,10 +17,11 @@ use crate::{
     records::{self, ReadError},
     root_checker::RootChecker,
     scrub::Scrub,
+    storage::Storage,
 };
 
 /// By then every source of blocks has been asked several times.
-const STRANDED_TIMEOUT: Duration = Duration::from_millis(600);
+pub(super) const STRANDED_TIMEOUT: Duration = Duration::from_millis(600);
 
 impl Archive {
     /// Notes damage, and lets the caller go on without what it wanted. A failure of the disk itself stops the node.
@@ -55,13 +56,13 @@ impl Archive {
         lacking_count + 1 < self.topology.of(Role::Archive).count()
     }
 
-    /// Whether it has got no block for a while, and others may have pruned those that it needs.
+    /// Whether it has stored no block for a while, and others may have pruned those that it needs.
     fn is_stranded(&self, now: Time) -> bool {
         let stored = self.storage.position().index;
         let is_passed = self.log_pruned > Some(stored)
             || self.peers.any(|peer| peer.snapshot.index > stored)
             || self.backup.uploader.store_end().is_some_and(|end| end.index > stored);
-        is_passed && now >= self.block_fetcher.delivered_at + STRANDED_TIMEOUT
+        is_passed && now >= self.stored_at + STRANDED_TIMEOUT
     }
 
     /// Looks for damage, keeps a refill going if one is needed, and says when to look again.
@@ -72,7 +73,7 @@ impl Archive {
         if let Some(refilled) = self.refill.poll(now)? {
             match self.objection(&refilled, now) {
                 Some(reason) => tracing::warn!(reason, "the refill is of no use yet"),
-                None => self.start_over(refilled, now)?,
+                None => return self.start_over(refilled, now).map(|()| now),
             }
         }
         // Until a sequencer has been heard, it is not known how much of the log is pruned.
@@ -106,15 +107,30 @@ impl Archive {
         let (took, snapshot) = (self.refill.took(now), manifest.position.index.0);
         tracing::info!(?took, snapshot, is_short, "refilled from the store");
         self.compactor.abandon()?;
-        self.storage = self.storage.start_over(&manifest, is_short, &mut self.files, now)?;
-        self.storage.batches.votes.note_sole_voters(&self.topology);
-        self.root_checker = RootChecker::new(&self.files);
         // It may hold less than before, and must not pass for healthy on the strength of what it had.
         self.catch_up.start_over();
+        self.files.block_writer.catch_up(self.files.disk.as_mut())?;
+        let terms = (self.storage.settings, self.storage.annex_keys.clone());
+        let mut files = self.files.share();
+        let open = move || Storage::start_over(terms, &manifest, is_short, &mut files, now);
+        // To take in all blocks since the snapshot may take longer than the resolvers can wait.
+        if self.spooled().is_some() {
+            self.opening.start(open);
+        } else {
+            self.go_on_from(open()?, now);
+        }
+        Ok(())
+    }
+
+    /// Takes the files that it has opened after a refill.
+    pub(super) fn go_on_from(&mut self, storage: Storage, now: Time) {
+        // The old handle may still reach a file that somebody deleted, and that has been made anew.
+        (self.storage, self.files.disk) = (storage, self.files.disk.share());
+        self.storage.batches.votes.note_sole_voters(&self.topology);
+        self.root_checker = RootChecker::new(&self.files);
         (self.scrub, self.damaged_file) = (Scrub::default(), None);
-        self.block_fetcher.delivered_at = now;
+        (self.block_fetcher.delivered_at, self.stored_at) = (now, now);
         self.refill.reset();
         self.refill_count += 1;
-        Ok(())
     }
 }

@@ -1,11 +1,12 @@
 //! The archive role: one turn of its loop, and what it does with each message.
 
 mod mending;
+mod spooling;
 
 use std::{io, time::Duration};
 
 use keelhaul_clearing::Seq;
-use keelhaul_disk::{Disk, DiskWatch};
+use keelhaul_disk::{Disk, DiskWatch, Worker};
 use keelhaul_history::{Feeds, Historian};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
@@ -39,6 +40,7 @@ use crate::{
     server::{DeltaCutter, Responder, Server},
     settings::Settings,
     site_watch::SiteWatch,
+    spool::Spool,
     stages::Stages,
     storage::Storage,
 };
@@ -65,6 +67,9 @@ pub struct Archive {
     storage: Storage,
     peers: Peers,
     block_fetcher: BlockFetcher,
+    spool: Spool,
+    /// When it last stored a block, or started over.
+    stored_at: Time,
     root_collector: RootCollector,
     root_checker: RootChecker,
     site_watch: SiteWatch,
@@ -76,6 +81,8 @@ pub struct Archive {
     floors: FloorKeeper,
     scrub: Scrub,
     refill: Refill,
+    /// It opens the files after a refill. Meanwhile the archive touches none of them, and only spools.
+    opening: Worker<io::Result<Storage>>,
     /// The first file that was found damaged since the last refill.
     damaged_file: Option<String>,
     /// The last entry that a sequencer has said to be pruned, once one has been heard.
@@ -126,6 +133,9 @@ impl Archive {
             delta_cutter: DeltaCutter::new(&files),
             closes: CloseRecorder::open(&files, store.clone(), topology.slot)?,
             root_checker: RootChecker::new(&files),
+            spool: Spool::new(files.disk.share(), settings.segment_bytes)?,
+            stored_at: Time::ZERO,
+            opening: Worker::new("opening", files.disk.is_simulated()),
             files,
             disk_watch,
             log_cramped_at: None,
@@ -163,6 +173,7 @@ impl Archive {
         ArchiveStatus {
             stored: self.storage.position(),
             durable: self.storage.durable,
+            spooled: self.spooled(),
             rooted: self.storage.batches.rooted(),
             contested: self.storage.batches.contested(),
             backlog_bytes: self.backlog_bytes(),
@@ -219,15 +230,18 @@ impl Archive {
             ArchiveMessage::Blocks(blocks, epoch)
                 if blocks.is_empty() || self.floors.admits_blocks(epoch) =>
             {
-                let stored = self.storage.position().index;
+                let stored = self.fetched();
                 let fits =
                     |block: &Block| block.index <= stored || self.disk_watch.admit(packed_bytes(block));
                 let blocks = blocks.iter().map(|block| block.decode()).collect::<Result<Vec<_>, _>>()?;
                 let blocks = blocks.into_iter().take_while(fits).collect();
                 let blocks = self.block_fetcher.on_blocks(from, blocks, stored, &self.peers, io);
-                blocks.iter().try_for_each(Block::ensure_supported)?;
-                self.storage.append(&mut self.files, blocks, io.now())?;
+                match self.spooled() {
+                    Some(_) => self.spool.push(&blocks, epoch)?,
+                    None => self.store(blocks, io.now())?,
+                }
             }
+            ArchiveMessage::BlocksBegin { after } => self.spool.hear_offer(from, after, io.now()),
             ArchiveMessage::Roots(roots) if from.role == Role::Archive => {
                 let is_news = self.storage.batches.hear_peer(from, roots);
                 if is_news {
@@ -405,7 +419,7 @@ impl Archive {
         if self.disk_watch.is_exhausted() {
             return Time::MAX;
         }
-        self.block_fetcher.advance(self.storage.position().index, &self.peers, io)
+        self.block_fetcher.advance(self.fetched(), &self.peers, io)
     }
 
     /// Hashes its share of what only one executor has voted on, and says when to look again.
@@ -573,6 +587,7 @@ impl Node for Archive {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         self.site_watch.hear(from, &self.topology);
         match message {
+            _ if self.opening.is_busy() && !self.is_for_spool(&message) => Ok(()),
             // An archive that starts after the level was raised may never be sent the block that raised it.
             Message::Results(ResultMessage::Progress(progress)) => {
                 Ok(progress.feature_level.ensure_supported()?)
@@ -610,7 +625,14 @@ impl Node for Archive {
 
     fn advance(&mut self, io: &mut dyn Io) -> Result<Time, Fatal> {
         let now = io.now();
-        let mending_due = self.mend(now)?;
+        if let Some(storage) = self.opening.poll() {
+            self.go_on_from(storage?, now);
+        }
+        let mending_due = if self.opening.is_busy() { now } else { self.mend(now)? };
+        if self.opening.is_busy() {
+            return Ok(self.only_spool(io));
+        }
+        let mending_due = mending_due.min(self.tend_spool(now)?);
         self.storage.batches.finish_rooted(&mut self.files, now)?;
         self.root_collector.advance(self.storage.batches.unrooted(), &self.peers, io);
         let due = [
@@ -639,6 +661,7 @@ impl Node for Archive {
 
     fn check_invariants(&self) {
         self.storage.check_invariants();
+        self.spool.check_invariants();
         let (confirmed, snapshot) = (self.backup.confirmed, self.backup.snapshot);
         assert!(
             confirmed.headers <= confirmed.position.batch,
@@ -656,7 +679,7 @@ impl Node for Archive {
         let report = self
             .backup
             .report(self.historian.report(self.disk_watch.report(Report::healthy())))
-            .not_ready_if(self.refill.is_busy(), "it is refilling from the store")
+            .not_ready_if(self.refill.is_busy() || self.opening.is_busy(), "it is refilling from the store")
             .not_ready_if(
                 self.damaged_file.is_some(),
                 format_args!("its file {damaged_file} is damaged or missing"),
@@ -686,6 +709,7 @@ impl Node for Archive {
             .gauge("stored_index", "The last entry of the log that is stored.", status.stored.index.0)
             .gauge("stored_seq", "The last transaction that is stored.", status.stored.seq.0)
             .gauge("durable_index", "The last entry of the log that is synced to disk.", status.durable.0)
+            .gauge("spool_bytes", "Size of the blocks that wait for a refill.", self.spool.bytes())
             .gauge("log_epoch", "The latest epoch of the sequencers.", u64::from(status.epoch.0))
             .gauge("ledger_epoch", "The latest epoch of the ledgers.", u64::from(self.floors.epochs()[1].0))
             .gauge("rooted_batch", "The last batch that has its state root.", status.rooted.0)

@@ -88,7 +88,7 @@ impl Recent {
 
 pub(crate) struct Storage {
     pub settings: Settings,
-    annex_keys: AnnexKeys,
+    pub annex_keys: AnnexKeys,
     pub registry: Registry,
     pub batches: Batches,
     pub moves: Moves,
@@ -163,15 +163,12 @@ impl Storage {
 
     /// Sets every later checkpoint aside, and opens the files from one whose own files are all there.
     pub fn start_over(
-        &self,
+        (settings, annex_keys): (Settings, AnnexKeys),
         manifest: &Manifest,
         is_short: bool,
         files: &mut Files,
         now: Time,
     ) -> io::Result<Self> {
-        files.block_writer.catch_up(files.disk.as_mut())?;
-        // The old handle may still reach a file that somebody deleted, and that has been made anew.
-        files.disk = files.disk.share();
         files.save(&manifest.name(), manifest)?;
         for name in files.disk.list()? {
             if matches!(records::parse_name(&name), Some((checkpoint::MANIFEST, at)) if at > manifest.position.index)
@@ -183,7 +180,7 @@ impl Storage {
             FLOORS,
             &Floors { history: manifest.floor().index, writes: manifest.position.index, is_short },
         )?;
-        Self::open(files, self.settings, self.annex_keys.clone(), now)
+        Self::open(files, settings, annex_keys, now)
     }
 
     /// Takes in some of the blocks that the files hold beyond the tail. False if there are none.

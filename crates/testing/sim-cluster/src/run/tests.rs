@@ -1,6 +1,7 @@
 //! Faults that a seed reaches too seldom, dealt by hand to the same cluster and held to the same checks.
 
 mod epochs;
+mod refills;
 mod rosters;
 mod thief;
 mod upkeep;

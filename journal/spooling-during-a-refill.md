@@ -1,0 +1,34 @@
+# Spooling during a refill
+
+**The problem.** A national book takes 30 to 70 s to refill, and 200,000 transactions a second fill a resolver's 256 MiB of blocks in 10 s. So [trading stopped](bugs/store-trading-stops-for-a-refill.md) when all archives had lost their disks.
+
+## Options
+
+Only the last was built.
+
+| | why not |
+|---|---|
+| A larger buffer | 70 s are about 2 GB, and a longer refill needs more. |
+| The resolvers drop the blocks, and one makes them again | It is the least code. But every such refill would cost one resolver a load, and all of those rules a second run, while the other serves alone. |
+| The archive begins a segment in mid-log, and joins it up later | A record needs the registry, which comes only with the refill. And what is stored would have a gap, which pruning, the backup and every reader would have to know of. |
+| A spool that is synced, and read after a restart | That is a format to keep for ever. An old or copied disk could bring another history's blocks, and stop the archive. |
+| **A spool that is only a delayed message** | |
+
+## Why it loses nothing
+
+Any message may be delayed or lost, and the spool does only that to replies of blocks. They leave it through the same checks of epoch, chain and feature level as any that arrive.
+What an archive calls stored and durable does not include them, so neither does what it releases of the log.
+
+A resolver drops spooled blocks only once its buffer is half full. The log still has their entries. If every spool is lost, or the backup ends before the spool begins, the archives are stranded after their refill, and a resolver rewinds to make the blocks again, as it did before.
+
+## Wrong guesses
+
+- **To spool while a refill is running.** A store that is away fails each try at once, and between tries the buffers would fill. The rule is now that the log continues from no archive that can be heard. Otherwise the old ways work: a peer takes the blocks, or a resolver makes them.
+- **To treat spooled blocks as durable at once.** Then a short restart of the only archive that has its disk would have cost a rewind.
+- **That the download is all of the wait.** An archive then takes in every block since the snapshot, at about 3,600,000 transactions a second, and did so on its own thread. All three would be deaf together. One that spools now has a worker do it, and touches none of its other files meanwhile.
+
+## What still stands in the way
+
+- No root is made during a refill, so [the brake](../crates/roles/gateway/src/admission/brake.rs) stops the venue 16,000,000 transactions after the last one. That is 80 s at 200,000 a second. A gateway that starts during the refill has only the empty archives' limit, and so refuses at once on an older venue.
+- Archives that are down spool nothing, so the buffers still fill after 10 s without any.
+- It has run with a slow store on one machine, and in the simulation, but not at full size.
