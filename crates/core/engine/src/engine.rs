@@ -5,7 +5,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use keelhaul_clearing::{Packed, Seq, Transaction, Write};
+use keelhaul_clearing::{Date, Packed, Seq, Transaction, View, Write};
 use keelhaul_protocol::speculation::{Key, Trace};
 use keelhaul_state::{Catalog, State};
 
@@ -320,6 +320,25 @@ impl Engine {
         if !is_split || writes.peek().is_some() {
             book.whole_mut().apply_all(writes);
         }
+    }
+
+    /// The same for several runs, which have `size` transactions in all. Returns the business date after each.
+    ///
+    /// Many are applied on all cores, to the whole book. A few are not worth ending its leases for, or splitting it.
+    pub fn apply_all(&mut self, book: &mut Book, runs: &[&Packed<Write>], size: usize) -> Vec<Date> {
+        if size >= self.workers.size_min && self.workers.count() > 1 {
+            let made = self.journal.abandon();
+            return crate::book::copying::copy(book.whole_mut(), runs, made, &mut self.workers);
+        }
+        let apply = |writes: &&Packed<Write>| {
+            if book.is_split() {
+                self.apply(book, writes);
+            } else {
+                book.whole_mut().apply_all(writes.iter().skip(self.journal.abandon()));
+            }
+            book.date()
+        };
+        runs.iter().map(apply).collect()
     }
 
     /// Runs the next costly rules side by side, and files their traces for the serial pass to validate. Returns the

@@ -33,6 +33,8 @@ use crate::{
 
 /// A release ends with the entry that brings it to so many transactions. One worker packs them in about 0.1 ms.
 const RELEASE_TRANSACTIONS: usize = 1024;
+/// The same for blocks that are copied, for each core. It applies their writes in about a millisecond.
+const COPY_TRANSACTIONS: usize = 2048;
 
 /// Entries that nothing can change any more.
 #[derive(Default)]
@@ -205,7 +207,9 @@ impl Pipeline {
     ) -> bool {
         let allowed = through.0.saturating_sub(self.executed.0);
         let has_block = self.front().is_some_and(|entry| entry.fetched.is_some());
-        if !has_block && !validator.engine.expect(&mut self.book, &self.transactions, through) {
+        // Between two replies of blocks, the book would be split for nothing.
+        let is_idle = self.entries.is_empty() && !self.book.is_split();
+        if !has_block && !is_idle && !validator.engine.expect(&mut self.book, &self.transactions, through) {
             return false;
         }
         let transactions = self.transactions.front();
@@ -252,26 +256,31 @@ impl Pipeline {
         if !release.entries.is_empty() {
             release.runs = engine.take_runs(release.entries.iter().map(|entry| entry.length).collect());
         } else if may_copy {
-            while size < RELEASE_TRANSACTIONS
-                && let Some(mut entry) = self.entries.pop_front_if(|entry| entry.fetched.is_some())
+            while size < COPY_TRANSACTIONS * engine.workers.count()
+                && let Some(entry) = self.entries.pop_front_if(|entry| entry.fetched.is_some())
             {
-                self.copy(&mut entry, engine);
                 size += entry.length;
                 release.entries.push(entry);
             }
+            self.copy(&mut release.entries, size, engine);
         }
         self.released = release.entries.last()?.index;
         release.spent = std::mem::take(&mut self.spent);
         Some(release)
     }
 
-    /// Applies the block of the front entry, which may be executed in part.
-    fn copy(&mut self, entry: &mut NumberedEntry, engine: &mut Engine) {
-        let fetched = entry.fetched.as_mut().expect("its block is at hand");
-        assert_eq!(fetched.outcomes.len(), entry.length, "a block fits its entry");
-        engine.apply(&mut self.book, &fetched.writes);
-        fetched.new_date = Some(self.book.date());
-        self.pass((entry.last.0 - self.executed.0) as usize);
+    /// Applies the blocks of the front entries, which have `size` transactions. The first may be executed in part.
+    fn copy(&mut self, entries: &mut [NumberedEntry], size: usize, engine: &mut Engine) {
+        let Some(last) = entries.last().map(|entry| entry.last) else { return };
+        let blocks = Vec::from_iter(entries.iter_mut().map(|entry| {
+            let fetched = entry.fetched.as_mut().expect("its block is at hand");
+            assert_eq!(fetched.outcomes.len(), entry.length, "a block fits its entry");
+            fetched
+        }));
+        let dates =
+            engine.apply_all(&mut self.book, &Vec::from_iter(blocks.iter().map(|it| &it.writes)), size);
+        blocks.into_iter().zip(dates).for_each(|(block, date)| block.new_date = Some(date));
+        self.pass((last.0 - self.executed.0) as usize);
     }
 
     /// Notes that the next entry has its block.

@@ -78,7 +78,7 @@ impl ShardChanges {
 }
 
 /// A shard lasts for one phase, which is too short to repay the tables that [`State::apply_all`] makes.
-fn apply_all(shard: &mut State, writes: impl Iterator<Item = Write>) {
+pub(super) fn apply_all(shard: &mut State, writes: impl Iterator<Item = Write>) {
     for batch in Vec::from_iter(writes).chunks(2 * PREFETCH_BATCH) {
         shard.prefetch_writes(batch);
         batch.iter().for_each(|write| shard.apply(write));

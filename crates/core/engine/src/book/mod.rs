@@ -8,6 +8,7 @@ mod ahead;
 mod cells;
 mod changes;
 mod commit;
+pub(crate) mod copying;
 mod leased;
 mod leases;
 mod phases;

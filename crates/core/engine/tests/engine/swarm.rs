@@ -437,3 +437,39 @@ fn every_swarm_of_level_4_gives_the_serial_results() {
     let overlapped = sum(&swarm(40, |seed| conflict::level_4(seed, TRAFFIC + 250)), |it| it.overlapped);
     assert!(overlapped > 100, "workers hardly overlapped: {overlapped}");
 }
+
+#[test]
+fn any_number_of_blocks_that_are_applied_at_once_give_the_serial_state_and_dates() {
+    let logs: [fn(u64) -> Vec<Transaction>; 3] = [
+        |seed| Market::new(seed).log(),
+        |seed| conflict::level_2(seed, TRAFFIC),
+        |seed| conflict::level_4(seed, TRAFFIC),
+    ];
+    for (seed, log) in (0..24).zip(logs.into_iter().cycle()) {
+        let (log, random) = (log(seed), &mut SmallRng::seed_from_u64(seed));
+        let next_end =
+            |&end: &usize| (end < log.len()).then(|| log.len().min(end + pick(random, &[0, 1, 7, 100, 600])));
+        let ends = Vec::from_iter(std::iter::successors(Some(0), next_end));
+        let (blocks, _) = reference(&log, &ends, Some(Seq(0)));
+        let (mut engine, mut book) =
+            (Engine::new(Workers::simulated(4.try_into().unwrap(), seed)), genesis());
+        (engine.blocks_switched_at, engine.workers.size_min) = (Some(Seq(0)), pick(random, &[1, 200]));
+        let (mut serial, mut runner, mut first) = (State::genesis(Shard::WHOLE), Runner::new(), 0);
+        while first < blocks.len() {
+            let end = blocks.len().min(first + pick(random, &[1, 2, 20]));
+            let begun = &log[ends[first]..random.random_range(ends[first]..=ends[first + 1])];
+            engine.step(&mut book, Seq(ends[first] as u64 + 1), begun);
+            let writes = Vec::from_iter(blocks[first..end].iter().map(|block| &block.writes));
+            let dates = engine.apply_all(&mut book, &writes, ends[end] - ends[first]);
+            let execute = |bounds: &[usize]| {
+                log[bounds[0]..bounds[1]]
+                    .iter()
+                    .for_each(|it| _ = execute_in_detail(it, &mut serial, &mut runner));
+                serial.catalog().date()
+            };
+            assert!(ends[first..=end].windows(2).map(execute).eq(dates), "seed {seed}");
+            assert!(book.whole().writes().eq(serial.writes()), "seed {seed}, after block {end}");
+            first = end;
+        }
+    }
+}
