@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use keelhaul_clearing::{BrokerId, FeatureLevel, Operation, Seq, Status, Transaction};
+use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_protocol::{
     api::{Code, Failure},
     results::Read,
@@ -68,35 +68,25 @@ pub async fn lacking_through(
     if service.level().has_reached(level) {
         return Ok(None);
     }
-    // A resolver's progress may be 50 ms old. A dry run is exact, and every release answers it.
-    let raise = Transaction { by: BrokerId::VENUE, operation: Operation::SetFeatureLevel { level } };
-    let (seq, found) =
-        service.for_venue().read(Read::DryRun([raise].iter().collect(), false), min_seq).await?;
-    if found
-        .unwrap_dry_run()
-        .first()
-        .ok_or_else(|| Code::Unavailable.because("a resolver did not say which level is in force"))?
-        .outcome
-        .status
-        == Status::Ok
-    {
-        return Ok(Some(seq));
-    }
+    let (seq, in_force) = read(service, min_seq).await?;
+    Ok((in_force < level).then_some(seq))
+}
+
+/// The level after some transaction, exactly. A resolver's progress may be 50 ms old, but every page of assets has it.
+async fn read(service: &Service, min_seq: Option<Seq>) -> Result<(Seq, FeatureLevel), Failure> {
+    let (seq, found) = service.for_venue().read(Read::Assets(Vec::new()), min_seq).await?;
+    let (.., level) = found.unwrap_assets();
     service.level().in_force.fetch_max(level.0, Relaxed);
-    Ok(None)
+    Ok((seq, level))
 }
 
 /// The level in force after an executed transaction, or later.
 pub async fn in_force_after(service: &Service, seq: Seq) -> Result<FeatureLevel, Failure> {
     let asking = async {
-        let mut level = service.overview().await?.progress.feature_level;
-        while level < FeatureLevel::SUPPORTED
-            && let next = FeatureLevel(level.0 + 1)
-            && lacking_through(service, next, Some(seq)).await?.is_none()
-        {
-            level = next;
+        if !is_heard_of(service, FeatureLevel::SUPPORTED).await? {
+            read(service, Some(seq)).await?;
         }
-        Ok(level)
+        Ok(FeatureLevel(service.level().in_force.load(Relaxed)).max(FeatureLevel::FIRST))
     };
     let answer = tokio::time::timeout(READ_BARRIER_TIMEOUT, asking).await;
     answer.unwrap_or_else(|_| Err(Code::Unavailable.because("no resolver says which level is in force")))
