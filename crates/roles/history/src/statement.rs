@@ -11,8 +11,9 @@ use keelhaul_protocol::history::{
 use crate::{
     index::{
         Span,
-        lines::{self, AccountLines, Sums},
-        notes,
+        lines::{self, AccountLines, Lines, Sums},
+        notes::{self, LineNotes},
+        sorted::runs_with,
     },
     parquet_file::damaged,
     subjects,
@@ -83,9 +84,11 @@ impl Page {
             let text_bytes: usize = note.borrowed().fields().map(|(_, text)| text.len()).sum();
             text_bytes * self.lines_in(Span { first: *seq, last: *seq }).len()
         };
-        let in_runs = view.files.read_each(&view.catalog.runs, |run| {
+        let runs = view.catalog.runs.iter().filter(|run| !self.lines_in(run.span).is_empty());
+        let runs = runs_with::<LineNotes, _>(&view.files, runs, account.0.into());
+        let in_runs = view.files.read_each(&runs, |run| {
             let (mut found, mut bytes) = (Vec::new(), 0);
-            let Some(span) = span_of(self.lines_in(run.span)) else { return Ok(found) };
+            let span = span_of(self.lines_in(run.span)).expect("the page has lines in it");
             let take = |note| {
                 bytes += size(&note);
                 found.push(note);
@@ -188,7 +191,8 @@ fn first_page(view: &HistoryView, query: StatementQuery) -> io::Result<Page> {
 
     let runs = &view.catalog.runs;
     let runs = &runs[..runs.partition_point(|run| run.span.first <= to)];
-    for run in view.files.read_each(runs, |run| AccountLines::seek(&view.files, run, query.account, from)) {
+    let runs = runs_with::<Lines, _>(&view.files, runs, query.account.0.into());
+    for run in view.files.read_each(&runs, |run| AccountLines::seek(&view.files, run, query.account, from)) {
         let mut run = run?;
         run.earlier.iter().for_each(|&(asset, amount)| add(&mut page.sums, asset, amount));
         while !page.has_more

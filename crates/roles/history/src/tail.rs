@@ -113,9 +113,7 @@ impl Unstored {
         account: AccountId,
         terms: impl Fn(AssetId) -> Option<Terms>,
     ) -> impl Iterator<Item = Entry<'_>> {
-        let (all, parties) = (self.is_administrative().then(|| self.bundle.entries()), self.parties());
-        let some = all.is_none().then(|| parties.entries_at(&self.bundle, parties.places_of(account, terms)));
-        all.into_iter().flatten().chain(some.into_iter().flatten())
+        self.parties().entries_at(&self.bundle, self.parties().places_of(account, terms))
     }
 
     /// Its legs, unless it is administrative: one `issue` can have thousands, which would be too many to keep.

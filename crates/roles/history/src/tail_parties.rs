@@ -6,7 +6,8 @@
 use std::sync::OnceLock;
 
 use keelhaul_clearing::{
-    AccountId, AssetId, Detail, Movement, Operation, Outcome, Seq, Status, Terms, Transaction, for_each_leg,
+    AccountId, AssetId, Date, Detail, Movement, Operation, Outcome, Seq, SettledLeg, Status, Terms,
+    Transaction, for_each_leg,
 };
 use keelhaul_protocol::history::{Entry, ExecutedBundle};
 
@@ -24,7 +25,6 @@ impl<T: Copy + PartialEq> Mentions<T> {
     }
 }
 
-/// It has no use for the `issue`s, whose bundles are decoded whole.
 #[derive(Debug, Default)]
 pub(crate) struct Parties {
     /// Where each transaction's encoding begins.
@@ -34,6 +34,12 @@ pub(crate) struct Parties {
     /// The assets whose issuers may take part. Their terms can lie in the tail, so they are looked up later.
     issued: Mentions<AssetId>,
     issuers: OnceLock<Vec<AccountId>>,
+    /// The accounts of each `issue`, which can be a thousand.
+    ranges: Vec<((AccountId, u32), u32)>,
+    /// The business dates that it sets, with their places.
+    dates: Vec<(Date, u32)>,
+    /// The bonds and funds that it lists.
+    pub listed: Vec<(AssetId, Terms)>,
 }
 
 impl Parties {
@@ -58,7 +64,8 @@ impl Parties {
     fn add(&mut self, place: u32, transaction: &Transaction, outcome: Outcome, detail: Option<&Detail>) {
         match transaction.operation {
             _ if outcome.status != Status::Ok => {}
-            Operation::Issue { .. } => {}
+            Operation::Issue { first, count, .. } => self.ranges.push(((first, count), place)),
+            Operation::SetDate { date } => self.dates.push((date, place)),
             Operation::Move(_) | Operation::Atomic(_) => {
                 for movement in transaction.movements() {
                     movement.accounts().for_each(|account| self.named.push(account, place));
@@ -68,20 +75,26 @@ impl Parties {
                     }
                 }
             }
-            _ => for_each_leg(
-                transaction,
-                outcome,
-                detail,
-                |_| None,
-                |leg| leg.accounts().for_each(|account| self.named.push(account, place)),
-            ),
+            ref other => {
+                let listed = other.listing().and_then(|(asset, it)| Some((asset, it.security?.terms())));
+                self.listed.extend(listed);
+                let name = |leg: SettledLeg| leg.accounts().for_each(|it| self.named.push(it, place));
+                for_each_leg(transaction, outcome, detail, |_| None, name);
+            }
         }
     }
 
-    /// Every account that may have a line, but the fees', in two lists with repeats. `terms` must know all that moved.
+    /// Every account that may have a line, but the fees' and those of `issue`s, in two lists with repeats. `terms` must know all that moved.
     pub fn accounts(&self, terms: impl Fn(AssetId) -> Option<Terms>) -> [&[AccountId]; 2] {
         let issuer = |&asset| terms(asset).map_or(AccountId::FEES, |terms| terms.issuer);
         [&self.named.items, self.issuers.get_or_init(|| self.issued.items.iter().map(issuer).collect())]
+    }
+
+    /// The places of the `issue`s to an account.
+    pub fn issues_to(&self, account: AccountId) -> impl Iterator<Item = u32> {
+        let own =
+            self.ranges.iter().filter(move |((first, count), _)| account.0.wrapping_sub(first.0) < *count);
+        own.map(|&(_, place)| place)
     }
 
     /// The places of the transactions that may give an account a line, in order.
@@ -89,7 +102,7 @@ impl Parties {
         if account == AccountId::FEES {
             return (0..self.offsets.len() as u32).collect();
         }
-        let mut found = Vec::new();
+        let mut found = Vec::from_iter(self.issues_to(account));
         for (accounts, places) in
             self.accounts(terms).into_iter().zip([&self.named.places, &self.issued.places])
         {
@@ -105,7 +118,7 @@ impl Parties {
         found
     }
 
-    /// The entries at some rising places of its bundle, without their requests' references. The bundle must set no date.
+    /// The entries at some rising places of its bundle, without their requests' references.
     pub fn entries_at<'a>(
         &'a self,
         bundle: &'a ExecutedBundle,
@@ -117,11 +130,12 @@ impl Parties {
             let skipped = place - std::mem::replace(&mut next, place + 1);
             let (outcome, note) = rest.nth(skipped as usize).expect("the place is in the bundle");
             while details.next_if(|&(of, _)| of < place).is_some() {}
+            let dates = &self.dates[..self.dates.partition_point(|&(_, set_at)| set_at <= place)];
             let encoded = &bundle.transactions.bytes()[self.offsets[place as usize] as usize..];
             Entry {
                 seq: Seq(bundle.first.0 + u64::from(place)),
                 time: bundle.time,
-                date: bundle.particulars.date,
+                date: dates.last().map_or(bundle.particulars.date, |&(date, _)| date),
                 transaction: postcard::from_bytes(encoded).expect("it was decoded before"),
                 outcome,
                 detail: details.next_if(|&(of, _)| of == place).map(|(_, detail)| detail),

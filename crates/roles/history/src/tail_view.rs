@@ -41,6 +41,7 @@ impl Group {
         self.bundles.len() < GROUP_BUNDLES
             || account == AccountId::FEES
             || self.is_administrative()
+                && self.bundles.iter().any(|it| it.parties().issues_to(account).next().is_some())
             || self.accounts.get_or_init(filter).may_hold(account.0.into())
     }
 }

@@ -47,25 +47,14 @@ pub(crate) struct HistoryView {
 impl HistoryView {
     /// The entries that are not stored, from those bundles of the tail that are `wanted`.
     pub fn unstored(&self, wanted: impl Fn(&Unstored) -> bool) -> impl Iterator<Item = Entry<'_>> {
-        self.unstored_among(|_| true, wanted)
-    }
-
-    /// The same, but it looks only into some groups.
-    pub fn unstored_among(
-        &self,
-        is_looked_into: impl Fn(&Group) -> bool,
-        wanted: impl Fn(&Unstored) -> bool,
-    ) -> impl Iterator<Item = Entry<'_>> {
         let stored = self.catalog.stored();
-        let bundles = self.tail.among(is_looked_into).filter(move |unstored| wanted(unstored));
+        let bundles = self.tail.iter().filter(move |unstored| wanted(unstored));
         bundles.flat_map(|unstored| unstored.bundle.entries()).filter(move |entry| entry.seq > stored)
     }
 
-    /// The bonds and funds that were listed in the tail.
+    /// The bonds and funds that were listed in the tail, and perhaps a few that are stored already.
     pub fn unstored_listings(&self) -> Listings {
-        self.unstored_among(Group::is_administrative, Unstored::is_administrative)
-            .filter_map(|entry| entry.listed())
-            .collect()
+        self.tail.among(Group::is_administrative).flat_map(|it| it.parties().listed.iter().copied()).collect()
     }
 
     /// Every opening and move that is stored, and those of the tail up to a transaction.

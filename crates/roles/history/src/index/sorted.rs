@@ -1,6 +1,6 @@
 //! A run's table of rows in order of key: written as a stream, and read from any key on, in bounded memory.
 
-use std::{collections::VecDeque, io, marker::PhantomData};
+use std::{collections::VecDeque, io, marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_store::VenueStore;
@@ -136,6 +136,22 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
         }
         std::mem::take(&mut self.parts)
     }
+}
+
+/// The runs whose table may have rows whose first column has a value, as far as can be told without a call to the store.
+/// Reading the others would start a thread for each, and there are a hundred when merging is behind.
+pub(crate) fn runs_with<'a, T: Table<WIDTH>, const WIDTH: usize>(
+    files: &ParquetFiles,
+    runs: impl IntoIterator<Item = &'a Arc<Manifest>>,
+    value: i64,
+) -> Vec<&'a Manifest> {
+    let may_have = |run: &&Manifest| {
+        let parts = run.parts_of(T::NUMBER).unwrap_or_default();
+        let first = parts.partition_point(|key| key.0 < value).saturating_sub(1);
+        let mut near = first..parts.partition_point(|key| key.0 <= value);
+        near.any(|part| !files.is_known_to_lack(&run.span.part_key(T::NUMBER, part), value))
+    };
+    runs.into_iter().map(Arc::as_ref).filter(may_have).collect()
 }
 
 /// One row group, which is yet to be read.

@@ -140,6 +140,15 @@ impl ParquetFiles {
         Ok(FileReader { files: self.clone(), key, columns, directory })
     }
 
+    /// Whether a sorted file is known, without a call to the store, to have no row whose first column has a value.
+    pub fn is_known_to_lack(&self, file: &str, value: i64) -> bool {
+        let Some(directory) = self.directories.lock().get(file).cloned() else { return false };
+        let (groups, filters) = (&directory.groups, directory.filters.read());
+        let first = groups.partition_point(|group| group.first_key.0 < value).saturating_sub(1);
+        let end = groups.partition_point(|group| group.first_key.0 <= value);
+        (first..end).all(|group| filters.get(group).is_some_and(|filter| !filter.may_hold(value)))
+    }
+
     /// Those of the files that were used last stay.
     fn drop_filters_beyond(&self, bytes_max: usize) {
         let mut bytes = 0;
