@@ -5,21 +5,21 @@
 
 mod excerpt;
 mod lazy;
+mod sheet;
 pub mod soundness;
 
 use std::sync::Arc;
 
-use keelhaul_api_types::{self as rpc, typed};
-use keelhaul_clearing::{BrokerId, Date, Detail, Note, Notes, Operation, Seq, SettledLeg, Status, json};
+use keelhaul_api_types as rpc;
+use keelhaul_clearing::{BrokerId, Detail, Note, Operation, Seq, SettledLeg, Status};
 use keelhaul_protocol::{
-    Timestamp,
     history::{Audience, Entry, ExecutedBundle},
     log::Reference,
 };
 use rustc_hash::FxHashMap;
 
 use self::excerpt::{Excerpt, Reader};
-pub use self::lazy::LazyEntries;
+pub use self::{lazy::LazyEntries, sheet::{Sheet, shown_leg}};
 use crate::{
     caller::Form,
     directory::{Carriers, Known},
@@ -50,17 +50,6 @@ pub struct Stretch {
     carriers: Carriers,
     /// How many accounts its entries name or touch, with repeats.
     party_count: usize,
-}
-
-/// The time and the date that were shown last, and their texts. Hundreds of entries in a row have the same.
-#[derive(Default)]
-pub struct Stamps(Option<((Timestamp, Date), (String, String))>);
-
-impl Stamps {
-    fn of(&mut self, &Entry { time, date, .. }: &Entry) -> (String, String) {
-        self.0.take_if(|(last, _)| *last != (time, date));
-        self.0.get_or_insert_with(|| ((time, date), (time.to_string(), date.to_string()))).1.clone()
-    }
 }
 
 /// The entries of these bundles from one on.
@@ -166,25 +155,30 @@ impl Stretch {
 
     /// The first transaction from `from` on that a broker sees here.
     pub fn next_visible(&self, broker: BrokerId, from: Seq) -> Option<Seq> {
-        self.next_in_feed(broker, from, false)
+        self.in_feed(broker, from, false).next()
     }
 
-    /// The same, in a feed that may have asked for the marks too.
-    pub fn next_in_feed(&self, broker: BrokerId, from: Seq, with_marks: bool) -> Option<Seq> {
-        let place = from.0.saturating_sub(self.first.0);
-        if broker == BrokerId::VENUE {
-            return Some(Seq(self.first.0 + place)).filter(|&seq| seq < self.end());
-        }
-        let lists = self
-            .visible
-            .get(&broker)
-            .into_iter()
-            .chain([&self.public])
-            .chain(with_marks.then_some(&self.marks));
-        let next = lists
-            .filter_map(|places| places.get(places.partition_point(|&visible| u64::from(visible) < place)))
-            .min()?;
-        Some(Seq(self.first.0 + u64::from(*next)))
+    /// The transactions from `from` on that are in a broker's feed, which may have asked for the marks too.
+    pub fn in_feed(&self, broker: BrokerId, from: Seq, with_marks: bool) -> impl Iterator<Item = Seq> {
+        let start = from.0.saturating_sub(self.first.0).min(self.len()) as u32;
+        let marks = if with_marks { &self.marks[..] } else { &[] };
+        let mut lists = [self.visible.get(&broker).map_or(&[][..], Vec::as_slice), &self.public, marks]
+            .map(|places| &places[places.partition_point(|&place| place < start)..]);
+        let mut all = start..self.len() as u32;
+        let places = std::iter::from_fn(move || {
+            if broker == BrokerId::VENUE {
+                return all.next();
+            }
+            let next = *lists.iter().filter_map(|places| places.first()).min()?;
+            lists = lists.map(|places| places.strip_prefix(&[next]).unwrap_or(places));
+            Some(next)
+        });
+        places.map(|place| Seq(self.first.0 + u64::from(place)))
+    }
+
+    /// How many of its entries a broker sees, leaving out those that everybody does.
+    pub fn count_for(&self, broker: BrokerId) -> usize {
+        if broker == BrokerId::VENUE { self.entries.len() } else { self.visible.get(&broker).map_or(0, Vec::len) }
     }
 
     /// The legs of one of its entries that a broker sees.
@@ -212,79 +206,32 @@ impl Stretch {
 
     /// One of its entries, for a broker that sees it.
     pub fn show(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
-        self.show_next(seq, broker, form, known, &mut Stamps::default())
+        let mut sheet = Sheet::default();
+        self.show_on(&mut sheet, seq, broker, form, known);
+        sheet.into_entry()
     }
 
-    /// The same, for one of many.
-    pub fn show_next(
+    /// The same, for one of many in one form.
+    pub fn show_on<'a>(
         &self,
+        sheet: &'a mut Sheet,
         seq: Seq,
         broker: BrokerId,
         form: Form,
         known: &Known,
-        stamps: &mut Stamps,
-    ) -> rpc::LogEntry {
-        let (entry, reference, _) = self.entry(seq);
-        let (time, date) = stamps.of(entry);
-        let reference =
-            reference.as_ref().filter(|reference| [BrokerId::VENUE, reference.broker()].contains(&broker));
-        let stream = reference.and_then(Reference::stream);
-        let excerpt = Excerpt::of(self.reader(seq, broker, known));
-        rpc::LogEntry {
-            time,
-            date,
-            legs: self.legs(seq, broker, known),
-            id: reference.and_then(Reference::id).map(|id| id.to_string()),
-            stream: stream.map(|(stream, _)| stream.name.clone()),
-            number: stream.map(|(_, number)| number),
-            member: excerpt.failed_member.map(u32::from),
-            ..encode(seq, &excerpt, form)
-        }
+    ) -> &'a rpc::LogEntry {
+        sheet.write(self.reader(seq, broker, known), self.entry(seq).1.as_ref(), form)
     }
 
     /// As [`Self::show`], but only the transaction and its result.
     pub fn show_briefly(&self, seq: Seq, broker: BrokerId, form: Form, known: &Known) -> rpc::LogEntry {
-        encode(seq, &Excerpt::of(self.reader(seq, broker, known)), form)
-    }
-}
-
-pub fn shown_leg(leg: SettledLeg) -> rpc::Leg {
-    rpc::Leg {
-        kind: leg.kind.name().to_owned(),
-        from: leg.from.map(|account| account.0),
-        to: leg.to.map(|account| account.0),
-        asset: leg.asset.0,
-        amount: leg.amount.0,
+        sheet::brief(seq, &Excerpt::of(self.reader(seq, broker, known)), form)
     }
 }
 
 /// An entry's whole transaction and its result, for the venue.
 pub fn brief(entry: &Entry, form: Form) -> rpc::LogEntry {
-    encode(entry.seq, &Excerpt::whole(entry), form)
-}
-
-fn encode(
-    seq: Seq,
-    Excerpt { transaction, note, outcome, reason, .. }: &Excerpt,
-    form: Form,
-) -> rpc::LogEntry {
-    let mut shown = rpc::LogEntry {
-        seq: seq.0,
-        status: outcome.status.name().to_owned(),
-        reason: reason.map(|reason| reason.to_string()),
-        amount: outcome.amount.0,
-        ..Default::default()
-    };
-    if form == Form::Packed {
-        shown.packed = postcard::to_stdvec(transaction).expect("encoding into memory cannot fail").into();
-        shown.packed_note = Notes::from_iter(note.has_text().then_some(*note)).bytes().clone();
-        return shown;
-    }
-    let mut text = Vec::with_capacity(128);
-    json::write_quoted(transaction, *note, &mut text);
-    shown.tx = String::from_utf8(text).expect("JSON is text");
-    shown.transaction = (form == Form::Typed).then(|| typed::noted_transaction(transaction, *note));
-    shown
+    sheet::brief(entry.seq, &Excerpt::whole(entry), form)
 }
 
 /// How many items of an answer take as long to encode as these entries.

@@ -33,7 +33,11 @@ pub fn ensure_legs(entry: &Entry, known: &Known) -> Result<(), Failure> {
 
 #[tokio::test]
 async fn any_entry_that_decodes_is_shown_or_refused() {
-    use keelhaul_clearing::{AccountId, AssetId, BrokerId, Terms};
+    use keelhaul_clearing::{AccountId, AssetId, BrokerId, Date, Terms};
+    use keelhaul_protocol::{
+        RequestId, Timestamp,
+        log::{Reference, StreamId},
+    };
     use rand::prelude::*;
 
     use crate::{caller::Form, directory::Carriers, fetch::stretch_of, service::Service};
@@ -48,12 +52,19 @@ async fn any_entry_that_decodes_is_shown_or_refused() {
     directory.add_terms((0..40).map(|asset| (AssetId(asset), (asset > 1).then_some(terms))));
     directory.add_moves(Seq(1)..=Seq(9), std::iter::empty());
     let (mut random, mut shown, mut refused) = (StdRng::seed_from_u64(1), 0, 0);
+    let mut sheet = super::Sheet::default();
     for round in 0..300_000 {
         let mut bytes = [0; 200];
         random.fill_bytes(&mut bytes);
         let bytes = bytes.map(|byte| byte % if byte < 160 { 3 } else { 40 });
         let Ok((transaction, outcome, detail)) = postcard::from_bytes(&bytes) else { continue };
-        let (seq, (time, date)) = (Seq(1 + u64::from(round % 100 == 99)), Default::default());
+        let seq = Seq(1 + u64::from(round % 100 == 99));
+        let (time, date) = (Timestamp(u64::from(bytes[199] % 2)), Date(u32::from(bytes[198] % 2)));
+        let (by, number) = (BrokerId(u16::from(bytes[197] % 3)), u64::from(bytes[196]));
+        let references = [
+            Reference::Id(by, RequestId::new(number, 0)),
+            Reference::Stream(StreamId { broker: by, name: "desk" }, number),
+        ];
         let entry = Entry {
             seq,
             time,
@@ -61,7 +72,7 @@ async fn any_entry_that_decodes_is_shown_or_refused() {
             transaction,
             outcome,
             detail,
-            reference: None,
+            reference: references.get(usize::from(bytes[195] % 3)).copied(),
             note: Default::default(),
         };
         let Ok(stretch) = stretch_of(&service, &[], vec![entry], Seq(1)).await else {
@@ -69,7 +80,11 @@ async fn any_entry_that_decodes_is_shown_or_refused() {
             continue;
         };
         for broker in (0..3).map(BrokerId) {
-            assert_eq!(stretch.show(Seq(1), broker, Form::Typed, &directory.known()).seq, 1);
+            let (known, alone) =
+                (directory.known(), stretch.show(Seq(1), broker, Form::Typed, &directory.known()));
+            assert_eq!(alone.seq, 1);
+            let among_others = stretch.show_on(&mut sheet, Seq(1), broker, Form::Typed, &known);
+            assert_eq!(*among_others, alone, "a sheet keeps nothing of the entry before");
         }
         shown += 1;
     }

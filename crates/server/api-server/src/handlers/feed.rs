@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::{
     broker_quota::Work,
     caller::{Caller, Form, KEY_CHECK_PERIOD},
-    entries::{Stamps, Stretch, size_bytes},
+    entries::{Sheet, Stretch, size_bytes},
     follower::Follower,
     service::Service,
     vouching::ensure_current,
@@ -27,6 +27,8 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 /// A feed that has filled a batch makes larger ones, and encodes them, away from the threads that serve everybody. There it would
 /// get one small batch in each pass through all their connections, which is less than the largest broker's traffic.
 const BULK_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
+/// The directory is let go of after so much of a batch, as others may be waiting to add to it.
+const STEP_BYTES: usize = 32 << 10;
 /// A write costs as much as several entries, so a feed that has caught up makes them no more often than this.
 const BATCH_PERIOD_MIN: Duration = Duration::from_millis(16);
 /// About what it takes to show and send an entry, and only to send it.
@@ -35,15 +37,15 @@ const SENDING_COST: Duration = Duration::from_nanos(250);
 
 /// A batch in the form that its transport sends. Each entry is encoded as it is shown, while it is in the processor's cache.
 pub trait Batch: Default + Send + 'static {
-    fn push(&mut self, entry: rpc::LogEntry);
+    fn push(&mut self, entry: &rpc::LogEntry);
     /// Adds the other fields of [`rpc::LogReply`].
     #[must_use]
     fn end(self, next: Seq, caught_up: Option<bool>) -> Self;
 }
 
 impl Batch for rpc::LogReply {
-    fn push(&mut self, entry: rpc::LogEntry) {
-        self.entries.push(entry);
+    fn push(&mut self, entry: &rpc::LogEntry) {
+        self.entries.push(entry.clone());
     }
 
     fn end(self, next: Seq, caught_up: Option<bool>) -> Self {
@@ -56,9 +58,9 @@ impl Batch for rpc::LogReply {
 pub struct Message(#[default(vec![0; framing::HEAD_BYTES])] Vec<u8>);
 
 impl Batch for Message {
-    fn push(&mut self, entry: rpc::LogEntry) {
+    fn push(&mut self, entry: &rpc::LogEntry) {
         const ENTRIES_TAG: u32 = 1;
-        prost::encoding::message::encode(ENTRIES_TAG, &entry, &mut self.0);
+        prost::encoding::message::encode(ENTRIES_TAG, entry, &mut self.0);
     }
 
     fn end(mut self, next: Seq, caught_up: Option<bool>) -> Self {
@@ -218,25 +220,21 @@ impl Feed {
 impl Cursor {
     /// Takes entries from this stretch, and from those that follow it and are at hand. It also gives their number.
     fn take<T: Batch>(mut self, mut stretch: Arc<Stretch>, bytes_max: usize) -> (T, usize, Self) {
-        let (mut batch, mut count, mut bytes, mut stamps) = (T::default(), 0, 0, Stamps::default());
+        let (mut batch, mut count, mut bytes, mut sheet) = (T::default(), 0, 0, Sheet::default());
         while bytes < bytes_max {
-            let Some(seq) = stretch.next_in_feed(self.broker, self.next, self.with_marks) else {
+            let (known, enough) = (self.service.directory().known(), bytes_max.min(bytes + STEP_BYTES));
+            let has_more = stretch.in_feed(self.broker, self.next, self.with_marks).any(|seq| {
+                let entry = stretch.show_on(&mut sheet, seq, self.broker, self.form, &known);
+                batch.push(entry);
+                (count, bytes, self.next) = (count + 1, bytes + size_bytes(entry), Seq(seq.0 + 1));
+                bytes >= enough
+            });
+            drop(known);
+            if !has_more {
                 self.next = stretch.end();
                 let Some(following) = self.service.live_log().find(self.next, self.broker) else { break };
                 stretch = following;
-                continue;
-            };
-            // Others may be waiting to add to the directory.
-            let entry = stretch.show_next(
-                seq,
-                self.broker,
-                self.form,
-                &self.service.directory().known(),
-                &mut stamps,
-            );
-            (count, bytes) = (count + 1, bytes + size_bytes(&entry));
-            batch.push(entry);
-            self.next = Seq(seq.0 + 1);
+            }
         }
         self.is_behind = bytes >= BATCH_BYTES_MAX;
         (batch.end(self.next, None), count, self)

@@ -82,9 +82,9 @@ struct Events(Vec<u8>);
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
 impl Batch for Events {
-    fn push(&mut self, entry: rpc::LogEntry) {
+    fn push(&mut self, entry: &rpc::LogEntry) {
         write!(self.0, "id: {}\ndata: ", entry.seq).expect(IN_MEMORY);
-        serde_json::to_writer(&mut self.0, &entry).expect(IN_MEMORY);
+        serde_json::to_writer(&mut self.0, entry).expect(IN_MEMORY);
         self.0.extend_from_slice(b"\n\n");
     }
 
