@@ -18,6 +18,8 @@ const BYTE_TIME: Duration = Duration::from_nanos(16);
 const BURST: Duration = Duration::from_millis(100);
 /// Nothing waits for longer than this at once, so that calls can still be answered in time.
 const WAIT_MAX: Duration = Duration::from_secs(1);
+/// An owner that has not used its grants can send this much at once.
+const GRANTED_BYTES_MAX: usize = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct Account {
@@ -34,9 +36,15 @@ pub(crate) struct TokenBucket {
     #[default(Instant::now())]
     full_at: Instant,
     waiters: Weak<EmptyBuckets>,
+    /// What it may send before it takes from its refill.
+    granted_bytes: usize,
 }
 
 impl TokenBucket {
+    pub fn grant(&mut self, bytes: usize) {
+        self.granted_bytes = (self.granted_bytes + bytes).min(GRANTED_BYTES_MAX);
+    }
+
     /// Pays for a transfer, and says until when it must wait. The empty buckets divide the refill of one among them.
     fn pay(
         &mut self,
@@ -44,6 +52,9 @@ impl TokenBucket {
         empty: &EmptyBuckets,
         now: Instant,
     ) -> Option<(Instant, Arc<EmptyBuckets>)> {
+        let granted = bytes.min(self.granted_bytes);
+        self.granted_bytes -= granted;
+        let bytes = Some(bytes - granted).filter(|&rest| rest > 0)?;
         let debt = self.full_at.saturating_duration_since(now);
         let others = (Arc::strong_count(empty) - 1).saturating_sub(self.waiters.strong_count().min(1));
         let sharers = if debt > BURST / 2 { 1 + others as u32 } else { 1 };
@@ -91,4 +102,13 @@ fn owners_that_take_all_they_can_divide_the_refill_of_one_bucket() {
             .iter()
             .for_each(|(.., pieces)| assert!(expected_megabytes.contains(&(pieces / 4)), "{pieces}"));
     }
+}
+
+#[test]
+fn a_grant_is_sent_at_once_even_in_debt_and_only_so_much_can_be_saved_up() {
+    let (empty, now, mut bucket) = (EmptyBuckets::default(), Instant::now(), TokenBucket::default());
+    assert!(bucket.pay(20 << 20, &empty, now).is_some());
+    (0..100).for_each(|_| bucket.grant(1 << 20));
+    let unhindered = (0..100).take_while(|_| bucket.pay(1 << 20, &empty, now).is_none()).count();
+    assert_eq!(unhindered, GRANTED_BYTES_MAX >> 20);
 }

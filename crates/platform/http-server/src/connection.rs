@@ -159,6 +159,13 @@ impl Connection {
         }
     }
 
+    /// Lets its owner send so many bytes on top of its bandwidth.
+    pub fn grant(&self, traffic: Traffic, bytes: usize) {
+        if self.payer().is_some() {
+            self.with_account(|account| lock(&account.buckets[traffic as usize]).grant(bytes));
+        }
+    }
+
     /// Closes it, whatever is still to be sent on it.
     pub fn close(&self, cause: &str) {
         self.0.table.evict(self, cause);

@@ -19,7 +19,10 @@ use keelhaul_protocol::{
 use rustc_hash::FxHashMap;
 
 use self::excerpt::{Excerpt, Reader};
-pub use self::{lazy::LazyEntries, sheet::{Sheet, shown_leg}};
+pub use self::{
+    lazy::LazyEntries,
+    sheet::{Sheet, shown_leg},
+};
 use crate::{
     caller::Form,
     directory::{Carriers, Known},
@@ -178,7 +181,11 @@ impl Stretch {
 
     /// How many of its entries a broker sees, leaving out those that everybody does.
     pub fn count_for(&self, broker: BrokerId) -> usize {
-        if broker == BrokerId::VENUE { self.entries.len() } else { self.visible.get(&broker).map_or(0, Vec::len) }
+        if broker == BrokerId::VENUE {
+            self.entries.len()
+        } else {
+            self.visible.get(&broker).map_or(0, Vec::len)
+        }
     }
 
     /// The legs of one of its entries that a broker sees.
@@ -257,4 +264,28 @@ pub fn size_bytes(entry: &rpc::LogEntry) -> usize {
         + entry.packed_note.len()
         + particulars
         + LEG_BYTES * entry.legs.len()
+}
+
+#[test]
+fn a_feed_has_its_own_entries_the_public_ones_and_perhaps_the_marks_once_each_and_in_order() {
+    use rand::prelude::*;
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..200 {
+        let [own, public, marks] =
+            [(); 3].map(|()| Vec::from_iter((0..20).filter(|_| random.random_bool(0.3))));
+        let (broker, from, with_marks) =
+            (BrokerId(random.random_range(0..3)), random.random_range(95..125), random.random());
+        let is_seen = |place: &u32| {
+            broker == BrokerId::VENUE
+                || broker == BrokerId(1) && own.contains(place)
+                || public.contains(place)
+                || with_marks && marks.contains(place)
+        };
+        let due = (0..20).filter(is_seen).map(|place| Seq(100 + u64::from(place)));
+        let due = Vec::from_iter(due.filter(|seq| seq.0 >= from));
+        let visible = FxHashMap::from_iter([(BrokerId(1), own)]);
+        let stretch =
+            Stretch { first: Seq(100), ranks: vec![0; 20], visible, public, marks, ..Stretch::default() };
+        assert_eq!(Vec::from_iter(stretch.in_feed(broker, Seq(from), with_marks)), due);
+    }
 }

@@ -4,7 +4,7 @@
 //! that out by broker, and keeps it for a moment. Nobody waits for a follower: one that falls behind, or starts in the
 //! past, fetches older stretches until it has caught up.
 //!
-//! Those stretches are shared too. Followers fall behind together, as when another gateway dies, and if each then
+//! Those stretches are shared among all who are late. Followers fall behind together, as when another gateway dies, and if each then
 //! read the log for itself, none would read it as fast as it grows.
 
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -17,7 +17,7 @@ use keelhaul_protocol::{
 };
 use tokio::{
     runtime::Handle,
-    sync::{Mutex, oneshot, watch},
+    sync::{oneshot, watch},
     time::{Instant, sleep, sleep_until},
 };
 
@@ -34,8 +34,6 @@ use crate::{
 const NEWEST_ENTRIES: u64 = 240_000;
 /// How many of the older entries that were fetched last are kept, for other followers that are near.
 const FETCHED_ENTRIES: u64 = 160_000;
-/// Followers that are less far behind than this do not queue behind those that go through all of history.
-const NEAR_ENTRIES: u64 = 1_000_000;
 /// Each stretch costs a write to every feed, so they come no more often than this.
 const STRETCH_PERIOD: Duration = Duration::from_millis(4);
 /// A stretch may take questions to a resolver, which are slow in a burst. So after one this long, the next is begun at once.
@@ -93,7 +91,7 @@ async fn read_on(service: &Service) -> Result<(), Failure> {
     let log = service.live_log();
     let next = log.shared().next;
     let is_behind = |span: Range<Seq>| span.end.0 >= span.start.0 + BEHIND_ENTRIES;
-    let mut stretches = stretches(service, next, Seq(0), STRETCHES_AT_ONCE, &is_behind).boxed();
+    let mut stretches = stretches(service, next, None, STRETCHES_AT_ONCE, &is_behind).boxed();
     while let Some(stretch) = stretches.try_next().await? {
         let (weight, mut shared) = (stretch.weight(), log.shared());
         (shared.next, shared.read_at) = (stretch.end(), Some(Instant::now()));
@@ -106,18 +104,18 @@ async fn read_on(service: &Service) -> Result<(), Failure> {
 }
 
 /// Up to `count` consecutive stretches, for as long as each one's span says that it `goes_on`. The next is fetched while those
-/// before it are sorted out.
+/// before it are sorted out. They are the newest, for all who follow, unless they are older ones for those who are `late`.
 fn stretches<'a>(
     service: &'a Service,
     from: Seq,
-    min_seq: Seq,
+    late: Option<&'a Arc<[BrokerId]>>,
     count: usize,
     goes_on: &'a (impl Fn(Range<Seq>) -> bool + Sync),
 ) -> impl Stream<Item = Result<Stretch, Failure>> + Send + 'a {
     let fetches = stream::try_unfold(Some(from), move |from| async move {
         let Some(from) = from else { return Ok(None) };
-        let brokers = service.live_log().readers().brokers();
-        let page = fetch::page(service, from, min_seq, &brokers).await?;
+        let brokers = late.cloned().unwrap_or_else(|| service.live_log().readers().brokers());
+        let page = fetch::page(service, from, late.map_or(Seq(0), |_| from), &brokers).await?;
         let end = page.end(from);
         Ok(Some((sort_out(service, page, from, brokers), goes_on(from..end).then_some(end))))
     });
@@ -219,18 +217,17 @@ impl Drop for Follower {
     }
 }
 
-fn turn_at(log: &LiveLog, from: Seq) -> &Mutex<()> {
-    &log.turns[usize::from(log.shared().next.0 - from.0 > NEAR_ENTRIES)]
-}
-
 /// It takes only a turn that nobody else wants. A failure is left for the follower to meet.
 async fn fetch_ahead(service: &Service, broker: BrokerId, from: Seq) -> Result<(), Failure> {
     let log = service.live_log();
-    let Some(_turn) = turn_at(log, from).try_lock().ok().filter(|_| log.lacks(from, broker)) else {
+    let distance = log.distance(from);
+    log.readers().note_late(broker, distance);
+    let Some(_turn) = log.turns[distance as usize].try_lock().ok().filter(|_| log.lacks(from, broker)) else {
         return Ok(());
     };
+    let late = log.readers().late_with(broker, distance);
     let goes_on = |span: Range<Seq>| !span.is_empty() && log.lacks(span.end, broker);
-    let mut stretches = stretches(service, from, from, PAGES_AHEAD, &goes_on).boxed();
+    let mut stretches = stretches(service, from, Some(&late), PAGES_AHEAD, &goes_on).boxed();
     while let Some(stretch) = stretches.try_next().await?.filter(|it| it.len() > 0) {
         keep_fetched(log, stretch);
     }
@@ -253,13 +250,15 @@ async fn fetch_in_turn(
     let log = service.live_log();
     let executed = Seq(log.shared().next.0 - 1);
     let from = skipper.skip(&service, from, executed).await;
-    let _turn = turn_at(log, from).lock().await;
+    let distance = log.distance(from);
+    log.readers().note_late(broker, distance);
+    let _turn = log.turns[distance as usize].lock().await;
     // Those ahead in the queue have often just fetched it.
     if let Some(stretch) = log.find(from, broker) {
         return Ok(stretch);
     }
     let attempt = || async {
-        let brokers = log.readers().brokers();
+        let brokers = log.readers().late_with(broker, distance);
         match fetch::page(&service, from, from, &brokers).await? {
             page if page.end(from) <= from => Err(soundness::unsound(from)),
             page => vouch(&service, page.into_stretch(&service, from, brokers).await?).await,

@@ -31,8 +31,11 @@ const BULK_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
 const STEP_BYTES: usize = 32 << 10;
 /// A write costs as much as several entries, so a feed that has caught up makes them no more often than this.
 const BATCH_PERIOD_MIN: Duration = Duration::from_millis(16);
+/// Each of a broker's entries brings it this much bandwidth as it happens, which is what a trade takes as a server-sent event.
+/// So its bandwidth limits how fast a feed gains on the log, and not whether it can follow.
+const GRANT_BYTES: usize = 576;
 /// About what it takes to show and send an entry, and only to send it.
-const ENTRY_COST: Duration = Duration::from_micros(2);
+const ENTRY_COST: Duration = Duration::from_micros(1);
 const SENDING_COST: Duration = Duration::from_nanos(250);
 
 /// A batch in the form that its transport sends. Each entry is encoded as it is shown, while it is in the processor's cache.
@@ -207,6 +210,10 @@ impl Feed {
         let (batch, count, cursor) =
             bulk.unwrap_or_else(|| self.cursor.clone().take(stretch, BATCH_BYTES_MAX));
         self.cursor = cursor;
+        if count > 0 {
+            let new_count = self.caller.service.live_log().count_new(self.caller.broker);
+            self.caller.connection.grant(Traffic::History, new_count * GRANT_BYTES);
+        }
         if count > 0 && self.caller.service.live_log().ends_before(self.cursor.next) {
             self.batch_due = Some(Instant::now() + BATCH_PERIOD_MIN);
         }
