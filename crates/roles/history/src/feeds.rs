@@ -1,7 +1,8 @@
 //! Splitting the log by broker, for the gateways' feeds.
 //!
-//! Each bundle is decoded once, however many gateways ask. Each entry is encoded with its parties' brokers and its assets'
+//! Each new bundle is decoded once, however many gateways ask. Each entry is encoded with its parties' brokers and its assets'
 //! terms, and gets a list of the brokers that it concerns. A gateway's page is then a copy of some of those bytes.
+//! Feeds that are late have other threads, so that they hold up nobody. Those encode only what is asked for, and keep nothing.
 //!
 //! Blocks name most of the brokers, and the store's catalog has the rest. An entry for which anything is unknown goes to every
 //! gateway, which asks a resolver. So feeds go on without the store.
@@ -12,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Packer, Seq, Status};
+use keelhaul_clearing::{AccountId, BrokerId, Operation, Packed, Seq, Status};
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     Time,
@@ -26,6 +27,7 @@ use keelhaul_protocol::{
 use rustc_hash::FxHashMap;
 
 use crate::{
+    Historian,
     index::{catalog::Catalog, listings::RecentTerms},
     readers::Asker,
 };
@@ -36,6 +38,8 @@ const PAGE_BYTES: usize = 1 << 20;
 const KEPT_BYTES: usize = 16 << 20;
 /// To split fewer transactions is quicker than to wake the worker.
 const INLINE_TRANSACTIONS: usize = 128;
+/// One gateway fetches a page for those that are near the log's end, and one for those that are far from it.
+const LATE_SPLITTERS: usize = 2;
 /// A gateway has three questions open at most.
 const WAITING_MAX: usize = 256;
 const POLL_PERIOD: Duration = Duration::from_millis(1);
@@ -85,6 +89,36 @@ impl Directory {
             });
         }
     }
+
+    /// Gives `visit` each entry of a bundle, with its facts and the brokers that it concerns.
+    fn split(&self, bundle: &ExecutedBundle, mut visit: impl FnMut(&Entry, &Facts, &[BrokerId])) {
+        let (mut named, mut facts, mut brokers) = (bundle.brokers.iter(), Facts::default(), Vec::new());
+        bundle.entries().for_each(|entry| {
+            self.describe(&entry, &named.next().unwrap_or_default(), &mut facts);
+            brokers.clear();
+            let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
+            if facts.is_whole && !is_mark && entry.moved().is_none() && entry.audience() != Audience::Everyone
+            {
+                let all = facts.carriers.iter().map(|&(_, broker)| broker).chain([entry.transaction.by]);
+                brokers.extend(all.filter(|&broker| broker != BrokerId::VENUE));
+            } else {
+                brokers.push(EVERYONE);
+            }
+            visit(&entry, &facts, &brokers);
+        });
+    }
+
+    /// Takes in what the archive has learnt since it last did.
+    fn refresh(&mut self, historian: &Historian, moves_after: impl Fn(Seq) -> Option<(Vec<Move>, Seq)>) {
+        if let Some(catalog) = historian.confirmed_catalog().filter(|it| it.stored() > self.catalog.stored()) {
+            self.catalog = catalog.clone();
+            self.moved.retain(|_, &mut seq| seq > catalog.stored());
+        }
+        if let Some((moves, through)) = moves_after(self.moves_through.max(self.catalog.stored())) {
+            self.moved.extend(moves.iter().map(|moved| (moved.account, moved.seq)));
+            self.moves_through = through;
+        }
+    }
 }
 
 /// A bundle's entries, encoded.
@@ -101,19 +135,10 @@ impl SplitBundle {
         let count = bundle.outcomes.len();
         let (mut bytes, mut brokers) =
             (Vec::with_capacity(3 * bundle.size_bytes() / 2), Vec::with_capacity(4 * count));
-        let (mut named, mut facts, mut ends) =
-            (bundle.brokers.iter(), Facts::default(), Vec::with_capacity(count));
-        bundle.entries().for_each(|entry| {
-            directory.describe(&entry, &named.next().unwrap_or_default(), &mut facts);
-            let is_mark = matches!(entry.transaction.operation, Operation::SetPrice { .. });
-            if facts.is_whole && !is_mark && entry.moved().is_none() && entry.audience() != Audience::Everyone
-            {
-                let all = facts.carriers.iter().map(|&(_, broker)| broker).chain([entry.transaction.by]);
-                brokers.extend(all.filter(|&broker| broker != BrokerId::VENUE));
-            } else {
-                brokers.push(EVERYONE);
-            }
-            FeedEntry::encode(&entry, &facts, &mut bytes);
+        let mut ends = Vec::with_capacity(count);
+        directory.split(bundle, |entry, facts, concerned| {
+            brokers.extend_from_slice(concerned);
+            FeedEntry::encode(entry, facts, &mut bytes);
             ends.push((bytes.len() as u32, brokers.len() as u32));
         });
         Self { bytes, brokers, ends }
@@ -150,22 +175,32 @@ impl Splitter {
         let mut is_wanted = vec![false; query.brokers.iter().max().map_or(0, |last| usize::from(last.0)) + 1];
         query.brokers.iter().for_each(|broker| is_wanted[usize::from(broker.0)] = true);
         let wants_all = std::mem::replace(&mut is_wanted[usize::from(EVERYONE.0)], true);
-        let is_wanted = |broker: &BrokerId| is_wanted.get(usize::from(broker.0)) == Some(&true);
-        let (mut entries, mut end) = (Packer::default(), query.from);
+        let is_wanted =
+            |brokers: &[BrokerId]| wants_all || brokers.iter().any(|it| is_wanted.get(usize::from(it.0)) == Some(&true));
+        let (mut bytes, mut count, mut end) = (Vec::new(), 0, query.from);
         for bundle in bundles {
-            let split = self.kept.entry((bundle.first, bundle.last())).or_insert_with(|| {
-                let split = SplitBundle::new(bundle, &self.directory);
-                self.kept_bytes += split.size_bytes();
-                split
-            });
             assert!(bundle.first <= end, "the bundles follow each other");
-            for (bytes, brokers) in split.entries().skip((end.0 - bundle.first.0) as usize) {
-                if wants_all || brokers.iter().any(is_wanted) {
-                    entries.push_encoded(bytes);
+            if query.is_late() {
+                self.directory.split(bundle, |entry, facts, brokers| {
+                    if entry.seq >= end && is_wanted(brokers) {
+                        FeedEntry::encode(entry, facts, &mut bytes);
+                        count += 1;
+                    }
+                });
+            } else {
+                let split = self.kept.entry((bundle.first, bundle.last())).or_insert_with(|| {
+                    let split = SplitBundle::new(bundle, &self.directory);
+                    self.kept_bytes += split.size_bytes();
+                    split
+                });
+                let later = split.entries().skip((end.0 - bundle.first.0) as usize);
+                for (encoded, _) in later.filter(|(_, brokers)| is_wanted(brokers)) {
+                    bytes.extend_from_slice(encoded);
+                    count += 1;
                 }
             }
             end = Seq(bundle.last().0 + 1);
-            if entries.size_bytes() >= PAGE_BYTES {
+            if bytes.len() >= PAGE_BYTES {
                 break;
             }
         }
@@ -174,7 +209,7 @@ impl Splitter {
         {
             self.kept_bytes -= oldest.size_bytes();
         }
-        FeedPage { end, entries: entries.take() }
+        FeedPage { end, entries: Packed::from_parts(count, bytes.into()) }
     }
 }
 
@@ -184,70 +219,73 @@ struct Question {
     bundles: Vec<ExecutedBundle>,
 }
 
-/// Answers the gateways' questions for their feeds, one after another.
-pub struct Feeds {
-    worker: Worker<(Box<Splitter>, Asker, FeedPage)>,
-    /// Absent while the worker has it.
-    splitter: Option<Box<Splitter>>,
+/// A splitter is absent while its worker has it.
+type Station = (Worker<(Box<Splitter>, Asker, FeedPage)>, Option<Box<Splitter>>);
+
+/// Questions of one kind, and those who answer them.
+struct Lane {
+    stations: Vec<Station>,
     waiting: VecDeque<Question>,
 }
 
+/// Answers the gateways' questions for their feeds.
+pub struct Feeds {
+    live: Lane,
+    late: Lane,
+}
+
 impl Feeds {
-    /// It has a thread unless it `is_simulated`.
+    /// It has threads unless it `is_simulated`.
     pub fn new(is_simulated: bool) -> Self {
-        let worker = Worker::new("feed-splitter", is_simulated);
-        Self { worker, splitter: Some(Box::default()), waiting: VecDeque::new() }
+        let lane = |name, count| Lane {
+            stations: (0..count).map(|_| (Worker::new(name, is_simulated), Some(Box::default()))).collect(),
+            waiting: VecDeque::new(),
+        };
+        Self { live: lane("feed-splitter", 1), late: lane("late-splitter", LATE_SPLITTERS) }
     }
 
     /// Lines a question up, with consecutive bundles from the one that holds its first transaction on, if there is one.
     pub fn ask(&mut self, asker: Asker, query: FeedQuery, bundles: Vec<ExecutedBundle>) {
-        if self.waiting.len() < WAITING_MAX && self.waiting.iter().all(|other| other.asker != asker) {
-            self.waiting.push_back(Question { asker, query, bundles });
+        let Lane { waiting, .. } = if query.is_late() { &mut self.late } else { &mut self.live };
+        if waiting.len() < WAITING_MAX && waiting.iter().all(|other| other.asker != asker) {
+            waiting.push_back(Question { asker, query, bundles });
         }
     }
 
-    /// Gives the answers that are ready, keeps the worker busy, and says when to be called again. `moves_after` gives the
+    /// Gives the answers that are ready, keeps the workers busy, and says when to be called again. `moves_after` gives the
     /// next moves of accounts, and the transaction up to which those are all, if the archive has them.
     pub fn advance(
         &mut self,
-        historian: &crate::Historian,
+        historian: &Historian,
         moves_after: impl Fn(Seq) -> Option<(Vec<Move>, Seq)>,
         now: Time,
     ) -> (Vec<(Asker, LookupResult)>, Time) {
-        let mut answers = Vec::new();
-        if let Some((splitter, asker, page)) = self.worker.poll() {
-            self.splitter = Some(splitter);
-            answers.push((asker, LookupResult::Feed(page)));
-        }
-        let mut inline_count = 0;
-        while !self.waiting.is_empty()
-            && let Some(mut splitter) = self.splitter.take()
-        {
-            let Question { asker, query, bundles } = self.waiting.pop_front().expect("one is waiting");
-            let directory = &mut splitter.directory;
-            if let Some(catalog) =
-                historian.confirmed_catalog().filter(|it| it.stored() > directory.catalog.stored())
-            {
-                directory.catalog = catalog.clone();
-                directory.moved.retain(|_, &mut seq| seq > catalog.stored());
-            }
-            if let Some((moves, through)) =
-                moves_after(directory.moves_through.max(directory.catalog.stored()))
-            {
-                directory.moved.extend(moves.iter().map(|moved| (moved.account, moved.seq)));
-                directory.moves_through = through;
-            }
-            inline_count += 1 + bundles.iter().map(|bundle| bundle.outcomes.len()).sum::<usize>();
-            if inline_count <= INLINE_TRANSACTIONS {
-                answers.push((asker, LookupResult::Feed(splitter.page(&query, &bundles))));
-                self.splitter = Some(splitter);
-            } else {
-                self.worker.start(move || {
-                    let page = splitter.page(&query, &bundles);
-                    (splitter, asker, page)
-                });
+        let (mut answers, mut due, mut inline_count) = (Vec::new(), Time::MAX, 0);
+        for Lane { stations, waiting } in [&mut self.live, &mut self.late] {
+            for (worker, idle) in stations {
+                if let Some((splitter, asker, page)) = worker.poll() {
+                    *idle = Some(splitter);
+                    answers.push((asker, LookupResult::Feed(page)));
+                }
+                while let Some(mut splitter) = idle.take_if(|_| !waiting.is_empty()) {
+                    let Question { asker, query, bundles } = waiting.pop_front().expect("one is waiting");
+                    splitter.directory.refresh(historian, &moves_after);
+                    inline_count += 1 + bundles.iter().map(|bundle| bundle.outcomes.len()).sum::<usize>();
+                    if inline_count <= INLINE_TRANSACTIONS {
+                        answers.push((asker, LookupResult::Feed(splitter.page(&query, &bundles))));
+                        *idle = Some(splitter);
+                    } else {
+                        worker.start(move || {
+                            let page = splitter.page(&query, &bundles);
+                            (splitter, asker, page)
+                        });
+                    }
+                }
+                if worker.is_busy() {
+                    due = now + POLL_PERIOD;
+                }
             }
         }
-        (answers, if self.worker.is_busy() { now + POLL_PERIOD } else { Time::MAX })
+        (answers, due)
     }
 }

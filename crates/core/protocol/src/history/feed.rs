@@ -23,6 +23,13 @@ pub struct FeedQuery {
     pub brokers: Vec<BrokerId>,
 }
 
+impl FeedQuery {
+    /// Whether its gateway has read past `from` already, and asks again for feeds that are behind.
+    pub fn is_late(&self) -> bool {
+        self.min_seq >= self.from
+    }
+}
+
 /// The answer to a [`FeedQuery`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedPage {
@@ -105,10 +112,11 @@ impl Entry<'_> {
             return;
         }
         // A trade's legs name each of its accounts again.
-        let (mut latest, mut count) = ([None; 4], 0);
-        let mut visit = |range| {
-            if !latest.contains(&Some(range)) {
-                (latest[count % 4], count) = (Some(range), count + 1);
+        let (mut latest, mut count) = ([u64::MAX; 4], 0);
+        let mut visit = |range: (AccountId, u32)| {
+            let word = u64::from(range.0.0) << 32 | u64::from(range.1);
+            if !latest.iter().fold(false, |is_found, &it| is_found | (it == word)) {
+                (latest[count % 4], count) = (word, count + 1);
                 visit(range);
             }
         };

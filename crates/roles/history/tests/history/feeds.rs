@@ -49,10 +49,11 @@ fn follow(transactions: Vec<Transaction>, rng: &mut ChaCha8Rng) -> u64 {
         // The store is sometimes far behind, and sometimes ahead of the gateway.
         rig.run_for(if rng.random_bool(0.2) { 2 * SLOT } else { SLOT / 100 });
         let broker = BrokerId(rng.random_range(0..4));
+        let min_seq = if rng.random_bool(0.5) { from } else { Seq(0) };
         let page = page(
             &rig,
             &mut feeds,
-            &FeedQuery { from, min_seq: from, brokers: vec![broker] },
+            &FeedQuery { from, min_seq, brokers: vec![broker] },
             rng.random_bool(0.8),
         );
         let (mut given, mut facts) = (Vec::new(), Facts::default());
@@ -109,4 +110,20 @@ fn a_page_leaves_out_most_of_other_brokers_trading() {
     let rng = &mut ChaCha8Rng::seed_from_u64(2);
     let left_out = follow(crate::book(1, 6_000, rng).transactions, rng);
     assert!(left_out > 20, "{left_out}");
+}
+
+#[test]
+fn a_live_page_is_answered_before_the_late_ones_that_wait() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(3);
+    let (rig, mut feeds) = (Rig::new(crate::book(1, 1_000, rng), 1), Feeds::new(true));
+    for (id, min_seq) in (0..20).map(|id| (id, Seq(1))).chain([(20, Seq(0))]) {
+        let query = FeedQuery { from: Seq(1), min_seq, brokers: vec![BrokerId(1)] };
+        feeds.ask((GATEWAY, id), query, rig.book.bundles.clone());
+    }
+    let mut answers = Vec::new();
+    while answers.len() < 21 {
+        answers.extend(feeds.advance(&rig.historians[0], |_| None, rig.now).0);
+    }
+    assert!(answers.iter().position(|((_, id), _)| *id == 20).unwrap() < 3);
+    assert!(answers.iter().all(|(_, page)| *page == answers[0].1));
 }
