@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use keelhaul_clearing::{AccountId, BrokerId, Operation, Packed, Seq, Status};
+use keelhaul_clearing::{AccountId, BrokerId, Movement, Operation, Packed, Seq, Status};
 use keelhaul_disk::Worker;
 use keelhaul_protocol::{
     Time,
@@ -61,7 +61,9 @@ impl Directory {
     fn carrier(&self, account: AccountId, seq: Seq) -> Option<BrokerId> {
         let is_known =
             seq <= self.catalog.stored() || seq <= self.moves_through && !self.moved.contains_key(&account);
-        self.catalog.carriers.of(account, seq).filter(|_| is_known)
+        // The fees' account is the venue's from the start, and nothing opens it.
+        let at_start = (account == AccountId::FEES).then_some(BrokerId::VENUE);
+        self.catalog.carriers.of(account, seq).or(at_start).filter(|_| is_known)
     }
 
     /// Finds an entry's facts.
@@ -69,8 +71,12 @@ impl Directory {
         carriers.clear();
         terms.clear();
         let moved = entry.transaction.movements().iter().filter(|_| entry.outcome.status == Status::Ok);
+        // Cash has no terms to be found, and a plain transfer needs none.
+        let needs_terms = |it: &&Movement| {
+            entry.detail.is_some() || !matches!(it, Movement::Transfer { .. } | Movement::Sweep { .. })
+        };
         terms.extend(
-            moved.filter_map(|it| {
+            moved.filter(needs_terms).filter_map(|it| {
                 Some((it.asset(), self.recent_terms.get(&self.catalog.listings, it.asset())?))
             }),
         );
@@ -110,7 +116,8 @@ impl Directory {
 
     /// Takes in what the archive has learnt since it last did.
     fn refresh(&mut self, historian: &Historian, moves_after: impl Fn(Seq) -> Option<(Vec<Move>, Seq)>) {
-        if let Some(catalog) = historian.confirmed_catalog().filter(|it| it.stored() > self.catalog.stored()) {
+        if let Some(catalog) = historian.confirmed_catalog().filter(|it| it.stored() > self.catalog.stored())
+        {
             self.catalog = catalog.clone();
             self.moved.retain(|_, &mut seq| seq > catalog.stored());
         }
@@ -175,8 +182,9 @@ impl Splitter {
         let mut is_wanted = vec![false; query.brokers.iter().max().map_or(0, |last| usize::from(last.0)) + 1];
         query.brokers.iter().for_each(|broker| is_wanted[usize::from(broker.0)] = true);
         let wants_all = std::mem::replace(&mut is_wanted[usize::from(EVERYONE.0)], true);
-        let is_wanted =
-            |brokers: &[BrokerId]| wants_all || brokers.iter().any(|it| is_wanted.get(usize::from(it.0)) == Some(&true));
+        let is_wanted = |brokers: &[BrokerId]| {
+            wants_all || brokers.iter().any(|it| is_wanted.get(usize::from(it.0)) == Some(&true))
+        };
         let (mut bytes, mut count, mut end) = (Vec::new(), 0, query.from);
         for bundle in bundles {
             assert!(bundle.first <= end, "the bundles follow each other");

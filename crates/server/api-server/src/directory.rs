@@ -123,7 +123,7 @@ impl Directory {
     }
 
     /// The assets that these entries moved, and whose terms are not known.
-    pub fn unknown_assets(&self, entries: &[Entry]) -> Vec<AssetId> {
+    pub fn unknown_assets(&self, entries: &[&Entry]) -> Vec<AssetId> {
         let known = self.known();
         let settled = entries.iter().filter(|entry| entry.outcome.status == Status::Ok);
         let moved = settled.flat_map(|entry| entry.transaction.movements()).map(|movement| movement.asset());

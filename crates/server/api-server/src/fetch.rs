@@ -152,7 +152,11 @@ async fn sort_out(
 async fn fill_directory(service: &Service, entries: &[Entry<'_>], named: Named) -> Result<Carriers, Failure> {
     let Some(last) = entries.last().map(|entry| entry.seq) else { return Ok(Carriers::default()) };
     let directory = service.directory();
-    for assets in directory.unknown_assets(entries).chunks(READ_ASSETS_MAX) {
+    let unclear = {
+        let known = directory.known();
+        Vec::from_iter(entries.iter().filter(|entry| !entry.has_legs_by(|asset| known.terms(asset))))
+    };
+    for assets in directory.unknown_assets(&unclear).chunks(READ_ASSETS_MAX) {
         let found =
             service.read(Read::Assets(assets.to_vec()), Some(last)).await?.1.unwrap_assets().0.into_iter();
         if found.len() != assets.len() {
@@ -163,7 +167,7 @@ async fn fill_directory(service: &Service, entries: &[Entry<'_>], named: Named) 
     }
     {
         let known = directory.known();
-        entries.iter().try_for_each(|entry| soundness::ensure_legs(entry, &known))?;
+        unclear.iter().try_for_each(|entry| soundness::ensure_legs(entry, &known))?;
     }
     let (mut carriers, lacking) = directory.cached_carriers(entries, named, READ_ACCOUNTS_MAX as u32).await;
     directory.complete(&mut carriers, &lacking, &brokers(service, &lacking, last).await?).await;
