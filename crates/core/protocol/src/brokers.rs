@@ -30,6 +30,12 @@ impl Brokers {
         if is_whole { brokers } else { Self::default() }
     }
 
+    /// One for each of those accounts.
+    #[inline]
+    pub fn all(&self) -> &[BrokerId] {
+        &self.0
+    }
+
     /// Each with its account. There is none unless they are as many as the transaction's.
     pub fn by_account(&self, transaction: &Transaction) -> impl Iterator<Item = (AccountId, BrokerId)> {
         let fits = single_accounts(transaction).count() == self.0.len();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use keelhaul_clearing::{BrokerId, Operation, Seq, Transaction, View};
+use keelhaul_clearing::{AccountId, BrokerId, FeatureLevel, Operation, Seq, Transaction, View};
 use keelhaul_history::Feeds;
 use keelhaul_protocol::history::{
     Audience, Entry,
@@ -50,12 +50,8 @@ fn follow(transactions: Vec<Transaction>, rng: &mut ChaCha8Rng) -> u64 {
         rig.run_for(if rng.random_bool(0.2) { 2 * SLOT } else { SLOT / 100 });
         let broker = BrokerId(rng.random_range(0..4));
         let min_seq = if rng.random_bool(0.5) { from } else { Seq(0) };
-        let page = page(
-            &rig,
-            &mut feeds,
-            &FeedQuery { from, min_seq, brokers: vec![broker] },
-            rng.random_bool(0.8),
-        );
+        let page =
+            page(&rig, &mut feeds, &FeedQuery { from, min_seq, brokers: vec![broker] }, rng.random_bool(0.8));
         let (mut given, mut facts) = (Vec::new(), Facts::default());
         assert!(page.decode(&mut facts, |entry, facts| given.push((
             entry,
@@ -125,5 +121,50 @@ fn a_live_page_is_answered_before_the_late_ones_that_wait() {
         answers.extend(feeds.advance(&rig.historians[0], |_| None, rig.now).0);
     }
     assert!(answers.iter().position(|((_, id), _)| *id == 20).unwrap() < 3);
-    assert!(answers.iter().all(|(_, page)| *page == answers[0].1));
+    let pages = Vec::from_iter(answers.into_iter().map(|(_, page)| page.unwrap_feed()));
+    assert!(pages.iter().all(|page| *page == pages[0]));
+}
+
+#[test]
+fn a_trade_that_pays_a_fee_is_not_sent_for_a_broker_that_has_no_part_in_it() {
+    let mut rig = Rig::new(crate::book(1, 3_000, &mut ChaCha8Rng::seed_from_u64(4)), 1);
+    assert!(rig.book.lines.contains_key(&AccountId::FEES));
+    rig.execute(3_000);
+    while rig.historians[0].stored() < rig.executed {
+        rig.tick();
+    }
+    let query = FeedQuery { from: Seq(1), min_seq: Seq(0), brokers: vec![BrokerId(9_999)] };
+    let page = page(&rig, &mut Feeds::new(true), &query, true);
+    assert!(page.decode(&mut Facts::default(), |entry, _| assert_eq!(entry.transaction.movements(), [])));
+}
+
+#[test]
+fn gateways_that_share_a_splitter_get_the_pages_that_each_would_get_alone() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(5);
+    let (mut rig, mut shared) = (Rig::new(crate::book(1, 2_000, rng), 1), Feeds::new(true));
+    rig.execute(2_000);
+    while rig.historians[0].stored() < rig.executed {
+        rig.tick();
+    }
+    for broker in [1, 2, 1, 3, 2, 0, 3] {
+        let from = Seq(rng.random_range(1..2_000));
+        let query = FeedQuery { from, min_seq: Seq(0), brokers: vec![BrokerId(broker)] };
+        assert_eq!(page(&rig, &mut shared, &query, true), page(&rig, &mut Feeds::new(true), &query, true));
+    }
+}
+
+#[test]
+fn a_page_lacks_nothing_whatever_the_operations_and_whoever_carries_the_fees_account() {
+    for seed in 0..4 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut transactions = crate::book(seed, 3_000, rng).transactions;
+        transactions[1_400].operation = Operation::SetFeatureLevel { level: FeatureLevel::SECOND };
+        for (place, broker) in [(1_500, 3), (2_000, 0), (2_500, 1)] {
+            let broker = Some(BrokerId(broker));
+            transactions[place].operation =
+                Operation::SetAccount { account: AccountId::FEES, broker, class: None };
+        }
+        [1_400, 1_500, 2_000, 2_500].into_iter().for_each(|place| transactions[place].by = BrokerId::VENUE);
+        follow(transactions, rng);
+    }
 }
