@@ -17,8 +17,8 @@ const TRIAL_WINDOWS: u32 = 12;
 /// It is kept while its traffic would take this share of the thread on a whole book, and it takes at most this part of that.
 const NEEDED_SHARE: f64 = 0.75;
 const TIME_KEPT_MAX: f64 = 0.9;
-/// What filled the thread is forgotten after so many windows, and failed trials put the next off by no more.
-const MEMORY_WINDOWS: u32 = 400;
+/// Neither a split's term nor the rest after a failed one grows beyond so many windows.
+const SPELL_MAX: u32 = 400;
 
 /// Sums over some windows.
 #[derive(Clone, Copy, Default)]
@@ -34,18 +34,17 @@ impl Load {
         self.shares += window.share;
         self.executed += window.executed;
     }
+}
 
-    fn improves_on(self, full: Self) -> bool {
-        let if_whole = full.shares * self.executed / full.executed.max(1.0);
-        if_whole >= NEEDED_SHARE * f64::from(self.windows) && self.shares < TIME_KEPT_MAX * if_whole
-    }
+fn longer(spell: u32) -> u32 {
+    (4 * spell).clamp(TRIAL_WINDOWS, SPELL_MAX)
 }
 
 pub(crate) struct Splitter {
     batch_size: usize,
     /// The least state that is split, unless there are too few cores for any.
     bytes_min: Option<u64>,
-    /// If that is 0, as in tests, it is split whenever more than this waits.
+    /// More waiting transactions than this are a backlog. If that least state is 0, as in tests, any backlog splits the book.
     waiting_min: u64,
     /// While the book is split: the load that filled the thread.
     full: Option<Load>,
@@ -55,6 +54,8 @@ pub(crate) struct Splitter {
     age: u32,
     /// For how many windows it stays whole, as its last trials failed.
     rest: u32,
+    /// For how many it stays split. What filled the thread may have passed, and only a whole book can show that.
+    term: u32,
 }
 
 impl Splitter {
@@ -69,6 +70,7 @@ impl Splitter {
             recent: Load::default(),
             age: 0,
             rest: 0,
+            term: 0,
         }
     }
 
@@ -78,26 +80,34 @@ impl Splitter {
         Self { batch_size, bytes_min: Some(0), waiting_min: 0, ..Self::new(&Settings::default(), 0) }
     }
 
-    /// Takes the next window. The state's size is asked for only while the book is whole.
-    pub fn note(&mut self, window: Window, state_bytes: impl FnOnce() -> u64) {
+    /// Takes the next window, and how many transactions wait for the thread. The state's size is asked for only while it is whole.
+    pub fn note(&mut self, window: Window, backlog: u64, state_bytes: impl FnOnce() -> u64) {
         self.age = self.age.saturating_add(1);
         self.recent.add(window);
         match self.full {
             None if window.share < FULL_SHARE || !window.had_help || self.age <= self.rest => {}
             None if self.recent.windows < FULL_WINDOWS => return,
             None if self.bytes_min.is_some_and(|least| least > 0 && state_bytes() >= least) => {
+                self.term = longer(if self.age < TRIAL_WINDOWS { self.term } else { 0 });
                 (self.full, self.age) = (Some(self.recent), 0);
             }
             None => {}
             Some(_) if self.recent.windows < TRIAL_WINDOWS => return,
-            Some(full) if self.recent.improves_on(full) && self.age < MEMORY_WINDOWS => {}
-            Some(_) => {
-                let longer = (4 * self.rest).clamp(TRIAL_WINDOWS, MEMORY_WINDOWS);
-                (self.full, self.rest, self.age) =
-                    (None, if self.age == TRIAL_WINDOWS { longer } else { 0 }, 0);
-            }
+            Some(full) => self.judge(full, backlog > self.waiting_min),
         }
         self.recent = Load::default();
+    }
+
+    fn judge(&mut self, full: Load, is_behind: bool) {
+        let Load { windows, shares, executed } = self.recent;
+        let (if_whole, needed) =
+            (full.shares * executed / full.executed.max(1.0), NEEDED_SHARE * f64::from(windows));
+        let helps = if_whole >= needed && shares < TIME_KEPT_MAX * if_whole;
+        if !helps || self.age >= self.term && shares < needed {
+            // A load that has simply ended says nothing against the next trial.
+            let has_failed = !helps && self.age == TRIAL_WINDOWS && (is_behind || if_whole >= needed);
+            (self.full, self.rest, self.age) = (None, if has_failed { longer(self.rest) } else { 0 }, 0);
+        }
     }
 
     /// The size of the runners' batches, if the book should be split while so many transactions are `waiting`.
@@ -118,7 +128,11 @@ mod tests {
             let is_split = splitter.batch_size(u64::MAX).is_some();
             let capacity = capacities[usize::from(is_split)];
             let executed = offered.min(capacity);
-            splitter.note(Window { share: executed / capacity, executed, had_help: true }, || 1 << 30);
+            splitter.note(
+                Window { share: executed / capacity, executed, had_help: true },
+                (100.0 * (offered - executed)) as u64,
+                || 1 << 30,
+            );
             is_split
         };
         (0..windows).filter(is_split_in).count()
@@ -131,9 +145,24 @@ mod tests {
     #[test]
     fn the_book_is_split_only_while_the_load_would_fill_the_thread() {
         let (splitter, capacities) = (&mut usual(), [100.0, 200.0]);
-        let loads = [(99, 80.0), (2, 100.0), (99, 50.0), (99, 150.0), (96, 80.0), (96, 60.0)];
+        let loads = [(99, 80.0), (2, 100.0), (99, 50.0), (99, 170.0), (99, 60.0)];
         let counts = loads.map(|(windows, offered)| run(splitter, windows, offered, capacities));
-        assert_eq!(counts, [0, 0, 0, 96, 96, 12]);
+        assert_eq!(counts, [0, 0, 0, 96, 12]);
+    }
+
+    #[test]
+    fn a_lasting_load_is_measured_again_ever_more_seldom() {
+        assert_eq!(run(&mut usual(), 1000, 120.0, [100.0, 200.0]), 1000 - 5 * FULL_WINDOWS as usize);
+    }
+
+    #[test]
+    fn short_lumps_do_not_put_off_help_with_a_lasting_load() {
+        let (splitter, capacities) = (&mut usual(), [100.0, 200.0]);
+        for _ in 0..9 {
+            run(splitter, 3, 100.0, capacities);
+            assert_eq!(run(splitter, 20, 50.0, capacities), TRIAL_WINDOWS as usize);
+        }
+        assert_eq!(run(splitter, 99, 170.0, capacities), 96);
     }
 
     #[test]
@@ -141,16 +170,15 @@ mod tests {
         for split_capacity in [50.0, 105.0] {
             let splitter = &mut usual();
             assert_eq!(run(splitter, 1000, 500.0, [100.0, split_capacity]), 5 * TRIAL_WINDOWS as usize);
-            assert!(run(splitter, 1000, 500.0, [100.0, 200.0]) > 1000 - MEMORY_WINDOWS as usize);
+            assert!(run(splitter, 1000, 500.0, [100.0, 200.0]) > 1000 - SPELL_MAX as usize);
         }
     }
 
     #[test]
-    fn a_spell_of_slow_work_does_not_keep_the_book_split_for_good() {
+    fn a_spell_of_slow_work_does_not_keep_the_book_split_for_long() {
         let splitter = &mut usual();
         run(splitter, 3, 50.0, [1.0, 1.0]);
-        assert!(run(splitter, 1000, 50.0, [100.0, 200.0]) > 0);
-        assert_eq!(splitter.batch_size(u64::MAX), None);
+        assert_eq!(run(splitter, 1000, 50.0, [100.0, 200.0]), TRIAL_WINDOWS as usize);
     }
 
     #[test]

@@ -69,7 +69,7 @@ impl Resolver {
         let workers = &mut self.validator.engine.workers;
         workers.backlog = ready.0.saturating_sub(self.pipeline.executed().0) as usize;
         if let Some(window) = self.load_gauge.note(&self.pipeline, now, io) {
-            self.splitter.note(window, || self.pipeline.book.whole().used_bytes());
+            self.splitter.note(window, workers.backlog as u64, || self.pipeline.book.whole().used_bytes());
         }
         workers.is_busy = self.load_gauge.is_busy();
         self.intake.feed(&mut self.pipeline, &self.validator.engine.workers, now);
