@@ -13,6 +13,7 @@ use std::{
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
+use keelhaul_h2_bypass::Socket;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     task::yield_now,
@@ -252,9 +253,6 @@ impl<S: Socket> MeteredSocket<S> {
         Poll::Ready(Ok(()))
     }
 }
-
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
-impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 
 impl<S: Socket> Drop for MeteredSocket<S> {
     fn drop(&mut self) {

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::FutureExt;
+use futures_util::{FutureExt, task::AtomicWaker};
 use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf},
@@ -45,6 +45,8 @@ const TLS_OPENING_COST: Duration = Duration::from_micros(250);
 pub(crate) struct Gate {
     connection: Connection,
     is_open: AtomicBool,
+    /// The connection's task, or that of a call which has taken a shortcut.
+    reader: AtomicWaker,
     next: Mutex<NextRead>,
 }
 
@@ -92,7 +94,7 @@ impl Gate {
 
     pub fn open(&self) {
         self.is_open.store(true, Relaxed);
-        self.connection.wake();
+        self.reader.wake();
     }
 }
 
@@ -122,7 +124,12 @@ impl GatedReader {
             asked_at: None,
             may_be_late: false,
         };
-        let gate = Arc::new(Gate { connection, is_open: false.into(), next: next.into() });
+        let gate = Arc::new(Gate {
+            connection,
+            is_open: false.into(),
+            reader: AtomicWaker::new(),
+            next: next.into(),
+        });
         Self {
             socket,
             gate_waker: gate.clone().into(),
@@ -175,6 +182,7 @@ impl AsyncRead for GatedReader {
             return if bytes == 0 || this.is_abandoned() { Poll::Ready(Ok(())) } else { Poll::Pending };
         }
         ready!(this.throttle.poll(context));
+        this.gate.reader.register(context.waker());
         let ((allowed, asked_at), before) = (ready!(this.poll_turn())?, buffer.filled().len());
         let (arrived_at, as_old) = this.backlog.oldest().unwrap_or((asked_at, usize::MAX));
         let wanted = allowed.min(buffer.remaining()).min(as_old);

@@ -1,10 +1,14 @@
 //! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use futures_util::FutureExt;
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
 use keelhaul_http_server::Stopping;
@@ -57,7 +61,8 @@ struct Shared {
     key_check: Arc<KeyCheck>,
     generation: Generation,
     keys_waiters: Semaphore,
-    stopping: Stopping,
+    /// The port's own token has a lock, which all threads would take for every message.
+    is_stopping: Arc<AtomicBool>,
     quotas: BrokerQuotas,
 
     directory: Directory,
@@ -76,6 +81,9 @@ impl Service {
     ) -> Self {
         let (quotas, directory, level, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
+        let is_stopping = Arc::<AtomicBool>::default();
+        let flag = is_stopping.clone();
+        tokio::spawn(stopping.cancelled_owned().map(move |()| flag.store(true, Relaxed)));
         let shared = Shared {
             gateway,
             keys,
@@ -83,7 +91,7 @@ impl Service {
             key_check,
             generation: recoveries.into(),
             keys_waiters,
-            stopping,
+            is_stopping,
             quotas,
             directory,
             level,
@@ -94,7 +102,7 @@ impl Service {
 
     /// Fails once this gateway has been told to stop.
     pub fn ensure_running(&self) -> Result<(), Failure> {
-        if self.shared.stopping.is_cancelled() {
+        if self.shared.is_stopping.load(Relaxed) {
             return Err(Code::Unavailable.because("this gateway is stopping: use another"));
         }
         Ok(())
@@ -305,7 +313,6 @@ pub fn stream_id(broker: BrokerId, owner: Option<u32>, name: String) -> Result<S
 
 #[tokio::test]
 async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
-    use futures_util::FutureExt;
     let (_resolver, keys) = tokio::sync::watch::channel(None);
     let service = Service::new(
         Arc::default(),
