@@ -26,6 +26,7 @@ use crate::{
     log::Position,
     member::{Member, peer_of},
     ranking::Ranking,
+    roster::Peers,
     wire::{Incarnation, Peer, PeerMessage},
 };
 
@@ -80,6 +81,10 @@ pub struct Election {
     planned: (Duration, Duration),
     /// Until when the last vote that this replica has asked for or given may still make a leader.
     voting_until: Duration,
+    /// The term for which each rival was last given the time to win, if no leader has been heard since.
+    yielded: BTreeMap<Peer, u64>,
+    /// Those that have asked for pre-votes since this leader fell silent. They are awake, and will say no more to it.
+    given_up: Peers,
     heartbeat: Periodic,
     /// Where the log ended at the last heartbeat.
     last_at_heartbeat: u64,
@@ -109,6 +114,8 @@ impl Election {
             awaited_since: None,
             planned: Default::default(),
             voting_until: Duration::ZERO,
+            yielded: BTreeMap::new(),
+            given_up: Peers::NONE,
             heartbeat: Periodic::new(member.timers.heartbeat),
             last_at_heartbeat: 0,
             followers: BTreeMap::new(),
@@ -137,8 +144,11 @@ impl Election {
         let Message { msg_type: kind, from, term, commit, reject, log_term, index, .. } = message;
         let context = message.context.clone();
         if kind == MessageType::MsgRequestPreVote && member.is_unheard() {
-            // That one is awake, and will say no more to this leader.
-            self.followers.clear();
+            self.given_up = self.given_up | Peers::only(from);
+            // Short of a quorum, an election would have to wait for the same syncs.
+            if member.is_quorum(self.given_up | Peers::only(member.raft.id)) {
+                self.followers.clear();
+            }
         }
         let is_ignored = match kind {
             MessageType::MsgRequestPreVote => member.is_leader() || self.has_heard_leader_lately(member),
@@ -176,7 +186,7 @@ impl Election {
                     self.campaign_after(member, member.timers.patience() / 2);
                 }
             }
-            MessageType::MsgRequestPreVote if is_granted => self.yield_to(member, from),
+            MessageType::MsgRequestPreVote if is_granted => self.yield_to(member, from, term),
             // Stragglers from a term that is over must not put off the next election.
             _ if term != member.raft.term || term == self.resigned_term => {}
             MessageType::MsgRequestVoteResponse if !reject && state_before == StateRole::Candidate => {
@@ -258,6 +268,7 @@ impl Election {
         let is_unheard =
             member.is_leader() && !self.has_quorum(member, member.timers.quorum_timeout(), true, |_| true);
         if is_unheard && member.unheard_since.is_none() {
+            self.given_up = Peers::NONE;
             tracing::debug!(term = member.raft.term, "no quorum answers; falling silent");
             member.broadcast(&PeerMessage::Unheard(member.raft.term), io);
         }
@@ -355,6 +366,7 @@ impl Election {
         }
         (self.last_leader, self.outdone) = (leader, raft::INVALID_ID);
         (self.awaited_since, self.voting_until) = (None, Duration::ZERO);
+        self.yielded.clear();
         self.campaign_after(member, member.timers.timeout());
     }
 
@@ -369,7 +381,14 @@ impl Election {
 
     /// Gives a rival that has our pre-vote the time to win. Of two that campaign at once, the one in the preferred
     /// site goes on, or else the lower.
-    fn yield_to(&mut self, member: &mut Member, rival: Peer) {
+    ///
+    /// One that hears no quorum would ask for ever. So a replica that does hear one gives it that time only once.
+    fn yield_to(&mut self, member: &mut Member, rival: Peer, term: u64) {
+        let hears_quorum = |peer| self.ranking.score(member, peer).is_some();
+        let is_deaf = hears_quorum(member.raft.id) && !hears_quorum(rival);
+        if self.yielded.insert(rival, term) == Some(term) && is_deaf {
+            return;
+        }
         let priority = |peer: Peer| (self.preference(member, peer), peer);
         if member.raft.state == StateRole::PreCandidate && priority(rival) < priority(member.raft.id) {
             member.step_down(member.raft.term);

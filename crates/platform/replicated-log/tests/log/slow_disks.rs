@@ -14,7 +14,11 @@ const SYNC: Duration = Duration::from_millis(100);
 const ENTRY_BYTES: usize = 30_000;
 
 fn cluster() -> Cluster {
-    Cluster::with_settings(3, 0, Settings { scrub_ms: 3_600_000, ..Settings::default() })
+    cluster_of(3, 0)
+}
+
+fn cluster_of(size: usize, seed: u64) -> Cluster {
+    Cluster::with_settings(size, seed, Settings { scrub_ms: 3_600_000, ..Settings::default() })
 }
 
 /// Each of its turns takes a sync, and what it says leaves at the end of that.
@@ -75,38 +79,99 @@ fn a_slow_replica_that_recovers_copies_megabytes_with_each_sync() {
     assert!(bytes_a_sync > 1_500_000, "{bytes_a_sync}");
 }
 
-/// Neighbours on one disk make both followers stall at once, with no warning.
-#[test]
-fn no_election_comes_of_followers_that_stall_in_a_sync_now_and_then() {
-    let mut cluster = cluster();
-    let [_, one, other] = cluster.ranks();
+/// Neighbours on one disk make these followers stall at once, with no warning.
+fn stall_now_and_then(cluster: &mut Cluster, stalling: &[usize]) {
     for stall_ms in [70, 100, 250, 600, 1_000].into_iter().cycle().take(20) {
         let lag = |cluster: &Cluster, index| cluster.host(index).unwrap().lag;
-        let before = [one, other].map(|index| (index, lag(&cluster, index)));
-        for index in [one, other] {
+        let before = Vec::from_iter(stalling.iter().map(|&index| (index, lag(cluster, index))));
+        for &index in stalling {
             cluster
                 .world
                 .call(node(index), |host: &mut Host, _| host.sync_time = Duration::from_millis(stall_ms));
         }
         cluster.propose();
-        while before.iter().any(|&(index, before)| lag(&cluster, index) == before) {
+        while before.iter().any(|&(index, before)| lag(cluster, index) == before) {
             cluster.world.run_for(Duration::from_micros(10));
         }
-        for index in [one, other] {
+        for &index in stalling {
             cluster.world.call(node(index), |host: &mut Host, _| host.sync_time = Duration::ZERO);
             cluster.world.set_paused(node(index), true);
         }
         cluster.load_for(stall_ms);
         // A gateway has long told them that work waits, and that is the last thing that they read.
-        [one, other].into_iter().for_each(|index| cluster.world.set_paused(node(index), false));
+        stalling.iter().for_each(|&index| cluster.world.set_paused(node(index), false));
         cluster.world.run_for(Duration::from_micros(50));
-        for index in [one, other] {
+        for &index in stalling {
             cluster.world.call(node(index), |host: &mut Host, io| host.replica.await_leader(io));
         }
         cluster.world.run_for(Duration::from_millis(30));
         assert!(cluster.load_for(500) < 10);
     }
+}
+
+#[test]
+fn no_election_comes_of_followers_that_stall_in_a_sync_now_and_then() {
+    let mut cluster = cluster();
+    let [_, one, other] = cluster.ranks();
+    stall_now_and_then(&mut cluster, &[one, other]);
     assert_eq!(cluster.elections(), 1);
+}
+
+#[test]
+fn no_election_comes_of_three_of_four_followers_that_stall_in_a_sync() {
+    for awake in 0..4 {
+        let mut cluster = cluster_of(5, awake);
+        let mut stalling = cluster.ranks::<5>()[1..].to_vec();
+        stalling.remove(awake as usize);
+        stall_now_and_then(&mut cluster, &stalling);
+        assert_eq!(cluster.elections(), 1);
+    }
+}
+
+/// Runs under load until something holds, or for so long. A replica is held up only by the syncs that it makes.
+fn load_with_syncs(
+    cluster: &mut Cluster,
+    time_max: Duration,
+    is_done: impl Fn(&Cluster) -> bool,
+) -> Duration {
+    let lag = |cluster: &Cluster, index| cluster.host(index).unwrap().lag;
+    let began = cluster.world.now();
+    let mut pauses = Vec::from_iter(cluster.all().map(|index| (lag(cluster, index), began)));
+    for step in 0.. {
+        let now = cluster.world.now();
+        if is_done(cluster) || now >= began + time_max {
+            break;
+        }
+        if step % 50 == 0 {
+            cluster.propose();
+        }
+        for (index, (known_lag, until)) in pauses.iter_mut().enumerate() {
+            let synced_for = lag(cluster, index) - std::mem::replace(known_lag, lag(cluster, index));
+            *until = now.max(*until) + synced_for;
+            cluster.world.set_paused(node(index), now < *until);
+        }
+        cluster.world.run_for(Duration::from_millis(1));
+    }
+    cluster.world.now() - began
+}
+
+#[test]
+fn a_leader_that_cannot_hear_is_replaced_though_all_syncs_are_slow() {
+    for seed in 0..40 {
+        let mut cluster = cluster_of([3, 5][seed as usize % 2], seed);
+        let sync_time = Duration::from_millis(150 + 50 * (seed % 5));
+        for index in cluster.all() {
+            cluster.world.call(node(index), |host: &mut Host, _| host.sync_time = sync_time);
+        }
+        load_with_syncs(&mut cluster, Duration::from_millis(5_000 + 17 * seed), |_| false);
+        let ([deaf], elections) = (cluster.ranks(), cluster.elections());
+        cluster.all().for_each(|other| cluster.world.cut(node(other), node(deaf)));
+        // The others are still syncing when it resigns, and so hear it ask before they stand.
+        cluster.all().for_each(|index| cluster.world.set_paused(node(index), index != deaf));
+        cluster.world.run_for(Duration::from_millis(1_300));
+        let wait = load_with_syncs(&mut cluster, Duration::from_secs(20), |it| it.elections() > elections);
+        assert!(wait < 6 * sync_time, "seed {seed}: {wait:?}");
+    }
 }
 
 /// Whoever led would need one of them.
