@@ -60,4 +60,4 @@ One pass, in a development build on three shared cores:
 | 40 `issue`s of 1,000 accounts, during an event | 40,000,000 | 18 to 27 ms |
 | 24,992 transfers that each join two paid ranges | 87,000,000 | 97 ms |
 
-Nothing limits the number of passes but the rules' own limit and the read's deadline. Execution goes on between them, each is charged to its reader, and a broker's wait while its gateway is short of time.
+Nothing limited the number of passes but the rules' own limit and the read's deadline. [A pass now resumes](dry-runs-that-resume.md), and the limit is 115,000,000.

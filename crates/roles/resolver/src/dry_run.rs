@@ -1,9 +1,9 @@
 //! Dry runs: transactions executed on an overlay of the exact state, which is then thrown away.
 //!
-//! A dry run's results must all come from one state, but its rules may take far longer than payments can wait. So it is
-//! made in *passes*, one to a turn. Each begins at the first transaction on the state of that moment, takes the verdicts
-//! of earlier passes where they still hold, and runs a little more of the rules. The first to reach the end is the answer.
-//! A dear call goes on meanwhile, on the `sideline`.
+//! A dry run's results must all come from one state, but it may take far longer than payments can wait. So a *pass* over its
+//! transactions takes a short slice of many turns, and each turn first checks that what the pass has read is still true.
+//! If not, a new pass begins, with longer slices. It takes the verdicts of earlier passes where they still hold.
+//! The first to reach the end is the answer. A dear call goes on between the turns, on the `sideline`.
 //!
 //! Work is counted in units of a rule's cost. A dry run is cut short once its rules have taken both much processor time and
 //! much work, or once a pass has done much other work. The clock can only let it go further, so it is never blamed for a
@@ -12,11 +12,16 @@
 mod fair_queue;
 mod sideline;
 
-use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
+use std::{
+    cell::Cell,
+    collections::BTreeMap,
+    rc::Rc,
+    time::{Duration, Instant},
+};
 
 use keelhaul_clearing::{
-    BrokerId, InstructionId, Operation, Packed, RuleId, Rules, Shortfall, Status, Transaction, View, answer,
-    execute_in_detail, for_each_leg, try_settlement,
+    BrokerId, InstructionId, Operation, Packed, RuleId, Rules, Seq, Shortfall, Status, Transaction, View,
+    answer, execute_in_detail, for_each_leg, try_settlement,
 };
 use keelhaul_protocol::{Io, api::REQUEST_TRANSACTIONS_MAX, results::Rehearsed};
 use keelhaul_rule_engine::Runner;
@@ -25,21 +30,24 @@ use keelhaul_state::State;
 
 use self::sideline::SideCall;
 pub(crate) use self::sideline::Sideline;
-use crate::overlay::Overlay;
+use crate::overlay::{Changes, Overlay};
 
 /// The limit on what is [`Spent`].
 const TIME_MAX: Duration = Duration::from_millis(20);
 const WORK_MAX: u64 = 2 * COST_MAX as u64;
-/// The limit on a pass's work on its overlay, without its rules' reads. 25,000 transfers that each join paid ranges stay below it.
-const OVERLAY_WORK_MAX: u64 = 100_000_000;
-/// A pass begins no call after its rules have taken this long, or as many units of work as this has nanoseconds.
-/// Its rules may also take as much as the rest of it has, up to `TIME_MAX`, or a long dry run would be repeated for every few calls.
+/// The limit on a pass's work on its overlay, without its rules' reads. 25,000 transfers that each keep an entitlement and join paid ranges stay below it.
+const OVERLAY_WORK_MAX: u64 = 115_000_000;
+/// A turn begins no transaction after so much of that work. A pass that did not fit into one slice, and whose reads have
+/// changed, is followed by one with the next. So the last needs only one state, unless it has to wait for a rule.
+const SLICE_WORKS: [u64; 3] = [1_000_000, 10_000_000, u64::MAX];
+/// A turn begins no call after its rules have taken this long, or as many units of work as this has nanoseconds.
+/// Its rules may also take as much as the rest of it has, up to `TIME_MAX`, or that would be repeated for every few calls.
 const PASS_TIME: Duration = Duration::from_micros(500);
 /// That is doubled up to so many times, whenever a pass gets no further because the earlier verdicts have gone stale.
 const DOUBLINGS_MAX: u32 = 3;
 /// A call that costs more, and so may take over 12 ms, is begun again on the sideline.
 const IN_PLACE_COST_MAX: u32 = 1_000_000;
-/// The pass that begins it there waits this long, with the same doublings, unless it must queue. An honest call then sees only one state.
+/// The turn that begins it there waits this long, with the same doublings, unless it must queue. An honest call then sees only one state.
 const FIRST_WAIT: Duration = Duration::from_millis(4);
 /// For each account that a transaction names or goes through, and each byte of a rule that it installs.
 const ACCOUNT_WORK: u64 = 400;
@@ -103,10 +111,14 @@ pub(crate) struct RuleWork {
     /// For rules that only this dry run has installed. They must not crowd out those in use.
     passing_runner: Runner,
     side_call: Option<(Call, SideCall)>,
+    /// The rule of the last call, if that cost too much to run in place. Its next is not tried there first.
+    dear_rule: Option<ModuleHash>,
     spent: Spent,
     doublings: u32,
-    /// Whether the last pass has ended only to wait for the sideline.
+    /// Whether the last turn has ended only to wait for the sideline.
     is_waiting: bool,
+    /// How long that turn has waited for it in all.
+    pub waited: Duration,
 }
 
 impl RuleWork {
@@ -118,7 +130,7 @@ impl RuleWork {
         self.is_waiting
     }
 
-    /// Whether a pass would only wait for the sideline again.
+    /// Whether a turn would only wait for the sideline again.
     pub fn is_blocked(&mut self) -> bool {
         self.is_waiting && self.side_call.as_mut().is_some_and(|(_, call)| !call.has_news())
     }
@@ -134,20 +146,22 @@ impl RuleWork {
     }
 
     fn await_side_call(&mut self, view: &impl View, time: Duration) -> Option<(Ending, Answers)> {
+        let began = Instant::now();
         let ending = self.side_call.as_mut()?.1.wait(view, time);
+        self.waited += began.elapsed();
         self.is_waiting = ending.is_none();
         Some((ending?, self.side_call.take()?.1.answers))
     }
 }
 
-/// The rules during one pass.
+/// The rules during one turn.
 pub(crate) struct MeteredRules<'a> {
     exact: &'a State,
     runner: &'a mut Runner,
     sideline: Option<&'a Sideline>,
     done: &'a mut RuleWork,
     io: &'a dyn Io,
-    /// What the rules have spent when this pass ends, if it has done nothing else.
+    /// What the rules have spent when this turn ends, if it has done nothing else.
     end: Spent,
     /// The work that it has done on its overlay.
     other_work: u64,
@@ -163,14 +177,14 @@ impl<'a> MeteredRules<'a> {
         done: &'a mut RuleWork,
         io: &'a dyn Io,
     ) -> Self {
-        done.is_waiting = false;
+        (done.is_waiting, done.waited) = (false, Duration::ZERO);
         let time = PASS_TIME * (1 << done.doublings);
         let mut end = done.spent;
         end.add(time.as_nanos() as u64, time);
         Self { exact, runner, sideline, done, io, end, other_work: 0, next_call: (0, 0), is_cut_short: false }
     }
 
-    /// What would come of an instruction if it were settled next, unless this pass has no time left for its rule.
+    /// What would come of an instruction if it were settled next, unless this turn has no time left for its rule.
     /// A closed day counts last here, since brokers need to see overnight what else stops their instructions.
     pub fn try_alone(&mut self, id: InstructionId) -> Option<(Status, Option<Shortfall>)> {
         let tried = match try_settlement(self.exact, id, self) {
@@ -180,7 +194,7 @@ impl<'a> MeteredRules<'a> {
         (!self.is_cut_short).then_some(tried)
     }
 
-    /// Makes a call, or goes on with it. `None` leaves it to a later pass.
+    /// Makes a call, or goes on with it. `None` leaves it to a later turn.
     fn make(
         &mut self,
         rule: RuleId,
@@ -203,15 +217,21 @@ impl<'a> MeteredRules<'a> {
         let runner =
             if self.exact.rule(rule).is_some() { &mut *self.runner } else { &mut done.passing_runner };
         let sideline = self.sideline.filter(|_| arguments.cost_max > IN_PLACE_COST_MAX);
-        let cost_max = sideline.map_or(arguments.cost_max, |_| IN_PLACE_COST_MAX);
-        let (began, mut answers) = (self.io.processor_time(), Vec::new());
-        let run = runner.run(rule.0, module, &Arguments { cost_max, ..*arguments }, &mut |asked| {
-            let given = answer(view, asked);
-            answers.push((asked, given));
-            Some(given)
-        });
-        let Some(sideline) = sideline.filter(|_| run.verdict == Verdict::Failed(Failure::Cost)) else {
-            return Some((Ending::of(run, runner, self.io.processor_time() - began), answers));
+        let sideline = match sideline {
+            Some(sideline) if done.dear_rule == Some(call.0) => sideline,
+            _ => {
+                let cost_max = sideline.map_or(arguments.cost_max, |_| IN_PLACE_COST_MAX);
+                let (began, mut answers) = (self.io.processor_time(), Vec::new());
+                let run = runner.run(rule.0, module, &Arguments { cost_max, ..*arguments }, &mut |asked| {
+                    let given = answer(view, asked);
+                    answers.push((asked, given));
+                    Some(given)
+                });
+                match sideline {
+                    Some(sideline) if run.verdict == Verdict::Failed(Failure::Cost) => sideline,
+                    _ => return Some((Ending::of(run, runner, self.io.processor_time() - began), answers)),
+                }
+            }
         };
         let wait = if sideline.is_idle() { FIRST_WAIT } else { Duration::ZERO };
         let replaced =
@@ -238,6 +258,7 @@ impl<V: View> Rules<V> for MeteredRules<'_> {
         }
         if let Some((Ending { verdict, work, time }, answers)) = self.make(rule, module, arguments, view) {
             self.done.spent.add(work, time);
+            self.done.dear_rule = (work > IN_PLACE_COST_MAX.into()).then_some(call.0);
             self.done.calls.insert(place, Remembered { call, answers, verdict, work });
             if holds(&&self.done.calls[&place]) {
                 return verdict;
@@ -264,6 +285,19 @@ impl<V: View> Rules<V> for OverlayRules<'_> {
     }
 }
 
+/// How far a pass has come.
+#[derive(Default)]
+struct Pass {
+    changes: Changes,
+    /// The last transaction of the state that those are on.
+    on: Seq,
+    found: Vec<Rehearsed>,
+    /// What those transactions took on the overlay, without their rules' reads.
+    work: u64,
+    /// The same with those, and with what was taken back.
+    effort: u64,
+}
+
 /// A dry run that is under way.
 pub(crate) struct DryRun {
     /// How many transactions it was sent with.
@@ -272,6 +306,9 @@ pub(crate) struct DryRun {
     transactions: Vec<Transaction>,
     wants_legs: bool,
     pub rules: RuleWork,
+    pass: Option<Pass>,
+    /// A place in [`SLICE_WORKS`].
+    slice: usize,
     /// The furthest call that any pass has come to.
     furthest: (usize, usize),
 }
@@ -287,35 +324,73 @@ impl DryRun {
             transactions.extend(is_allowed.then_some(transaction));
             is_allowed && work < WORK_MAX && transactions.len() < REQUEST_TRANSACTIONS_MAX
         });
-        Self { sent: packed.len(), transactions, wants_legs, rules: RuleWork::of(broker), furthest: (0, 0) }
+        let rules = RuleWork::of(broker);
+        Self { sent: packed.len(), transactions, wants_legs, rules, pass: None, slice: 0, furthest: (0, 0) }
     }
 
-    /// Makes one pass. If no other is to follow, it gives what the transactions would come to, or the first that fit.
-    pub fn pass(
+    /// Whether it has proved to be more than one short slice of work.
+    pub fn is_large(&self) -> bool {
+        self.slice > 0 || self.pass.as_ref().is_some_and(|pass| pass.effort >= SLICE_WORKS[0])
+    }
+
+    fn new_pass(&self) -> Pass {
+        let is_one_turn = SLICE_WORKS[self.slice] == u64::MAX && self.furthest == (0, 0);
+        Pass {
+            changes: if is_one_turn { Changes::for_one_turn() } else { Changes::default() },
+            ..Pass::default()
+        }
+    }
+
+    /// The pass under way and the work of checking it, if its results are still true after this transaction.
+    fn resume(&mut self, exact: &State, seq: Seq) -> Option<(Pass, u64)> {
+        let pass = self.pass.take()?;
+        if pass.on == seq {
+            return Some((pass, 0));
+        }
+        let work = pass.changes.carrying_work();
+        let Some(changes) = pass.changes.carried_to(exact) else {
+            self.slice += usize::from(pass.effort >= SLICE_WORKS[self.slice]);
+            return None;
+        };
+        Some((Pass { changes, ..pass }, work))
+    }
+
+    /// Takes one turn, on the state after a transaction. If no other is to follow, it gives what the transactions would
+    /// come to there, or the first that fit.
+    pub fn advance(
         &mut self,
-        exact: &State,
+        (exact, seq): (&State, Seq),
         runner: &mut Runner,
         sideline: Option<&Sideline>,
         io: &dyn Io,
     ) -> Option<Vec<Rehearsed>> {
+        let resumed = self.resume(exact, seq);
+        let is_new = resumed.is_none();
+        let (Pass { changes, mut found, mut work, effort: earlier_effort, .. }, checking_work) =
+            resumed.unwrap_or_else(|| (self.new_pass(), 0));
+        // Or checking would take most of a long pass's time.
+        let slice_work = SLICE_WORKS[self.slice].max(2 * checking_work);
         let metered = MeteredRules::new(exact, runner, sideline, &mut self.rules, io);
-        let (mut view, mut found) = (Overlay::new(exact), Vec::new());
+        let mut view = Overlay::new(exact, changes);
         let mut rules = OverlayRules { metered, meter: view.meter(), read_work: 0 };
-        for (place, transaction) in self.transactions.iter().enumerate() {
-            let is_too_much = view.work() - rules.read_work > OVERLAY_WORK_MAX;
-            if is_too_much || transaction.check_level(view.feature_level()).is_err() {
+        let (earlier_work, mut is_over) = (work, true);
+        for (place, transaction) in self.transactions.iter().enumerate().skip(found.len()) {
+            if work > OVERLAY_WORK_MAX || transaction.check_level(view.feature_level()).is_err() {
                 break;
             }
-            (rules.metered.next_call, rules.metered.other_work) = ((place, 0), view.work());
+            if view.work() >= slice_work {
+                is_over = false;
+                break;
+            }
+            (rules.metered.next_call, rules.metered.other_work) = ((place, 0), checking_work + view.work());
             let (outcome, detail) = execute_in_detail(transaction, &mut view, &mut rules);
             if rules.metered.is_cut_short {
                 let reached = rules.metered.next_call;
-                self.rules.doublings += u32::from(reached <= self.furthest && !self.rules.is_waiting);
+                self.rules.doublings +=
+                    u32::from(is_new && reached <= self.furthest && !self.rules.is_waiting);
                 self.furthest = self.furthest.max(reached);
-                if self.rules.spent.is_too_much() || self.rules.doublings > DOUBLINGS_MAX {
-                    break;
-                }
-                return None;
+                is_over = self.rules.spent.is_too_much() || self.rules.doublings > DOUBLINGS_MAX;
+                break;
             }
             let mut legs = Vec::new();
             if self.wants_legs {
@@ -323,6 +398,13 @@ impl DryRun {
                 for_each_leg(transaction, outcome, detail.as_ref(), terms, |leg| legs.push(leg));
             }
             found.push(Rehearsed { outcome, reason: detail.and_then(|detail| detail.reason()), legs });
+            work = earlier_work + view.work() - rules.read_work;
+            view.keep();
+        }
+        if !is_over {
+            let effort = earlier_effort + view.work();
+            self.pass = view.into_kept().map(|changes| Pass { changes, on: seq, found, work, effort });
+            return None;
         }
         if found.len() < self.sent {
             found.truncate(self.rules.first_past_work_max().unwrap_or(usize::MAX));

@@ -13,6 +13,7 @@ mod answers;
 mod balances;
 mod extracts;
 mod item_scan;
+mod large_turns;
 mod on_workers;
 mod reader;
 mod slice;
@@ -38,6 +39,7 @@ use keelhaul_rule_engine::Runner;
 use self::{
     answers::Means,
     balances::Copying,
+    large_turns::LargeTurns,
     on_workers::{Asked, OnWorkers, Served},
     reader::{BrokerReads, Lane, LongRead, time_divisor},
     slice::{GatewayLoad, Slice},
@@ -105,8 +107,13 @@ pub(crate) struct ReadService {
 
 impl ReadService {
     pub fn new(initial_keys: Keyring, scheduler: Scheduler) -> Self {
-        let means =
-            Means { runner: Runner::default(), sideline: None, listings_sideline: None, initial_keys };
+        let means = Means {
+            runner: Runner::default(),
+            sideline: None,
+            listings_sideline: None,
+            large_turns: LargeTurns::default(),
+            initial_keys,
+        };
         Self {
             held: VecDeque::new(),
             readers: BTreeMap::new(),
@@ -123,7 +130,7 @@ impl ReadService {
     }
 
     pub fn push(&mut self, reader: BrokerId, gateway: NodeId, id: u64, pending: PendingRead) {
-        if self.readers.get(&reader).is_some_and(|reads| reads.has((gateway, id))) {
+        if self.readers.get(&reader).is_some_and(|reads| reads.has((gateway, id), pending.asked_at)) {
             return;
         }
         let (load, size) = (self.gateways.entry(gateway).or_default(), pending.size());

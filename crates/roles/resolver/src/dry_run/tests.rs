@@ -79,6 +79,12 @@ pub(crate) fn obstruct(sideline: &Sideline, state: &State) -> impl Sized + use<>
     sideline.begin(BrokerId::VENUE, RuleId(1), state.rule(RuleId(1)).unwrap().clone(), DEAR_ARGUMENTS)
 }
 
+/// Its state, as one that may have changed since any earlier turn.
+fn at(serial: &Serial) -> (&State, Seq) {
+    thread_local!(static LAST: Cell<u64> = const { Cell::new(0) });
+    (serial.state(), Seq(LAST.replace(LAST.get() + 1)))
+}
+
 fn dry_run(quantities: &[u32]) -> DryRun {
     DryRun::new(BrokerId::VENUE, &quantities.iter().copied().map(call).collect(), false)
 }
@@ -86,7 +92,7 @@ fn dry_run(quantities: &[u32]) -> DryRun {
 /// How many calls with these quantities a dry run gets through.
 fn count_tried(quantities: &[u32]) -> usize {
     let (serial, mut run, mut runner, io) = (venue(), dry_run(quantities), Runner::new(), Pausing::default());
-    (0..100).find_map(|_| run.pass(serial.state(), &mut runner, None, &io)).unwrap().len()
+    (0..100).find_map(|_| run.advance(at(&serial), &mut runner, None, &io)).unwrap().len()
 }
 
 #[test]
@@ -105,13 +111,13 @@ fn passes_do_not_wait_for_a_dear_call_and_its_verdict_is_that_of_the_last_ones_s
         (venue(), Sideline::default(), Runner::new(), Pausing::default());
     let obstacle = obstruct(&sideline, serial.state());
     let (mut cheap, mut dear) = (dry_run(&[RETURNS]), dry_run(&[READS]));
-    assert!(cheap.pass(serial.state(), &mut runner, Some(&sideline), &io).is_some());
-    assert!((0..20).all(|_| dear.pass(serial.state(), &mut runner, Some(&sideline), &io).is_none()));
+    assert!(cheap.advance(at(&serial), &mut runner, Some(&sideline), &io).is_some());
+    assert!((0..20).all(|_| dear.advance(at(&serial), &mut runner, Some(&sideline), &io).is_none()));
     drop(obstacle);
 
     let mut payment = Some(call(RETURNS));
     let found = loop {
-        if let Some(found) = dear.pass(serial.state(), &mut runner, Some(&sideline), &io) {
+        if let Some(found) = dear.advance(at(&serial), &mut runner, Some(&sideline), &io) {
             break found;
         }
         let has_read = dear.rules.side_call.as_ref().is_some_and(|(_, it)| !it.answers.is_empty());
@@ -140,7 +146,7 @@ impl Io for Timeless {
 fn count_answered(serial: &Serial, request: &[Transaction], io: &dyn Io) -> usize {
     let (mut run, mut runner) =
         (DryRun::new(BrokerId::VENUE, &request.iter().collect(), false), Runner::new());
-    (0..1_000).find_map(|_| run.pass(serial.state(), &mut runner, None, io)).unwrap().len()
+    (0..1_000).find_map(|_| run.advance(at(serial), &mut runner, None, io)).unwrap().len()
 }
 
 #[test]
@@ -192,18 +198,87 @@ fn payments_then_calls(groups: usize, quantity: u32, calls: usize) -> (Serial, D
     (serial, DryRun::new(BrokerId::VENUE, &request.iter().collect(), false))
 }
 
+/// The answer while `traffic` changes the state before each turn, and how many transactions each turn left done.
+fn answer_beside(
+    serial: &mut Serial,
+    mut run: DryRun,
+    sideline: Option<&Sideline>,
+    mut traffic: impl FnMut(&mut Serial),
+) -> (Vec<Rehearsed>, Vec<usize>) {
+    let (mut runner, mut done) = (Runner::new(), Vec::new());
+    loop {
+        traffic(serial);
+        match run.advance(at(serial), &mut runner, sideline, &Timeless) {
+            Some(found) => return (found, done),
+            None => done.push(run.pass.as_ref().unwrap().found.len()),
+        }
+    }
+}
+
+fn assert_real(serial: &mut Serial, request: &[Transaction], found: &[Rehearsed]) {
+    assert_eq!(Vec::from_iter(found.iter().map(|it| it.outcome)), serial.execute_all(request));
+}
+
 #[test]
-fn a_long_dry_run_is_not_repeated_for_every_few_calls() {
-    let ((serial, mut run), mut runner) = (payments_then_calls(1_000, TRAPS, 1_000), Runner::new());
-    let found = (0..5).find_map(|_| run.pass(serial.state(), &mut runner, None, &Timeless));
-    assert_eq!(found.map(|found| found.len()), Some(2_000));
+fn a_long_dry_run_repeats_no_transaction_for_its_calls_while_its_accounts_trade() {
+    let payment = parse(r#"{"op":"transfer","from":1,"to":2,"asset":1,"amount":1}"#);
+    for (quantity, calls, sideline) in [(TRAPS, 1_000, None), (READS, 2, Some(&Sideline::default()))] {
+        let (mut serial, run) = payments_then_calls(1_000, quantity, calls);
+        let request = run.transactions.clone();
+        let (found, done) = answer_beside(&mut serial, run, sideline, |it| _ = it.execute(&payment));
+        assert!(
+            done.len() > 3 && done.is_sorted() && done.windows(2).all(|it| it[1] - it[0] < 500),
+            "{done:?}"
+        );
+        assert_real(&mut serial, &request, &found);
+    }
+}
+
+#[test]
+fn a_dear_call_that_follows_another_is_not_begun_in_place() {
+    let (serial, sideline, mut runner) = (venue(), Sideline::default(), Runner::new());
+    let (mut run, io) = (dry_run(&[READS; 3]), Steady::default());
+    while run.advance(at(&serial), &mut runner, Some(&sideline), &io).is_none() {}
+    // Only a call in place looks at this clock.
+    assert_eq!(io.0.get(), Duration::from_millis(1));
+}
+
+#[test]
+fn a_group_that_waits_for_a_call_is_not_made_twice() {
+    let mut serial = venue();
+    serial.execute(&parse(r#"{"op":"issue","asset":1,"first":1,"amount":100}"#));
+    let pay = |asset| format!(r#"{{"op":"transfer","from":1,"to":2,"asset":{asset},"amount":{RETURNS}}}"#);
+    let request = vec![parse(&format!(r#"{{"op":"atomic","txs":[{},{}]}}"#, pay(1), pay(2))); 30];
+    let (mut run, mut runner) =
+        (DryRun::new(BrokerId::VENUE, &request.iter().collect(), false), Runner::new());
+    let io = Pausing::default();
+    let found = (0..100).find_map(|_| run.advance(at(&serial), &mut runner, None, &io)).unwrap();
+    assert_real(&mut serial, &request, &found);
+}
+
+#[test]
+fn a_dry_run_during_an_event_takes_short_turns() {
+    let (mut serial, request) = growth::holders_join_ranges(25_000);
+    let run = DryRun::new(BrokerId::VENUE, &request.iter().collect(), false);
+    let (found, done) = answer_beside(&mut serial, run, None, |_| {});
+    assert!(done.is_sorted() && done.windows(2).all(|it| it[1] - it[0] < request.len() / 4), "{done:?}");
+    assert_real(&mut serial, &request, &found);
+}
+
+#[test]
+fn a_dry_run_whose_reads_keep_changing_is_answered_in_its_third_turn() {
+    let (mut serial, request) = growth::transfers_join_ranges(4_000, growth::Order::Ascending);
+    let (run, mut gifts) = (DryRun::new(BrokerId::VENUE, &request.iter().collect(), false), request.iter());
+    let (found, done) = answer_beside(&mut serial, run, None, |it| _ = it.execute(gifts.next().unwrap()));
+    assert_eq!(done.len(), 2);
+    assert_real(&mut serial, &request, &found);
 }
 
 #[test]
 fn calls_after_many_payments_are_answered_however_many_passes_they_take() {
     let ((serial, mut run), mut runner) = (payments_then_calls(1_000, RETURNS, 40), Runner::new());
     let io = Pausing::default();
-    let found = (0..100).find_map(|_| run.pass(serial.state(), &mut runner, None, &io));
+    let found = (0..100).find_map(|_| run.advance(at(&serial), &mut runner, None, &io));
     assert_eq!(found.map(|found| found.len()), Some(1_040));
 }
 
@@ -211,7 +286,7 @@ fn calls_after_many_payments_are_answered_however_many_passes_they_take() {
 fn passes_that_wait_for_anothers_call_do_not_count_against_a_dry_run() {
     let ((serial, mut run), sideline) = (payments_then_calls(1_000, READS, 1), Sideline::default());
     let (obstacle, mut runner, io) = (obstruct(&sideline, serial.state()), Runner::new(), Pausing::default());
-    let mut pass = || run.pass(serial.state(), &mut runner, Some(&sideline), &io);
+    let mut pass = || run.advance(at(&serial), &mut runner, Some(&sideline), &io);
     assert!((0..20).all(|_| pass().is_none()));
     drop(obstacle);
     assert_eq!(std::iter::repeat_with(pass).flatten().next().unwrap().len(), 1_001);
@@ -220,7 +295,7 @@ fn passes_that_wait_for_anothers_call_do_not_count_against_a_dry_run() {
 #[test]
 fn a_rules_reads_are_not_counted_as_other_work() {
     let (serial, mut runner, mut done) = (venue(), Runner::new(), RuleWork::default());
-    let view = Overlay::new(serial.state());
+    let view = Overlay::new(serial.state(), Changes::default());
     let metered = MeteredRules::new(serial.state(), &mut runner, None, &mut done, &Timeless);
     let mut rules = OverlayRules { metered, meter: view.meter(), read_work: 0 };
     rules.verdict(RuleId(1), &DEAR_ARGUMENTS, &view);

@@ -6,7 +6,7 @@ use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Serial, State, visits};
 use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
 
-use super::Overlay;
+use super::{Changes, Overlay};
 use crate::read_service::tests::parse;
 
 const FIRST: u32 = 1_000;
@@ -67,12 +67,32 @@ fn paying(ranges: u32) -> Serial {
 }
 
 pub(crate) fn transfers_join_ranges(size: u32, order: Order) -> Scene {
-    let gifts = order.every_other(FIRST + 1, 4 * size);
-    let gifts = Vec::from_iter(
-        gifts.map(|to| format!(r#"{{"op":"transfer","from":1,"to":{to},"asset":2,"amount":1}}"#)),
+    let gift = |to| format!(r#"{{"op":"transfer","from":1,"to":{to},"asset":2,"amount":1}}"#);
+    (paying(4 * size), in_groups(order.every_other(FIRST + 1, 4 * size).map(gift)))
+}
+
+/// Each has a sender of its own, whose entitlement must be kept.
+pub(crate) fn holders_join_ranges(count: u32) -> Scene {
+    let (mut serial, senders) = (paying(0), FIRST + 2 * count);
+    let open = |first| format!(r#"{{"op":"open_accounts","first":{first},"count":1000,"broker":1}}"#);
+    run(&mut serial, (FIRST..senders + count).step_by(1000).map(open));
+    let fund = r#"{"op":"list_asset","asset":4,"symbol":"F4","kind":"fund","cash":1,"issuer":2,"price":1}"#;
+    let issue = |first| format!(r#"{{"op":"issue","asset":4,"first":{first},"count":1000,"amount":9}}"#);
+    let event = r#"{"op":"announce","asset":4,"record_date":"2030-01-01"}
+        {"op":"declare","asset":4,"rate":1000}"#;
+    run(
+        &mut serial,
+        [fund.to_owned()].into_iter().chain((senders..senders + count).step_by(1000).map(issue)),
     );
-    let group = |gifts: &[String]| parse(&format!(r#"{{"op":"atomic","txs":[{}]}}"#, gifts.join(",")));
-    (paying(4 * size), gifts.chunks(16).map(group).collect())
+    run(&mut serial, event.lines().map(str::to_owned));
+    run(&mut serial, Order::Ascending.every_other(FIRST, count).map(|account| pay(4, account)));
+    let gift = |(from, to)| format!(r#"{{"op":"transfer","from":{from},"to":{to},"asset":4,"amount":1}}"#);
+    (serial, in_groups((senders..).zip(Order::Random.every_other(FIRST + 1, count)).map(gift)))
+}
+
+fn in_groups(lines: impl Iterator<Item = String>) -> Vec<Transaction> {
+    let group = |lines: &[String]| parse(&format!(r#"{{"op":"atomic","txs":[{}]}}"#, lines.join(",")));
+    Vec::from_iter(lines).chunks(16).map(group).collect()
 }
 
 fn payments_join_ranges(size: u32, order: Order) -> Scene {
@@ -106,7 +126,7 @@ fn count_visits(place: Place, before: &State, request: &[Transaction], after: &S
     let (mut book, mut waiting) = (Book::new(before.clone()), Waiting::after(Seq(0)));
     let began = visits();
     if let Place::DryRun = place {
-        let (mut view, mut runner) = (Overlay::new(before), Runner::new());
+        let (mut view, mut runner) = (Overlay::new(before, Changes::default()), Runner::new());
         assert!(request.iter().all(|it| execute(it, &mut view, &mut runner).status == Status::Ok));
         return visits() - began;
     }

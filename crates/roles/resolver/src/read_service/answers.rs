@@ -11,7 +11,7 @@ use keelhaul_protocol::{
 use keelhaul_rule_engine::Runner;
 use keelhaul_sequencing::Registry;
 
-use super::state_reads::StateRead;
+use super::{large_turns::LargeTurns, state_reads::StateRead};
 use crate::{
     dry_run::{DryRun, Sideline},
     pipeline::Pipeline,
@@ -31,6 +31,7 @@ pub(super) struct Means {
     pub sideline: Option<Sideline>,
     /// Listings of instructions have their own, so that no dry run holds them up.
     pub listings_sideline: Option<Sideline>,
+    pub large_turns: LargeTurns,
     pub initial_keys: Keyring,
 }
 
@@ -70,7 +71,7 @@ pub(super) fn find(
         Read::DryRun(transactions, wants_legs) => timed(&mut || {
             let mut run = DryRun::new(reader, &transactions, wants_legs);
             loop {
-                if let Some(found) = run.pass(book.whole(), runner, None, io) {
+                if let Some(found) = run.advance((book.whole(), pipeline.executed()), runner, None, io) {
                     return ReadResult::DryRun(found);
                 }
             }

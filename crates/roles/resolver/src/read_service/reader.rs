@@ -39,6 +39,8 @@ const BURST: Duration = Duration::from_millis(30);
 const GATEWAY_BURST: Duration = Duration::from_millis(250);
 /// How soon a read that waits for its gateway's time, or for the sideline, is looked at again.
 const POLL_PERIOD: Duration = Duration::from_micros(500);
+/// A gateway asks again while a long turn keeps this node silent. What comes so soon after the answer has crossed that.
+const CROSSING_TIME: Duration = Duration::from_millis(100);
 
 /// A read that takes several turns.
 pub(super) enum LongRead {
@@ -77,6 +79,8 @@ pub(super) struct BrokerReads {
     pub pending: BTreeMap<(NodeId, u64), PendingRead>,
     /// One for each [`Lane`]. Its other long reads in that lane wait, and the short ones pass.
     pub under_way: [Option<UnderWay>; 2],
+    /// Its last large dry run, and when that was answered.
+    answered: Option<((NodeId, u64), Time)>,
     /// When it will have earned the time that its reads have taken so far.
     pub paid_up_at: Time,
     /// The gateway at whose read its time ran out. The others come next, or a flood at one would starve those after it.
@@ -86,8 +90,11 @@ pub(super) struct BrokerReads {
 }
 
 impl BrokerReads {
-    pub fn has(&self, asker: (NodeId, u64)) -> bool {
-        self.pending.contains_key(&asker) || self.under_way.iter().flatten().any(|it| it.asker == asker)
+    /// Whether a read that comes at this time is one that it has, or has only just answered.
+    pub fn has(&self, asker: (NodeId, u64), now: Time) -> bool {
+        self.answered.is_some_and(|(last, at)| last == asker && now < at + CROSSING_TIME)
+            || self.pending.contains_key(&asker)
+            || self.under_way.iter().flatten().any(|it| it.asker == asker)
     }
 
     /// The transaction before which none of its reads can begin, if it has nothing else to do.
@@ -131,9 +138,13 @@ impl BrokerReads {
             return Time::MAX;
         };
         let is_in_time = slice.now < asked_at + timing::REQUEST_DEADLINE;
-        let is_blocked = read
-            .rules()
-            .is_some_and(|rules| rules.is_blocked() || !slice.has_time_for_rules(broker, asker.0));
+        let is_idle = slice.pipeline.finished() == slice.pipeline.taken();
+        let is_resting = matches!(read, LongRead::DryRun(run) if run.is_large())
+            && slice.now < slice.means.large_turns.due(broker, is_idle);
+        let is_blocked = is_resting
+            || read
+                .rules()
+                .is_some_and(|rules| rules.is_blocked() || !slice.has_time_for_rules(broker, asker.0));
         if is_blocked && is_in_time {
             return slice.now + POLL_PERIOD;
         }
@@ -151,10 +162,20 @@ impl BrokerReads {
                 (found, time, was_copied)
             }
             LongRead::DryRun(run) => {
-                let began = slice.io.now();
-                let Means { runner, sideline, .. } = slice.means;
-                let found = run.pass(slice.pipeline.book.whole(), runner, sideline.as_ref(), slice.io);
-                (found.map(ReadResult::DryRun), slice.io.now() - began, false)
+                let (began, ran) = (slice.io.now(), slice.io.processor_time());
+                let Means { runner, sideline, large_turns, .. } = slice.means;
+                let state = (slice.pipeline.book.whole(), slice.pipeline.executed());
+                let (was_large, found) =
+                    (run.is_large(), run.advance(state, runner, sideline.as_ref(), slice.io));
+                let time = slice.io.now() - began;
+                if was_large {
+                    let goes_on = found.is_none() && !run.rules.is_waiting();
+                    large_turns.note(began, time, goes_on.then_some(broker));
+                    self.answered = found.is_some().then_some((asker, began + time));
+                }
+                // A starved machine would otherwise make its reader wait for seconds.
+                let own_time = slice.io.processor_time() - ran + run.rules.waited;
+                (found.map(ReadResult::DryRun), time.min(own_time), false)
             }
             LongRead::Listing(listing) => {
                 let began = slice.io.now();

@@ -270,13 +270,13 @@ fn push(service: &mut ReadService, reader: u16, id: u64, read: Read, asked_at: T
     service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
 }
 
-/// Each look at its clock takes a millisecond.
+/// Each look at its clock takes a millisecond, and the duration that it is given.
 #[derive(Default)]
-struct Ticking(std::cell::Cell<Time>, Recorder);
+struct Ticking(std::cell::Cell<Time>, Recorder, Duration);
 
 impl Io for Ticking {
     fn now(&self) -> Time {
-        self.0.replace(self.0.get() + Duration::from_millis(1))
+        self.0.replace(self.0.get() + Duration::from_millis(1) + self.2)
     }
 
     fn send(&mut self, to: NodeId, message: Message) {
@@ -337,6 +337,40 @@ fn however_many_brokers_make_dry_runs_they_leave_time_for_their_gateways_other_r
     ask(&mut service, 1, 1, 1..2);
     service.serve_due(&pipeline, &mut io);
     assert!(io.answers.iter().any(|it| it.0 == 1));
+}
+
+#[test]
+fn a_large_dry_run_rests_after_a_long_turn_lets_small_ones_pass_and_is_made_once() {
+    use crate::overlay::growth::{Order, transfers_join_ranges};
+    let (serial, request) = transfers_join_ranges(1_000, Order::Ascending);
+    let pipeline = Pipeline::new(serial.state().clone(), Registry::default());
+    let (mut service, mut io) =
+        (ReadService::default(), Ticking { 2: Duration::from_millis(39), ..Ticking::default() });
+    push(&mut service, 0, 0, Read::DryRun(request.iter().collect(), false), Time::ZERO);
+    (0..2).for_each(|_| _ = service.serve(&pipeline, &mut io));
+    let rested_at = service.means.large_turns.due(BrokerId::VENUE, true);
+
+    let mut io = Recorder { now: rested_at - Duration::from_millis(15), ..Recorder::default() };
+    let small = [parse(r#"{"op":"transfer","from":2,"to":1,"asset":1,"amount":1}"#)];
+    let small = small
+        .iter()
+        .cycle()
+        .take(2)
+        .map(|it| keelhaul_clearing::Transaction { by: BrokerId(1), ..it.clone() });
+    push(&mut service, 1, 1, Read::DryRun(small.collect(), false), io.now);
+    service.serve_due(&pipeline, &mut io);
+    assert_eq!(Vec::from_iter(io.answers.iter().map(|it| it.0)), [1]);
+    let mut io = Ticking(rested_at.into(), io, Duration::ZERO);
+    while io.1.answers.len() < 2 {
+        service.serve(&pipeline, &mut io);
+    }
+    assert!(matches!(&io.1.answers[1], (0, ReadResult::DryRun(found)) if found.len() == request.len()));
+
+    let mut copy_is_taken = |after| {
+        push(&mut service, 0, 0, Read::DryRun(request.iter().collect(), false), io.now() + after);
+        !service.readers[&BrokerId::VENUE].pending.is_empty()
+    };
+    assert_eq!([1, 200].map(|ms| copy_is_taken(Duration::from_millis(ms))), [false, true]);
 }
 
 /// Its rule reads the buyer's balance, and denies it.

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-"""Two brokers send one dry run each, within its limits. Both resolvers work on them for seconds, and payments are
-late.
+"""Two brokers send one dry run each, within its limits, while a price that they read keeps changing. Both should be
+answered, and payments should not be late.
 
-Each is 24,000 transfers during an event, and then 14 calls that may cost 1,400,000 each. A call that outlasts the 4
-ms wait for the sideline ends a pass, and the next repeats the transfers. Nothing bounds that, and a broker's
-sixteenth of the thread is asked only before a read begins. The dry runs then miss their deadline, and their
-brokers' reads wait for the debt. With CONTROL=1 the calls come first. This goes by the clock.
+Each is 24,000 transfers during an event, and then 14 slow calls. Whenever it has waited for a call, the price has
+changed, so it makes the transfers again in one turn. Large dry runs get only a third of a resolver's thread, so these
+miss their deadline. With CONTROL=1 the price stays. This goes by the clock.
 """
 
 import json
@@ -39,7 +38,7 @@ def scenario(venue):
         gifts = [transfer(10 * broker, FIRST + it * 7919 % COUNT, FUND, 1) for it in range(COUNT)]
         groups = [op("atomic", txs=gifts[it : it + 16]) for it in range(0, COUNT, 16)]
         calls = [transfer(10 * broker, 11, RULED, SLOW)] * 14
-        return json.dumps({"dry_run": True, "txs": calls + groups if CONTROL else groups + calls}).encode()
+        return json.dumps({"dry_run": True, "txs": groups + calls}).encode()
 
     def used_seconds():
         stats = [open(f"/proc/{venue.pids[it]}/stat").read().split() for it in venue.named("resolver")]
@@ -47,6 +46,12 @@ def scenario(venue):
 
     def try_once(broker):
         tried.append(code_of(venue.once("/v1/transactions", broker, bodies[broker], gateway=broker)))
+
+    def change_price():
+        while time.monotonic() < end and not CONTROL:
+            change = op("set_price", asset=FUND, price=10**6 + time.time_ns() % 10**6)
+            venue.once("/v1/transactions", 0, json.dumps({"txs": [change]}).encode())
+            time.sleep(0.001)
 
     def pay():
         began = time.monotonic()
@@ -56,6 +61,7 @@ def scenario(venue):
     bodies, tried, waits = {it: body_of(it) for it in BROKERS}, [], []
     before, end = used_seconds(), time.monotonic() + SECONDS
     threads = [threading.Thread(target=try_once, args=(it,)) for it in BROKERS]
+    threads.append(threading.Thread(target=change_price))
     [it.start() for it in threads]
     while time.monotonic() < end:
         threads.append(threading.Thread(target=pay))
