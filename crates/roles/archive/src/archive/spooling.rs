@@ -35,7 +35,7 @@ impl Archive {
         if !blocks.is_empty() {
             self.stored_at = now;
         }
-        Ok(self.storage.append(&mut self.files, blocks, now)?)
+        self.storage.append(&mut self.files, blocks, now)
     }
 
     /// Whether a message can be taken in without the archive's own files.
