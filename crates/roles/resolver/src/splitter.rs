@@ -16,7 +16,9 @@ const FULL_WINDOWS: u32 = 3;
 const TRIAL_WINDOWS: u32 = 12;
 /// It is kept while its traffic would take this share of the thread on a whole book, and it takes at most this part of that.
 const NEEDED_SHARE: f64 = 0.75;
-const TIME_KEPT_MAX: f64 = 0.9;
+const TIME_KEPT_MAX: f64 = 0.8;
+/// Under a backlog it must instead get so much more done than the whole book did, as the thread may be waiting for runners.
+const SPEEDUP_MIN: f64 = 1.1;
 /// Neither a split's term nor the rest after a failed one grows beyond so many windows.
 const SPELL_MAX: u32 = 400;
 
@@ -26,13 +28,16 @@ struct Load {
     windows: u32,
     shares: f64,
     executed: f64,
+    /// How many of them ended with a backlog.
+    behind: u32,
 }
 
 impl Load {
-    fn add(&mut self, window: Window) {
+    fn add(&mut self, window: Window, is_behind: bool) {
         self.windows += 1;
         self.shares += window.share;
         self.executed += window.executed;
+        self.behind += u32::from(is_behind);
     }
 }
 
@@ -83,7 +88,7 @@ impl Splitter {
     /// Takes the next window, and how many transactions wait for the thread. The state's size is asked for only while it is whole.
     pub fn note(&mut self, window: Window, backlog: u64, state_bytes: impl FnOnce() -> u64) {
         self.age = self.age.saturating_add(1);
-        self.recent.add(window);
+        self.recent.add(window, backlog > self.waiting_min);
         match self.full {
             None if window.share < FULL_SHARE || !window.had_help || self.age <= self.rest => {}
             None if self.recent.windows < FULL_WINDOWS => return,
@@ -93,16 +98,21 @@ impl Splitter {
             }
             None => {}
             Some(_) if self.recent.windows < TRIAL_WINDOWS => return,
-            Some(full) => self.judge(full, backlog > self.waiting_min),
+            Some(full) => self.judge(full),
         }
         self.recent = Load::default();
     }
 
-    fn judge(&mut self, full: Load, is_behind: bool) {
-        let Load { windows, shares, executed } = self.recent;
+    fn judge(&mut self, full: Load) {
+        let Load { windows, shares, executed, behind } = self.recent;
         let (if_whole, needed) =
             (full.shares * executed / full.executed.max(1.0), NEEDED_SHARE * f64::from(windows));
-        let helps = if_whole >= needed && shares < TIME_KEPT_MAX * if_whole;
+        let is_behind = behind > windows * 3 / 4;
+        let helps = if is_behind {
+            executed / f64::from(windows) >= SPEEDUP_MIN * full.executed / f64::from(full.windows)
+        } else {
+            if_whole >= needed && shares < TIME_KEPT_MAX * if_whole
+        };
         if !helps || self.age >= self.term && shares < needed {
             // A load that has simply ended says nothing against the next trial.
             let has_failed = !helps && self.age == TRIAL_WINDOWS && (is_behind || if_whole >= needed);
@@ -172,6 +182,15 @@ mod tests {
             assert_eq!(run(splitter, 1000, 500.0, [100.0, split_capacity]), 5 * TRIAL_WINDOWS as usize);
             assert!(run(splitter, 1000, 500.0, [100.0, 200.0]) > 1000 - SPELL_MAX as usize);
         }
+    }
+
+    #[test]
+    fn a_split_book_that_frees_the_thread_but_gets_less_done_is_given_up() {
+        let splitter = &mut usual();
+        run(splitter, 3, 500.0, [100.0, 200.0]);
+        let slower = Window { share: 0.5, executed: 88.0, had_help: true };
+        (0..TRIAL_WINDOWS).for_each(|_| splitter.note(slower, 40_000, || 1 << 30));
+        assert_eq!((splitter.batch_size(40_000), splitter.rest), (None, TRIAL_WINDOWS));
     }
 
     #[test]
