@@ -34,7 +34,9 @@ const PROOFS_MAX: u32 = 8;
 /// Two, so that one long search of the log does not shut out the same broker's other lookups.
 const LOOKUPS_MAX: u32 = 2;
 /// One waits some 100 ms for a distant store, and the largest broker asks for tens a second. At the archives brokers take turns.
-const STATEMENTS_MAX: u32 = 6;
+const SEARCHES_MAX: u32 = 6;
+/// Before that a statement waits for a resolver, which in a burst can take far longer.
+const STATEMENTS_MAX: u32 = 32;
 /// Every feed is sent its own copy of the broker's entries.
 const FEEDS_MAX: u32 = 16;
 const VENUE_FACTOR: u32 = 8;
@@ -55,8 +57,10 @@ pub enum Work {
     Proving,
     /// Questions to the archives, one after another.
     Lookup,
-    /// The same, for a page of a statement.
+    /// Making a page of a statement.
     Stating,
+    /// Having an archive search for that page's lines.
+    Searching,
     /// Keeping a thread busy.
     Computing,
     /// Having a feed open.
@@ -106,6 +110,7 @@ pub struct BrokerQuota {
     proofs: Arc<Semaphore>,
     lookups: Arc<Semaphore>,
     statements: Arc<Semaphore>,
+    searches: Arc<Semaphore>,
     threads: Arc<Semaphore>,
     feeds: Arc<Semaphore>,
     /// The free bytes of [`SPARE_BYTES`], which all brokers share.
@@ -123,6 +128,7 @@ impl BrokerQuota {
             proofs: permits(PROOFS_MAX),
             lookups: permits(LOOKUPS_MAX),
             statements: permits(STATEMENTS_MAX),
+            searches: permits(SEARCHES_MAX),
             threads: permits(1),
             feeds: permits(FEEDS_MAX),
             spare: spare.clone(),
@@ -138,6 +144,7 @@ impl BrokerQuota {
             Work::Proving => (&self.proofs, 1),
             Work::Lookup => (&self.lookups, 1),
             Work::Stating => (&self.statements, 1),
+            Work::Searching => (&self.searches, 1),
             Work::Computing => (&self.threads, 1),
             Work::Listening => (&self.feeds, 1),
         };

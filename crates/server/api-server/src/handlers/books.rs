@@ -184,6 +184,7 @@ pub async fn statement(caller: &Caller, request: rpc::StatementRequest) -> Resul
         (query.to, provisional) = (query.to.min(last.unwrap_or(end)), last.is_none().then_some(true));
     }
     let query = within_tenure(service, caller, query, end).await?;
+    let service = caller.with_permit(Work::Searching).await?;
     caller.expect_items(limit as usize)?;
     let mut page = service.look_up(Lookup::Statement(query)).await?.unwrap_statement();
     // An archive whose storing lags far behind may cover less than it was asked for.
