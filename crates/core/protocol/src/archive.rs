@@ -182,6 +182,17 @@ pub enum Lookup {
     Feed(crate::history::feed::FeedQuery),
 }
 
+impl Lookup {
+    /// For how long a gateway leaves a [search](Self::is_search) with an archive that it hears. That may still be unable to
+    /// read its store.
+    pub const SEARCH_PATIENCE: std::time::Duration = std::time::Duration::from_secs(1);
+
+    /// Whether it is a broker's search of the store's index, which is too costly to make twice.
+    pub fn is_search(&self) -> bool {
+        matches!(self, Self::Statement(_) | Self::ByReference(_) | Self::Steps(_))
+    }
+}
+
 /// The answer to the [`Lookup`] of the same name.
 #[derive(Clone, Debug, Serialize, Deserialize, derive_more::Unwrap)]
 #[expect(missing_docs, reason = "they mirror `Lookup`")]

@@ -25,8 +25,6 @@ use crate::state_export::{StateCursor, state_request};
 const HEDGE_QUEUED: Duration = Duration::from_millis(500);
 /// A page comes from a disk, and is expensive to send twice.
 const HEDGE_PAGE: Duration = Duration::from_millis(150);
-/// An archive that is heard may still be unable to read its store.
-const HEDGE_SEARCH: Duration = Duration::from_secs(1);
 const ARCHIVE_SILENCE_MAX: Duration = ARCHIVE_HEARTBEAT_PERIOD.saturating_mul(3);
 /// The timers are looked through no more often than this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
@@ -84,7 +82,7 @@ impl Query {
     }
 
     fn is_search(&self) -> bool {
-        matches!(self, Self::Lookup(Lookup::Statement(_) | Lookup::ByReference(_) | Lookup::Steps(_)))
+        matches!(self, Self::Lookup(lookup) if lookup.is_search())
     }
 
     /// Whether a resolver that says this has the query, and lacks only the time for it.
@@ -289,7 +287,7 @@ impl<Continuation> HedgedRequests<Continuation> {
             if pending.again_at <= now && pending.query.is_search() {
                 let heard_at = pending.asked_last.and_then(|archive| self.current_at.get(&archive));
                 let silent_at = heard_at.map_or(now, |&(heard_at, _)| heard_at + ARCHIVE_SILENCE_MAX);
-                pending.again_at = silent_at.min(pending.sent_at + HEDGE_SEARCH);
+                pending.again_at = silent_at.min(pending.sent_at + Lookup::SEARCH_PATIENCE);
             } else if pending.again_at <= now {
                 let holders = self.queued.values().filter(|(queued, _)| pending.query.is_among(id, queued));
                 let silent_at = holders.map(|&(_, heard_at)| heard_at + QUERY_SILENCE_MAX).max();

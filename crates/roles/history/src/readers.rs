@@ -31,6 +31,9 @@ const TOGETHER_MS: u64 = 2_000;
 const WAITING_MAX: usize = 4096;
 /// A gateway asks again for as long as it cares, so a question that has waited this long is dropped.
 const WAIT_MAX: Duration = GATEWAY_CALL_TIMEOUT.checked_div(2).expect("two is not zero");
+/// A search that finds no worker by then is left to the next archive. If it were begun later, both would make it, just when
+/// the store or the cores are full.
+const SEARCH_WAIT_MAX: Duration = Lookup::SEARCH_PATIENCE.checked_div(2).expect("two is not zero");
 
 /// Who asked, and its number for the question.
 pub type Asker = (NodeId, u64);
@@ -40,6 +43,7 @@ type Reader = Task<io::Result<Vec<LookupResult>>>;
 pub(crate) struct Readers {
     /// Each with those whose questions it is working on.
     workers: Vec<(Reader, Vec<Asker>)>,
+    /// Each with when it came.
     waiting: VecDeque<(Asker, Lookup, Time)>,
     /// When a worker last began on each broker's question, and on one that names no broker.
     turns: BTreeMap<Option<BrokerId>, u64>,
@@ -158,7 +162,7 @@ impl Readers {
             || self.waiting.iter().any(|&(waiting, ..)| waiting == asker);
         let is_first = || self.waiting.iter().all(|(_, other, _)| broker_of(other) != broker_of(&lookup));
         if !is_repeat && (self.waiting.len() < WAITING_MAX || is_first()) {
-            self.waiting.push_back((asker, lookup, now + WAIT_MAX));
+            self.waiting.push_back((asker, lookup, now));
         }
     }
 
@@ -184,7 +188,7 @@ impl Readers {
 
     /// Gives each idle worker a question that history up to `end` can answer: the oldest of whoever had a turn longest ago.
     pub fn advance(&mut self, end: Seq, view: impl Fn(Seq) -> HistoryView, now: Time) {
-        while self.waiting.pop_front_if(|&mut (.., until)| now >= until).is_some() {}
+        while self.waiting.pop_front_if(|&mut (.., asked_at)| now >= asked_at + WAIT_MAX).is_some() {}
         for (worker, current) in self.workers.iter_mut().filter(|(worker, _)| !worker.is_busy()) {
             let ready =
                 self.waiting.iter().enumerate().filter(|(_, (_, lookup, _))| reach(lookup) <= Some(end));
@@ -207,6 +211,10 @@ impl Readers {
             });
             let view = view(lookups.iter().filter_map(reach).max().expect("each question has a reach"));
             worker.start(async move { answer(&view, &lookups) });
+        }
+        let is_stale = |&(.., asked_at): &(_, _, Time)| now >= asked_at + SEARCH_WAIT_MAX;
+        if self.waiting.front().is_some_and(is_stale) {
+            self.waiting.retain(|it| !(is_stale(it) && it.1.is_search() && reach(&it.1) <= Some(end)));
         }
     }
 }

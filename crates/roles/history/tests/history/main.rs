@@ -457,3 +457,20 @@ fn a_flood_of_one_brokers_questions_does_not_keep_another_from_opening_a_stream(
     assert!(rig.ask(0, &of(2)).is_some());
     assert!(rig.metric(0, "history_answers_total") < 20);
 }
+
+#[test]
+fn a_statement_that_finds_no_worker_in_time_is_left_to_the_next_archive_but_one_that_waits_for_the_log_is_not()
+ {
+    let mut rig = Rig::new(book(1, 1_000, &mut ChaCha8Rng::seed_from_u64(1)), 1);
+    rig.execute(500);
+    rig.run_for(SLOT);
+    for id in 0..=5_000 {
+        let to = if id == 0 { rig.book.end() } else { rig.executed };
+        rig.historians[0].ask((GATEWAY, id), Lookup::Statement(whole(AccountId(4_000_000), to)), rig.now);
+    }
+    rig.run_for(Lookup::SEARCH_PATIENCE * 3 / 4);
+    assert!((1..4_000).contains(&rig.historians[0].take_answers().len()));
+    rig.execute(500);
+    rig.run_for(Lookup::SEARCH_PATIENCE);
+    assert_eq!(Vec::from_iter(rig.historians[0].take_answers().iter().map(|((_, id), _)| *id)), [0]);
+}
