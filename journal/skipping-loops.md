@@ -107,5 +107,5 @@ The test of modules from `wasm-smith` passed over any that failed to compile. Th
 
 - **A hot rule whose loop reads an account,** as screening's does, is never skipped: 34 µs on a hot bond, as on any. With such a rule at 1,899,000 units the surge still needs over 20 cores, and other books will have one. So will a bond whose prices or sizes do not repeat.
 - **A surge begins with misses.** In the model, half of an executor's first 2,000 calls are new to it, so the first 50 ms need several times the mean.
-- **The usual traffic** is spread over thousands of bonds whose marks move, so only 8% of it is skipped. What is left is about 47,000 units a transaction, or 4 µs at the speed of C on a quiet core, against 6 to 8.
+- **The usual traffic** is spread over thousands of bonds whose marks move, so only 8% of it is skipped. What is left is about 46,000 units a transaction, or 4 µs at the speed of C on a quiet core, against 6 to 8.
   Going below that needs many calls side by side in vector registers, which Cranelift cannot do beyond 128 bits.
