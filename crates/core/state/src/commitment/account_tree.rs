@@ -107,14 +107,13 @@ impl AccountTree {
             lifted.retain(|visit| usize::from(visit.top) >= height);
             for visit in &lifted {
                 let node = &self.nodes[visit.place];
-                lanes.push_with(size_of::<Quad>(), |out| {
-                    out.fill(0);
-                    out.as_chunks_mut().0[child_at(height, node.group())] = node.hash;
-                });
+                let mut children = [&EMPTY; 4];
+                children[child_at(height, node.group())] = &node.hash;
+                lanes.push_quad(children);
             }
-            branches
-                .iter()
-                .for_each(|visit| _ = lanes.push_bytes(self.quad(&self.nodes[visit.place]).as_flattened()));
+            for visit in branches {
+                lanes.push_quad(self.children(&self.nodes[visit.place]));
+            }
             lanes.finish(&mut results);
             lifted.extend(branches);
             lifted.iter().zip(&results).for_each(|(visit, &hash)| self.nodes[visit.place].hash = hash);
@@ -197,16 +196,18 @@ impl AccountTree {
     }
 
     #[inline(always)]
-    fn quad(&self, node: &Node) -> Quad {
+    fn children(&self, node: &Node) -> [&Hash; 4] {
         // Which children exist is too random to branch on.
-        let last = node.child(4) - 1;
-        [0, 1, 2, 3].map(|child| {
-            *std::hint::select_unpredictable(
-                node.has(child),
-                &self.nodes[node.child(child).min(last)].hash,
-                &EMPTY,
-            )
-        })
+        let (last, mut children) = (node.child(4) - 1, [&EMPTY; 4]);
+        for (child, hash) in children.iter_mut().enumerate() {
+            let nearest = &self.nodes[node.child(child).min(last)];
+            *hash = std::hint::select_unpredictable(node.has(child), &nearest.hash, &EMPTY);
+        }
+        children
+    }
+
+    fn quad(&self, node: &Node) -> Quad {
+        self.children(node).map(|hash| *hash)
     }
 
     /// The siblings from a group, which need not exist, up to the root.

@@ -136,7 +136,10 @@ impl Leaves {
             return self.push_wide(account, holder, header, lanes);
         }
         self.bucket.clear();
-        holder.balances().for_each(|(asset, amount)| self.bucket.push((asset.0, amount)));
+        holder.visit_balances(AssetId(0), |assets, amounts| {
+            self.bucket.extend(assets.iter().zip(amounts).map(|(asset, &amount)| (asset.0, amount)));
+            true
+        });
         lanes.push(&Leaf(header, List::Bucket(&self.bucket)))
     }
 

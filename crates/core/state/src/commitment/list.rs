@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Hash, hash,
-    lanes::{Encode, put},
+    lanes::{Encode, put, put_slice},
 };
 
 const BUCKET_TAG: u8 = 0;
@@ -59,7 +59,7 @@ macro_rules! fixed {
                 size_of::<Self>()
             }
 
-            #[inline]
+            #[inline(always)]
             fn encode(&self, out: &mut &mut [u8]) {
                 let $it = *self;
                 put(out, &$bytes);
@@ -78,7 +78,7 @@ impl Encode for &[u8] {
 
     fn encode(&self, out: &mut &mut [u8]) {
         put(out, &[u8::try_from(self.len()).expect("no row is longer than 255 bytes")]);
-        put(out, self);
+        put_slice(out, self);
     }
 }
 
@@ -112,7 +112,7 @@ impl<K: Key, V: Encode> Encode for List<'_, K, V> {
             Self::Split(pivot, halves) => {
                 put(out, &[SPLIT_TAG]);
                 pivot.encode(out);
-                put(out, halves.as_flattened());
+                halves.iter().for_each(|half| put(out, half));
             }
         }
     }

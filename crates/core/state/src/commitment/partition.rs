@@ -6,13 +6,13 @@ use keelhaul_clearing::{AccountId, AssetId};
 use super::{
     Hash, PartitionPath,
     account_tree::AccountTree,
-    lanes::{Lanes, Ticket, put},
+    lanes::{Lanes, Ticket},
     leaf::Leaves,
     quad::{self, EMPTY, Quad},
     rows::RowTrees,
     stale::Stale,
 };
-use crate::{Holder, State};
+use crate::{Holder, State, memory::Tree};
 
 /// Groups that are hashed up to the root in one go. All that they touch stays in the second cache.
 const SLICE_GROUPS: usize = 512;
@@ -68,11 +68,9 @@ impl PartitionTree {
     pub fn update(&mut self, state: &State, lanes: &mut Lanes) {
         self.leaves.update(state, lanes);
         let (number, groups) = (self.number, self.stale.take());
-        let accounts = groups.chunks(PREFETCH_GROUPS).flat_map(|batch| {
-            let accounts = Vec::from_iter(batch.iter().map(|&group| members(number, group))).into_flattened();
-            state.prefetch_accounts(accounts.iter().copied());
-            accounts.into_iter().filter_map(|account| Some((account, state.holder(account)?)))
-        });
+        let mut batches = groups.chunks(PREFETCH_GROUPS).map(|batch| fetch(state, number, batch)).peekable();
+        // Each batch is on its way while the one before is hashed.
+        let accounts = std::iter::from_fn(|| batches.next().inspect(|_| _ = batches.peek())).flatten();
         self.hash_accounts(state, accounts, lanes);
         self.rows.update(state, self.number, lanes);
     }
@@ -112,12 +110,9 @@ impl PartitionTree {
     ) {
         let mut hashes = Vec::with_capacity(4 * groups.len());
         lanes.finish(&mut hashes);
-        for tickets in tickets.drain(..) {
-            lanes.push_with(size_of::<Quad>(), |mut out| {
-                tickets
-                    .iter()
-                    .for_each(|&ticket| put(&mut out, hashes.get(ticket as usize).unwrap_or(&EMPTY)));
-            });
+        let hash_of = |ticket: Ticket| hashes.get(ticket as usize).unwrap_or(&EMPTY);
+        for [first, second, third, fourth] in tickets.drain(..) {
+            lanes.push_quad([hash_of(first), hash_of(second), hash_of(third), hash_of(fourth)]);
         }
         lanes.finish(&mut hashes);
         let hash_group = |group| quad::hash_quad(&leaves_of(&self.leaves, state, self.number, group));
@@ -143,6 +138,23 @@ impl PartitionTree {
             siblings: Box::new(siblings),
         }
     }
+}
+
+/// Finds the open accounts of some groups, and starts loading their balances.
+fn fetch<'a>(state: &'a State, partition: u16, groups: &[u32]) -> Vec<(AccountId, Holder<'a>)> {
+    let first_of = |group| quad::account_at(partition, group * 4);
+    // The members of a group lie side by side, so the way to one is the way to all.
+    for (slot, ()) in state.slots(groups.iter().map(|&group| (first_of(group), ()))) {
+        crate::prefetch(std::ptr::from_ref(slot).wrapping_add(3));
+    }
+    let mut accounts = Vec::with_capacity(4 * groups.len());
+    for &group in groups {
+        for account in first_of(group).range(4) {
+            accounts.extend(state.holder(account).map(|holder| (account, holder)));
+        }
+    }
+    Tree::prefetch_nodes(accounts.iter().map(|(_, holder)| &holder.0.balances));
+    accounts
 }
 
 /// Hashes a group's accounts one at a time.

@@ -85,6 +85,16 @@ impl Lanes {
         self.push_with(message.len(), |out| out.copy_from_slice(message))
     }
 
+    /// Takes the children of a node.
+    #[inline(always)]
+    pub fn push_quad(&mut self, children: [&Hash; 4]) -> Ticket {
+        self.push_with(
+            size_of::<[Hash; 4]>(),
+            #[inline(always)]
+            |mut out| children.into_iter().for_each(|child| put(&mut out, child)),
+        )
+    }
+
     /// Gives a place among the results to a hash that is known.
     #[inline]
     pub fn push_hash(&mut self, hash: Hash) -> Ticket {
@@ -121,9 +131,16 @@ pub(super) trait Encode {
     }
 }
 
-/// Writes the next bytes of a message.
+/// Writes the next bytes of a message. Their number is a constant, so that no copy is left to a call.
 #[inline(always)]
-pub(super) fn put(out: &mut &mut [u8], bytes: &[u8]) {
+pub(super) fn put<const N: usize>(out: &mut &mut [u8], bytes: &[u8; N]) {
+    let (next, rest) = std::mem::take(out).split_first_chunk_mut().expect("a message is as long as was said");
+    (*next, *out) = (*bytes, rest);
+}
+
+/// The same for any number.
+#[inline(always)]
+pub(super) fn put_slice(out: &mut &mut [u8], bytes: &[u8]) {
     out.split_off_mut(..bytes.len()).expect("a message is as long as was said").copy_from_slice(bytes);
 }
 
