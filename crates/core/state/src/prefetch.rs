@@ -53,7 +53,7 @@ impl State {
         Batch::of_writes(self, writes).load();
     }
 
-    /// Sets balances of this shard, in order. It is quicker than [`Self::apply_all`], and has no tables to warm up.
+    /// Sets balances of this shard, in order. It has no tables to warm up.
     #[expect(unsafe_code, reason = "the addresses outlive the search")]
     pub fn set_balances(&mut self, balances: &[(AccountId, AssetId, Amount)]) {
         for balances in balances.chunks(4 * PREFETCH_BATCH) {

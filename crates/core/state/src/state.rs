@@ -107,16 +107,32 @@ impl State {
 
     /// Makes many changes, a batch at a time, so that their cache misses overlap.
     pub fn apply_all(&mut self, writes: impl IntoIterator<Item = Write>) {
-        const BATCH: usize = 2 * PREFETCH_BATCH;
-        let (mut writes, mut batch) = (writes.into_iter(), Vec::with_capacity(BATCH));
-        loop {
-            batch.extend(writes.by_ref().take(BATCH));
-            if batch.is_empty() {
-                return;
+        const BALANCES_MAX: usize = 16 * PREFETCH_BATCH;
+        const OTHERS_MAX: usize = 2 * PREFETCH_BATCH;
+        let (mut balances, mut others) = (Vec::new(), Vec::new());
+        // Balances are quicker by themselves. They wait for the other writes, of which only a credit depends on them.
+        let flush = |state: &mut Self, others: &mut Vec<Write>, balances: &mut Vec<_>| {
+            if !others.is_empty() {
+                state.prepare_writes(others);
+                others.drain(..).for_each(|write| state.apply(&write));
             }
-            self.prepare_writes(&batch);
-            batch.drain(..).for_each(|write| self.apply(&write));
+            state.set_balances(balances);
+            balances.clear();
+        };
+        for write in writes {
+            let must_follow = matches!(write, Write::Credit { .. }) && !balances.is_empty();
+            if must_follow || balances.len() == BALANCES_MAX || others.len() == OTHERS_MAX {
+                flush(self, &mut others, &mut balances);
+            }
+            match write {
+                Write::Balance { account, asset, amount } if self.shard.contains(account) => {
+                    balances.push((account, asset, amount));
+                }
+                Write::Balance { .. } => {}
+                _ => others.push(write),
+            }
         }
+        flush(self, &mut others, &mut balances);
     }
 
     /// Opens an account with balances.
