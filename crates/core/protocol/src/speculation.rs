@@ -95,8 +95,25 @@ impl PackedTraces {
     /// Those that `is_kept`, given each one's transaction and bytes.
     #[must_use]
     pub fn filter(&self, mut is_kept: impl FnMut(Seq, &[u8]) -> bool) -> Self {
-        let (mut last, mut bytes) = (Seq(0), Vec::with_capacity(self.bytes.len()));
-        for (seq, encoding) in self.numbered().filter(|&(seq, encoding)| is_kept(seq, encoding)) {
+        Self::of_encodings(
+            self.numbered().filter(|&(seq, encoding)| is_kept(seq, encoding)),
+            self.bytes.len(),
+        )
+    }
+
+    /// Joins lists, no two of which have traces of the same transaction. Nothing is decoded.
+    pub fn merge(parts: &[Self]) -> Self {
+        if let [only] = parts {
+            return only.clone();
+        }
+        let mut all = Vec::from_iter(parts.iter().flat_map(Self::numbered));
+        all.sort_by_key(|&(seq, _)| seq);
+        Self::of_encodings(all.into_iter(), parts.iter().map(|part| part.bytes.len()).sum())
+    }
+
+    fn of_encodings<'a>(numbered: impl Iterator<Item = (Seq, &'a [u8])>, bytes_max: usize) -> Self {
+        let (mut last, mut bytes) = (Seq(0), Vec::with_capacity(bytes_max));
+        for (seq, encoding) in numbered {
             bytes.put_u16_le(encoding.len() as u16);
             bytes.extend_from_slice(encoding);
             last = seq;
@@ -143,12 +160,34 @@ fn put_entry(bytes: &mut Vec<u8>, entry: &impl Serialize) {
 
 impl<T: std::borrow::Borrow<Trace>> FromIterator<T> for PackedTraces {
     fn from_iter<I: IntoIterator<Item = T>>(traces: I) -> Self {
-        let (mut last, mut bytes) = (Seq(0), Vec::new());
-        for trace in traces {
-            put_entry(&mut bytes, trace.borrow());
-            last = trace.borrow().seq;
-        }
-        Self { last, bytes: bytes.into() }
+        let mut packer = TracePacker::default();
+        traces.into_iter().for_each(|trace| packer.push(trace.borrow()));
+        packer.take()
+    }
+}
+
+/// Builds [`PackedTraces`], and keeps its buffer for the next.
+#[derive(Default)]
+pub struct TracePacker {
+    last: Seq,
+    bytes: Vec<u8>,
+}
+
+impl TracePacker {
+    /// Appends a trace, which must not be of an earlier transaction than the last.
+    pub fn push(&mut self, trace: &Trace) {
+        put_entry(&mut self.bytes, trace);
+        self.last = trace.seq;
+    }
+
+    /// Hands over what was pushed, and starts again.
+    pub fn take(&mut self) -> PackedTraces {
+        const KEPT_BYTES_MAX: usize = 1 << 20;
+        let traces =
+            PackedTraces { last: std::mem::take(&mut self.last), bytes: Bytes::copy_from_slice(&self.bytes) };
+        self.bytes.clear();
+        self.bytes.shrink_to(KEPT_BYTES_MAX);
+        traces
     }
 }
 

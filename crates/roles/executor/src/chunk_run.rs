@@ -6,12 +6,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use keelhaul_clearing::{Movement, Operation, Packed, Row, RuleId, Seq, Transaction};
 use keelhaul_protocol::{
     Io, NodeId, Shard, Time,
-    speculation::{CallTime, Cell, Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage, Trace, Traces},
+    speculation::{CallTime, Cell, Chunk, ChunkHeader, Key, PackedTraces, SpeculationMessage, Traces},
 };
 use keelhaul_speculation::AccessPatterns;
 use rustc_hash::FxHashSet;
 
 use super::{
+    pace::Pace,
     pass::{Found, Missed, Pass, Work, Worker},
     speculative_view::KnownState,
     versioned_shard::VersionedShard,
@@ -23,8 +24,8 @@ const PASSES_MAX: u8 = 4;
 const FETCH_TIMEOUT: Duration = Duration::from_millis(12);
 /// By now the resolver has had the work done elsewhere.
 const RUN_TIMEOUT: Duration = Duration::from_secs(5);
-/// A chunk is cut short once it has taken this long, and so many nanoseconds for each unit of its expected cost. Its calls
-/// have turned slow, and the resolvers must see that for themselves.
+/// A chunk is cut short once it has taken this long, and so many nanoseconds for each unit of one thread's part of its
+/// expected cost. Its calls have turned slow, and the resolvers must see that for themselves.
 const OVERRUN_MIN: Duration = Duration::from_millis(100);
 const OVERRUN_UNIT_NS: u64 = 2;
 
@@ -34,6 +35,7 @@ pub(crate) struct RunContext {
     pub worker: Worker,
     /// Whether calls are timed. A simulation's are not.
     pub has_clock: bool,
+    pub pace: Pace,
     pub access_patterns: AccessPatterns,
     pub next_fetch: u64,
     pub counts: Counts,
@@ -68,7 +70,7 @@ pub(crate) struct ChunkRun {
     /// The keys of each fetch that is still out.
     fetches: BTreeMap<u64, Packed<Key>>,
     hedge_at: Time,
-    traces: Vec<Vec<Trace>>,
+    traces: Vec<PackedTraces>,
     times: Vec<CallTime>,
     busy: Duration,
     repeated: u32,
@@ -94,6 +96,7 @@ impl ChunkRun {
             }
         }
         let catalog = held.catalog();
+        catalog.prefetch_assets(again.iter().flat_map(|(_, it)| it.movements()).map(Movement::asset));
         let mut predict = |movement: &Movement| {
             let rule = || catalog.asset(movement.asset()).map_or(RuleId::NONE, |asset| asset.rule);
             context.access_patterns.predict(rule, movement, |key| {
@@ -198,15 +201,18 @@ impl ChunkRun {
         io: &mut dyn Io,
     ) -> bool {
         let began = io.now();
-        let pass = self.pass.clone().unwrap_or_else(|| self.begin_pass(held, context, began, io));
+        let pass = self.pass.clone().unwrap_or_else(|| self.begin_pass(held, context));
+        if held.helpers.call(&pass, context.pace.time_for(self.cost_each()), || io.waker()) {
+            self.helped_since.get_or_insert(began);
+        }
         let mut now = began;
         pass.run(&mut context.worker, || {
             now = io.now();
             now < began + slice
         });
         self.busy += now - self.helped_since.as_mut().map_or(began, |since| std::mem::replace(since, now));
-        let is_overrun =
-            self.busy > OVERRUN_MIN + Duration::from_nanos(self.header.cost.saturating_mul(OVERRUN_UNIT_NS));
+        let part = self.header.cost / u64::from(held.helpers.threads());
+        let is_overrun = self.busy > OVERRUN_MIN + Duration::from_nanos(part.saturating_mul(OVERRUN_UNIT_NS));
         if is_overrun {
             pass.cut_short();
         }
@@ -215,7 +221,7 @@ impl ChunkRun {
         if !is_all {
             return false;
         }
-        self.pass = None;
+        (self.pass, self.helped_since) = (None, None);
         drop(pass);
         if !self.wanted.is_empty() && !is_overrun {
             self.fetch_wanted(held, context, io);
@@ -225,15 +231,8 @@ impl ChunkRun {
         true
     }
 
-    fn begin_pass(
-        &mut self,
-        held: &VersionedShard,
-        context: &RunContext,
-        now: Time,
-        io: &dyn Io,
-    ) -> Arc<Pass> {
+    fn begin_pass(&mut self, held: &VersionedShard, context: &RunContext) -> Arc<Pass> {
         self.passes += 1;
-        let count = self.again.len().min(self.header.count as usize) as u64;
         let pass = Pass::new(Work {
             transactions: std::mem::take(&mut self.again),
             known: self.known.clone(),
@@ -241,13 +240,19 @@ impl ChunkRun {
             may_retry: self.passes < PASSES_MAX,
             is_timed: context.has_clock,
         });
-        let cost = self.header.cost / u64::from(self.header.count.max(1)) * count;
-        self.helped_since = held.helpers.call(&pass, cost, || io.waker()).then_some(now);
         self.pass.insert(pass).clone()
+    }
+
+    /// What each of its transactions is expected to cost.
+    fn cost_each(&self) -> u64 {
+        self.header.cost / u64::from(self.header.count.max(1))
     }
 
     fn gather(&mut self, mut found: Found, work: &Work, context: &mut RunContext) {
         context.counts.speculated += found.count as u64;
+        if work.is_timed {
+            context.pace.add(self.cost_each().saturating_mul(found.count as u64), found.time);
+        }
         context.counts.rule_cost += found.rule_cost;
         context.counts.missed += found.missed.len() as u64;
         self.repeated += found.second_runs + found.missed.len() as u32;
@@ -277,9 +282,7 @@ impl ChunkRun {
         for CallTime { us, diagnosing_us, .. } in &mut self.times {
             [*us, *diagnosing_us] = [*us, *diagnosing_us].map(|us| (us as f32 * share) as u32);
         }
-        let mut in_order = Vec::from_iter(self.traces.iter().flatten());
-        in_order.sort_by_key(|trace| trace.seq);
-        let traces = PackedTraces::from_iter(in_order).with_times(&self.times);
+        let traces = PackedTraces::merge(&self.traces).with_times(&self.times);
         let done = Traces { header: self.header, traces, busy_us, repeated: self.repeated };
         io.send_each(self.audience.iter().copied(), SpeculationMessage::Traces(done));
     }

@@ -5,6 +5,7 @@
 //! shard's roots and proofs, and a `survey` searches it for a clerk.
 
 mod chunk_run;
+mod pace;
 mod pass;
 mod root_publisher;
 mod shard_follower;

@@ -15,7 +15,7 @@ use std::{
 };
 
 use keelhaul_clearing::{RuleId, Seq, Transaction, call_rules};
-use keelhaul_protocol::speculation::{CallTime, Trace};
+use keelhaul_protocol::speculation::{CallTime, PackedTraces, Trace, TracePacker};
 use keelhaul_rule_engine::Runner;
 use keelhaul_scheduler::{Pool, Ticket};
 use keelhaul_state::Catalog;
@@ -23,8 +23,8 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::speculative_view::{KnownState, Miss, Scratch, SpeculativeView, Tracer};
 
-/// A thread is woken only for about half a millisecond of work, in a rule's instructions.
-const SHARE_COST_MIN: u64 = 4_000_000;
+/// A thread is woken only for so much work.
+const SHARE_TIME_MIN: Duration = Duration::from_micros(450);
 /// The resolvers are told the time of a transaction whose calls take this long. A broker cannot have enough quicker ones in flight for a stall.
 const REPORTED_TIME_MIN: Duration = Duration::from_micros(50);
 
@@ -62,12 +62,14 @@ impl Helpers {
         ticket
     }
 
-    /// Calls as many to a pass as its cost is worth, and says whether that was any.
-    pub fn call(&self, pass: &Arc<Pass>, cost: u64, node: impl Fn() -> Waker) -> bool {
+    /// Calls as many more to a pass as the rest of it is worth, if each transaction takes so long. True if it has any.
+    pub fn call(&self, pass: &Arc<Pass>, each: Duration, node: impl Fn() -> Waker) -> bool {
         thread_local!(static WORKER: RefCell<Worker> = RefCell::default());
-        let threads =
-            ((cost / SHARE_COST_MIN) as usize).min(pass.work.transactions.len()).min(1 + self.count);
-        for _ in 1..threads {
+        let left = pass.work.transactions.len().saturating_sub(pass.next.load(Relaxed));
+        let threads = ((each * left as u32).div_duration_f32(SHARE_TIME_MIN) as usize).min(left);
+        let wanted = threads.saturating_sub(1).min(self.count);
+        let called = pass.helpers.fetch_max(wanted, Relaxed);
+        for _ in called..wanted {
             let (pass, node) = (Arc::downgrade(pass), node());
             self.pool.push(move || {
                 let work = |pass: Arc<Pass>| WORKER.with_borrow_mut(|worker| pass.run(worker, || true));
@@ -76,10 +78,10 @@ impl Helpers {
                 }
             });
         }
-        if threads > 1 {
+        if wanted > called {
             self.pool.share();
         }
-        threads > 1
+        wanted.max(called) > 0
     }
 }
 
@@ -88,15 +90,20 @@ impl Helpers {
 pub(crate) struct Worker {
     runner: Runner,
     scratch: Scratch,
+    /// Those of the transaction in hand, which are large until they are packed.
+    traces: Vec<Trace>,
+    packer: TracePacker,
 }
 
-/// What came of some transactions, in no order.
+/// What came of the transactions that one thread ran in one go.
 #[derive(Default)]
 pub(crate) struct Found {
     pub count: usize,
-    pub traces: Vec<Trace>,
+    pub traces: PackedTraces,
     pub missed: Vec<Missed>,
     pub times: Vec<CallTime>,
+    /// The processor time of all their calls, if those were timed.
+    pub time: Duration,
     pub rule_cost: u64,
     pub second_runs: u32,
 }
@@ -122,6 +129,8 @@ pub(crate) struct Work {
 pub(crate) struct Pass {
     pub work: Work,
     next: AtomicUsize,
+    /// How many were called to it.
+    helpers: AtomicUsize,
     progress: Mutex<Progress>,
 }
 
@@ -133,7 +142,12 @@ struct Progress {
 impl Pass {
     pub fn new(work: Work) -> Arc<Self> {
         let progress = Progress { unfinished: work.transactions.len(), found: Vec::new() };
-        Arc::new(Self { work, next: AtomicUsize::new(0), progress: progress.into() })
+        Arc::new(Self {
+            work,
+            next: AtomicUsize::new(0),
+            helpers: AtomicUsize::new(0),
+            progress: progress.into(),
+        })
     }
 
     /// Runs one transaction, and more for as long as `has_time`. True if it finished the last.
@@ -144,6 +158,7 @@ impl Pass {
         if found.count == 0 {
             return false;
         }
+        found.traces = worker.packer.take();
         let mut progress = self.progress.lock();
         progress.unfinished -= found.count;
         progress.found.push(found);
@@ -169,28 +184,32 @@ impl Pass {
 }
 
 impl Work {
-    fn run(&self, place: usize, Worker { runner, scratch }: &mut Worker, found: &mut Found) {
-        let Found { count, traces, missed, times, rule_cost, second_runs } = found;
-        let (&(seq, ref transaction), kept) = (&self.transactions[place], traces.len());
+    fn run(&self, place: usize, Worker { runner, scratch, traces, packer }: &mut Worker, found: &mut Found) {
+        let Found { count, missed, times, time, rule_cost, second_runs, .. } = found;
+        let &(seq, ref transaction) = &self.transactions[place];
         let (catalog, doubts) = (self.catalog.read(), &self.known.doubts);
         let mut view = SpeculativeView::new(&catalog, &self.known, seq, scratch);
         let mut calls = |runner: &mut Runner| {
             call_rules(transaction, &mut view, &mut Tracer { runner, seq, doubts, second_runs, traces });
         };
-        if !self.is_timed {
+        if self.is_timed {
+            let ((), timed) = runner.timed(calls);
+            *time += timed.running;
+            if timed.own >= REPORTED_TIME_MIN {
+                let [us, diagnosing_us] = [timed.own, timed.diagnosing].map(|time| time.as_micros() as u32);
+                times.push(CallTime { seq, by: transaction.by, us, diagnosing_us });
+            }
+        } else {
             calls(runner);
-        } else if let ((), timed) = runner.timed(calls)
-            && timed.own >= REPORTED_TIME_MIN
-        {
-            let [us, diagnosing_us] = [timed.own, timed.diagnosing].map(|time| time.as_micros() as u32);
-            times.push(CallTime { seq, by: transaction.by, us, diagnosing_us });
         }
         *count += 1;
-        *rule_cost += traces[kept..].iter().map(|trace| trace.cost).sum::<u64>();
+        *rule_cost += traces.iter().map(|trace| trace.cost).sum::<u64>();
         let misses = view.into_misses();
         if !misses.is_empty() && self.may_retry {
-            let rules = traces.drain(kept..).map(|trace| trace.rule).collect();
-            missed.push(Missed { place, rules, misses });
+            missed.push(Missed { place, rules: traces.iter().map(|trace| trace.rule).collect(), misses });
+        } else {
+            traces.iter().for_each(|trace| packer.push(trace));
         }
+        traces.clear();
     }
 }
