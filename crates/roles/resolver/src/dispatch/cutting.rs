@@ -55,12 +55,13 @@ impl Dispatcher {
                 }
                 return wake;
             };
-            let due = *self.open.deferred_since.get_or_insert(now) + self.lead.deferral();
-            let due = if self.lead.is_held() { due } else { self.put_off(due) }.min(gap_due);
+            let due = *self.open.deferred_since.get_or_insert(now) + self.lead.claim_timeout(now);
+            let due = if self.lead.is_held() { due } else { self.put_off(due, now) }.min(gap_due);
             if now < due {
                 return wake.min(due);
             }
-            self.sender.counters.leads_taken += u64::from(self.lead.on_send(*range.end(), now));
+            self.sender.counters.leads_taken +=
+                u64::from(self.lead.on_send(*range.start(), *range.end(), now));
             let mut flight = self.sender.launch(std::mem::take(&mut self.open), self.lead.is_held(), now);
             self.sender.send(&mut flight, &executors, pipeline, now);
             wake = wake.min(flight.deadline);

@@ -247,9 +247,9 @@ impl Dispatcher {
     ///
     /// With no executor idle it would only take other work's place. And while the other resolver's claims keep coming,
     /// it will see to its own chunks.
-    fn put_off(&self, due: Time) -> Time {
+    fn put_off(&self, due: Time, now: Time) -> Time {
         let latest = due + PATIENCE;
-        if self.is_pool_busy() { latest } else { self.lead.is_left_until().clamp(due, latest) }
+        if self.is_pool_busy() { latest } else { self.lead.is_left_until(now).clamp(due, latest) }
     }
 
     fn is_pool_busy(&self) -> bool {
@@ -266,7 +266,7 @@ impl Dispatcher {
             let has_room = !self.is_pool_busy()
                 || self.open.seqs.is_empty() && self.sender.pool.usable() >= URGENT_HEDGE_POOL_MIN;
             let is_urgent = flight.header.resolver == self.id && has_room;
-            let due = if is_urgent { flight.deadline } else { self.put_off(flight.deadline) };
+            let due = if is_urgent { flight.deadline } else { self.put_off(flight.deadline, now) };
             // No second executor is known to have it, so it waits no longer than a gap between two chunks would.
             let lacks_second = flight.unconfirmed.is_some() && flight.attempts.is_empty();
             let due = if lacks_second { due.min(flight.known_since + PATIENCE) } else { due };
@@ -307,6 +307,9 @@ impl Dispatcher {
     /// Notes that an executor has taken a chunk from another resolver.
     pub fn on_claim(&mut self, executor: NodeId, header: ChunkHeader, executed: Seq, now: Time) {
         self.sender.pool.hear(executor, now);
+        if header.resolver != self.id {
+            self.lead.count_doubled(&header, now);
+        }
         let needed = header.first.max(Seq(executed.max(self.released).0 + 1))..=header.last;
         // A resolver that is this far behind is at work on other chunks, and must not wait for the one that leads.
         let is_out_of_reach = header.first.0 > executed.0 + 2 * cutting::LOOKAHEAD_MAX;
@@ -422,6 +425,6 @@ fn a_resolver_that_is_far_behind_does_not_wait_for_the_one_that_leads() {
     for (executed, waits) in [(2_999_000, true), (0, false)] {
         let mut dispatcher = Dispatcher::new(id, &Topology::default(), Settings::default());
         dispatcher.on_claim(NodeId { role: Role::Executor, index: 0 }, header, Seq(executed), now);
-        assert_eq!(dispatcher.put_off(now) > now && dispatcher.flights.len() == 1, waits);
+        assert_eq!(dispatcher.put_off(now, now) > now && dispatcher.flights.len() == 1, waits);
     }
 }
