@@ -84,7 +84,11 @@ impl Dispatcher {
         let steps = u64::from(self.sender.pool.room().max(2)) - 1 - usable / 2;
         let step = u64::from(self.sender.pool.booked()).saturating_sub(usable / 2).min(steps);
         let is_alone = self.lead.is_settled(now) || self.gap_due(Seq(self.cursor.0 + 1)) <= now;
-        if is_alone { least + most.saturating_sub(least) * step / steps } else { least }
+        self.sender.pool.scaled(if is_alone {
+            least + most.saturating_sub(least) * step / steps
+        } else {
+            least
+        })
     }
 
     /// Adds to the open chunk, and says whether it can take no more.

@@ -22,6 +22,8 @@ const CHUNKS_PER_EXECUTOR: u32 = 2;
 const WIDE_THREADS_MIN: u8 = 4;
 /// Instructions a microsecond, until measured.
 const FIRST_SPEED: f64 = 3000.0;
+/// The sizes of chunks are set for executors up to this speed, at which the largest takes about as long as its round trip.
+const NOMINAL_SPEED: f64 = 20_000.0;
 /// Two round trips, for a chunk and its fetch, until measured.
 const FIRST_LATENESS: Duration = Duration::from_millis(4);
 /// How much later than usual a chunk may be before it is sent to another executor.
@@ -74,6 +76,11 @@ struct Member {
 impl Member {
     fn room(&self) -> u32 {
         CHUNKS_PER_EXECUTOR * if self.status.threads >= WIDE_THREADS_MIN { 2 } else { 1 }
+    }
+
+    /// A speed is measured on chunks that are past, so this is bounded: the next may cost all that its instructions say.
+    fn scale(&self) -> f64 {
+        (self.speed.get().unwrap_or(FIRST_SPEED) / NOMINAL_SPEED).min(self.status.threads.into()).max(1.0)
     }
 
     fn lateness(&self) -> Duration {
@@ -205,6 +212,13 @@ impl ExecutorPool {
     /// How many chunks those may have at once, besides hedges.
     pub(super) fn room(&self) -> u32 {
         self.copies.iter().flatten().map(|id| self.members[id].room()).sum()
+    }
+
+    /// A chunk's size, raised as far as those have all shown that they are quicker than it was set for. Otherwise the work in
+    /// flight would last them less than a round trip, and they would idle however much waits.
+    pub(super) fn scaled(&self, cost: u64) -> u64 {
+        let least = self.copies.iter().flatten().map(|id| self.members[id].scale()).reduce(f64::min);
+        (cost as f64 * least.unwrap_or(1.0)) as u64
     }
 
     /// How many chunks the executors have, from either resolver.

@@ -162,7 +162,7 @@ impl Sender {
     /// Books the work that another resolver has given an executor. That resolver has `deferral` to hedge it first.
     pub fn watch(&mut self, flight: &mut Flight, executor: NodeId, deferral: Duration, now: Time) {
         // The cost was passed on by an executor, and must not be able to put off the hedge for ever.
-        let cost = flight.header.cost.min(self.settings.chunk_cost_max * 2);
+        let cost = flight.header.cost.min(self.pool.scaled(self.settings.chunk_cost_max * 2));
         if flight.traces.is_none()
             && !flight.involves(executor)
             && let Some((attempt, usual)) = self.pool.book(executor, cost, false, now)

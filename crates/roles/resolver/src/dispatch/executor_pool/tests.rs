@@ -137,3 +137,18 @@ fn an_executor_of_many_threads_takes_twice_as_many_chunks() {
     }
     assert_eq!((taken, pool.room()), ([2, 4], 6));
 }
+
+#[test]
+fn chunks_grow_with_the_speed_that_all_executors_have_shown_but_only_as_far_as_they_have_threads() {
+    let scale_with = |threads, works_us: [u64; 2]| {
+        let mut pool = pool(Site(0));
+        let status = ExecutorStatus { shard: Shard::WHOLE, head: Some(Seq(0)), is_stalled: false, threads };
+        for (index, work_us) in (0..).zip(works_us) {
+            pool.on_status(executor(index), status, Time::ZERO);
+            count_overdue(&mut pool, executor(index), Duration::from_micros(work_us), Duration::ZERO);
+        }
+        (pool.scaled(COST) + COST / 2) / COST
+    };
+    assert_eq!([scale_with(8, [500, 300]), scale_with(8, [10, 10])], [3, 8]);
+    assert_eq!([scale_with(8, [10, 5_000]), scale_with(1, [10, 10])], [1, 1]);
+}
