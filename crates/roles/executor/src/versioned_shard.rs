@@ -4,8 +4,11 @@
 //! *folded* into the *base*, which stops at every seal to be hashed in the background. So hashing sees a still picture,
 //! while reads find later balances among the [versions](Versions).
 //!
+//! Most shards are never read. Such a one keeps its balances [`deferred`] until the seal, and so folds them in half the time.
+//!
 //! Decoding and folding are [`jobs`] for the helpers. With no helper they go in small slices, between which rules run.
 
+mod deferred;
 mod jobs;
 mod versions;
 
@@ -25,7 +28,8 @@ use keelhaul_state::{Catalog, Commitment, PartitionPath, State};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use self::{
-    jobs::{Decoded, Part},
+    deferred::Deferred,
+    jobs::{Decoded, Folder, Part},
     versions::Versions,
 };
 use crate::pass::Helpers;
@@ -40,8 +44,10 @@ const DECODED_PARTS: usize = 4;
 const HELPER_SLICES: usize = 32;
 /// How soon the end of such a job is noticed.
 const JOB_POLL_PERIOD: Duration = Duration::from_millis(1);
-/// Chunks bring their reads along, so few shards are ever read. Versions are kept only for so many writes after a read.
+/// Chunks bring their reads along, so few shards are ever read. One counts as read for so many writes after a read.
 const VERSIONED_WRITES: usize = 2_000_000;
+/// So many deferred balances, which take 32 MB, are set though no seal has come.
+const DEFERRED_MAX: usize = 2_000_000;
 /// How soon the end of a hash is noticed while other batches wait. A small one takes far less than a task's usual poll.
 const BEHIND_POLL_PERIOD: Duration = Duration::from_millis(1);
 
@@ -55,7 +61,7 @@ struct Waiting {
 
 /// A job that folds.
 struct Fold {
-    commitment: Ticket<Commitment>,
+    folder: Ticket<Folder>,
     /// How many deltas it finishes.
     deltas: usize,
 }
@@ -65,14 +71,16 @@ pub(crate) struct VersionedShard {
     /// The hasher shares it while it works, and nothing is folded meanwhile.
     base: Arc<RwLock<State>>,
     /// The hasher takes it, as does a fold, and gives it back.
-    commitment: Option<Commitment>,
-    hasher: Task<Commitment>,
+    folder: Option<Folder>,
+    hasher: Task<Folder>,
+    /// Whether any balances are deferred, or may be by the fold under way.
+    is_deferring: bool,
     pub helpers: Arc<Helpers>,
     decoding: Option<Ticket<Vec<Decoded>>>,
     folding: Option<Fold>,
     /// When those two were last looked at.
     polled_at: Time,
-    /// The base includes this transaction.
+    /// The base includes this transaction, but for what is deferred.
     folded: Seq,
     /// The last seal of a batch that the base has reached.
     seal: Position,
@@ -116,8 +124,9 @@ impl VersionedShard {
             shard,
             catalog: Arc::new(state.catalog().clone().into()),
             base: Arc::new(state.into()),
-            commitment: Some(Commitment::new(shard)),
+            folder: Some(Folder { commitment: Commitment::new(shard), deferred: Deferred::new(shard) }),
             hasher,
+            is_deferring: false,
             helpers: Arc::default(),
             decoding: None,
             folding: None,
@@ -132,7 +141,7 @@ impl VersionedShard {
             unnoted: VecDeque::new(),
             backlog: 0,
             versions: Versions::default(),
-            versions_wanted: VERSIONED_WRITES.into(),
+            versions_wanted: 0.into(),
         }
     }
 
@@ -218,9 +227,10 @@ impl VersionedShard {
         self.catalog.clone()
     }
 
-    /// The base, if it includes this transaction. It may stand in the middle of a later one.
+    /// The base, if it includes this transaction. It may stand in the middle of a later one. Asking has what is deferred set.
     pub fn base_after(&self, seq: Seq) -> Option<RwLockReadGuard<'_, State>> {
-        (self.folded >= seq).then(|| self.base.read())
+        self.versions_wanted.set(VERSIONED_WRITES);
+        (self.folded >= seq && !self.is_deferring).then(|| self.base.read())
     }
 
     /// Whether so little waits to be folded that its turns are short.
@@ -253,8 +263,9 @@ impl VersionedShard {
 
     fn next_work_on_base(&self) -> Option<Time> {
         match self.phase {
-            Phase::Hashing { due } => Some(due),
             _ if self.folding.is_some() => Some(self.polled_at + JOB_POLL_PERIOD),
+            Phase::Hashing { due } => Some(due),
+            _ if self.must_set_deferred() => Some(Time::ZERO),
             _ if self.backlog > BACKLOG_STEP && !self.noted.is_empty() => Some(Time::ZERO),
             _ => self.noted.front().map(|delta| delta.came_at),
         }
@@ -269,27 +280,27 @@ impl VersionedShard {
                 return None;
             }
         }
-        if !matches!(self.phase, Phase::Hashing { .. }) {
+        if !matches!(self.phase, Phase::Hashing { .. }) || self.is_deferring {
             self.fold();
             return None;
         }
-        if let Some(mut commitment) = self.commitment.take() {
+        if let Some(mut folder) = self.folder.take() {
             let (base, is_late) = (self.base.clone(), self.hasher.is_late() || self.is_behind());
             self.hasher.start(async move {
                 if is_late {
-                    commitment.update(&base.read())
+                    folder.commitment.update(&base.read())
                 } else {
-                    commitment.update_gently(&base.read())
+                    folder.commitment.update_gently(&base.read())
                 }
-                commitment
+                folder
             });
         }
-        self.commitment = self.hasher.poll(now);
+        self.folder = self.hasher.poll(now);
         let is_behind = self.is_behind();
         self.hasher.set_late(is_behind || self.is_full());
         let due = if is_behind { now + BEHIND_POLL_PERIOD } else { self.hasher.due(now) };
         self.phase = if self.hasher.is_busy() { Phase::Hashing { due } } else { Phase::Hashed };
-        let (commitment, Position { batch, hash, .. }) = (self.commitment.as_ref()?, self.seal);
+        let (commitment, Position { batch, hash, .. }) = (&self.folder.as_ref()?.commitment, self.seal);
         let (partitions, catalog) = (commitment.partition_roots(), commitment.catalog_root());
         Some(ShardRoots { batch, log_hash: hash, shard: self.shard, partitions, catalog })
     }
@@ -298,8 +309,30 @@ impl VersionedShard {
         self.received().batch.0 > self.seal.batch.0 + 1
     }
 
+    fn is_read(&self) -> bool {
+        self.versions_wanted.get() > 0
+    }
+
+    fn must_set_deferred(&self) -> bool {
+        let is_wanted = self.is_read() || matches!(self.phase, Phase::Hashing { .. });
+        let most = if is_wanted { 0 } else { DEFERRED_MAX };
+        self.folder.as_ref().is_some_and(|folder| folder.deferred.len() > most)
+    }
+
+    fn begin_job(
+        &mut self,
+        deltas: usize,
+        job: impl FnOnce(Folder, &RwLock<State>) -> Folder + Send + 'static,
+    ) {
+        let (base, folder) = (self.base.clone(), self.folder.take().expect("the hasher is idle"));
+        self.folding = Some(Fold { folder: self.helpers.begin(move || job(folder, &base)), deltas });
+    }
+
     fn fold(&mut self) {
-        if self.folding.is_none() && !self.noted.is_empty() {
+        if self.must_set_deferred() {
+            let slices = self.slices();
+            self.begin_job(0, move |folder, base| folder.catch_up(slices, base));
+        } else if self.folding.is_none() && !self.noted.is_empty() {
             let (slices, mut parts, mut deltas) = (self.slices(), Vec::new(), 0);
             for delta in &mut self.noted {
                 let count = delta.parts.len().min(slices - parts.len());
@@ -313,14 +346,15 @@ impl VersionedShard {
                 return (0..deltas).for_each(|_| self.pass_delta());
             }
             self.backlog -= parts.iter().map(Vec::len).sum::<usize>();
-            let (base, commitment) = (self.base.clone(), self.commitment.take().expect("the hasher is idle"));
-            let commitment = self.helpers.begin(move || jobs::fold(parts, base, commitment));
-            (self.folding, self.phase) = (Some(Fold { commitment, deltas }), Phase::Folding);
+            let defers = !self.is_read();
+            (self.is_deferring, self.phase) = (defers, Phase::Folding);
+            self.begin_job(deltas, move |folder, base| folder.fold(parts, defers, base));
         }
-        if let Some(Fold { commitment, deltas }) = &self.folding
-            && let (Some(commitment), deltas) = (commitment.try_take(), *deltas)
+        if let Some(Fold { folder, deltas }) = &self.folding
+            && let (Some(folder), deltas) = (folder.try_take(), *deltas)
         {
-            (self.commitment, self.folding) = (Some(commitment), None);
+            self.is_deferring = !folder.deferred.is_empty();
+            (self.folder, self.folding) = (Some(folder), None);
             (0..deltas).for_each(|_| self.pass_delta());
         }
     }
@@ -343,12 +377,14 @@ impl VersionedShard {
 
     /// A balance's path as of the last seal, while the base still stands there.
     pub fn prove(&self, account: AccountId, asset: AssetId) -> Option<(BatchNumber, PartitionPath)> {
-        let commitment = self.commitment.as_ref().filter(|_| self.phase == Phase::Hashed)?;
+        let commitment = &self.folder.as_ref().filter(|_| self.phase == Phase::Hashed)?.commitment;
         Some((self.seal.batch, commitment.prove(&self.base.read(), account, asset)))
     }
 
     pub fn check_invariants(&self) {
-        assert_eq!(self.commitment.is_none(), self.hasher.is_busy() || self.folding.is_some());
+        assert_eq!(self.folder.is_none(), self.hasher.is_busy() || self.folding.is_some());
+        assert!(self.folder.as_ref().is_none_or(|it| it.deferred.is_empty() != self.is_deferring));
+        assert!(!self.is_deferring || !(self.hasher.is_busy() || self.phase == Phase::Hashed));
         assert!(!self.hasher.is_busy() || matches!(self.phase, Phase::Hashing { .. }));
         assert!(self.loaded_at.index <= self.seal.index && self.seal.index <= self.head.index);
         let waiting = self.noted.iter().chain(&self.unnoted);

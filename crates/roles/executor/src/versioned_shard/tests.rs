@@ -1,4 +1,7 @@
+use std::hash::BuildHasher;
+
 use keelhaul_clearing::{Account, Amount};
+use rustc_hash::FxBuildHasher;
 
 use super::*;
 
@@ -19,6 +22,7 @@ fn just_loaded() -> VersionedShard {
 fn shard_after(deltas: &[Delta]) -> VersionedShard {
     let mut versions = just_loaded();
     while versions.work(Time::ZERO).is_none() {}
+    versions.reader(Seq(0))(KEY);
     deltas.iter().for_each(|delta| versions.push(delta, Time::ZERO));
     versions.note();
     versions
@@ -144,4 +148,56 @@ fn a_shard_that_nobody_reads_keeps_no_versions_until_somebody_does() {
         shard.reader(Seq(9))(KEY).unwrap().1.0
     };
     assert_eq!([1, 2].map(&mut read_after), [0, 2]);
+}
+
+/// Accounts are opened, set and credited at random, in this shard and the other.
+#[test]
+fn deferring_gives_the_roots_and_the_base_of_one_write_after_another_whenever_it_is_read() {
+    let shard = Shard { index: 1, count: 2 };
+    for (seed, cores) in (1..=24).zip([1, 1, 3].into_iter().cycle()) {
+        let mut draws = 0_u64;
+        let mut below = |end: u32| {
+            draws += 1;
+            (FxBuildHasher.hash_one((seed, draws * draws, draws)) % u64::from(end)) as u32
+        };
+        let mut plain = State::genesis(shard);
+        let mut held = VersionedShard::new(plain.clone(), Position::default(), BatchNumber(1), true);
+        held.helpers = Helpers::for_cores(cores.try_into().unwrap()).unwrap().into();
+        let (mut open, mut expected, mut roots, mut has_deferred) = (1, Vec::new(), Vec::new(), false);
+        for number in 1..=60 {
+            let mut writes = Vec::new();
+            for _ in 0..below(2_000) {
+                let (first, asset, amount) = (below(open), AssetId(below(3)), Amount(below(4).into()));
+                writes.push(match below(200) {
+                    0 => {
+                        open += 40;
+                        Write::Accounts { first: AccountId(open - 40), count: 40, record: Account::default() }
+                    }
+                    1 if seed % 2 == 0 => {
+                        let count = 1 + below(open - first);
+                        Write::Credit { first: AccountId(first), count, asset, amount: Amount(5) }
+                    }
+                    _ => Write::Balance { account: AccountId(first), asset, amount },
+                });
+            }
+            writes.iter().for_each(|write| plain.apply(write));
+            if number % 8 == 0 {
+                let mut commitment = Commitment::new(shard);
+                commitment.update(&plain);
+                expected.push(commitment.partition_roots());
+            }
+            held.push(&Delta { writes: writes.iter().collect(), ..delta(number, number / 8, 0) }, Time::ZERO);
+            for _ in 0..below(8) {
+                roots.extend(held.work(Time::ZERO).map(|it| it.partitions));
+                held.check_invariants();
+                has_deferred |= held.is_deferring;
+                held.versions_wanted.set(usize::from(below(12) == 0));
+            }
+        }
+        while held.next_work().is_some() || held.base_after(Seq(60)).is_none() {
+            roots.extend(held.work(Time::ZERO).map(|it| it.partitions));
+        }
+        assert!(has_deferred && roots == expected, "seed {seed}");
+        assert!(held.base.read().balances().eq(plain.balances()), "seed {seed}");
+    }
 }
