@@ -63,6 +63,8 @@ pub(super) struct Broker<Ticket> {
     pub queued: Size,
     pub sent: Size,
     pub throttled_until: Time,
+    /// The review after which it last had a vote on the market's mix.
+    pub voted_after: Time,
     /// For each stream whose waiting requests were last refused, the number after them.
     pub gaps: BTreeMap<StreamId, u64>,
     pub call_times: CallTimes,

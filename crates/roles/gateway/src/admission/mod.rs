@@ -15,6 +15,7 @@ mod broker;
 mod clerks;
 mod meter;
 mod metrics;
+mod mix;
 mod overload;
 mod price;
 mod queue;
@@ -44,6 +45,7 @@ use self::{
     broker::Brokers,
     meter::Meter,
     metrics::Metrics,
+    mix::Mix,
     price::{AssetRules, CallTimes, Size},
     queue::{Class, FairQueue},
     shares::Shares,
@@ -96,6 +98,9 @@ pub(crate) struct Admission<Ticket> {
     call_times: CallTimes,
     /// The movements and the calls that were answered in the calm that the window remembers.
     usual: [Meter; 2],
+    mix: Mix,
+    /// Whether the latest result was one of that calm.
+    is_calm: bool,
     shortfall: Shortfall,
     /// How long the latest commit took.
     commit_time: Duration,
@@ -131,6 +136,8 @@ impl<Ticket> Admission<Ticket> {
             refused: VecDeque::new(),
             call_times: CallTimes::new(topology.of(Role::Executor).count()),
             usual: Default::default(),
+            mix: Mix::default(),
+            is_calm: false,
             shortfall: Shortfall::new(topology.of(Role::Gateway).count()),
             commit_time: Duration::ZERO,
             is_overload_suspected: false,
@@ -157,6 +164,9 @@ impl<Ticket> Admission<Ticket> {
             Ok(reservation) => reservation,
             Err(failure) => return Some(Err(self.refusal(job, failure))),
         };
+        if std::mem::replace(&mut self.brokers[id].voted_after, self.reviewed_at) != self.reviewed_at {
+            self.mix.add(reservation.size, self.is_calm);
+        }
         let queue = &self.brokers[id].queue;
         let is_next = if reservation.is_urgent {
             job.stream().is_none() || !queue.iter().any(|(other, _)| job.shares_stream_with(other))
@@ -264,9 +274,9 @@ impl<Ticket> Admission<Ticket> {
         let work = price::fixed(size) + held_up;
         let sample = Sample { price, work, answered, wait, is_queueing };
         let silence = self.window.silence(now);
-        let is_calm = self.window.on_result(sample, now);
-        self.shortfall.on_result(price, transactions.len(), silence, is_calm);
-        if is_calm {
+        self.is_calm = self.window.on_result(sample, now);
+        self.shortfall.on_result(price, transactions.len(), silence, self.is_calm);
+        if self.is_calm {
             self.usual[0].add(id, size.movements.into());
             self.usual[1].add(id, size.calls.into());
         }
@@ -295,6 +305,7 @@ impl<Ticket> Admission<Ticket> {
         self.metrics.review(elapsed);
         let kept = self.window.fade_calm();
         self.usual.iter_mut().for_each(|meter| meter.fade(kept));
+        self.mix.review(kept, self.is_calm);
     }
 
     /// Asserts that the totals are those of the brokers' queues, and of the jobs that are `in_flight`.

@@ -2,7 +2,9 @@
 //!
 //! Both leave the cluster far behind. But in overload somebody sends more than it did while the venue was calm, and in a
 //! slow spell nobody does. What is usual is counted in movements and calls, since a slow spell raises the prices too.
-//! Brokers who open or move in a slow spell do send more, so the cluster's `shortfall` is allowed for as well.
+//! Brokers who open or move in a slow spell do send more, so the cluster's `shortfall` is allowed for as well. So is a
+//! change in the whole market's `mix`, which gives every broker more calls for the same movements, for as long as the
+//! backlog can still be answered in time.
 
 use std::time::Duration;
 
@@ -17,6 +19,8 @@ use super::{Admission, QUEUE_TIMEOUT, THROTTLE_TIME, queue::Class, window::scale
 
 /// A pause of a machine raises some prices for a moment, so the signs of overload must last this long.
 const CONFIRMATION: Duration = Duration::from_millis(25);
+/// Even a cluster that is only slow refuses within a second, not counting its stalls.
+const ORDINARY_WAIT_MAX: Duration = Duration::from_millis(990);
 
 impl<Ticket> Admission<Ticket> {
     /// Refuses the requests that can wait no longer. Unless it does, it looks only at the oldest of each class.
@@ -25,8 +29,7 @@ impl<Ticket> Admission<Ticket> {
             self.throttle(id, now);
             self.shedding_until = now + 2 * THROTTLE_TIME;
         }
-        // Even a cluster that is only slow refuses within a second, not counting its stalls.
-        let ordinary = QUEUE_TIMEOUT.min(Duration::from_millis(990) + self.window.stall(now));
+        let ordinary = QUEUE_TIMEOUT.min(ORDINARY_WAIT_MAX + self.window.stall(now));
         let patiences = [
             (Class::Throttled, QUEUE_DEADLINE / 4),
             (Class::Ordinary, ordinary),
@@ -75,6 +78,9 @@ impl<Ticket> Admission<Ticket> {
         };
         let limit = limit + self.shortfall.after(window.silence(now));
         let backlog = self.queue.backlog;
+        if backlog > window.capacity_in(ORDINARY_WAIT_MAX) {
+            self.mix.forget();
+        }
         self.is_overload_suspected = backlog > limit.max(usual_in_age(self.queue.usual) + spare);
         if !self.is_overload_suspected {
             self.bearable_at = if oldest < now { now } else { self.bearable_at };

@@ -67,8 +67,9 @@ impl<Ticket> Admission<Ticket> {
         let mut held = broker.sent;
         held += broker.queued;
         held -= next.size;
-        let each_second = |meter: &super::Meter| (meter.get(id) * USUAL_SLACK / window.calm_seconds()) as u32;
-        let [movements, calls] = self.usual.each_ref().map(each_second);
+        let [movements, calls] = self.usual.each_ref().map(|meter| meter.get(id));
+        let each_second = |count: f64| (count * USUAL_SLACK / window.calm_seconds()) as u32;
+        let [movements, calls] = [movements, calls + movements * self.mix.shift()].map(each_second);
         let usual =
             price(Size { movements, calls, ..Size::default() }).min(window.capacity_in(USUAL_TIME_MAX));
         let (since, backlog) = (job.received_at(), price(held));

@@ -16,6 +16,7 @@ mod shares;
 mod slow_spells;
 mod stalls;
 mod streams;
+mod surges;
 
 use std::{cell::RefCell, collections::BTreeSet, rc::Rc, time::Duration};
 
