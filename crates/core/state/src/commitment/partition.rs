@@ -12,7 +12,10 @@ use super::{
     rows::RowTrees,
     stale::Stale,
 };
-use crate::{Holder, State, memory::Tree};
+use crate::{
+    Holder, State,
+    memory::{Tree, with_lists},
+};
 
 /// Groups that are hashed up to the root in one go. All that they touch stays in the second cache.
 const SLICE_GROUPS: usize = 512;
@@ -144,9 +147,11 @@ impl PartitionTree {
 fn fetch<'a>(state: &'a State, partition: u16, groups: &[u32]) -> Vec<(AccountId, Holder<'a>)> {
     let first_of = |group| quad::account_at(partition, group * 4);
     // The members of a group lie side by side, so the way to one is the way to all.
-    for (slot, ()) in state.slots(groups.iter().map(|&group| (first_of(group), ()))) {
-        crate::prefetch(std::ptr::from_ref(slot).wrapping_add(3));
-    }
+    with_lists(|lists| {
+        for (slot, ()) in state.slots(groups.iter().map(|&group| (first_of(group), ())), lists) {
+            crate::prefetch(std::ptr::from_ref(slot).wrapping_add(3));
+        }
+    });
     let mut accounts = Vec::with_capacity(4 * groups.len());
     for &group in groups {
         for account in first_of(group).range(4) {
