@@ -62,7 +62,7 @@ impl State {
         with_lists(|lists| _ = Batch::of_writes(self, writes, lists).load());
     }
 
-    /// Sets balances of this shard, in order. It is quicker than [`Self::apply_all`], and has no tables to warm up.
+    /// Sets balances of this shard, in order. It has no tables to warm up.
     pub fn set_balances(&mut self, balances: &[(AccountId, AssetId, Amount)]) {
         for batch in balances.chunks(4 * PREFETCH_BATCH) {
             with_lists(|lists| self.set_batch(batch, lists));
