@@ -7,7 +7,7 @@ use keelhaul_store::VenueStore;
 
 use super::{Manifest, Span};
 use crate::{
-    parquet_file::{Column, FileReader, FileWriter, Key, ParquetFiles, Rows},
+    parquet_file::{Column, FileReader, FileWriter, Key, Lifetime, ParquetFiles, Rows},
     settings::Sizes,
 };
 
@@ -54,6 +54,11 @@ pub(crate) fn encode_table<T: Table<WIDTH>, const WIDTH: usize>(
     EncodedTable { number: T::NUMBER, first_keys: writer.finish(), parts: writer.unstored }
 }
 
+/// The two lowest levels hold at most the last 70,000,000 transactions, or those of the last hour.
+fn lifetime_at(level: u8) -> Lifetime {
+    if level < 2 { Lifetime::Short } else { Lifetime::Long }
+}
+
 pub(crate) struct SortedWriter<T, const WIDTH: usize> {
     store: VenueStore,
     span: Span,
@@ -76,7 +81,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
             span,
             level,
             table: PhantomData,
-            file: FileWriter::new(T::COLUMNS),
+            file: FileWriter::new(T::COLUMNS, lifetime_at(level)),
 
             rows_max: 0,
             last_key: None,
@@ -123,7 +128,7 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
     }
 
     fn end_part(&mut self) {
-        let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS));
+        let file = std::mem::replace(&mut self.file, FileWriter::new(T::COLUMNS, lifetime_at(self.level)));
         let key = self.span.part_key(T::NUMBER, self.parts.len() - 1);
         self.unstored.push(file.finish(&self.store, key, self.span.last));
     }

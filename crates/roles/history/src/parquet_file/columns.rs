@@ -1,7 +1,8 @@
 //! Encoding one column of a row group as Parquet's pages.
 //!
 //! Integers that repeat become places in a dictionary, and the others differences. Both are packed into bits, which leaves
-//! Zstandard a fifth of the bytes, or nothing to find. journal/cheaper-history.md has the sizes and the times.
+//! Zstandard a fifth of the bytes, or nothing to find. A file that will soon be replaced tries fewer dictionaries, and
+//! leaves the places uncompressed. journal/cheaper-history.md and journal/less-for-the-archives.md have the sizes and the times.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -22,7 +23,7 @@ use parquet::{
 };
 
 use super::{
-    Column, Kind, NULL,
+    Column, Kind, Lifetime, NULL,
     packing::{pack_differences, pack_runs, width_of},
 };
 
@@ -96,6 +97,7 @@ impl Values {
 
 /// Keeps its buffers from one column to the next.
 pub(super) struct ColumnEncoder {
+    lifetime: Lifetime,
     compressor: zstd::bulk::Compressor<'static>,
     is_present: Vec<bool>,
     /// A hash table of places in `distinct`, each plus 1.
@@ -107,10 +109,11 @@ pub(super) struct ColumnEncoder {
 }
 
 impl ColumnEncoder {
-    pub fn new() -> Self {
+    pub fn new(lifetime: Lifetime) -> Self {
         let (is_present, slots, distinct, places) = Default::default();
         let compressor = zstd::bulk::Compressor::new(1).expect("the level is valid");
         Self {
+            lifetime,
             compressor,
             is_present,
             slots,
@@ -138,7 +141,8 @@ impl ColumnEncoder {
         }
         let distinct_max = match column.kind {
             Kind::Date => numbers.len(),
-            Kind::Repeating | Kind::Scattered => numbers.len() / 2,
+            Kind::Repeating => numbers.len() / 2,
+            Kind::Scattered if self.lifetime == Lifetime::Long => numbers.len() / 2,
             _ => 0,
         };
         if self.find_places(numbers, distinct_max) {
@@ -219,7 +223,8 @@ impl ColumnEncoder {
             let page = Page::DictionaryPage { buf, num_values, encoding: Encoding::PLAIN, is_sorted: false };
             uncompressed_bytes += pages.write_page(CompressedPage::new(page, plain.len()))?.uncompressed_size;
         }
-        let (page_bytes, is_compressed) = (page.len(), encoding != Encoding::DELTA_BINARY_PACKED);
+        let (page_bytes, is_compressed) =
+            (page.len(), encoding != Encoding::DELTA_BINARY_PACKED && self.lifetime == Lifetime::Long);
         if is_compressed {
             let compressed = self.compressor.compress(&page[level_bytes..])?;
             page.splice(level_bytes.., compressed);

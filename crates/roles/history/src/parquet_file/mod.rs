@@ -75,6 +75,13 @@ impl Kind {
     }
 }
 
+/// For how long a file is kept, which decides whether making it small is worth the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lifetime {
+    Short,
+    Long,
+}
+
 /// A column's description.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Column {

@@ -13,8 +13,8 @@ use parquet::{
 };
 
 use super::{
-    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, FILTERS_KEY, Group, Key, Kind, PROOF_DIGITS, PROOF_KEY,
-    PROOF_PREFIX, Rows,
+    ANNEXES_KEY, Column, DIRECTORY_KEY, Directory, FILTERS_KEY, Group, Key, Kind, Lifetime, PROOF_DIGITS,
+    PROOF_KEY, PROOF_PREFIX, Rows,
     columns::{ColumnEncoder, Texts},
     encode,
     filter::Filter,
@@ -55,7 +55,7 @@ pub(super) fn schema(columns: &[Column]) -> TypePtr {
 }
 
 impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
-    pub fn new(columns: &'static [Column]) -> Self {
+    pub fn new(columns: &'static [Column], lifetime: Lifetime) -> Self {
         assert_eq!(columns.len(), NUMBERS + TEXTS, "the rows are of this table");
         let properties = WriterProperties::builder().set_offset_index_disabled(true).build();
         let writer = SerializedFileWriter::new(Vec::new(), schema(columns), Arc::new(properties));
@@ -65,7 +65,7 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
             groups: Vec::new(),
             rows: Rows::default(),
             texts: std::array::from_fn(|_| Texts::default()),
-            encoder: ColumnEncoder::new(),
+            encoder: ColumnEncoder::new(lifetime),
             has_filters: false,
             filters: Vec::new(),
             annexes: Vec::new(),
@@ -157,6 +157,11 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
 
 #[test]
 fn the_library_reads_back_columns_of_every_kind_length_width_and_share_of_nulls() {
+    [Lifetime::Short, Lifetime::Long].into_iter().for_each(read_back_random_columns);
+}
+
+#[cfg(test)]
+fn read_back_random_columns(lifetime: Lifetime) {
     use keelhaul_store::{MemoryStore, Store};
     use rand::prelude::*;
 
@@ -172,7 +177,7 @@ fn the_library_reads_back_columns_of_every_kind_length_width_and_share_of_nulls(
         Column::nullable("text", Kind::Text),
     ];
     let (store, mut random) = (VenueStore::simulated(&MemoryStore::default()), StdRng::seed_from_u64(1));
-    let (mut writer, mut groups) = (FileWriter::<5, 2>::new(COLUMNS), Vec::new());
+    let (mut writer, mut groups) = (FileWriter::<5, 2>::new(COLUMNS, lifetime), Vec::new());
     for length in (1..=300).chain([1_023, 1_024, 1_025, 9_000]) {
         let (shift, present) =
             (random.random_range(0..64), *[0.0, 0.02, 0.5, 0.99, 1.0].choose(&mut random).unwrap());

@@ -10,7 +10,7 @@ use keelhaul_store::{VenueStore, if_intact};
 use super::file_key;
 use crate::{
     index::Span,
-    parquet_file::{Column, FileWriter, Kind, NULL, ParquetFiles},
+    parquet_file::{Column, FileWriter, Kind, Lifetime, NULL, ParquetFiles},
 };
 
 const COLUMNS: &[Column] = &[
@@ -47,7 +47,7 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new() -> Self {
-        Self { file: FileWriter::new(COLUMNS), last: (Seq(0), 0) }
+        Self { file: FileWriter::new(COLUMNS, Lifetime::Long), last: (Seq(0), 0) }
     }
 
     pub fn push(&mut self, entry: &Entry, leg: &SettledLeg) {

@@ -23,7 +23,7 @@ use keelhaul_store::VenueStore;
 use super::{file_key, findings::Findings};
 use crate::{
     index::Span,
-    parquet_file::{Column, FileReader, FileWriter, Kind, NULL, ParquetFiles, Rows, damaged},
+    parquet_file::{Column, FileReader, FileWriter, Kind, Lifetime, NULL, ParquetFiles, Rows, damaged},
     settings::Sizes,
     tail::Tail,
 };
@@ -85,7 +85,7 @@ impl Writer {
     pub fn new(store: &VenueStore) -> Self {
         let group_rows = Sizes::of(store).group_transactions;
         Self {
-            file: FileWriter::new(COLUMNS),
+            file: FileWriter::new(COLUMNS, Lifetime::Long),
             group_rows,
             streams: HashMap::new(),
             id: None,
