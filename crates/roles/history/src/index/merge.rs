@@ -3,7 +3,13 @@
 //! Which runs are merged follows from the catalog alone, and their rows decide every part. So two nodes that merge
 //! at once write the same objects, and one that crashes leaves only parts that the next attempt would write too.
 
-use std::{cmp::Reverse, collections::BinaryHeap, io, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use keelhaul_disk::pause;
 use keelhaul_protocol::history::moment::PositionKey;
@@ -19,7 +25,7 @@ use super::{
     note_readers::NoteReaders,
     notes::LineNotes,
     references::References,
-    sorted::{Scan, SortedWriter, Table, key_of},
+    sorted::{Scan, SortedWriter, Table},
     totals::Totals,
 };
 use crate::{
@@ -28,8 +34,6 @@ use crate::{
     settings::Sizes,
     tables::search,
 };
-
-const KEY_MIN: Key = (i64::MIN, i64::MIN);
 
 pub(crate) fn span_of(runs: &[Arc<Manifest>]) -> Span {
     Span { first: runs[0].span.first, last: runs[runs.len() - 1].span.last }
@@ -115,6 +119,26 @@ async fn write_totals(files: &ParquetFiles, run: &Manifest) -> io::Result<Vec<Ke
     store_parts(files, output.unstored).map(|()| parts)
 }
 
+/// One run's table, its present row group, and the place of its next row in that.
+struct Input<const WIDTH: usize> {
+    scan: Scan<WIDTH>,
+    group: Rows<WIDTH, 0>,
+    place: usize,
+}
+
+impl<const WIDTH: usize> Input<WIDTH> {
+    /// The next row's key as one number, which is compared without a branch.
+    #[inline]
+    fn next_key(&mut self) -> io::Result<Option<i128>> {
+        while self.place == self.group.len() {
+            let Some(next) = self.scan.next_group()? else { return Ok(None) };
+            (self.group, self.place) = (next, 0);
+        }
+        let (first, second) = (self.group.numbers[0][self.place], self.group.numbers[1][self.place]);
+        Ok(Some(i128::from(first) << 64 | i128::from((second ^ i64::MIN).cast_unsigned())))
+    }
+}
+
 /// Stores the parts of one table, and gives the first key of each. Whoever else has written a part wrote the same rows, so
 /// it replaces nothing but damage. A run without the table has its rows in `at_hand`.
 async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
@@ -123,33 +147,31 @@ async fn merge_table<T: Table<WIDTH>, const WIDTH: usize>(
     at_hand: Vec<Rows<WIDTH, 0>>,
 ) -> io::Result<Vec<Key>> {
     let mut output = SortedWriter::<T, WIDTH>::new(&files.store, span_of(runs), runs[0].level + 1);
-    // Each input has its present row group, and the place of its next row in that.
     let mut at_hand = at_hand.into_iter();
-    let open = |run: &Arc<_>| Ok((Scan::of::<T>(files, run)?, at_hand.next().unwrap_or_default(), 0));
+    let open = |run: &Arc<_>| {
+        Ok(Input { scan: Scan::of::<T>(files, run)?, group: at_hand.next().unwrap_or_default(), place: 0 })
+    };
     let mut inputs = runs.iter().map(open).collect::<io::Result<Vec<_>>>()?;
     // The inputs that have rows left, by the key of their next.
-    let first_key =
-        |rows: &Rows<WIDTH, 0>| if rows.len() == 0 { KEY_MIN } else { key_of(&rows.numbers_at(0)) };
-    let mut heads: BinaryHeap<_> =
-        (0..runs.len()).map(|input| Reverse((first_key(&inputs[input].1), input))).collect();
-    while let Some(Reverse((_, input))) = heads.pop() {
-        let (scan, group, place) = &mut inputs[input];
-        let rival = heads.peek().map(|&Reverse(head)| head);
-        let next = loop {
-            if *place == group.len() {
-                let Some(next) = scan.next_group()? else { break None };
-                (*group, *place) = (next, 0);
-            }
-            let row = group.numbers_at(*place);
-            if rival.is_some_and(|rival| rival < (key_of(&row), input)) || !output.unstored.is_empty() {
-                break Some(key_of(&row));
-            }
+    let mut heads = BinaryHeap::new();
+    for (number, input) in inputs.iter_mut().enumerate() {
+        heads.extend(input.next_key()?.map(|key| Reverse((key, number))));
+    }
+    while !heads.is_empty() {
+        while output.unstored.is_empty()
+            && let Some(mut head) = heads.peek_mut()
+        {
+            let input = &mut inputs[head.0.1];
+            let row = input.group.numbers_at(input.place);
             if !T::is_preamble(&row) {
                 output.push(row);
             }
-            *place += 1;
-        };
-        heads.extend(next.map(|key| Reverse((key, input))));
+            input.place += 1;
+            match input.next_key()? {
+                Some(key) => head.0.0 = key,
+                None => drop(PeekMut::pop(head)),
+            }
+        }
         if !output.unstored.is_empty() {
             store_parts(files, std::mem::take(&mut output.unstored))?;
             pause(Duration::ZERO).await;

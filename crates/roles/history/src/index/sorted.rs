@@ -115,6 +115,9 @@ impl<T: Table<WIDTH>, const WIDTH: usize> SortedWriter<T, WIDTH> {
     fn begin_group(&mut self, next: &[i64; WIDTH]) {
         let (sizes, preamble) = (Sizes::of(&self.store), T::preamble(&self.file.rows, next));
         self.file.end_group();
+        if self.file.group_count() == sizes.part_groups / 16 {
+            self.file.reserve_groups(sizes.part_groups * 5 / 4);
+        }
         if self.file.group_count() == sizes.part_groups {
             self.end_part();
         }

@@ -4,7 +4,10 @@
 //! Zstandard a fifth of the bytes, or nothing to find. A file that will soon be replaced tries fewer dictionaries, and
 //! leaves the places uncompressed. journal/cheaper-history.md and journal/less-for-the-archives.md have the sizes and the times.
 
-use std::hash::{BuildHasher, RandomState};
+use std::{
+    hash::{BuildHasher, RandomState},
+    hint::select_unpredictable,
+};
 
 use bytes::Bytes;
 use parquet::{
@@ -39,6 +42,8 @@ pub(super) struct Texts {
     /// Those words, and the place among them of each value.
     words: Vec<Box<[u8]>>,
     places: Vec<u32>,
+    /// Where a word was last found, by its length and its first letter. A search would end unpredictably.
+    guesses: [[u8; 8]; 32],
 }
 
 impl Texts {
@@ -47,8 +52,14 @@ impl Texts {
         self.is_present.push(text.is_some());
         let Some(text) = text else { return };
         if kind == Kind::Word {
-            let known = self.words.iter().position(|word| **word == *text);
-            self.places.push(known.unwrap_or(self.words.len()) as u32);
+            let guess = &mut self.guesses[text.first().map_or(0, |&it| usize::from(it) % 32)][text.len() % 8];
+            let known = match self.words.get(usize::from(*guess)) {
+                Some(word) if **word == *text => Some(usize::from(*guess)),
+                _ => self.words.iter().position(|word| **word == *text),
+            };
+            let place = known.unwrap_or(self.words.len());
+            *guess = place as u8;
+            self.places.push(place as u32);
             if known.is_some() {
                 return;
             }
@@ -170,33 +181,34 @@ impl ColumnEncoder {
         if distinct_max == 0 {
             return false;
         }
-        let Self { slots, distinct, places, multiplier, .. } = self;
         let slot_count = (4 * distinct_max).next_power_of_two();
-        let shift = u64::BITS - slot_count.ilog2();
-        slots.clear();
-        slots.resize(slot_count, 0);
-        distinct.clear();
-        places.resize(numbers.len(), 0);
-        for (row, (place, &number)) in places.iter_mut().zip(numbers).enumerate() {
-            let mixed = number.cast_unsigned().wrapping_mul(*multiplier);
-            let mut slot = ((mixed ^ mixed >> 32).wrapping_mul(*multiplier) >> shift) as usize;
-            *place = loop {
-                match slots[slot].checked_sub(1) {
-                    Some(known) if distinct[known as usize] == number => break known,
-                    Some(_) => slot = (slot + 1) & (slot_count - 1),
-                    None if distinct.len() == distinct_max
-                        || (distinct_max < numbers.len() && row >= TRIAL_ROWS && distinct.len() == row) =>
-                    {
-                        return false;
-                    }
-                    None => {
-                        distinct.push(number);
-                        slots[slot] = distinct.len() as u32;
-                        break slots[slot] - 1;
-                    }
+        self.slots.clear();
+        self.slots.resize(slot_count, 0);
+        self.distinct.resize(distinct_max + 1, 0);
+        self.places.resize(numbers.len(), 0);
+        let (slots, distinct) = (&mut self.slots[..], &mut self.distinct[..]);
+        let (multiplier, shift, mut count) = (self.multiplier, u64::BITS - slot_count.ilog2(), 0);
+        let trial_rows = if distinct_max < numbers.len() { TRIAL_ROWS } else { usize::MAX };
+        for (row, (place, &number)) in self.places.iter_mut().zip(numbers).enumerate() {
+            let mixed = number.cast_unsigned().wrapping_mul(multiplier);
+            let mut slot = ((mixed ^ mixed >> 32).wrapping_mul(multiplier) >> shift) as usize;
+            // Whether a number is new is hard to predict. So it is put where a new one would go, and an empty slot leads there.
+            distinct[count] = number;
+            loop {
+                let is_new = slots[slot] == 0;
+                *place = select_unpredictable(is_new, count as u32, slots[slot].wrapping_sub(1));
+                if distinct[*place as usize] == number {
+                    slots[slot] = *place + 1;
+                    count += usize::from(is_new);
+                    break;
                 }
-            };
+                slot = (slot + 1) & (slot_count - 1);
+            }
+            if count > distinct_max || (row == trial_rows && count > row) {
+                return false;
+            }
         }
+        self.distinct.truncate(count);
         true
     }
 

@@ -116,13 +116,19 @@ impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {
 
     #[inline]
     pub fn push(&mut self, numbers: [i64; NUMBERS], texts: [Option<ByteArray>; TEXTS]) {
-        self.numbers.iter_mut().zip(numbers).for_each(|(column, number)| column.push(number));
+        for (column, &number) in self.numbers.iter_mut().zip(&numbers) {
+            column.push(number);
+        }
         self.texts.iter_mut().zip(texts).for_each(|(column, text)| column.push(text));
     }
 
     #[inline]
     pub fn numbers_at(&self, row: usize) -> [i64; NUMBERS] {
-        std::array::from_fn(|column| self.numbers[column][row])
+        let mut numbers = [0; NUMBERS];
+        for (number, column) in numbers.iter_mut().zip(&self.numbers) {
+            *number = column[row];
+        }
+        numbers
     }
 }
 

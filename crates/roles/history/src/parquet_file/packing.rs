@@ -12,17 +12,19 @@ const RUN_GROUPS_MAX: usize = 15;
 
 type Group = [u64; GROUP];
 
-/// The width is a constant, so that every shift is one too.
+/// The width and each place are constants, so that every shift is one too, and a word is filled in a register.
 fn pack_as<const WIDTH: usize>(values: &Group, out: &mut Vec<u8>) {
-    let mut words = [0_u64; GROUP + 1];
-    for (place, &value) in values.iter().enumerate() {
-        let (word, shift) = (place * WIDTH / 64, place * WIDTH % 64);
-        words[word] |= value << shift;
-        if shift + WIDTH > 64 {
-            words[word + 1] |= value >> (64 - shift);
+    let (mut words, mut word) = ([[0; 8]; GROUP + 1], 0);
+    seq_macro::seq!(PLACE in 0..32 {
+        let (value, shift) = (values[PLACE], const { usize::wrapping_mul(PLACE, WIDTH) % 64 });
+        word |= value << shift;
+        if shift + WIDTH >= 64 {
+            words[const { usize::wrapping_mul(PLACE, WIDTH) / 64 }] = word.to_le_bytes();
+            word = value.unbounded_shr(64 - shift as u32);
         }
-    }
-    out.extend_from_slice(&words.map(u64::to_le_bytes).as_flattened()[..GROUP * WIDTH / 8]);
+    });
+    words[GROUP * WIDTH / 64] = word.to_le_bytes();
+    out.extend_from_slice(&words.as_flattened()[..GROUP * WIDTH / 8]);
 }
 
 fn pack(values: &Group, width: u32, out: &mut Vec<u8>) {
@@ -55,20 +57,26 @@ fn push_signed(number: i64, out: &mut Vec<u8>) {
 pub(super) fn pack_differences(values: &[i64], out: &mut Vec<u8>) {
     [BLOCK, BLOCK_GROUPS, values.len()].into_iter().for_each(|number| push_varint(number as u64, out));
     push_signed(values.first().copied().unwrap_or(0), out);
+    let mut steps = [0; BLOCK];
     for (earlier, later) in values.chunks(BLOCK).zip(values.get(1..).unwrap_or_default().chunks(BLOCK)) {
-        let mut steps = [0; BLOCK];
+        let mut least = i64::MAX;
         for ((step, earlier), later) in steps.iter_mut().zip(earlier).zip(later) {
-            *step = later.wrapping_sub(*earlier);
+            *step = later.wrapping_sub(*earlier).cast_unsigned();
+            least = least.min(step.cast_signed());
         }
-        let least = steps[..later.len()].iter().copied().fold(i64::MAX, i64::min);
-        steps[later.len()..].fill(least);
-        let excesses = steps.map(|step| step.wrapping_sub(least).cast_unsigned());
-        let groups: &[Group] = excesses.as_chunks().0;
-        let widths: [u32; BLOCK_GROUPS] =
-            std::array::from_fn(|group| width_of(groups[group].iter().fold(0, |all, excess| all | excess)));
+        steps[later.len()..].fill(least.cast_unsigned());
         push_signed(least, out);
-        out.extend(widths.map(|width| width as u8));
-        groups.iter().zip(widths).for_each(|(group, width)| pack(group, width, out));
+        let widths_start = out.len();
+        out.extend([0; BLOCK_GROUPS]);
+        for (number, group) in steps.as_chunks_mut::<GROUP>().0.iter_mut().enumerate() {
+            let mut all = 0;
+            for step in &mut *group {
+                *step = step.wrapping_sub(least.cast_unsigned());
+                all |= *step;
+            }
+            out[widths_start + number] = width_of(all) as u8;
+            pack(group, width_of(all), out);
+        }
     }
 }
 

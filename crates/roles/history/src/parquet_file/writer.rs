@@ -85,6 +85,13 @@ impl<const NUMBERS: usize, const TEXTS: usize> FileWriter<NUMBERS, TEXTS> {
         self.groups.len()
     }
 
+    /// Makes room for so many row groups like those so far, since a file that outgrows its memory is copied.
+    pub fn reserve_groups(&mut self, count: usize) {
+        const RESERVED_BYTES_MAX: usize = 32 << 20;
+        let file = self.writer.inner_mut();
+        file.reserve(RESERVED_BYTES_MAX.min(file.len() / self.groups.len().max(1) * count));
+    }
+
     /// Ends the row group, if it has any rows. Their first two columns are their key.
     pub fn end_group(&mut self) {
         let rows = &self.rows;
