@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, io};
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, AssetId, Authority, BrokerId, PARTITIONS, Packer, Row, RowKey, RowValue,
-    Shard, Table, Write,
+    Account, AccountId, Amount, AssetId, Authority, BrokerId, PARTITION_RUN, PARTITIONS, Packer, Row, RowKey,
+    RowValue, Shard, Table, Write,
 };
 use keelhaul_state::State;
 
@@ -18,6 +18,9 @@ use crate::{
 
 /// About 12,000 writes. It is part of the checkpoints' format.
 const WRITES_BYTES: usize = 128 << 10;
+
+/// Fewer changes than this are sorted sooner by comparing them.
+const RADIX_CHANGES_MIN: usize = 128;
 
 /// The image of the section that some pieces rebuild. Their writes must all be to that section.
 pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
@@ -32,7 +35,15 @@ pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
     // These sorts are stable, so the changes of one thing keep the log's order.
     records.sort_by_key(|&(account, _)| account);
     authorities.sort_by_key(|&(account, _)| account);
-    radsort::sort_by_key(&mut balances, |&(account, change)| (account.0, change.asset.0));
+    radsort::sort_by_key(&mut balances, |&(account, _)| place_in_partition(account));
+    // Most accounts have a few changes, which a radix sort would move three more times.
+    for own in balances.chunk_by_mut(|a, b| a.0 == b.0) {
+        if own.len() < RADIX_CHANGES_MIN {
+            own.sort_by_key(|(_, change)| change.asset);
+        } else {
+            radsort::sort_by_key(own, |(_, change)| change.asset.0);
+        }
+    }
 
     let (mut records, mut authorities, mut balances) = (&records[..], &authorities[..], &balances[..]);
     let (mut new, mut holdings, mut spare) = (Writer::default(), Holdings::default(), Vec::new());
@@ -57,6 +68,11 @@ pub fn merge(section: Section, pieces: &[Piece]) -> io::Result<Vec<Piece>> {
     }
     let rows = rows.into_iter().map(|(key, value)| Write::Row(Box::new(Row { key, value })));
     Ok(new.finish()?.into_iter().chain(in_pieces(rows)).collect())
+}
+
+/// An account's id without the digit that all of its partition share.
+fn place_in_partition(AccountId(id): AccountId) -> u32 {
+    id / (PARTITION_RUN * u32::from(PARTITIONS)) * PARTITION_RUN + id % PARTITION_RUN
 }
 
 /// The assets stay out of the state, which would index them all.

@@ -1,14 +1,17 @@
 //! Sorting writes by shard: for all shards in one pass, as checkpoints need, or for one executor's.
 
-use keelhaul_clearing::{AccountId, AssetId, GROUPS, PARTITION_RUN, Packed, Packer, Shard, Write, WriteRun};
+use keelhaul_clearing::{
+    AccountId, AssetId, Authority, BrokerId, GROUPS, PARTITION_RUN, Packed, Packer, Shard, Write, WriteRun,
+};
 
 use crate::Section;
 
 /// Balances set lately are looked up in a table of this many places, which stays in the cache. Two that
 /// share a place only miss a saving.
 const RECENT_BITS: u32 = 11;
-/// The first byte of an encoded [`Write::Balance`].
-const BALANCE_TAG: u8 = 0;
+/// The first byte of an encoded [`Write::Balance`], and of a [`Write::Authority`].
+pub(crate) const BALANCE_TAG: u8 = 0;
+pub(crate) const AUTHORITY_TAG: u8 = 3;
 
 /// Writes, divided. Each list keeps the log's order, and no list depends on another.
 pub struct Split {
@@ -25,12 +28,10 @@ impl Split {
         blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>,
         count: u16,
     ) -> Self {
-        let mut splitter = Splitter::new(count, Shard::WHOLE);
-        splitter.split_blocks(blocks);
-        Self {
-            catalog: splitter.catalog.take(),
-            shards: splitter.shards.iter_mut().map(Packer::take).collect(),
-        }
+        let (mut catalog, mut shards) =
+            (Packer::default(), Vec::from_iter((0..count).map(|_| Packer::default())));
+        split_onto(&mut catalog, &mut shards, blocks);
+        Self { catalog: catalog.take(), shards: shards.iter_mut().map(Packer::take).collect() }
     }
 
     /// A section's writes, if there is a shard for each partition.
@@ -42,15 +43,23 @@ impl Split {
     }
 }
 
+/// Adds the writes of consecutive blocks to a list for the catalog and one for each shard. They are as in a [`Split`].
+pub fn split_onto<'a>(
+    catalog: &mut Packer<Write>,
+    shards: &mut [Packer<Write>],
+    blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>,
+) {
+    Splitter::new(Shard::WHOLE, catalog, shards).split_blocks(blocks);
+}
+
 /// The writes of consecutive blocks that one shard needs: the catalog's, and then its own. They are as in a [`Split`], but the
 /// runs of other shards' groups are not read.
 pub fn writes_for<'a>(
     shard: Shard,
     blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>,
 ) -> Packed<Write> {
-    let mut splitter = Splitter::new(1, shard);
-    splitter.split_blocks(blocks);
-    let Splitter { mut catalog, mut shards, .. } = splitter;
+    let (mut catalog, mut shards) = (Packer::default(), [Packer::default()]);
+    Splitter::new(shard, &mut catalog, &mut shards).split_blocks(blocks);
     if catalog.count() == 0 {
         return shards[0].take();
     }
@@ -58,21 +67,20 @@ pub fn writes_for<'a>(
     catalog.take()
 }
 
-struct Splitter<'a> {
+struct Splitter<'a, 'b> {
     /// Writes to other accounts are dropped. Either this is the whole, or there is only one of `shards`.
     kept: Shard,
-    catalog: Packer<Write>,
-    shards: Vec<Packer<Write>>,
+    catalog: &'b mut Packer<Write>,
+    shards: &'b mut [Packer<Write>],
     /// Balances that are held back in case a later one replaces them, still encoded.
     balances: Vec<(AccountId, AssetId, &'a [u8])>,
     /// Guesses of where in `balances` an account's asset is, by their hash.
     recent: Vec<u32>,
 }
 
-impl<'a> Splitter<'a> {
-    fn new(count: u16, kept: Shard) -> Self {
-        let (shards, recent) = ((0..count).map(|_| Packer::default()).collect(), vec![0; 1 << RECENT_BITS]);
-        Self { kept, catalog: Packer::default(), shards, balances: Vec::new(), recent }
+impl<'a, 'b> Splitter<'a, 'b> {
+    fn new(kept: Shard, catalog: &'b mut Packer<Write>, shards: &'b mut [Packer<Write>]) -> Self {
+        Self { kept, catalog, shards, balances: Vec::new(), recent: vec![0; 1 << RECENT_BITS] }
     }
 
     fn split_blocks(&mut self, blocks: impl IntoIterator<Item = (&'a Packed<Write>, &'a Packed<WriteRun>)>) {
@@ -121,11 +129,16 @@ impl<'a> Splitter<'a> {
             }
             return Ok(rest);
         }
+        if let [AUTHORITY_TAG, fields @ ..] = bytes {
+            let (account, _, fields_bytes) = skim_authority(fields);
+            let (encoded, rest) = bytes.split_at(1 + fields_bytes);
+            self.deal(account, |shard| shard.push_encoded(encoded));
+            return Ok(rest);
+        }
         let (write, rest) = postcard::take_from_bytes(bytes)?;
         let encoded = &bytes[..bytes.len() - rest.len()];
         match write {
-            Write::Balance { .. } => unreachable!("a balance begins with its tag"),
-            Write::Authority { account, .. } => self.deal(account, |shard| shard.push_encoded(encoded)),
+            Write::Balance { .. } | Write::Authority { .. } => unreachable!("each begins with its tag"),
             Write::Row(ref row) => self.deal(row.key.home(), |shard| shard.push_encoded(encoded)),
             Write::Credit { first, count, asset, amount } => {
                 self.flush_balances();
@@ -193,7 +206,7 @@ impl<'a> Splitter<'a> {
 /// Each is a varint, which ends at the first byte without its high bit. Their sizes are too random to branch
 /// on, so all the ends are found at once.
 #[inline]
-fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
+pub(crate) fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
     const WINDOW_BYTES: usize = size_of::<u128>();
     let window = fields.first_chunk().map_or_else(|| padded(fields), |&bytes| u128::from_le_bytes(bytes));
     let ends = !window & u128::from_le_bytes([0x80; WINDOW_BYTES]);
@@ -204,6 +217,13 @@ fn skim_balance(fields: &[u8]) -> (AccountId, AssetId, usize) {
     };
     let asset = window >> ((ends as u64).trailing_zeros() + 1);
     (AccountId(first_varint(window as u64)), AssetId(first_varint(asset as u64)), fields_bytes)
+}
+
+/// The same for an authority, with its broker. It needs no box.
+pub(crate) fn skim_authority(fields: &[u8]) -> (AccountId, BrokerId, usize) {
+    let ((account, broker, _), rest): ((_, _, Option<Authority>), _) =
+        postcard::take_from_bytes(fields).expect("a packed list holds whole items");
+    (account, broker, fields.len() - rest.len())
 }
 
 /// If this is inlined, the compiler loads every window a byte at a time.

@@ -1,9 +1,11 @@
 //! Merging and building give what a state makes of the same writes, and no bytes make a reader panic.
 
 use keelhaul_clearing::{
-    Account, AccountId, Amount, AssetId, Authority, BrokerId, Packed, Shard, Write, execute,
+    Account, AccountId, Amount, AssetId, Authority, BrokerId, Packed, Packer, Shard, Write, execute,
 };
-use keelhaul_image::{Builder, Piece, Section, Split, Spool, merge, pieces_of, sift_accounts, writes_in};
+use keelhaul_image::{
+    Builder, Piece, Section, Split, Spool, append_unreplaced, merge, pieces_of, sift_accounts, writes_in,
+};
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::{Recording, State};
 use keelhaul_workload::conflict;
@@ -55,13 +57,41 @@ fn layered(writes: &[Write], merged_rounds: usize) -> Vec<(Section, Vec<Piece>)>
     for (round, writes) in writes.chunks(writes.len().div_ceil(5)).enumerate() {
         let split = Split::new([(&Packed::from_iter(writes), &Packed::default())], 256);
         for (section, pieces) in &mut sections {
-            pieces.push(Piece::Writes(split.of(*section).clone()));
+            let mut kept = Packer::default();
+            append_unreplaced(split.of(*section), &mut kept);
+            pieces.push(Piece::Writes(if round % 2 == 0 { kept.take() } else { split.of(*section).clone() }));
             if round < merged_rounds {
                 *pieces = merge(*section, pieces).unwrap();
             }
         }
     }
     sections
+}
+
+#[test]
+fn only_writes_that_a_later_one_replaces_are_dropped() {
+    let (account, asset, broker) = (AccountId(9), AssetId(7), BrokerId(7));
+    let balance = |amount| Write::Balance { account, asset, amount: Amount(amount) };
+    let authority = |record: Option<_>| Write::Authority { account, broker, record: record.map(Box::new) };
+    let credit = Write::Credit { first: account, count: 1, asset, amount: Amount(1) };
+    let writes = [
+        balance(1),
+        balance(2),
+        credit,
+        authority(Some(Authority::UNLIMITED)),
+        balance(4),
+        balance(5),
+        authority(None),
+    ];
+    let mut kept = Packer::default();
+    append_unreplaced(&Packed::from_iter(&writes), &mut kept);
+    assert_eq!(kept.take(), Packed::from_iter([1, 2, 5, 6].map(|place| &writes[place])));
+
+    for writes in each_case() {
+        append_unreplaced(&Packed::from_iter(&writes), &mut kept);
+        let fewer = Vec::from_iter(kept.take().iter());
+        assert!(state_after(&fewer, Shard::WHOLE).writes().eq(state_after(&writes, Shard::WHOLE).writes()));
+    }
 }
 
 #[test]

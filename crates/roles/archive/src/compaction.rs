@@ -10,7 +10,7 @@ use std::{io, time::Duration};
 
 use keelhaul_clearing::{PARTITIONS, Packer, Shard};
 use keelhaul_disk::{Task, pause};
-use keelhaul_image::{Piece, Section, Split};
+use keelhaul_image::{Piece, Section, append_unreplaced, split_onto};
 use keelhaul_protocol::{
     Time,
     archive::{ArchiveFile, Position},
@@ -28,7 +28,7 @@ use crate::{
     },
 };
 
-/// A chunk of a layer ends once it has this size.
+/// A section's writes are gathered up to this size, and then those that were replaced are dropped.
 const CHUNK_BYTES: usize = 256 << 10;
 /// A checkpoint waits until the blocks since the last are this many times as large as what it must write again, so that
 /// its cost is in proportion to the traffic.
@@ -181,20 +181,27 @@ async fn compact(
     Ok(Manifest { position, ..base })
 }
 
-/// Sorts a segment's writes by section, and makes that durable.
+/// Sorts the writes of a segment that still count by section, and makes that durable.
 fn write_layer(segment: &Segment, files: &mut Files) -> Result<ChunkFile, ReadError> {
     let (mut layer, mut after) =
         (ChunkFile::new(ArchiveFile::Layer(segment.start.index)), segment.start.index);
-    let mut gathered = Vec::from_iter(Section::of(Shard::WHOLE).map(|section| (section, Packer::default())));
+    let mut gathered = Vec::from_iter(Section::of(Shard::WHOLE).map(|_| Packer::default()));
     while after < segment.end.position.index {
         let changes = segment.changes_after(files, after)?;
         after = changes.last().expect("the segment's end lies ahead").end.index;
-        let split = Split::new(changes.iter().map(|it| (&it.writes, &it.runs)), PARTITIONS);
+        let (catalog, partitions) = gathered.split_first_mut().expect("the catalog comes first");
+        split_onto(catalog, partitions, changes.iter().map(|it| (&it.writes, &it.runs)));
         let full_bytes = if after < segment.end.position.index { CHUNK_BYTES } else { 1 };
-        for (section, writes) in &mut gathered {
-            writes.append(split.of(*section));
-            if writes.size_bytes() >= full_bytes {
-                layer.push_piece(*section, &Piece::Writes(writes.take()), files)?;
+        for (section, writes) in Section::of(Shard::WHOLE).zip(&mut gathered) {
+            if writes.size_bytes() < full_bytes {
+                continue;
+            }
+            if section != Section::Catalog {
+                append_unreplaced(&writes.take_copy(), writes);
+            }
+            // What has shrunk that much is likely to be replaced again.
+            if writes.size_bytes() >= full_bytes.div_ceil(2) {
+                layer.push_piece(section, &Piece::Writes(writes.take_copy()), files)?;
             }
         }
     }
