@@ -8,7 +8,7 @@
 
 use std::{io, time::Duration};
 
-use keelhaul_clearing::{PARTITIONS, Packer, Shard};
+use keelhaul_clearing::{PARTITIONS, Packer, Seq, Shard};
 use keelhaul_disk::{Task, pause};
 use keelhaul_image::{Piece, Section, append_unreplaced, split_onto};
 use keelhaul_protocol::{
@@ -52,6 +52,15 @@ pub(crate) struct Compactor {
     retry_at: Time,
 }
 
+/// What the rest of the archive needs of the next checkpoint.
+#[derive(Clone, Copy)]
+pub(crate) struct Needs {
+    /// Whether it must wait for no more blocks.
+    pub is_urgent: bool,
+    /// The transaction after which this archive's next snapshot is due, if it is the one that makes them.
+    pub snapshot_due: Option<Seq>,
+}
+
 impl Compactor {
     pub fn new(files: &Files) -> Self {
         Self { task: Task::new("compactor", files.disk.is_simulated()), retry_at: Time::ZERO }
@@ -64,12 +73,12 @@ impl Compactor {
         if let Some(Err(ReadError::Fatal(error))) = self.task.abandon() { Err(error) } else { Ok(()) }
     }
 
-    /// Keeps the work going, and at the end hands over the durable checkpoint. One that `is_urgent` waits for no more blocks.
+    /// Keeps the work going, and at the end hands over the durable checkpoint.
     pub fn advance(
         &mut self,
         storage: &mut Storage,
         files: &mut Files,
-        is_urgent: bool,
+        needs: Needs,
         now: Time,
     ) -> Result<Option<Manifest>, ReadError> {
         // It stops yielding long before the brake would slow the venue down for it.
@@ -79,7 +88,7 @@ impl Compactor {
             let has_rested =
                 storage.checkpoints.replaced_at.is_none_or(|at| now >= at + storage.settings.grace());
             if !self.task.is_busy() && now >= self.retry_at && has_rested {
-                self.start_if_due(storage, files, is_urgent);
+                self.start_if_due(storage, files, needs);
             }
             return Ok(None);
         };
@@ -97,7 +106,7 @@ impl Compactor {
     }
 
     /// A checkpoint is taken at the latest end of a segment that is durable and has its root.
-    fn start_if_due(&mut self, storage: &mut Storage, files: &Files, is_urgent: bool) {
+    fn start_if_due(&mut self, storage: &mut Storage, files: &Files, needs: Needs) {
         let is_ready = |end: Position| end.index <= storage.durable && end.batch <= storage.batches.rooted();
         let ready_count = storage.candidates.partition_point(|registry| is_ready(registry.position()));
         let Some(passed_count) = ready_count.checked_sub(1) else { return };
@@ -108,13 +117,16 @@ impl Compactor {
             [base.position, end].map(|at| storage.finished.partition_point(|it| it.start.index < at.index));
         let segments = || storage.finished.range(first..last.max(first));
         let block_bytes: u64 = segments().map(Segment::block_bytes).sum();
-        let is_due = is_urgent
+        let is_due = needs.is_urgent
             || block_bytes >= (storage.checkpoints.registry_bytes * BLOCKS_PER_REWRITE).min(BLOCK_BYTES_MAX)
             || end.batch.0 - base.position.batch.0 >= storage.settings.segment_batches;
         // A peer may have one from before the switch of formats, which would have this one's name and other bytes.
         if is_due && first < last && !registry.formats().is_old() {
+            let is_snapshot = needs.snapshot_due.is_some_and(|due| base.position.seq < due && due <= end.seq);
+            let has_image = needs_image(base, is_snapshot);
             let (segments, threads) = (segments().cloned().collect(), merging_threads(storage, files));
-            let checkpoint = compact(base.clone(), segments, registry.clone(), threads, files.share());
+            let checkpoint =
+                compact(base.clone(), segments, registry.clone(), has_image, threads, files.share());
             let (moves, mut files) = (storage.moves.clone(), files.share());
             self.task.start(async move {
                 moves.save(&mut files)?;
@@ -137,8 +149,10 @@ pub(crate) fn merging_threads(storage: &Storage, files: &Files) -> usize {
     }
 }
 
-/// Whether the checkpoint after this one should have an image of its own.
-fn needs_image(base: &Manifest) -> bool {
+/// Whether the checkpoint after this one should have an image of its own. One that will be a snapshot is merged anyway, and
+/// to keep the result costs only writing it.
+fn needs_image(base: &Manifest, is_snapshot: bool) -> bool {
+    let image_per_layers = if is_snapshot { 4 * IMAGE_PER_LAYERS } else { IMAGE_PER_LAYERS };
     let weight = |it: &Chunk| match it.contents {
         Contents::Catalog => it.weight() * CATALOG_WEIGHT,
         Contents::Partition(_) | Contents::Accounts(..) => it.weight(),
@@ -146,7 +160,7 @@ fn needs_image(base: &Manifest) -> bool {
     };
     let layers_weight: u64 = base.later.iter().flat_map(|file| &file.chunks).map(weight).sum();
     // The start of the log has no image, and one of 0.4 has only writes.
-    layers_weight * IMAGE_PER_LAYERS >= base.weight()
+    layers_weight * image_per_layers >= base.weight()
         || !base.chunks.iter().any(|chunk| matches!(chunk.contents, Contents::Accounts(..)))
 }
 
@@ -155,10 +169,11 @@ async fn compact(
     mut base: Manifest,
     segments: Vec<Segment>,
     registry: Registry,
+    has_image: bool,
     threads: usize,
     mut files: Files,
 ) -> Result<Manifest, ReadError> {
-    let (position, has_image) = (registry.position(), needs_image(&base));
+    let position = registry.position();
     for segment in &segments {
         base.later.push(write_layer(segment, &mut files)?);
     }
@@ -207,6 +222,21 @@ fn write_layer(segment: &Segment, files: &mut Files) -> Result<ChunkFile, ReadEr
     }
     files.sync(layer.file)?;
     Ok(layer)
+}
+
+#[test]
+fn an_image_comes_early_for_a_snapshot_unless_it_is_nearly_new() {
+    let chunk = |contents, end| vec![Chunk { contents, offset: 0, end }];
+    let census = keelhaul_image::Census { accounts: 10_000, balances: 0 };
+    let image = Manifest { chunks: chunk(Contents::Accounts(0, census), 1), ..Manifest::default() };
+    let due_percent = |is_snapshot| {
+        (0..).find(|percent| {
+            let chunks = chunk(Contents::Partition(0), image.weight() * percent / 100);
+            let later = vec![ChunkFile { file: ArchiveFile::Headers, chunks }];
+            needs_image(&Manifest { later, ..image.clone() }, is_snapshot)
+        })
+    };
+    assert_eq!([true, false].map(due_percent), [Some(7), Some(25)]);
 }
 
 #[test]

@@ -28,7 +28,7 @@ use crate::{
     backup::{Backup, Refill},
     block_fetcher::BlockFetcher,
     closes::CloseRecorder,
-    compaction::Compactor,
+    compaction::{Compactor, Needs},
     files::Files,
     floors::FloorKeeper,
     peers::Peers,
@@ -551,8 +551,9 @@ impl Archive {
         if !has_room && !self.compactor.task.is_busy() {
             return Ok(Time::MAX);
         }
-        let is_urgent = self.needs_snapshot(now);
-        let made = self.compactor.advance(&mut self.storage, &mut self.files, is_urgent, now);
+        let snapshot_due = self.backup.snapshot_due(&self.storage, &self.peers);
+        let needs = Needs { is_urgent: self.needs_snapshot(now), snapshot_due };
+        let made = self.compactor.advance(&mut self.storage, &mut self.files, needs, now);
         if let Some(manifest) = self.tolerate(made)?.flatten() {
             let (seq, bytes) = (manifest.position.seq.0, manifest.size_bytes());
             tracing::info!(seq, bytes, layers = manifest.later.len().saturating_sub(1), "made a checkpoint");

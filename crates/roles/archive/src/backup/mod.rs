@@ -148,6 +148,13 @@ impl Backup {
         self.snapshots.in_use
     }
 
+    /// The transaction after which the next snapshot is due, if it is this archive's turn to make it.
+    pub fn snapshot_due(&self, storage: &Storage, peers: &Peers) -> Option<Seq> {
+        let last = self.snapshot.seq.max(self.snapshots.newest.seq);
+        let interval = snapshot_uploader::interval_transactions(storage.checkpoints.weight);
+        (self.uploader.rank(peers) == 0).then_some(Seq(last.0 + interval))
+    }
+
     /// Has the checkpoint at this entry stored as a snapshot, due or not.
     pub fn hasten_snapshot(&mut self, checkpoint: LogIndex) {
         self.snapshots.hasten(checkpoint);

@@ -30,13 +30,17 @@ const INTERVAL_BATCHES: u64 = 4096;
 /// Reads add entries to the log too, and the log is pruned only up to a snapshot. This many take about 50 MB.
 const INTERVAL_ENTRIES: u64 = 1_000_000;
 
-/// How many intervals lie between a snapshot, or else the start of the log, and a checkpoint.
-fn intervals_between(last: Option<&Snapshot>, checkpoint: &Manifest) -> u64 {
+/// How many transactions make a snapshot of a state of this size due.
+pub(super) fn interval_transactions(state_bytes: u64) -> u64 {
+    state_bytes.div_ceil(BYTES_PER_TRANSACTION).clamp(1, INTERVAL_TRANSACTIONS)
+}
+
+/// How many intervals lie between a snapshot, or else the start of the log, and a checkpoint of a state of this size.
+fn intervals_between(last: Option<&Snapshot>, checkpoint: &Manifest, state_bytes: u64) -> u64 {
     let (before, bytes_before) = last.map(|last| (last.position, last.batch.total_bytes)).unwrap_or_default();
-    let (position, state_bytes) = (checkpoint.position, checkpoint.weight().max(1));
+    let (position, state_bytes) = (checkpoint.position, state_bytes.max(1));
     let replayed = position.seq.0.saturating_sub(before.seq.0);
-    let by_transactions =
-        (replayed * BYTES_PER_TRANSACTION / state_bytes).max(replayed / INTERVAL_TRANSACTIONS);
+    let by_transactions = replayed / interval_transactions(state_bytes);
     // The log is pruned only up to a snapshot, so a few huge transactions call for one too.
     let by_bytes =
         checkpoint.batch.map_or(0, |batch| batch.total_bytes).saturating_sub(bytes_before) / state_bytes;
@@ -140,6 +144,9 @@ impl SnapshotUploader {
                 .map_or(LogIndex(0), LogIndex::next)
                 .max(storage.writes_floor)
                 .max(self.wanted.min(index));
+            // An image that was made because a snapshot is due may show that the state has grown. That must not put it off.
+            let weights = storage.checkpoints.all().take(2).map(Manifest::weight).filter(|&it| it > 0);
+            let state_bytes = weights.min().unwrap_or_default();
             let (store, checkpoint) = (self.store.clone(), checkpoint.clone());
             let (threads, mut files) = (merging_threads(storage, files), files.share());
             self.task.start(async move {
@@ -148,7 +155,7 @@ impl SnapshotUploader {
                 let last = newest.map(|index| Snapshot::get(&*store.backup(), index)).transpose()?.flatten();
                 let position = last.as_ref().map(|last| last.position).unwrap_or_default();
                 if position.index >= useful_from
-                    && intervals_between(last.as_ref(), &checkpoint) <= rank as u64
+                    && intervals_between(last.as_ref(), &checkpoint, state_bytes) <= rank as u64
                 {
                     return Ok((position, false));
                 }
@@ -178,6 +185,8 @@ fn no_state_is_so_large_that_a_recovery_must_execute_without_end() {
     for state_bytes in [1 << 20, 1 << 30, 1 << 40] {
         let position = Position { seq: keelhaul_clearing::Seq(20_000_000), ..Position::default() };
         let chunks = vec![Chunk { contents: Contents::Catalog, offset: 0, end: state_bytes }];
-        assert!(intervals_between(None, &Manifest { position, chunks, ..Manifest::default() }) > 0);
+        assert!(
+            intervals_between(None, &Manifest { position, chunks, ..Manifest::default() }, state_bytes) > 0
+        );
     }
 }
