@@ -39,6 +39,12 @@ impl<T> Packed<T> {
         Self::from_parts(lists.map(|list| list.count).sum(), bytes.into())
     }
 
+    /// A copy in memory of its own, which keeps no larger buffer alive.
+    #[must_use]
+    pub fn unshared(&self) -> Self {
+        Self::from_parts(self.count, Bytes::copy_from_slice(&self.bytes))
+    }
+
     /// How many items there are.
     pub fn len(&self) -> usize {
         self.count as usize
@@ -107,6 +113,11 @@ pub struct Packer<T> {
 }
 
 impl<T: Serialize> Packer<T> {
+    /// An empty one with room for so many bytes.
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(bytes), ..Self::default() }
+    }
+
     /// Appends an item.
     pub fn push(&mut self, item: &T) {
         self.push_alike(item);

@@ -175,15 +175,13 @@ impl StoreWriter {
         if self.task.is_busy() {
             return self.task.due(now);
         }
-        let next_end =
-            ends.as_ref().and_then(|ends| ends.of_file(self.stored(), tail, Sizes::of(&self.files.store)));
-        self.ready_since = next_end.map(|_| self.ready_since.unwrap_or(now));
-        let append_due = match self.begun_since.or(self.ready_since).filter(|_| ends.is_some()) {
-            None => Time::MAX,
-            Some(since) if self.is_active => since,
-            // A rival that keeps up stores something in every slot, or sooner if files fill.
-            Some(since) => since.max(self.rival_seen_at + self.slot) + self.standby_delay,
-        };
+        // A standby comes here in every turn, and need not search its tail again while it waits.
+        let is_ready = ends.as_ref().is_some_and(|ends| {
+            (self.ready_since.is_some() && now < self.append_due())
+                || ends.of_file(self.stored(), tail, Sizes::of(&self.files.store)).is_some()
+        });
+        self.ready_since = is_ready.then(|| self.ready_since.unwrap_or(now));
+        let append_due = if ends.is_some() { self.append_due() } else { Time::MAX };
         let idle_period = self.idle.period((tail.end(), self.stored(), self.failure_count), now);
         let refresh_period = idle_period.min(IDLE_POLL_PERIOD_MAX).max(self.slot / 4);
         let refresh_due = self.refreshed_at.map_or(Time::ZERO, |at| at + refresh_period);
@@ -196,6 +194,15 @@ impl StoreWriter {
         self.task.set_late(work.as_ref().is_some_and(|(.., ends)| ends.ranges.len() > 1));
         self.start_visit(work);
         self.task.due(now)
+    }
+
+    fn append_due(&self) -> Time {
+        match self.begun_since.or(self.ready_since) {
+            None => Time::MAX,
+            Some(since) if self.is_active => since,
+            // A rival that keeps up stores something in every slot, or sooner if files fill.
+            Some(since) => since.max(self.rival_seen_at + self.slot) + self.standby_delay,
+        }
     }
 
     fn start_visit(&mut self, work: Option<(Tail, Annexes, Ends)>) {

@@ -123,9 +123,14 @@ impl HistoryRecord {
         self.submissions().map(|(_, transactions)| transactions)
     }
 
-    /// What brokers may be shown of it, if it has transactions.
+    /// What brokers may be shown of it, if it has transactions. That shares no memory with the block, which is three times
+    /// as large and is needed for far less time.
     pub(crate) fn executed(&self) -> Option<ExecutedBundle> {
-        let (mut requests, mut transactions) = (Packer::default(), Packer::default());
+        /// A count and an id with its broker.
+        const REQUEST_BYTES: usize = 22;
+        let mut requests = Packer::with_capacity(self.sequenced.len() * REQUEST_BYTES);
+        let mut transactions =
+            Packer::with_capacity(self.command.requests().iter().map(Request::transaction_bytes).sum());
         let mut notes = NotesPacker::default();
         for (reference, packed, own_notes) in self.noted_submissions() {
             requests.push_alike(&(packed.len() as u32, reference));
@@ -138,9 +143,9 @@ impl HistoryRecord {
             requests: requests.take(),
             transactions: transactions.take(),
             notes: notes.take(),
-            outcomes: self.outcomes.clone(),
-            brokers: self.brokers.clone(),
-            particulars: self.particulars.clone(),
+            outcomes: self.outcomes.unshared(),
+            brokers: self.brokers.unshared(),
+            particulars: Particulars { details: self.particulars.details.unshared(), ..self.particulars },
             revocation_count: self.revocation_count,
         })
     }
