@@ -75,6 +75,13 @@ impl Kind {
     }
 }
 
+/// For how long a file is kept, which decides whether making it small is worth the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lifetime {
+    Short,
+    Long,
+}
+
 /// A column's description.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Column {
@@ -109,13 +116,19 @@ impl<const NUMBERS: usize, const TEXTS: usize> Rows<NUMBERS, TEXTS> {
 
     #[inline]
     pub fn push(&mut self, numbers: [i64; NUMBERS], texts: [Option<ByteArray>; TEXTS]) {
-        self.numbers.iter_mut().zip(numbers).for_each(|(column, number)| column.push(number));
+        for (column, &number) in self.numbers.iter_mut().zip(&numbers) {
+            column.push(number);
+        }
         self.texts.iter_mut().zip(texts).for_each(|(column, text)| column.push(text));
     }
 
     #[inline]
     pub fn numbers_at(&self, row: usize) -> [i64; NUMBERS] {
-        std::array::from_fn(|column| self.numbers[column][row])
+        let mut numbers = [0; NUMBERS];
+        for (number, column) in numbers.iter_mut().zip(&self.numbers) {
+            *number = column[row];
+        }
+        numbers
     }
 }
 
