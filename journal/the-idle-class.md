@@ -55,7 +55,7 @@ On [two clusters of three separate machines](../benchmarks/results/real-machines
 | `market` | 76, 57 | 108, 49 |
 
 We take it that those machines' hosts stop them for using their share, whichever thread has used it. The class also makes a killed node slower to die, and needs a privilege.
-So we kept niceness. A venue on few cores of its own may find the patch worth trying.
+So we kept niceness. A venue on few cores of its own may find the patch worth trying. [It was taken in later](less-for-the-archives.md#waiting-out-a-burst), for nodes that share a machine with the main job.
 
 ## Where the rest of the time goes
 
