@@ -71,10 +71,11 @@ Row groups of legs with 16,384 rows, which fit in the cache, gained nothing over
 | On full cores a killed node takes up to 29 s to die. | Threads are in the class only while an eighth of their own cores has been spare for 1.5 s. |
 | Another program's nice threads count as spare time, and starve ours. | If one stays ready for 0.5 s and gets under an eighth of a core, all leave the class for 1.5 s. |
 
-So a thread that holds a lock is kept waiting for at most 0.75 s. Executors are left out. In one overloaded run with them in it, their roots were late and the archives spent 2.1 µs on hashing in their place. We blamed the class, but a later overloaded run without them did the same.
+On four cores, a venue's twelve such threads left the class within 1.2 s of 16 busy loops starting, and were back within 0.8 s of their end.
+By the second rule, a thread that holds a lock starves for at most 0.75 s. Executors are left out. In one overloaded run with them in it, their roots were late and the archives spent 2.1 µs on hashing in their place. We blamed the class, but a later overloaded run without them did the same.
 They stay out, because lateness is so costly there.
 
-**Its gain was not measured again,** since no run had the machine to itself.
+**Its gain was not measured again,** since no run had the machine to itself. Nor was the time that a killed node takes to die.
 
 ## Wrong guesses
 
