@@ -1,5 +1,7 @@
 # A feed that keeps up
 
+*The bandwidth and the late pages [have changed since](what-reads-cost.md).*
+
 ## The problem
 
 After [the split by broker](feeds-by-broker.md), the feeds' p99 in the burst was still 5 to 29 s, with a median of 100 to 150 ms. Nobody had a figure for one feed.

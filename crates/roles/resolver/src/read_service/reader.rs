@@ -282,7 +282,7 @@ pub(super) fn lane_of(reader: BrokerId, read: &Read) -> Option<Lane> {
         Read::Balances(query) => {
             reader == BrokerId::VENUE && query.accounts.len() * query.assets.len().max(1) > LONG_QUERY_LOOKUPS
         }
-        // Gateways learn the feature level by a dry run of one step, which must not wait for any other.
+        // A dry run of one step without rules is quick, and need not wait for any other.
         Read::DryRun(transactions, _) => {
             transactions.len() > 1
                 || transactions.bytes().len() > MOVEMENT_BYTES_MAX
