@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times how fast a resolver that starts copies blocks from an archive. The first run records some, and keeps them in FOLDER."""
+"""Times how fast a resolver copies blocks from an archive. The first run records some, and keeps them in FOLDER."""
 
 import json
 import os
@@ -33,14 +33,15 @@ def executed(name):
 
 
 def thread_seconds(name):
-    """The processor time of a node's threads, the busiest first."""
+    """The processor time of a node's threads, by their ids."""
     tasks = Path(f"/proc/{venue.pids[name]}/task").iterdir()
     return {it.name: int((it / "schedstat").read_text().split()[0]) / 1e9 for it in tasks}
 
 
 def record():
     # No checkpoint follows the first, so a resolver has all the traffic to copy.
-    venue.deploy(MACHINES, "--store", f"file://{venue.work}/store", "--brokers", 3000, "--set", "archive.checkpoint_grace_ms=36000000")
+    grace = "archive.checkpoint_grace_ms=36000000"
+    venue.deploy(MACHINES, "--store", f"file://{venue.work}/store", "--brokers", 3000, "--set", grace)
     venue.load_book()
     first = executed(WORKING)
     venue.bench("--skip-setup", "--in-flight", 20_000, "--seconds", flags.seconds, "--shared-connections", *QUIET)
@@ -62,7 +63,7 @@ def time_copying(program):
     venue.start(RETURNING, program=program)
     wait_for("the book", lambda: executed(RETURNING) > first, 600, 0.02)
     pids = f"{venue.pids[ARCHIVE]},{venue.pids[RETURNING]}"
-    perf = flags.perf and subprocess.Popen(["perf", "record", "-qg", "-e", "cpu-clock", "-F", "999", "-p", pids, "-o", flags.perf])
+    perf = flags.perf and subprocess.Popen([*"perf record -qg -e cpu-clock -F 999 -p".split(), pids, "-o", flags.perf])
     before = {name: thread_seconds(name) for name in (ARCHIVE, RETURNING)}
     began, count = time.monotonic(), last - executed(RETURNING)
     wait_for("the blocks", lambda: executed(RETURNING) >= last, 600, 0.02)
@@ -78,7 +79,8 @@ def time_copying(program):
 
 
 os.makedirs(flags.folder, exist_ok=True)
-kept, workload = flags.folder / "recorded.json", ["--workload", "national", "--accounts", flags.accounts, "--brokers", 3000]
+kept = flags.folder / "recorded.json"
+workload = ["--workload", "national", "--accounts", flags.accounts, "--brokers", 3000]
 with Venue(flags.programs[0], flags.folder.resolve(), workload=workload) as venue:
     if not kept.exists():
         record()

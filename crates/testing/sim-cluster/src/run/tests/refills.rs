@@ -96,7 +96,7 @@ fn trading_goes_on_while_all_archives_wait_for_a_refill() -> Result<(), Violatio
 /// `SEEDS=100..200` runs other seeds than the usual ones.
 #[test]
 fn spools_that_are_lost_or_damaged_at_any_moment_lose_nothing() -> Result<(), Violation> {
-    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..6".to_owned());
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..8".to_owned());
     let (first, end) = seeds.split_once("..").expect("SEEDS looks like 100..200");
     // A larger book takes minutes to have its first snapshot, without which the log is not pruned.
     let is_small = |&seed: &u64| Run::new(seed).cluster.scenario.traffic == "conflict";
