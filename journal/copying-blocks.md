@@ -18,7 +18,7 @@ That is 1.7 µs in all, so four cores could copy about 2,300,000. On a split boo
 
 **Many blocks are applied at once, on all cores.** The workers decode their writes and sort them by shard, and then each takes a shard. The book is whole meanwhile, so nothing is leased. A few blocks go the old way.
 
-**An archive keeps three replies on their way** to a resolver that is over 1,024 entries behind. It sent one for each round trip, and a busy archive's is long.
+**We also tried three replies on their way** to a resolver that is over 1,024 entries behind. An archive sends one for each round trip, and a busy archive's is long.
 
 | thousands a second, by the machine's load average | before | all cores | and three replies |
 |---|--:|--:|--:|
@@ -30,9 +30,9 @@ That is 1.7 µs in all, so four cores could copy about 2,300,000. On a split boo
 | **µs of the resolver's own thread** | 0.84 to 1.15 | 0.54 to 0.66 | 0.48 to 0.65 |
 
 All three nodes shared four cores with other work, on a machine of 32. So the rates mostly show how much processor time was left, and only the last row is steady.
-The first change gained 1.4 to 2.2 times where there were cores to be had, and nothing where there were none. The second is not shown beyond the noise.
+The first change gained 1.4 to 2.2 times where there were cores to be had, and nothing where there were none. The second is not shown beyond the noise, so it is only [an experiment](../experiments/copying-blocks/README.md).
 
-**The cost** is about a tenth more processor time while copying, for sorting and for waiting on the last shard. A resolver may hold two more replies, of 3 MiB each.
+**The cost** is about a tenth more processor time while copying, for sorting and for waiting on the last shard.
 
 ## Not built
 

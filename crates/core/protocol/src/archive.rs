@@ -322,9 +322,6 @@ pub enum ArchiveFile {
     Registry(LogIndex),
 }
 
-/// An archive sends a resolver that is far behind so many more replies of blocks than it has asked for.
-pub const REPLIES_AHEAD_MAX: usize = 2;
-
 /// To or from an archive.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the variants' comments cover the fields")]

@@ -248,7 +248,8 @@ async fn credit_does_not_outlast_the_window_for_which_it_was_bought() {
     let ends = exchange(pair.open().await, 1_000, 0, &bypasses).await;
     pair.windows.send(2_000).unwrap();
     // The answers to these follow the settings and their acknowledgement.
-    (pair.open().await, pair.open().await);
+    pair.open().await;
+    pair.open().await;
     assert!(!ends[0].bypass.0.try_send(&[1; 3_000]));
 }
 

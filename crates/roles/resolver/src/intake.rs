@@ -13,7 +13,7 @@ use keelhaul_engine::{Guard, Lane, Scheduler, Ticket, Workers};
 use keelhaul_protocol::{
     Fatal, NodeId, Time,
     api::REQUEST_TRANSACTIONS_MAX,
-    archive::{EncodedBlock, REPLIES_AHEAD_MAX},
+    archive::EncodedBlock,
     chain::Link,
     epochs::Epoch,
     keys::Keyring,
@@ -37,7 +37,7 @@ const BATCH_GAP: Duration = Duration::from_millis(1);
 const COPIES_WEIGHT: usize = 2 * BATCH_WEIGHT;
 /// Enough for the workers while the node's thread is in a long step. A strike waits for all of them.
 const UNDER_WAY_MAX: usize = 32;
-/// The batches of one full reply of blocks. No other is asked for while more are under way.
+/// The batches of one full reply of blocks. No other is taken while more are under way.
 const COPIES_MAX: usize = 48;
 /// The node's thread does so many itself between two steps, which is more than a step executes.
 const OWN_BATCHES_MAX: usize = 4;
@@ -129,7 +129,7 @@ impl Intake {
         pipeline: &mut Pipeline,
         workers: &Workers,
     ) {
-        if self.copies_count > COPIES_MAX * (1 + REPLIES_AHEAD_MAX) {
+        if self.copies_count > COPIES_MAX {
             return;
         }
         let next = self.received.front().map_or(self.last.max(pipeline.taken()).next(), |&(index, _)| index);

@@ -6,22 +6,16 @@
 mod deltas;
 mod request_queue;
 mod responder;
-mod window;
-
-use std::collections::BTreeMap;
 
 use keelhaul_protocol::{
-    Io, NodeId, Role, Time,
+    Io, NodeId, Time,
     archive::{ArchiveMessage, Lookup, LookupResult},
 };
 
+use self::request_queue::{Priority, RequestQueues};
 pub(crate) use self::{
     deltas::{DeltaCutter, Range},
     responder::Responder,
-};
-use self::{
-    request_queue::{Priority, RequestQueues},
-    window::Window,
 };
 use crate::records::ReadError;
 
@@ -34,17 +28,13 @@ const SLICE_REQUESTS: usize = 256;
 #[derive(Default)]
 pub(crate) struct Server {
     queues: RequestQueues,
-    windows: BTreeMap<NodeId, Window>,
     /// How many requests of each queue are yet to have their turn in this round.
     turns_left: [usize; 3],
     pub answered_count: u64,
 }
 
 impl Server {
-    pub fn enqueue(&mut self, from: NodeId, mut request: ArchiveMessage, now: Time) {
-        if let (Role::Resolver, ArchiveMessage::GetBlocks { after }) = (from.role, &mut request) {
-            *after = self.windows.entry(from).or_default().on_request(*after);
-        }
+    pub fn enqueue(&mut self, from: NodeId, request: ArchiveMessage, now: Time) {
         self.queues.take(from, request, now);
     }
 
@@ -84,13 +74,6 @@ impl Server {
                 continue;
             };
             self.answered_count += 1;
-            if let ArchiveMessage::Blocks(blocks, _) = &answer
-                && let Some((last, window)) = blocks.last().zip(self.windows.get_mut(&pending.from))
-                && window.on_reply(last.index, responder.storage.position().index)
-            {
-                self.queues.take(pending.from, ArchiveMessage::GetBlocks { after: last.index }, now);
-                has_unfinished = true;
-            }
             match (pending.request, answer) {
                 (
                     ArchiveMessage::Lookup { id, lookup: lookup @ Lookup::Reference { .. } },

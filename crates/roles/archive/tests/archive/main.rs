@@ -75,36 +75,6 @@ fn a_large_checkpoint_can_be_read_a_page_from_each_archive() {
 }
 
 #[test]
-fn a_resolver_that_is_far_behind_has_three_replies_on_their_way_and_can_ask_for_lost_ones_again() {
-    use keelhaul_protocol::{Message, archive::ArchiveMessage};
-
-    let mut rig = Rig::new(2, 1500, Settings::small());
-    // Without roots no checkpoint takes the blocks' place.
-    rig.world.kill(node(Role::Executor, 0));
-    rig.play(1500);
-    let (resolver, sent) = (node(Role::Resolver, 0), std::rc::Rc::new(std::cell::RefCell::new(Vec::new())));
-    let noted = sent.clone();
-    rig.world.set_filter(move |_, to, message| {
-        if let Message::Archive(ArchiveMessage::Blocks(blocks, _)) = message
-            && to == resolver
-        {
-            noted.borrow_mut().push((blocks[0].index.0 - 1, blocks[blocks.len() - 1].index.0));
-        }
-        keelhaul_sim_world::Delivery::Pass
-    });
-    let mut ask = |after| {
-        rig.world.send(resolver, archive(0), ArchiveMessage::GetBlocks { after: LogIndex(after) }.into());
-        rig.world.run_for(Duration::from_millis(100));
-        sent.take()
-    };
-    let [(0, first), second, third] = ask(0)[..] else { panic!("three replies from the start") };
-    let [fourth] = ask(first)[..] else { panic!("one more for the one that came") };
-    assert_eq!([second.0, third.0, fourth.0], [first, second.1, third.1]);
-    assert_eq!(ask(first), [second, third, fourth]);
-    assert_eq!(ask(1000).len(), 1, "one that is nearly level gets what it asks for");
-}
-
-#[test]
 fn an_executor_may_turn_to_another_archive_at_any_entry() {
     let mut rig = Rig::new(2, 600, Settings::default());
     let (mut state, start) = rig.load(0, Shard { index: 1, count: SHARDS }).unwrap();
