@@ -68,7 +68,7 @@ Two runs of a whole venue with a surge, one of each version, showed nothing: oth
 
 ## What it cost
 
-- Marks slow margin and tax lots by 3 to 4%. A loop that only stores takes half as long again: 11.6 µs against 7.6 for 16,000 stores. So a rule that does little else gains only below about 3,000 stores a page.
+- Marks slow margin and tax lots by 3 to 4%. A loop that only stores takes half as long again: 11.6 µs against 7.6 for 16,000 stores. So a rule that does little else gains only below about 3,000 stores a page. A loop of one-byte bulk copies takes 0.30 ns a unit, against 0.05.
 - Up to 36 MiB in each process that runs rules, and one more mapping for each sandbox.
 - **A call's cost no longer says how long it takes,** and two calls of one asset can differ a hundredfold. The worst case is unchanged. The attacks' busy loop would have been skipped, so it now has a result, which rules that out.
 - `close` and `heavy` repeat their prices, so they now load executors far less, and ever less as a run goes on.
@@ -99,7 +99,7 @@ We did not share native code or entries between modules that differ only in a cu
 ## How we know that a skip changes nothing
 
 [Generated rules](../crates/core/rule-engine/tests/rules/memo.rs) with few states, many ways out of their loops and stores across cards are called 96 times each, with `cost_max` at and just under the cost. Of 384,000 calls, 140,161 skipped a loop, and all gave the interpreter's verdict, cost and questions.
-We planted 14 faults in the analysis, the cards and the memo. The tests caught 11, and two new tests are aimed at the other three.
+We planted 14 faults in the analysis, the cards and the memo. The tests caught 11, and two tests that we then added catch the other three.
 
 The test of modules from `wasm-smith` passed over any that failed to compile. That hid a fault of ours in 8 of 1,000, which would have left such rules interpreted. It now demands that all compile.
 
