@@ -69,6 +69,8 @@ Two runs of a whole venue with a surge, one of each version, showed nothing: oth
 ## What it cost
 
 - Marks slow margin and tax lots by 3 to 4%. A loop that only stores takes half as long again: 11.6 µs against 7.6 for 16,000 stores. So a rule that does little else gains only below about 3,000 stores a page. A loop of one-byte bulk copies takes 0.30 ns a unit, against 0.05.
+- Compiling seems to take a tenth to a quarter longer: 7.7 and 8.4 ms for margin, against 6.3 and 6.6, with much noise. A small venue that was started on three overloaded cores, and offered `national` at once, missed more than 3dbb7fe2 in three pairs of three:
+  65, 32 and 21% against 13, 0 and 2. Both had medians of seconds, and the executors' own time was no higher. We suspect the start's compiling, but **did not find the cause.** The runs that were checked equalled serial execution.
 - Up to 36 MiB in each process that runs rules, and one more mapping for each sandbox.
 - **A call's cost no longer says how long it takes,** and two calls of one asset can differ a hundredfold. The worst case is unchanged. The attacks' busy loop would have been skipped, so it now has a result, which rules that out.
 - `close` and `heavy` repeat their prices, so they now load executors far less, and ever less as a run goes on.
