@@ -75,7 +75,15 @@ On four cores, a venue's twelve such threads left the class within 1.2 s of 16 b
 By the second rule, a thread that holds a lock starves for at most 0.75 s. Executors are left out. In one overloaded run with them in it, their roots were late and the archives spent 2.1 µs on hashing in their place. We blamed the class, but a later overloaded run without them did the same.
 They stay out, because lateness is so costly there.
 
-**Its gain was not measured again,** since no run had the machine to itself. Nor was the time that a killed node takes to die.
+We then timed the whole minute with and without it, in turn on 32 cores that ran nothing else (5e778739 against 51db4545, seeds 8801 to 8803, at most 3.4 s stolen).
+
+| | p99, ms | median | a resolver's thread waited for a core | the history's writer |
+|---|---|---|---|---|
+| niceness | 230, 47, 92 | 20.7, 17.0, 17.2 | 8, 5, 5% | 7, 6, 4% |
+| the idle class | 155, 68, 58 | 20.0, 17.2, 15.8 | 5, 4, 3% | 34, 31, 30% |
+
+**It is out again.** Its gain is within the range of the runs without it. And an independent test of the archives, by a model, killed them 0.3 s after the cores had filled: they took 34 s to over a minute to die, where it takes under one.
+The thread that would lift the others out of the class dies first, and a restart meanwhile finds the folder locked. A burst of the venue's own did it too, for up to 8.9 s. No rule inside the process can mend that, as nothing of it runs after `SIGKILL`.
 
 ## Wrong guesses
 

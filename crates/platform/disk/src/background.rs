@@ -35,7 +35,7 @@ pub fn yield_to_main_job() {
 }
 
 /// The same for work that is late, and so keeps its priority.
-pub fn keep_to_background_cores() {
+pub(crate) fn keep_to_background_cores() {
     #[cfg(target_os = "linux")]
     if let Some(&part) = PART.get() {
         use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};

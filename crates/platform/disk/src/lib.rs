@@ -15,7 +15,7 @@ mod worker;
 
 use std::io;
 
-pub use background::{confine_background_work, keep_to_background_cores, yield_to_main_job};
+pub use background::{confine_background_work, yield_to_main_job};
 pub use file::FileDisk;
 pub use overlay::OverlayDisk;
 pub use simulated::{DiskImage, SimulatedDisk};

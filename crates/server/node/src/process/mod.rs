@@ -5,8 +5,6 @@
 mod config_watcher;
 pub(crate) mod data_dir;
 #[cfg(target_os = "linux")]
-mod idle_class;
-#[cfg(target_os = "linux")]
 mod kernel;
 mod logging;
 mod monitor;
@@ -62,8 +60,6 @@ pub fn run(file: ConfigFile, data_dir: &Path) -> anyhow::Result<()> {
     kernel::tune_for(config.name.role);
     if config.shares_machine_with(&[Role::Gateway, Role::Sequencer, Role::Resolver]) {
         keelhaul_disk::confine_background_work(&config.venue);
-        #[cfg(target_os = "linux")]
-        idle_class::use_for(config.name.role);
     }
     if let Err(error) = crate::files::allow_many_open_files() {
         tracing::warn!(%error, "cannot raise the limit on open files");
