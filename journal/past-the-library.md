@@ -1,7 +1,7 @@
 # Past the library
 
 **The problem.** In the burst the gateways took 18 µs a transaction, the most of any role, and the aim was 8. [Two](what-a-message-costs.md) [earlier](counting-what-a-request-costs.md) attempts had found a flat profile.
-They thought that only a second protocol would take off much, and did not build one. **The aim is still missed,** and this says why.
+They thought that only a second protocol would take off much, and did not build one. **The aim is still missed, and the layer that this page describes was [taken out again](#why-it-is-not-in-the-product).**
 
 All runs are from one virtual machine of 32 AMD EPYC cores, with a load average of 50 to 140 from other work. Waits there say nothing, and a role's processor time differs by a quarter between like runs.
 
@@ -32,7 +32,7 @@ A message and its answer were five steps of four tasks: the connection's, the co
 | Sessions on a connection of their own, without HTTP/2 | Reads would need a second connection, proxies the old path, and every budget a second form. Not built. |
 | Our own HTTP/2 | It would have to withstand all that h2 does. Not built. |
 | One task for the connection and its session, through h2 | It leaves h2's tables and locks. Not built. |
-| **[A layer beneath h2](../crates/platform/h2-bypass/src/lib.rs) that handles one stream's data** | The wire is unchanged, so any gRPC client gains at the gateway. Whatever is unusual is declined, and goes as before. |
+| **[A layer beneath h2](../experiments/past-the-library/README.md) that handles one stream's data** | The wire is unchanged, so any gRPC client gains at the gateway. Whatever is unusual is declined, and goes as before. |
 | That, and prefetching | Built, and no better than its noise. |
 
 The hard part is the windows, which h2 shares among all streams.
@@ -77,7 +77,17 @@ A run with each gateway paused, one killed and one stopped equals serial executi
 - **Counting a connection's input in steps of 4 KiB** spares a visit to its owner's account. But that is only for its first 64 KiB, and a test with small budgets lost its connections.
 - **Acknowledgements can be saved.** Half of `recv` is the kernel sending one. It does so even when the answer follows within 10 ms, probably whenever a second small segment comes first.
 
-Three small changes went in unmeasured: a session asks an atomic whether its gateway is stopping, where it took a lock that all threads share; a frame is decoded from a buffer of its thread's; and two empty lists of notes are no longer compared, which was 0.04 µs.
+Three small changes came and went with it, unmeasured: a session asks an atomic whether its gateway is stopping, where it took a lock that all threads share; a frame is decoded from a buffer of its thread's; and two empty lists of notes are no longer compared, which was 0.04 µs.
+
+## Why it is not in the product
+
+An independent test of sessions, by a model, hung them in two ways within a quarter of an hour, with Python's h2 as the client. Nothing was lost or answered wrongly, and the program before answered all.
+
+- **Credit that was paid for and not spent is missing from the connection's window.** A client that opens its window only when it reaches 0 then waits for data that waits for the window. Answer 106 of 400 never came, with default settings.
+- **Filler that is written after the client has narrowed its windows** uses them up and is dropped, so the client never opens them again.
+
+So paying first does have the fault of the first design above, and "the wire is unchanged" was wrong: the bytes are, but the windows are not. Giving the credit back whenever h2 has data waiting should mend both.
+We did not try that. The layer is 750 lines that lean on how h2 writes its frames, and it saves about 2 µs of 70. The whole minute is carried without it, and a third such fault would show only with some broker's own client.
 
 ## What stands in the way
 

@@ -15,9 +15,11 @@ use hyper::{
     Request, Response,
     header::{CONNECTION, CONTENT_LENGTH, DATE},
 };
-use keelhaul_h2_bypass::{Sender, Socket, Wire};
 
-use crate::{Connection, Incoming, account::BULK_BYTES, metered::MeteredAnswer};
+use crate::{
+    Connection, Incoming,
+    metered::{MeteredAnswer, Socket},
+};
 
 /// The longest wait in an overload is the open calls times their cost, and a client knows that what it queues beyond
 /// these was never sent. This many carry 25,000 calls a second that take 40 ms each.
@@ -25,18 +27,6 @@ const STREAMS_PER_CONNECTION_MAX: u32 = 1024;
 /// The largest usual request crosses without waiting for the window to open.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const HEADERS_BYTES_MAX: u32 = 16 << 10;
-
-/// The way past the library for a stream's answers. It must be among the extensions of that stream's response.
-#[derive(Clone)]
-pub struct Shortcut(pub(crate) Sender);
-
-impl Shortcut {
-    /// Writes a small piece to the socket at once, if all that the response's body has given has gone before it.
-    #[must_use]
-    pub fn try_send(&self, piece: &[u8]) -> bool {
-        piece.len() < BULK_BYTES && self.0.try_send(piece)
-    }
-}
 
 /// Answers each request in a task of its own, until the connection ends.
 pub(crate) async fn serve<Answer>(
@@ -47,7 +37,6 @@ pub(crate) async fn serve<Answer>(
 where
     Answer: Future<Output = io::Result<Response<MeteredAnswer>>> + Send + 'static,
 {
-    let (wire, socket) = Wire::of_server(socket);
     let mut streams = Builder::new()
         .max_concurrent_streams(STREAMS_PER_CONNECTION_MAX)
         // A client that hedges its reads may cancel all of them while this node is stalled.
@@ -71,7 +60,7 @@ where
         let Some((request, mut reply)) = next.await.transpose()? else { return Ok(()) };
         let (head, stream) = request.into_parts();
         let length = head.headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
-        let (body, mut copying) = Incoming::of_http2(stream, length, connection.clone(), wire.clone());
+        let (body, mut copying) = Incoming::of_http2(stream, length, connection.clone());
         let is_head = head.method == hyper::Method::HEAD;
         let answer = answer(Request::from_parts(head, body)).boxed();
         tokio::spawn(async move {
@@ -97,7 +86,6 @@ async fn respond(
         answer => answer.map_err(Into::into),
     });
     let (mut head, body) = answer.await?.into_parts();
-    let shortcut = head.extensions.remove();
     let is_empty = body.is_end_stream();
     head.headers.remove(CONNECTION);
     head.headers.insert(DATE, httpdate::fmt_http_date(SystemTime::now()).try_into()?);
@@ -106,14 +94,10 @@ async fn respond(
     }
     let ends_here = is_empty || is_head;
     let stream = reply.send_response(Response::from_parts(head, ()), ends_here)?;
-    if ends_here { Ok(()) } else { send_body(stream, body, shortcut).await }
+    if ends_here { Ok(()) } else { send_body(stream, body).await }
 }
 
-async fn send_body(
-    mut stream: SendStream<Bytes>,
-    body: MeteredAnswer,
-    shortcut: Option<Shortcut>,
-) -> Result<(), BoxError> {
+async fn send_body(mut stream: SendStream<Bytes>, body: MeteredAnswer) -> Result<(), BoxError> {
     let mut body = pin!(body);
     loop {
         let frame = poll_fn(|context| match stream.poll_reset(context) {
@@ -133,10 +117,7 @@ async fn send_body(
             }
         }
         let is_last = body.is_end_stream();
-        match &shortcut {
-            Some(Shortcut(sender)) => sender.send(&mut stream, piece, is_last)?,
-            None => stream.send_data(piece, is_last)?,
-        }
+        stream.send_data(piece, is_last)?;
         if is_last {
             return Ok(());
         }

@@ -17,9 +17,8 @@ use axum::BoxError;
 use bytes::Bytes;
 use h2::RecvStream;
 use http_body::{Body, Frame, SizeHint};
-use keelhaul_h2_bypass::{Receiver, Wire};
 
-use crate::{Connection, Shortcut, lock};
+use crate::{Connection, lock};
 
 /// Frames are joined into pieces of up to this size.
 const PIECE_BYTES: usize = 16 << 10;
@@ -31,14 +30,13 @@ pub struct Incoming(Source);
 
 enum Source {
     Http1(hyper::body::Incoming),
-    Http2(Arc<Mutex<Received>>, Option<Receiver>),
+    Http2(Arc<Mutex<Received>>),
 }
 
 /// What a stream has brought, and its call has yet to read.
 struct Received {
     stream: RecvStream,
     connection: Connection,
-    wire: Wire,
     pieces: VecDeque<Vec<u8>>,
     /// The piece after those, which is usually the only one.
     last: Vec<u8>,
@@ -62,12 +60,10 @@ impl Incoming {
         stream: RecvStream,
         expected_bytes: Option<u64>,
         connection: Connection,
-        wire: Wire,
     ) -> (Self, impl Future<Output = ()> + Unpin) {
         let received = Arc::new(Mutex::new(Received {
             stream,
             connection,
-            wire,
             pieces: VecDeque::new(),
             last: Vec::new(),
             unread_bytes: 0,
@@ -80,29 +76,7 @@ impl Incoming {
         let weak = Arc::downgrade(&received);
         let copying =
             poll_fn(move |context| weak.upgrade().map_or(Poll::Ready(()), |it| lock(&it).poll_copy(context)));
-        (Self(Source::Http2(received, None)), copying)
-    }
-
-    /// Lets this call's small messages go past the library of HTTP/2, unless another's on its connection do.
-    pub fn open_shortcut(&mut self) -> Option<Shortcut> {
-        let Source::Http2(received, receiver) = &mut self.0 else { return None };
-        let received = lock(received);
-        let (sender, own) = received.wire.bypass(received.stream.stream_id());
-        *receiver = Some(own);
-        Some(Shortcut(sender))
-    }
-
-    /// Offers `take` each frame straight from the socket, until the body has something to be read in the ordinary way, such
-    /// as one that it has declined. The connection's other calls wait if this is then neither polled, read nor dropped.
-    pub fn poll_offer(&mut self, context: &mut Context<'_>, take: impl FnMut(&[u8]) -> bool) -> Poll<()> {
-        let Source::Http2(received, Some(receiver)) = &self.0 else { return Poll::Ready(()) };
-        let waker = context.waker();
-        let poll_readable = || lock(received).poll_readable(waker);
-        if receiver.receive(context, || poll_readable().is_pending(), take) {
-            Poll::Pending
-        } else {
-            poll_readable()
-        }
+        (Self(Source::Http2(received)), copying)
     }
 }
 
@@ -125,19 +99,6 @@ impl Received {
         self.reader.take().into_iter().for_each(Waker::wake);
         self.copier = self.end.is_none().then(|| context.waker().clone());
         if self.end.is_some() { Poll::Ready(()) } else { Poll::Pending }
-    }
-
-    /// It looks into the library too, as the copier may have yet to run.
-    fn poll_readable(&mut self, reader: &Waker) -> Poll<()> {
-        self.reader = None;
-        if let Some(copier) = self.copier.take() {
-            _ = self.poll_copy(&mut Context::from_waker(&copier));
-        }
-        if self.unread_bytes > 0 || self.end.is_some() {
-            return Poll::Ready(());
-        }
-        self.reader = Some(reader.clone());
-        Poll::Pending
     }
 
     fn append(&mut self, frame: &[u8]) {
@@ -199,8 +160,7 @@ impl Body for Incoming {
     ) -> Poll<Option<Result<Frame<Bytes>, BoxError>>> {
         match &mut self.0 {
             Source::Http1(body) => Pin::new(body).poll_frame(context).map_err(Into::into),
-            Source::Http2(received, receiver) => {
-                receiver.iter().for_each(Receiver::hand_back);
+            Source::Http2(received) => {
                 lock(received).poll_piece(context).map_ok(Frame::data).map_err(Into::into)
             }
         }
@@ -209,7 +169,7 @@ impl Body for Incoming {
     fn is_end_stream(&self) -> bool {
         match &self.0 {
             Source::Http1(body) => body.is_end_stream(),
-            Source::Http2(received, _) => {
+            Source::Http2(received) => {
                 matches!(*lock(received), Received { unread_bytes: 0, end: Some(Ok(())), .. })
             }
         }
@@ -218,7 +178,7 @@ impl Body for Incoming {
     fn size_hint(&self) -> SizeHint {
         match &self.0 {
             Source::Http1(body) => body.size_hint(),
-            Source::Http2(received, _) => {
+            Source::Http2(received) => {
                 lock(received).expected_bytes.map(SizeHint::with_exact).unwrap_or_default()
             }
         }

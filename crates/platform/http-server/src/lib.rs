@@ -30,7 +30,6 @@ use std::sync::{Mutex, MutexGuard};
 pub use coalesced::Coalesced;
 pub use connection::{Connection, Owner, Traffic};
 pub use connections::Budgets;
-pub use http2::Shortcut;
 pub use incoming::Incoming;
 pub use listener::{Routes, Unsent, serve};
 /// Once cancelled, it tells a listener and its routes to take nothing new.

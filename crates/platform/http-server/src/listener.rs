@@ -22,7 +22,6 @@ use hyper::{
     service::service_fn,
 };
 use hyper_util::rt::TokioIo;
-use keelhaul_h2_bypass::Socket;
 use keelhaul_timing::log_limited;
 use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
@@ -39,7 +38,7 @@ use crate::{
     connections::Connections,
     farewell::turn_away,
     http2,
-    metered::{MeteredSocket, OpenRequest},
+    metered::{MeteredSocket, OpenRequest, Socket},
     socket::{GatedReader, Writer},
     threads::{start_serving, start_thread},
     turns::Turns,

@@ -13,7 +13,6 @@ use std::{
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
-use keelhaul_h2_bypass::Socket;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     task::yield_now,
@@ -253,6 +252,9 @@ impl<S: Socket> MeteredSocket<S> {
         Poll::Ready(Ok(()))
     }
 }
+
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Socket for S {}
 
 impl<S: Socket> Drop for MeteredSocket<S> {
     fn drop(&mut self) {

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::{FutureExt, task::AtomicWaker};
+use futures_util::FutureExt;
 use rustix::io::ioctl_fionread;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, Interest, ReadBuf},
@@ -45,8 +45,6 @@ const TLS_OPENING_COST: Duration = Duration::from_micros(250);
 pub(crate) struct Gate {
     connection: Connection,
     is_open: AtomicBool,
-    /// The connection's task, or that of a call which has taken a shortcut.
-    reader: AtomicWaker,
     next: Mutex<NextRead>,
 }
 
@@ -94,7 +92,7 @@ impl Gate {
 
     pub fn open(&self) {
         self.is_open.store(true, Relaxed);
-        self.reader.wake();
+        self.connection.wake();
     }
 }
 
@@ -124,12 +122,7 @@ impl GatedReader {
             asked_at: None,
             may_be_late: false,
         };
-        let gate = Arc::new(Gate {
-            connection,
-            is_open: false.into(),
-            reader: AtomicWaker::new(),
-            next: next.into(),
-        });
+        let gate = Arc::new(Gate { connection, is_open: false.into(), next: next.into() });
         Self {
             socket,
             gate_waker: gate.clone().into(),
@@ -182,7 +175,6 @@ impl AsyncRead for GatedReader {
             return if bytes == 0 || this.is_abandoned() { Poll::Ready(Ok(())) } else { Poll::Pending };
         }
         ready!(this.throttle.poll(context));
-        this.gate.reader.register(context.waker());
         let ((allowed, asked_at), before) = (ready!(this.poll_turn())?, buffer.filled().len());
         let (arrived_at, as_old) = this.backlog.oldest().unwrap_or((asked_at, usize::MAX));
         let wanted = allowed.min(buffer.remaining()).min(as_old);

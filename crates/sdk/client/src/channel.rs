@@ -13,10 +13,12 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use h2::{Reason, RecvStream, SendStream, client::ResponseFuture};
+use h2::{
+    Reason, RecvStream, SendStream,
+    client::{ResponseFuture, SendRequest},
+};
 use http_body::Frame;
 use http_body_util::BodyExt;
-use keelhaul_h2_bypass::Wire;
 use tokio::runtime::Handle;
 use tonic::{
     ConnectError,
@@ -27,15 +29,12 @@ use tonic::{
     },
 };
 
-use crate::{
-    dialer::{Calls, Dialer},
-    transport::causes,
-};
+use crate::{dialer::Dialer, transport::causes};
 
 const USER_AGENT: &str = concat!("keelhaul-rust/", env!("CARGO_PKG_VERSION"));
 
 /// A connection that is being made, or has been. All who wait for it share its failure too.
-type Dialing = Shared<BoxFuture<'static, Result<Calls, String>>>;
+type Dialing = Shared<BoxFuture<'static, Result<SendRequest<Bytes>, String>>>;
 
 /// Clones share the connection.
 #[derive(Clone)]
@@ -60,8 +59,8 @@ impl Channel {
     /// The connection on which a call can begin.
     fn connection(&self) -> Dialing {
         let mut latest = self.0.latest.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_broken = |made: &Result<Calls, _>| {
-            !matches!(made.clone().map(|(calls, _)| calls.ready().now_or_never()), Ok(None | Some(Ok(_))))
+        let is_broken = |made: &Result<SendRequest<Bytes>, _>| {
+            !matches!(made.clone().map(|calls| calls.ready().now_or_never()), Ok(None | Some(Ok(_))))
         };
         latest.take_if(|dialing| dialing.peek().is_some_and(is_broken));
         let dial = || {
@@ -77,20 +76,24 @@ impl Channel {
         latest.get_or_insert_with(dial).clone()
     }
 
-    /// Begins a call, whose messages are yet to be sent.
+    /// Begins a call with its first message, which may be its last too.
     pub async fn begin(
         &self,
         mut request: Request<()>,
-    ) -> Result<(ResponseFuture, SendStream<Bytes>, Wire), StdError> {
-        let (mut calls, wire) = self.connection().await.map_err(|cause| ConnectError(cause.into()))?;
+        message: Bytes,
+        is_last: bool,
+    ) -> Result<(Response<RecvStream>, SendStream<Bytes>), StdError> {
+        let mut calls = self.connection().await.map_err(|cause| ConnectError(cause.into()))?;
         request.headers_mut().insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
-        let (response, stream) = calls.send_request(request, false)?;
-        Ok((response, stream, wire))
+        let (response, mut stream) = calls.send_request(request, false)?;
+        // If this fails, the answer says why.
+        _ = stream.send_data(message, is_last);
+        Ok((grpc_only(response).await?, stream))
     }
 }
 
 /// A web page or a redirect is an error that says so. The library would read it as messages.
-pub async fn grpc_only(response: ResponseFuture) -> Result<Response<RecvStream>, StdError> {
+async fn grpc_only(response: ResponseFuture) -> Result<Response<RecvStream>, StdError> {
     let response = response.await?;
     let text = |name| response.headers().get(name)?.to_str().ok();
     let (status, kind) = (response.status(), text(header::CONTENT_TYPE).unwrap_or("no content"));
@@ -116,10 +119,7 @@ impl Service<Request<Body>> for Channel {
         let (channel, (head, body)) = (self.clone(), request.into_parts());
         Box::pin(async move {
             let message = body.collect().await?.to_bytes();
-            let (response, mut stream, _) = channel.begin(Request::from_parts(head, ())).await?;
-            // If this fails, the answer says why.
-            _ = stream.send_data(message, true);
-            Ok(grpc_only(response).await?.map(Replies))
+            Ok(channel.begin(Request::from_parts(head, ()), message, true).await?.0.map(Replies))
         })
     }
 }

@@ -13,13 +13,13 @@ use hyper_util::client::{
     proxy::matcher::{Intercept, Matcher},
 };
 use keelhaul_environment::HttpsProxy;
-use keelhaul_h2_bypass::{LibrarySocket, Wire};
 use rustls::{
     ClientConfig, RootCertStore,
     crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, ServerName, pem::PemObject},
 };
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::TcpStream,
     time::{Instant, sleep, timeout},
 };
@@ -34,9 +34,6 @@ const WINDOW_BYTES: u32 = 16 << 20;
 const HEADERS_BYTES_MAX: u32 = 16 << 10;
 /// So many calls may be open before the other end has said how many it takes.
 const FIRST_STREAMS_MAX: usize = 100;
-
-/// What begins calls on a connection, and what lets one of them go past the library.
-pub type Calls = (SendRequest<Bytes>, Wire);
 
 /// The way to one gateway.
 pub struct Dialer {
@@ -60,7 +57,7 @@ impl Dialer {
     }
 
     /// A new connection. Its task ends when it breaks, or nothing uses it any more.
-    pub async fn dial(&self) -> Result<Calls, StdError> {
+    pub async fn dial(&self) -> Result<SendRequest<Bytes>, StdError> {
         let socket = timeout(KEEP_ALIVE, self.reach()).await.map_err(|_| "connecting timed out")??;
         let (socket, last_heard) = Socket::new(socket);
         let Some((connector, name)) = &self.tls else { return start(socket, last_heard).await };
@@ -113,8 +110,10 @@ pub fn proxy_for(uri: &Uri) -> Result<Option<Intercept>, &'static str> {
     Ok(matcher.map_err(|_| "HTTPS_PROXY is not a URL such as http://proxy:3128")?.intercept(uri))
 }
 
-async fn start(socket: impl keelhaul_h2_bypass::Socket, last_heard: LastHeard) -> Result<Calls, StdError> {
-    let (wire, socket) = Wire::of_client(socket);
+trait Transport: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Transport for S {}
+
+async fn start(socket: impl Transport, last_heard: LastHeard) -> Result<SendRequest<Bytes>, StdError> {
     let (calls, connection) = Builder::new()
         .initial_window_size(WINDOW_BYTES)
         .initial_connection_window_size(2 * WINDOW_BYTES)
@@ -123,12 +122,12 @@ async fn start(socket: impl keelhaul_h2_bypass::Socket, last_heard: LastHeard) -
         .enable_push(false)
         .handshake(socket)
         .await?;
-    tokio::spawn(keep_alive(connection, wire.clone(), last_heard));
-    Ok((calls, wire))
+    tokio::spawn(keep_alive(connection, last_heard));
+    Ok(calls)
 }
 
 /// Works a connection until it ends, or has been silent for too long. Its calls hear of either.
-async fn keep_alive(mut connection: Connection<LibrarySocket>, wire: Wire, last_heard: LastHeard) {
+async fn keep_alive(mut connection: Connection<impl Transport>, last_heard: LastHeard) {
     let mut pings = connection.ping_pong().expect("it is taken only here");
     let (mut alarm, mut pinged_at) = (pin!(sleep(KEEP_ALIVE)), None);
     poll_fn(|context| {
@@ -136,8 +135,6 @@ async fn keep_alive(mut connection: Connection<LibrarySocket>, wire: Wire, last_
         while connection.poll_unpin(context).is_pending() {
             if alarm.poll_unpin(context).is_pending() {
                 return Poll::Pending;
-            } else if pinged_at.is_some_and(|pinged_at| last_heard.get() < pinged_at) && wire.take_back() {
-                continue;
             }
             let (now, heard_at) = (Instant::now(), last_heard.get());
             if pinged_at.take().is_some_and(|pinged_at| heard_at < pinged_at) {

@@ -14,9 +14,7 @@ use keelhaul_api_types::{
     framing::{self, HEAD_BYTES},
 };
 use keelhaul_clearing::{Outcome, Seq};
-use keelhaul_h2_bypass::{Receiver, Sender};
 use prost::Message;
-use smallvec::SmallVec;
 use tokio::sync::{oneshot, watch};
 use tonic::{
     Status,
@@ -26,7 +24,7 @@ use tonic::{
 
 use crate::{
     Code, Results, Shared,
-    channel::{Channel, Replies, grpc_only},
+    channel::{Channel, Replies},
     link::{Event, Pong},
     mailbox::Mailbox,
     transport::{CallError, attempt, with_key},
@@ -79,9 +77,6 @@ pub async fn maintain(
 pub struct Session {
     outgoing: SendStream<Bytes>,
     incoming: Replies,
-    /// The ways past those two, which most messages take.
-    sender: Sender,
-    receiver: Receiver,
     waker: Waker,
     /// The messages for which the gateway has had no room yet.
     unsent: VecDeque<Submissions>,
@@ -109,11 +104,9 @@ impl Session {
         request.headers_mut().insert(header::TE, HeaderValue::from_static("trailers"));
         // Under TLS, nginx holds back an answer's headers until it has a message to send with them.
         let ping = Submissions { submissions: Vec::new(), ping: true, ping_id: OPENING_PING };
-        let (response, mut outgoing, wire) = channel.begin(request).await.map_err(Status::from_error)?;
-        let (sender, receiver) = wire.bypass(outgoing.stream_id());
-        // If this fails, the answer says why.
-        _ = sender.send(&mut outgoing, framing::encode(&ping), false);
-        let (head, incoming) = grpc_only(response).await.map_err(Status::from_error)?.into_parts();
+        let begun = channel.begin(request, framing::encode(&ping), false).await;
+        let (response, outgoing) = begun.map_err(Status::from_error)?;
+        let (head, incoming) = response.into_parts();
         if let Some(status) = Status::from_header_map(&head.headers) {
             return Err(status);
         }
@@ -121,30 +114,15 @@ impl Session {
         shared.note_session(&header);
         let (unsent, partial, generation_noted) = Default::default();
         let (incoming, _is_open) = (Replies(incoming), is_open);
-        Ok(Box::new(Self {
-            outgoing,
-            incoming,
-            sender,
-            receiver,
-            waker,
-            unsent,
-            partial,
-            header,
-            generation_noted,
-            _is_open,
-        }))
+        Ok(Box::new(Self { outgoing, incoming, waker, unsent, partial, header, generation_noted, _is_open }))
     }
 
     pub fn send(&mut self, message: Submissions) {
-        if self.unsent.is_empty() {
-            let bytes = framing::encode(&message);
-            if self.sender.try_send(&bytes) {
-                return;
-            } else if self.has_room() {
-                return self.write(bytes);
-            }
+        if self.unsent.is_empty() && self.has_room() {
+            self.write(&message);
+        } else {
+            self.unsent.push_back(message);
         }
-        self.unsent.push_back(message);
     }
 
     /// The library would take any amount, and each message is a copy of its transactions.
@@ -157,22 +135,18 @@ impl Session {
         true
     }
 
-    fn write(&mut self, message: Bytes) {
+    fn write(&mut self, message: &Submissions) {
         // If the stream has ended, its answers will too.
-        _ = self.sender.send(&mut self.outgoing, message, false);
+        _ = self.outgoing.send_data(framing::encode(message), false);
     }
 
     /// Sends what has waited for room, and tells of all that has arrived. It gives `None` once the session has ended.
     pub fn exchange(&mut self, shared: &Shared, mut hear: impl FnMut(Event)) -> Option<()> {
         while !self.unsent.is_empty() && self.has_room() {
             let message = self.unsent.pop_front()?;
-            self.write(framing::encode(&message));
+            self.write(&message);
         }
-        loop {
-            let mut whole = SmallVec::new();
-            let piece = self.poll_piece(&mut whole);
-            whole.into_iter().for_each(|answers| hear(self.take_in(answers, shared)));
-            let Poll::Ready(piece) = piece else { return Some(()) };
+        while let Poll::Ready(piece) = self.incoming.poll_piece(&mut Context::from_waker(&self.waker)) {
             let mut bytes = piece?.ok()?;
             if !self.partial.is_empty() {
                 self.partial.extend_from_slice(&bytes);
@@ -186,21 +160,7 @@ impl Session {
             }
             self.partial.extend_from_slice(&bytes);
         }
-    }
-
-    /// Decodes the messages that can be read straight from the socket, and gives the library's next piece.
-    fn poll_piece(&mut self, whole: &mut SmallVec<[Answers; 2]>) -> Poll<Option<Result<Bytes, h2::Error>>> {
-        let Self { incoming, receiver, partial, waker, .. } = self;
-        let (mut poll_library, mut piece) = (|| incoming.poll_piece(&mut Context::from_waker(waker)), None);
-        let take = |frame: &[u8]| {
-            let is_whole = whole_length(frame).is_ok_and(|length| length == Some(frame.len()));
-            is_whole && Answers::decode(&frame[HEAD_BYTES..]).map(|answers| whole.push(answers)).is_ok()
-        };
-        let is_drained = || piece.insert(poll_library()).is_pending();
-        if partial.is_empty() && receiver.receive(&mut Context::from_waker(waker), is_drained, take) {
-            return Poll::Pending;
-        }
-        piece.unwrap_or_else(poll_library)
+        Some(())
     }
 
     fn take_in(&mut self, mut answers: Answers, shared: &Shared) -> Event {

@@ -351,8 +351,6 @@ mod rig;
 #[cfg(test)]
 mod slow_reader;
 #[cfg(test)]
-mod small_messages;
-#[cfg(test)]
 mod unknown_keys;
 #[cfg(test)]
 mod urgent;

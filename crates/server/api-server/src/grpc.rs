@@ -7,7 +7,6 @@
 use std::{
     collections::VecDeque,
     convert::Infallible,
-    future::poll_fn,
     pin::{Pin, pin},
     sync::Arc,
     time::{Duration, Instant},
@@ -86,14 +85,8 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
         handlers::submit::ensure_no_idempotency_key(&head.headers)?;
     }
     if method == SESSION {
-        let shortcut = body.open_shortcut();
-        let answers =
-            session::open(caller, Messages::new(body, caller.connection.clone()), shortcut.clone())?;
-        let mut response = respond_each(answers, caller.clone());
-        if let Some(shortcut) = shortcut {
-            response.extensions_mut().insert(shortcut);
-        }
-        return Ok(response);
+        let answers = session::open(caller, Messages::new(body, caller.connection.clone()))?;
+        return Ok(respond_each(answers, caller.clone()));
     }
     let bytes = only_message(&mut body, caller).await?;
     // Boxing each keeps small the future that every call needs.
@@ -224,19 +217,6 @@ impl Messages {
     fn new(body: Incoming, connection: Connection) -> Self {
         let (buffer, arrivals) = Default::default();
         Self { body: Some(body), connection, buffer, arrivals }
-    }
-
-    /// Offers `take` each message that comes in a frame of its own, and when it arrived. This returns once anything else has
-    /// come, or one was declined, which [`Self::next`] then gives.
-    pub async fn offer(&mut self, mut take: impl FnMut(&[u8], Instant) -> bool) {
-        let Self { body: Some(body), connection, buffer, .. } = self else { return };
-        let mut take_frame = |frame: &[u8]| {
-            length(frame, MESSAGE_BYTES_MAX).is_ok_and(|length| length == Some(frame.len()))
-                && take(&frame[HEAD_BYTES..], connection.last_arrival())
-        };
-        if buffer.is_empty() {
-            poll_fn(|context| body.poll_offer(context, &mut take_frame)).await;
-        }
     }
 
     /// The next message and when its end arrived, or `None` after the last. The buffer does not shrink, so `memory`

@@ -3,7 +3,6 @@
 //! Waking a thread costs as much as a whole call does, so both cross in batches.
 
 use std::{
-    iter::{empty, from_fn},
     sync::Arc,
     task::{Context, Poll},
     time::Instant,
@@ -13,11 +12,9 @@ use futures_util::task::AtomicWaker;
 use keelhaul_gateway::{Call, Reply};
 use keelhaul_protocol::api::Failure;
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 use tokio::{
     runtime::Handle,
     sync::{Notify, oneshot},
-    task::unconstrained,
 };
 
 use crate::{broker_quota::Permit, session::SessionTicket};
@@ -43,26 +40,12 @@ pub struct Ticket {
     runtime: &'static Handle,
 }
 
-impl Recipient {
-    fn answer(self, reply: Result<Reply, Failure>) {
-        match self {
-            Self::Call(sender, _permit) => drop(sender.send(reply)),
-            Self::Session(ticket) => ticket.answer_with(reply, empty()),
-        }
-    }
-
-    fn session(&self) -> Option<usize> {
-        match self {
-            Self::Call(..) => None,
-            Self::Session(ticket) => Some(ticket.session()),
-        }
-    }
-}
-
-#[cfg(test)]
 impl Ticket {
     pub(crate) fn answer(self, reply: Result<Reply, Failure>) {
-        self.recipient.answer(reply);
+        match self.recipient {
+            Recipient::Call(sender, _permit) => drop(sender.send(reply)),
+            Recipient::Session(ticket) => ticket.answer(reply),
+        }
     }
 }
 
@@ -115,37 +98,16 @@ impl Inbox {
 }
 
 /// Has each reply given to its recipient on that one's own thread.
-pub fn deliver(replies: Vec<(Ticket, Result<Reply, Failure>)>) {
-    let (mut batches, count) = (SmallVec::<[(&Handle, Vec<_>); 8]>::new(), replies.len());
-    for (Ticket { recipient, runtime }, reply) in replies {
-        let known = batches.iter().position(|&(other, _)| std::ptr::eq(other, runtime));
-        let place = known.unwrap_or_else(|| {
-            batches.push((runtime, Vec::with_capacity(count.div_ceil(2))));
-            batches.len() - 1
-        });
-        batches[place].1.push((recipient, reply));
-    }
-    for (runtime, batch) in batches {
-        // It writes to the sessions' sockets, which would refuse once the task had used up its budget.
-        runtime.spawn(unconstrained(async move { answer_all(batch) }));
-    }
-}
-
-/// Each session gets its answers together, in their order.
-fn answer_all(mut replies: Vec<(Recipient, Result<Reply, Failure>)>) {
-    replies.sort_by_cached_key(|(recipient, _)| recipient.session());
-    let mut replies = replies.into_iter().peekable();
-    while let Some((recipient, reply)) = replies.next() {
-        let session = recipient.session();
-        let Recipient::Session(ticket) = recipient else {
-            recipient.answer(reply);
-            continue;
-        };
-        let others = from_fn(|| match replies.next_if(|(other, _)| other.session() == session)? {
-            (Recipient::Session(ticket), reply) => Some((ticket, reply)),
-            (Recipient::Call(..), _) => unreachable!("it has no session"),
-        });
-        ticket.answer_with(reply, others);
+pub fn deliver(mut replies: Vec<(Ticket, Result<Reply, Failure>)>) {
+    let answer_all =
+        |replies: Vec<(Ticket, _)>| replies.into_iter().for_each(|(ticket, reply)| ticket.answer(reply));
+    while let Some(&(Ticket { runtime, .. }, _)) = replies.first() {
+        let theirs = replies.extract_if(.., |(ticket, _)| std::ptr::eq(ticket.runtime, runtime)).collect();
+        if RUNTIME.with(|&own| std::ptr::eq(own, runtime)) {
+            answer_all(theirs);
+        } else {
+            runtime.spawn(async move { answer_all(theirs) });
+        }
     }
 }
 

@@ -9,23 +9,20 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use keelhaul_http_server::Shortcut;
-use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 struct Queue<T> {
     items: VecDeque<T>,
     /// There is none once the receiver is gone.
     sender_count: Option<usize>,
     receiver: Option<Waker>,
-    shortcut: Option<Shortcut>,
 }
 
 pub struct Sender<T>(Arc<Mutex<Queue<T>>>);
 pub struct Receiver<T>(Arc<Mutex<Queue<T>>>);
 
-pub fn channel<T>(shortcut: Option<Shortcut>) -> (Sender<T>, Receiver<T>) {
-    let queue = Queue { items: VecDeque::new(), sender_count: Some(1), receiver: None, shortcut };
-    let queue = Arc::new(Mutex::new(queue));
+pub fn channel<T>() -> (Sender<T>, Receiver<T>) {
+    let queue = Arc::new(Mutex::new(Queue { items: VecDeque::new(), sender_count: Some(1), receiver: None }));
     (Sender(queue.clone()), Receiver(queue))
 }
 
@@ -37,18 +34,6 @@ impl<T> Sender<T> {
             queue.items.push_back(item);
             queue.receiver.take().into_iter().for_each(Waker::wake);
         }
-    }
-
-    /// The way past the queue, if there is one and the receiver has passed on all that it was sent.
-    pub fn shortcut(&self) -> Option<MappedMutexGuard<'_, Shortcut>> {
-        let is_awaited = |queue: &Queue<T>| queue.items.is_empty() && queue.receiver.is_some();
-        let queue = Some(self.0.lock()).filter(|queue| is_awaited(queue))?;
-        MutexGuard::try_map(queue, |queue| queue.shortcut.as_mut()).ok()
-    }
-
-    /// It is the same for all senders to one receiver.
-    pub fn address(&self) -> usize {
-        Arc::as_ptr(&self.0).addr()
     }
 }
 
@@ -99,7 +84,7 @@ impl<T> Queue<T> {
 
 impl<T> Drop for Receiver<T> {
     fn drop(&mut self) {
-        let gone = Queue { items: VecDeque::new(), sender_count: None, receiver: None, shortcut: None };
+        let gone = Queue { items: VecDeque::new(), sender_count: None, receiver: None };
         let _unread = std::mem::replace(&mut *self.0.lock(), gone);
     }
 }
@@ -107,7 +92,7 @@ impl<T> Drop for Receiver<T> {
 #[test]
 fn it_ends_with_its_last_sender_and_keeps_nothing_for_a_receiver_that_is_gone() {
     let context = Context::from_waker(Waker::noop());
-    let (sender, mut receiver) = channel(None);
+    let (sender, mut receiver) = channel();
     let other = sender.clone();
     sender.send(1);
     drop(sender);
@@ -119,7 +104,7 @@ fn it_ends_with_its_last_sender_and_keeps_nothing_for_a_receiver_that_is_gone() 
         [Some(2), None].map(Poll::Ready)
     );
 
-    let (item, (sender, receiver)) = (Arc::new(()), channel(None));
+    let (item, (sender, receiver)) = (Arc::new(()), channel());
     sender.send(item.clone());
     drop(receiver);
     sender.send(item.clone());

@@ -1,14 +1,10 @@
 //! What every handler works with: the way to the gateway, the keys, and the brokers' quotas.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use futures_util::FutureExt;
 use keelhaul_clearing::{BrokerId, Seq};
 use keelhaul_gateway::{Call, Overview, Reply};
 use keelhaul_http_server::Stopping;
@@ -61,8 +57,7 @@ struct Shared {
     key_check: Arc<KeyCheck>,
     generation: Generation,
     keys_waiters: Semaphore,
-    /// The port's own token has a lock, which all threads would take for every message.
-    is_stopping: Arc<AtomicBool>,
+    stopping: Stopping,
     quotas: BrokerQuotas,
 
     directory: Directory,
@@ -81,9 +76,6 @@ impl Service {
     ) -> Self {
         let (quotas, directory, level, live_log) = Default::default();
         let keys_waiters = Semaphore::new(KEYS_WAITERS_MAX);
-        let is_stopping = Arc::<AtomicBool>::default();
-        let flag = is_stopping.clone();
-        tokio::spawn(stopping.cancelled_owned().map(move |()| flag.store(true, Relaxed)));
         let shared = Shared {
             gateway,
             keys,
@@ -91,7 +83,7 @@ impl Service {
             key_check,
             generation: recoveries.into(),
             keys_waiters,
-            is_stopping,
+            stopping,
             quotas,
             directory,
             level,
@@ -102,7 +94,7 @@ impl Service {
 
     /// Fails once this gateway has been told to stop.
     pub fn ensure_running(&self) -> Result<(), Failure> {
-        if self.shared.is_stopping.load(Relaxed) {
+        if self.shared.stopping.is_cancelled() {
             return Err(Code::Unavailable.because("this gateway is stopping: use another"));
         }
         Ok(())
@@ -313,6 +305,7 @@ pub fn stream_id(broker: BrokerId, owner: Option<u32>, name: String) -> Result<S
 
 #[tokio::test]
 async fn only_a_few_calls_wait_for_the_keys_and_the_rest_are_refused_at_once() {
+    use futures_util::FutureExt;
     let (_resolver, keys) = tokio::sync::watch::channel(None);
     let service = Service::new(
         Arc::default(),

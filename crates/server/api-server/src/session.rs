@@ -6,44 +6,33 @@
 //!
 //! A session takes no more once that memory is spent, its key has ended, or the gateway is stopping. It then answers what
 //! it has taken, and ends with the cause.
-//!
-//! Most messages are small, and need no wait. Those are taken as they are read from the socket, and their answers are
-//! written to it by the task that brings them. Whatever is at all unusual is left to the ordinary way, through the library.
-
-mod answers;
 
 use std::{
-    cell::RefCell,
-    iter::from_fn,
-    ops::ControlFlow,
     pin::pin,
     sync::Arc,
     task::Poll,
     time::{Duration, Instant},
 };
 
-use bytes::{Bytes, BytesMut};
+use axum::body::Bytes;
 use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, poll, stream};
-use keelhaul_api_types::{Submission, Submissions};
+use keelhaul_api_types::{Answer, Answers, Submission, Submissions, SubmitReply, answer};
 use keelhaul_clearing::BrokerId;
-use keelhaul_gateway::Call;
-use keelhaul_http_server::{Shortcut, Traffic};
+use keelhaul_gateway::{Call, Reply};
+use keelhaul_http_server::Traffic;
 use keelhaul_protocol::{
-    api::{Code, Failure},
+    api::{Code, Failure, REQUEST_TRANSACTIONS_MAX},
     keys::{KeyGrant, KeyProof},
 };
 use prost::Message;
-use smallvec::SmallVec;
 use tokio::{spawn, sync::oneshot, time::sleep};
 
-pub use self::answers::SessionTicket;
-use self::answers::{Finished, Outcome, gather};
 use crate::{
     caller::{Caller, KEY_CHECK_PERIOD, WriteAccess},
-    grpc::{ARRIVAL_PRECISION, Messages, decode_with},
+    grpc::{ARRIVAL_PRECISION, Messages, decode_with, encode},
     handlers::submit::{self, Submitted},
     inbox::Recipient,
-    memory::Memory,
+    memory::{Memory, Reservation},
     outbox,
     service::Service,
 };
@@ -54,15 +43,61 @@ const SESSION_BYTES: usize = 2 << 20;
 const ENVELOPE_BYTES: usize = 512;
 /// What the task of a submission that is not plain takes, besides its steps.
 const TASK_BYTES: usize = 1 << 10;
+/// The answers that are ready go in one message, which is closed at this size.
+const ANSWERS_BYTES: usize = 256 << 10;
 /// A few bytes make a submission, so a session also takes a turn after so many of those, which cost about this much.
 const SUBMISSIONS_PER_TURN: u64 = 64;
 const TURN_COST: Duration = Duration::from_micros(SUBMISSIONS_PER_TURN);
 /// A session looks at its broker's memory after so many messages, submissions and transactions, which take under 1 MiB.
 const ITEMS_PER_CHECK: usize = 1_024;
 
-thread_local! {
-    /// A request's transactions are a slice of this until they are checked, and so need no allocation of their own.
-    static FRAME: RefCell<BytesMut> = RefCell::default();
+/// What must be remembered of a submission or a ping to answer it.
+pub struct SessionTicket {
+    id: u64,
+    packed: bool,
+    /// For the submission and then its answer, until the transport takes that.
+    memory: Reservation,
+    outbox: outbox::Sender<Finished>,
+}
+
+struct Finished {
+    id: u64,
+    outcome: Result<Outcome, Failure>,
+    memory: Reservation,
+}
+
+enum Outcome {
+    /// The gateway's reply, and whether its results are to be packed.
+    Reply(Reply, bool),
+    /// An answer that took more than that: one with legs or a warning, or that of a dry run.
+    Made(Box<SubmitReply>),
+    /// The same, but with so many legs that it is a message of its own, which was encoded on another thread.
+    Encoded(Bytes),
+    /// No answer, but a mark that is dropped once the transport has taken all before it.
+    Mark(oneshot::Sender<()>),
+}
+
+impl Outcome {
+    async fn made(id: u64, reply: SubmitReply) -> Self {
+        let item_count = submit::item_count(&reply);
+        if item_count <= REQUEST_TRANSACTIONS_MAX {
+            return Self::Made(reply.into());
+        }
+        let answers = vec![Answer { id, result: Some(answer::Result::Reply(reply)) }];
+        let encode = move || encode(&Answers { answers, ..Answers::default() });
+        Self::Encoded(submit::encode_results(item_count, encode).await)
+    }
+}
+
+impl SessionTicket {
+    pub fn answer(self, reply: Result<Reply, Failure>) {
+        let packed = self.packed;
+        self.finish(reply.map(|reply| Outcome::Reply(reply, packed)));
+    }
+
+    fn finish(self, outcome: Result<Outcome, Failure>) {
+        self.outbox.send(Finished { id: self.id, outcome, memory: self.memory });
+    }
 }
 
 struct Session {
@@ -76,7 +111,6 @@ struct Session {
 }
 
 struct Pace {
-    submission_count: u64,
     unchecked_items: usize,
     /// A wait for the client does not count towards the deadlines of the submissions that had arrived by its end.
     resumed_at: Instant,
@@ -86,7 +120,6 @@ struct Pace {
 pub fn open(
     caller: &Arc<Caller>,
     mut messages: Messages,
-    shortcut: Option<Shortcut>,
 ) -> Result<impl Stream<Item = Result<Bytes, Failure>> + use<>, Failure> {
     let is_venues = caller.write_access().is_ok_and(|access| access.broker == BrokerId::VENUE);
     // One of the venue's may bring a freeze, and so needs no room.
@@ -95,7 +128,7 @@ pub fn open(
     } else {
         caller.memory.add(SESSION_BYTES)?
     }
-    let ((outbox, mut finished), (ended, end)) = (outbox::channel(shortcut), oneshot::channel());
+    let ((outbox, mut finished), (ended, end)) = (outbox::channel(), oneshot::channel());
     let session = Session {
         caller: caller.clone(),
         service: caller.service.clone(),
@@ -114,9 +147,7 @@ pub fn open(
         messages.discard().await;
     });
     let batches = stream::poll_fn(move |context| {
-        finished
-            .poll_next(context)
-            .map(|first| Some(gather(&mut [first?].into_iter().chain(from_fn(|| finished.try_next())))))
+        finished.poll_next(context).map(|first| Some(gather(first?, &mut finished)))
     });
     let answers = batches.flat_map(stream::iter).map(Ok);
     Ok(answers.chain(stream::once(end).filter_map(async |end| end.ok()?.err().map(Err))))
@@ -131,89 +162,33 @@ impl Session {
     }
 
     async fn take_all(&self, messages: &mut Messages) -> Result<(), Failure> {
-        let mut own_key = self.service.key_holder(self.key);
-        let mut pace = Pace { submission_count: 0, unchecked_items: 0, resumed_at: self.caller.arrived_at };
-        loop {
-            let take = |bytes: &[u8], at| self.take_at_once(bytes, at, &mut own_key, &mut pace).is_some();
-            messages.offer(take).await;
-            // This is large, and would spread what every message needs of the task over many lines of the cache.
-            if Box::pin(self.take_next(messages, &mut own_key, &mut pace)).await?.is_break() {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Takes a message of one frame whole, or does nothing if any part of it must wait, is refused or is not plain.
-    fn take_at_once(
-        &self,
-        bytes: &[u8],
-        arrived_at: Instant,
-        mut own_key: impl FnMut() -> Result<KeyGrant, Failure>,
-        pace: &mut Pace,
-    ) -> Option<()> {
-        // What a frame can grow to is small, and is gone before this thread does anything else.
-        let copy = FRAME.with_borrow_mut(|room| {
-            room.extend_from_slice(bytes);
-            room.split().freeze()
-        });
-        let Submissions { submissions, ping, ping_id } = Submissions::decode(copy).ok()?;
-        let count = pace.submission_count + submissions.len() as u64;
-        let needs_turn = count / SUBMISSIONS_PER_TURN > pace.submission_count / SUBMISSIONS_PER_TURN;
-        if needs_turn || self.service.ensure_running().is_err() || self.brokers_memory.is_nearly_spent() {
-            return None;
-        }
-        let mut calls = SmallVec::<[_; 2]>::new();
-        if ping {
-            calls.push((self.ticket(ping_id).ok()?, Call::Ping));
-        }
-        for Submission { id, key, request } in submissions {
-            let request = request.filter(submit::may_be_plain_and_quick)?;
-            let request = submit::pack_message(self.access(&key, &mut own_key)?.ok()?, request).ok()?;
-            let ticket = SessionTicket { packed: request.packed, ..self.ticket(id).ok()? };
-            (request.is_plain() && request.is_ready(&self.service))
-                .then(|| request.reserve(&ticket.memory))?
-                .ok()?;
-            calls.push((ticket, Call::Submit(request.submission)));
-        }
-        pace.submission_count = count;
-        for (ticket, call) in calls {
-            self.service.inbox().push(Recipient::Session(ticket), call, arrived_at.max(pace.resumed_at));
-        }
-        Some(())
-    }
-
-    /// Takes the next message, whatever it needs.
-    async fn take_next(
-        &self,
-        messages: &mut Messages,
-        mut own_key: impl FnMut() -> Result<KeyGrant, Failure>,
-        pace: &mut Pace,
-    ) -> Result<ControlFlow<()>, Failure> {
         let (Caller { connection, memory, .. }, service) = (&*self.caller, &self.service);
-        let Some((bytes, arrived_at)) = messages.next(memory).await? else {
-            return Ok(ControlFlow::Break(()));
-        };
-        service.ensure_running()?;
-        let decoded = Arc::new(self.brokers_memory.reserve_with(0, self.is_venues)?);
-        let room = decoded.clone();
-        let decoding = pin!(decode_with(&self.caller, bytes, move |bytes| room.add(bytes)));
-        let Submissions { submissions, ping, ping_id } = messages.read_during(memory, decoding).await?;
-        if ping {
-            service.inbox().push(Recipient::Session(self.ticket(ping_id)?), Call::Ping, arrived_at);
-        }
-        for submission in submissions {
-            pace.submission_count += 1;
-            if pace.submission_count.is_multiple_of(SUBMISSIONS_PER_TURN) {
-                messages
-                    .read_during(memory, pin!(connection.take_turn(Traffic::Calls, TURN_COST).map(Ok)))
-                    .await?;
+        let (mut own_key, mut count) = (service.key_holder(self.key), 0);
+        let mut pace = Pace { unchecked_items: 0, resumed_at: self.caller.arrived_at };
+        while let Some((bytes, arrived_at)) = messages.next(memory).await? {
+            service.ensure_running()?;
+            let decoded = Arc::new(self.brokers_memory.reserve_with(0, self.is_venues)?);
+            let room = decoded.clone();
+            let decoding = pin!(decode_with(&self.caller, bytes, move |bytes| room.add(bytes)));
+            let Submissions { submissions, ping, ping_id } = messages.read_during(memory, decoding).await?;
+            if ping {
+                service.inbox().push(Recipient::Session(self.ticket(ping_id)?), Call::Ping, arrived_at);
             }
-            let access = self.access(&submission.key, &mut own_key);
-            let taking = pin!(self.take(submission, access, arrived_at.max(pace.resumed_at)));
-            pace.unchecked_items += messages.read_during(memory, taking).await?;
-            self.keep_pace(pace, messages).await?;
+            for submission in submissions {
+                count += 1;
+                if count % SUBMISSIONS_PER_TURN == 0 {
+                    messages
+                        .read_during(memory, pin!(connection.take_turn(Traffic::Calls, TURN_COST).map(Ok)))
+                        .await?;
+                }
+                let access = self.access(&submission.key, &mut own_key);
+                let taking = pin!(self.take(submission, access, arrived_at.max(pace.resumed_at)));
+                pace.unchecked_items += messages.read_during(memory, taking).await?;
+                self.keep_pace(&mut pace, messages).await?;
+            }
+            self.keep_pace(&mut pace, messages).await?;
         }
-        self.keep_pace(pace, messages).await.map(ControlFlow::Continue)
+        Ok(())
     }
 
     /// Waits for the client to read its answers, if they could spend its broker's memory.
@@ -315,4 +290,63 @@ impl Session {
         let memory = self.brokers_memory.reserve_with(ENVELOPE_BYTES, self.is_venues)?;
         Ok(SessionTicket { id, packed: false, memory, outbox: self.outbox.clone() })
     }
+}
+
+/// The encoded messages for an answer and those that are ready behind it: one for the small ones, and perhaps a large one.
+fn gather(first: Finished, rest: &mut outbox::Receiver<Finished>) -> impl Iterator<Item = Bytes> + use<> {
+    let (mut message, mut bytes, mut large) = (Answers::default(), 0, None);
+    for Finished { id, outcome, memory } in [first].into_iter().chain(std::iter::from_fn(|| rest.try_next()))
+    {
+        let result = match outcome {
+            Ok(Outcome::Reply(Reply::Results(results, provenance), packed)) => {
+                answer::Result::Reply(submit::acknowledge(&results, &provenance, packed))
+            }
+            Ok(Outcome::Reply(Reply::Pong { is_connected, log_round_trip, oldest_wait, .. }, _)) => {
+                message.connected = Some(is_connected);
+                message.log_round_trip_us = log_round_trip.as_micros() as u64;
+                message.oldest_wait_us = Some(oldest_wait.as_micros() as u64);
+                message.ping_id = id;
+                continue;
+            }
+            Ok(Outcome::Reply(..)) => unreachable!("a session only submits and pings"),
+            Ok(Outcome::Mark(mark)) => {
+                drop(mark);
+                continue;
+            }
+            Ok(Outcome::Encoded(bytes)) => {
+                large = Some((bytes, memory));
+                break;
+            }
+            Ok(Outcome::Made(reply)) => answer::Result::Reply(*reply),
+            Err(failure) => answer::Result::Error(failure.into()),
+        };
+        let answer = Answer { id, result: Some(result) };
+        bytes += answer.encoded_len();
+        message.answers.push(answer);
+        if bytes >= ANSWERS_BYTES {
+            break;
+        }
+    }
+    let small = (message != Answers::default()).then(|| encode(&message));
+    small.into_iter().chain(large.into_iter().map(|(bytes, _memory)| bytes))
+}
+
+#[test]
+fn an_answer_with_many_legs_is_encoded_away_from_the_serving_thread() {
+    use keelhaul_api_types::{Legs, TransactionResult};
+    let legs = Some(Legs { legs: vec![Default::default(); 1_000] });
+    let results = vec![TransactionResult { legs, ..Default::default() }; 9];
+    let reply = SubmitReply { results, ..Default::default() };
+    tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (other_thread, is_freed) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || is_freed.recv());
+        let mut making = pin!(Outcome::made(7, reply.clone()));
+        assert!(poll!(&mut making).is_pending(), "it needs no other thread");
+        drop(other_thread);
+        let memory = crate::memory::Memory::new(Default::default()).reserve(0).unwrap();
+        let finished = Finished { id: 7, outcome: Ok(making.await), memory };
+        let answers = vec![Answer { id: 7, result: Some(answer::Result::Reply(reply)) }];
+        let expected = encode(&Answers { answers, ..Default::default() });
+        assert!(gather(finished, &mut outbox::channel().1).eq([expected]));
+    });
 }

@@ -76,14 +76,6 @@ impl CheckedRequest {
         Ok(self)
     }
 
-    /// Whether [`Self::ensure_ready`] would have nothing to ask, note or refuse.
-    pub fn is_ready(&self, service: &Service) -> bool {
-        self.level.max(self.demands.raised) <= FeatureLevel::FIRST
-            && self.level_allowed.is_none()
-            && !self.is_dry_run
-            && service.level().has_reached(self.demands.level_needed(false))
-    }
-
     /// Checks that every node is ready for it, and that its operations' feature level is in force.
     pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
         let raises = self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run;
@@ -330,9 +322,7 @@ fn with_notes(
             taken.push(note);
             Some(transaction.and_then(|transaction| note.check().map(|()| (transaction, note))))
         }
-        // To compare two empty slices costs as much as a cache miss.
-        None => (!notes.is_empty() && taken.take() != *notes)
-            .then(|| Err(unreadable("`packed_notes` are not those of `packed`"))),
+        None => (taken.take() != *notes).then(|| Err(unreadable("`packed_notes` are not those of `packed`"))),
     })
 }
 
@@ -436,11 +426,6 @@ pub async fn check_message(
         Box::pin(service.quota(access.broker).compute(move || pack_message(access, request))).await
     };
     checked?.ensure_ready(service).await
-}
-
-/// What can be told of [`CheckedRequest::is_plain`] without the work of checking.
-pub fn may_be_plain_and_quick(request: &SubmitRequest) -> bool {
-    !request.legs() && !request.dry_run() && are_quick_to_check(std::slice::from_ref(request))
 }
 
 pub fn are_quick_to_check(requests: &[SubmitRequest]) -> bool {
