@@ -19,13 +19,25 @@ If you read only a few, read these, in this order:
 
 **The repairs of version 0.6**
 
+- [Copying blocks](copying-blocks.md)
+- [Dry runs that resume](dry-runs-that-resume.md)
+- [What executors do beside their rules](executors-beside-their-rules.md)
 - [Keeping a close](keeping-a-close.md)
+- [Less for the archives to do](less-for-the-archives.md)
 - [Marks in the ISO 20022 stream](marks-in-the-iso-stream.md)
 - [One rule for CSV](one-rule-for-csv.md)
+- [Other allocators](other-allocators.md)
+- [Past the library](past-the-library.md)
 - [Searching past removed keys](searching-past-removed-keys.md)
+- [Skipping a rule's loops](skipping-loops.md)
+- [Splitting the book by trial](splitting-by-trial.md)
+- [Spooling during a refill](spooling-during-a-refill.md)
+- [Statements while merging lags](statements-while-merging-lags.md)
 - [Taking `iso20022` out](taking-iso-20022-out.md)
 - [Testing the first repairs of 0.6](testing-the-first-repairs-of-0.6.md)
 - [Tests that disturb each other](tests-that-disturb-each-other.md)
+- [What holds the executors in a surge, and whom admission blames](what-holds-a-surge.md)
+- [What reads cost](what-reads-cost.md)
 - [What the first repairs of 0.6 cost](what-the-repairs-of-0.6-cost.md)
 
 **The decisions of version 0.6**

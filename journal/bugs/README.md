@@ -28,6 +28,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`1,250,000.00` and `12,50 € net` were paid short](csv-split-amount-is-still-paid-short.md)
 - [One stray quote dropped all later rows](csv-stray-quote-swallows-rows.md)
 - [25,000 units of a fund were moved as 25](csv-thousands-are-paid-as-decimals.md)
+- [Large dry runs delayed others' payments](exec-dry-runs-delay-others-payments.md)
+- [A resolver that reloaded took twice its memory](exec-reload-keeps-two-states.md)
+- [A node that woke was healthy while far behind](exec-woken-node-is-healthy.md)
+- [A rule's native code could take far longer than its cost allows, unwatched](exec-work-sinks-into-an-unwatched-loop.md)
 - [Answers that `iso20022` wrote again had other names](iso-answers-come-again-under-other-names.md)
 - [`iso20022` confirmed a cancelled instruction with another's settlement](iso-confirms-a-trade-that-took-anothers-place.md)
 - [A resend by a hard link stopped `iso20022`](iso-hard-link-stops-the-inbox.md)
@@ -35,10 +39,16 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A message that `iso20022` had rejected was accepted when it was resent](iso-rejected-message-is-accepted-later.md)
 - [After a recovery, a resent sese.023 took another message's entry](iso-resend-claims-the-wrong-entry.md)
 - [A second copy of `iso20022` could end as it took over](iso-second-copy-ends-as-it-takes-over.md)
-- [A deaf leader blocks elections on slow disks (open)](log-deaf-leader-blocks-elections.md)
+- [A deaf leader blocked elections on slow disks](log-deaf-leader-blocks-elections.md)
+- [Five sequencers elected for a slow sync](log-five-sequencers-elect-for-a-slow-sync.md)
 - [Slow disks bring copies and elections](log-slow-disks-bring-copies-and-elections.md)
 - [Slow followers take 256 KiB a sync](log-slow-followers-take-256-kib-a-sync.md)
+- [Looking ahead stopped at the end of each batch](looking-ahead-stopped-at-each-batch.md)
 - [`open-day` showed one bond as unfunded, and left another unpaid](open-day-previews-the-wrong-bond-as-short.md)
+- [Each statement stopped the resolver](reads-each-statement-stopped-the-resolver.md)
+- [Feeds that caught up delayed the live ones](reads-feeds-that-catch-up-delay-live-feeds.md)
+- [Statements were refused while merging lagged](reads-statements-were-refused-while-merging-lagged.md)
+- [Every trade with a fee went to every gateway](reads-trades-with-a-fee-went-to-every-gateway.md)
 - [A halted venue that had lost its ledger had no way back](recovery-halted-venue-without-its-ledger.md)
 - [An interrupted recovery voided every key](recovery-interrupted-voids-the-keys.md)
 - [`recover --new-ledger` did not ask the mirrors](recovery-new-ledger-ignores-the-mirrors.md)
@@ -54,6 +64,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
 - [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
+- [Trading stopped while all archives refilled](store-trading-stops-for-a-refill.md)
 - [A used-up pledge stopped the repeat of its `capture`](submit-lookup-stands-before-a-repeat.md)
 - [The venue's key paid a broker's CSV file a second time](submit-venues-key-pays-a-brokers-csv-again.md)
 - [A node of aaf7d2d3 was not refused by its successor](upgrade-forgotten-node-is-not-refused.md)
