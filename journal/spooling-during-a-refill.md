@@ -29,6 +29,6 @@ A resolver drops spooled blocks only once its buffer is half full. The log still
 
 ## What still stands in the way
 
-- No root is made during a refill, so [the brake](../crates/roles/gateway/src/admission/brake.rs) stops the venue 16,000,000 transactions after the last one. That is 80 s at 200,000 a second. A gateway that starts during the refill has only the empty archives' limit, and so refuses at once on an older venue.
+- No root is made during a refill, so [the brake](../crates/roles/gateway/src/admission/brake.rs) stops the venue 16,000,000 transactions after the last one. That is 80 s at 200,000 a second. A gateway that starts during the refill [counts from the last anchored transaction](bugs/core-gateway-that-starts-in-a-refill.md), so on an older venue it refuses if the base ledger is away too.
 - Archives that are down spool nothing, so the buffers still fill after 10 s without any.
 - It has run with a slow store on one machine, and in the simulation, but not at full size.

@@ -13,13 +13,19 @@ use std::{
 
 use keelhaul_disk::{Disk, or_missing, record};
 use keelhaul_protocol::{
-    NodeId, Time, archive::Block, epochs::Epoch, log::LogIndex, timing::ARCHIVE_TIMEOUT,
+    NodeId, Time,
+    archive::Block,
+    epochs::Epoch,
+    log::{LogIndex, Request},
+    timing::ARCHIVE_TIMEOUT,
 };
 
 use crate::records;
 
 /// How its files' names begin. They have no dash, which would have them swept with the checkpoints.
 const PREFIX: &str = "spool.";
+/// Fewer transactions than this say too little of the size of others, so an estimate from them errs low.
+const SAMPLE_COUNT_MIN: u64 = 1_000;
 
 /// Consecutive blocks, which are one record.
 #[derive(Clone, Copy)]
@@ -30,6 +36,8 @@ struct Reply {
     file: u64,
     offset: u64,
     bytes: u64,
+    transaction_count: u64,
+    transaction_bytes: u64,
 }
 
 pub(crate) struct Spool {
@@ -58,6 +66,16 @@ impl Spool {
 
     pub fn bytes(&self) -> u64 {
         self.replies.iter().map(|reply| reply.bytes).sum()
+    }
+
+    /// About how large the latest `count` transactions are, or else those that it holds. Any before those are taken to be alike.
+    pub fn estimate_bytes(&self, count: Option<u64>) -> Option<u64> {
+        let held_count: u64 = self.replies.iter().map(|reply| reply.transaction_count).sum();
+        let held_bytes: u64 = self.replies.iter().map(|reply| reply.transaction_bytes).sum();
+        let (count, share) = (count.unwrap_or(held_count), |part, whole| part as f64 / whole as f64);
+        let within = share(count.min(held_count), held_count);
+        let before = share(count.saturating_sub(held_count), held_count.max(SAMPLE_COUNT_MIN));
+        (held_count > 0).then_some((held_bytes as f64 * (within + before)) as u64)
     }
 
     /// Whether its first blocks leave no gap after this entry.
@@ -96,7 +114,23 @@ impl Spool {
         record::append_with(&mut bytes, |bytes| records::encode(bytes, &blocks));
         self.disk.write(&name(file), offset, &bytes)?;
         let (after, bytes) = (std::mem::replace(&mut self.end, last.index), bytes.len() as u64);
-        self.replies.push_back(Reply { after, last: last.index, epoch, file, offset, bytes });
+        let (mut transaction_count, mut transaction_bytes) = (0, 0);
+        for request in blocks.iter().flat_map(|block| block.command.requests()) {
+            if let Request::Submit { transactions, .. } = request {
+                transaction_count += transactions.len() as u64;
+                transaction_bytes += transactions.bytes().len() as u64;
+            }
+        }
+        self.replies.push_back(Reply {
+            after,
+            last: last.index,
+            epoch,
+            file,
+            offset,
+            bytes,
+            transaction_count,
+            transaction_bytes,
+        });
         Ok(())
     }
 

@@ -221,13 +221,12 @@ impl ClusterView {
         }
     }
 
-    /// Whether no archive can tell the backlog yet, and it was over the budget when each last could.
+    /// Whether no archive can tell the backlog yet, and all that have an estimate put it over the budget.
     pub fn may_backlog_be_full(&self, now: Time) -> bool {
-        let mut fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        fresh.all(|(status, _)| {
-            status.backlog_bytes == ArchiveStatus::BACKLOG_UNKNOWN
-                && status.backlog_bytes_max > Some(self.backlog_budget_bytes)
-        }) && self.has_archive(now)
+        let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
+        fresh.clone().all(|(status, _)| status.backlog_bytes == ArchiveStatus::BACKLOG_UNKNOWN)
+            && fresh.filter_map(|(status, _)| status.backlog_bytes_max).min()
+                > Some(self.backlog_budget_bytes)
     }
 
     /// Whether the mirrors are to take the backlog over. At half the budget no broker is over its share yet.

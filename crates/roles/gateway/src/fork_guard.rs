@@ -33,6 +33,8 @@ pub(crate) struct ForkGuard {
     anchored: Seq,
     /// Where the log was seen to end, if that was short of the ledger. Until then the nodes may only be catching up.
     short_end: Option<Seq>,
+    /// Whether the resolvers that are in touch have yet to reach the ledger's newest header.
+    is_behind_ledger: bool,
     /// Whether a sequencer or another gateway has said that this is no cold start.
     is_vouched_for: bool,
     ledger_leader_heard_at: Time,
@@ -98,8 +100,11 @@ impl ForkGuard {
     /// Decides whether the gateway may serve.
     pub fn update(&mut self, now: Time) {
         let live = self.resolvers.values().filter(|(_, heard_at)| now <= *heard_at + RESOLVER_TIMEOUT);
+        let executed = live.map(|&(executed, _)| executed).max();
+        self.is_behind_ledger =
+            executed.zip(self.check).is_some_and(|(executed, check)| executed < check.seq);
         // With no resolver in touch the gateway cannot serve anyway, and has a better reason to give.
-        let executed = live.map(|&(executed, _)| executed).max().unwrap_or(self.anchored);
+        let executed = executed.unwrap_or(self.anchored);
         if let Some(check) = self.check {
             self.anchored = self.anchored.max(check.seq.min(executed));
         }
@@ -137,7 +142,13 @@ impl ForkGuard {
 
     /// Whether the history has passed the check or failed it, if either is known.
     pub fn verdict(&self) -> Option<bool> {
-        if self.evidence().is_some() { Some(false) } else { self.objection.is_none().then_some(true) }
+        // That emptied archives lack a header must not make the sequencers forget the verdict for which this gateway waits.
+        let is_only_waiting = !self.has_started && self.fork.is_none() && !self.is_behind_ledger;
+        if self.evidence().is_some() && !is_only_waiting {
+            Some(false)
+        } else {
+            self.objection.is_none().then_some(true)
+        }
     }
 
     /// Why the gateway may not serve, if it may not.
@@ -247,6 +258,20 @@ mod tests {
         guard.on_end_of_log(Seq(99));
         assert!(!serves(&mut guard, 99, LATER));
         assert!(guard.objection().unwrap().contains("keelhaul recover"));
+    }
+
+    #[test]
+    fn a_header_that_the_archives_lack_fails_the_check_at_a_start_only_if_the_log_is_short() {
+        for (executed, verdict) in [(99, Some(false)), (100, None)] {
+            let mut guard = guard();
+            guard.on_check(check(Finding::Missing));
+            guard.update(LATER);
+            assert_eq!(guard.verdict(), None, "no resolver has been heard");
+            assert!(!serves(&mut guard, executed, LATER));
+            assert_eq!(guard.verdict(), verdict);
+            guard.on_vouched(LATER);
+            assert_eq!(serves(&mut guard, executed, LATER), verdict.is_none());
+        }
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //!
 //! It asks its own archive what any poster could, under the name [`NodeId::SIGNER`], and those messages never leave the node.
 
+use keelhaul_clearing::Seq;
 use keelhaul_ledger_format::{Notice, PublicKey, Signed, SigningKey};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
@@ -50,6 +51,7 @@ pub struct Signing<N> {
     read_keys: Option<ReadKeys>,
     registry_of: Option<fn(&N) -> &Registry>,
     admits_head: fn(&mut N, &Head) -> bool,
+    hear_claims: fn(&mut N, Seq, Seq),
     settlement_of: fn(&N) -> Option<SettlementProgress>,
     stored_vouched: fn(&N) -> Option<Height>,
 }
@@ -111,6 +113,7 @@ impl<N: Node> Signing<N> {
             read_keys: None,
             registry_of: None,
             admits_head: |_, _| true,
+            hear_claims: |_, _, _| {},
             settlement_of: |_| None,
             stored_vouched: |_| Some(Height(0)),
         }
@@ -132,6 +135,12 @@ impl<N: Node> Signing<N> {
     #[must_use]
     pub fn with_floor(self, admits_head: fn(&mut N, &Head) -> bool) -> Self {
         Self { admits_head, ..self }
+    }
+
+    /// Has it tell the archive how far the base ledger claims to be anchored and published, even if that cannot be checked.
+    #[must_use]
+    pub fn with_claims(self, hear_claims: fn(&mut N, Seq, Seq)) -> Self {
+        Self { hear_claims, ..self }
     }
 
     /// Has it go on from what the archive has saved or heard of settlement.
@@ -310,6 +319,10 @@ impl<N: Node> Node for Signing<N> {
         let mut loopback = Loopback { io, is_local: &is_local, kept: Vec::new() };
         let signer_due = self.advance_signer(&mut loopback);
         let for_archive = loopback.kept;
+        if let Some(view) = &self.observer.watcher.view {
+            let claims = &view.standing.included.watermarks;
+            (self.hear_claims)(&mut self.archive, claims.anchored.seq, claims.published.seq);
+        }
         let (archive_due, has_answered) = self.with_archive(io, |archive, io| {
             for_archive
                 .into_iter()

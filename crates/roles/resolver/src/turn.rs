@@ -315,6 +315,10 @@ impl Resolver {
         if is_raised {
             let others = self.topology.of(Role::Archive).chain(self.topology.of(Role::Clerk));
             io.send_each(others, ResultMessage::Progress(progress));
+        } else {
+            // An archive that spools cannot tell from its own files how long the backlog is.
+            let spooling = self.block_fetcher.archives(now).filter(|(_, it)| it.spooled.is_some());
+            io.send_each(spooling.map(|(archive, _)| archive), ResultMessage::Progress(progress));
         }
     }
 

@@ -231,6 +231,7 @@ impl Cluster {
                 let signing = Signing::new(archive, id, topology, signer)
                     .with_postscripts(keelhaul_archive::annex_keys(&destination), Archive::registry)
                     .with_floor(Archive::admits_head)
+                    .with_claims(Archive::hear_claims)
                     .with_settlement(Archive::settlement)
                     .with_auditors(Archive::registry);
                 world.start(

@@ -1,5 +1,6 @@
 //! The archive role: one turn of its loop, and what it does with each message.
 
+mod bounds;
 mod mending;
 mod spooling;
 
@@ -10,7 +11,7 @@ use keelhaul_disk::{Disk, DiskWatch, Worker};
 use keelhaul_history::{Feeds, Historian};
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
-    archive::{ArchiveMessage, ArchiveStatus, Block, Limits, Lookup, LookupResult},
+    archive::{ArchiveMessage, ArchiveStatus, Block, Lookup, LookupResult},
     epochs::EpochMessage,
     history::feed::FeedQuery,
     history::moment::MomentQuery,
@@ -50,8 +51,6 @@ const RELEASE_PERIOD: Duration = Duration::from_secs(1);
 
 /// The file that says how far the base ledger is vouched for.
 const VOUCHED: &str = "vouched";
-/// An archive that has heard nothing of settlement for this long after its start goes by what it had saved.
-const SETTLEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The most annexes that the historian is fed in one turn. Each can take two reads of the disk.
 const TURN_ANNEXES: usize = 16;
@@ -96,6 +95,9 @@ pub struct Archive {
     settlement: Option<SettlementProgress>,
     /// The same as it is on the disk, without what changes all the time.
     saved_settlement: Option<SettlementProgress>,
+    claims: Option<bounds::Claims>,
+    /// The last transaction that a resolver has said to be executed, which it does while this archive spools.
+    executed: Seq,
     /// When it had its first turn, and how long ago that was at its last.
     started_at: Option<Time>,
     age: Duration,
@@ -156,6 +158,8 @@ impl Archive {
             stages: Stages::new(topology.slot),
             settlement: None,
             saved_settlement,
+            claims: None,
+            executed: Seq(0),
             started_at: None,
             age: Duration::ZERO,
             catch_up: CatchUp::default(),
@@ -186,33 +190,8 @@ impl Archive {
             snapshot: self.backup.snapshot,
             epoch: self.floors.epochs()[0],
             limits: Some(self.limits()),
-            backlog_bytes_max: Some(self.storage.batches.backlog_bytes()),
+            backlog_bytes_max: self.backlog_bytes_max(),
         }
-    }
-
-    /// Any amount may have been published while it was down. To count that would refuse brokers, or call for a certificate.
-    fn backlog_bytes(&self) -> u64 {
-        let own = self.storage.batches.backlog_bytes();
-        if self.settlement.is_some() || self.age >= SETTLEMENT_TIMEOUT {
-            return own;
-        }
-        self.peers
-            .statuses()
-            .map(|(_, peer)| peer.backlog_bytes.min(own))
-            .max()
-            .unwrap_or(ArchiveStatus::BACKLOG_UNKNOWN)
-    }
-
-    fn limits(&self) -> Limits {
-        let beyond = |done: Seq, factor| {
-            Seq(done.0.saturating_add(self.storage.settings.unrooted_max.saturating_mul(factor)))
-        };
-        // A checkpoint that is not due yet must not hold up the blocks that would make it so.
-        let checkpoint =
-            self.compactor.task.is_busy().then_some(self.storage.checkpoints.newest.position.seq);
-        let by_roots = beyond(self.storage.batches.rooted_seq(), 1);
-        let by_restart = checkpoint.map_or(by_roots, |checkpoint| by_roots.min(beyond(checkpoint, 3)));
-        Limits { by_restart, by_store: beyond(self.historian.stored(), 6) }
     }
 
     fn handle_message(
@@ -587,11 +566,12 @@ impl Node for Archive {
     fn receive(&mut self, from: NodeId, message: Message, io: &mut dyn Io) -> Result<(), Fatal> {
         self.site_watch.hear(from, &self.topology);
         match message {
-            _ if self.opening.is_busy() && !self.is_for_spool(&message) => Ok(()),
             // An archive that starts after the level was raised may never be sent the block that raised it.
             Message::Results(ResultMessage::Progress(progress)) => {
+                self.executed = self.executed.max(progress.executed);
                 Ok(progress.feature_level.ensure_supported()?)
             }
+            _ if self.opening.is_busy() && !self.is_for_spool(&message) => Ok(()),
             Message::Log(LogMessage::AskWitness) => {
                 let (held, store_end) = (self.storage.position(), self.backup.uploader.store_end());
                 io.send(from, LogMessage::Witness { held, store_end }.into());

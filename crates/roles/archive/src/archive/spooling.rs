@@ -47,7 +47,8 @@ impl Archive {
     pub(super) fn only_spool(&mut self, io: &mut dyn Io) -> Time {
         self.disk_watch.advance(0, self.topology.of(Role::Gateway), io);
         if self.heartbeat.due(io.now()) {
-            io.send_each(self.topology.of(Role::Resolver), ArchiveMessage::Status(self.status().into()));
+            let audience = self.topology.of(Role::Resolver).chain(self.topology.of(Role::Gateway));
+            io.send_each(audience, ArchiveMessage::Status(self.status().into()));
         }
         self.fetch_blocks(io).min(io.now() + POLL_PERIOD)
     }

@@ -86,6 +86,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_keys(&store), Archive::registry)
                     .with_floor(Archive::admits_head)
+                    .with_claims(Archive::hear_claims)
                     .with_settlement(Archive::settlement)
                     .with_stored_vouched(Archive::stored_vouched)
                     .with_auditors(Archive::registry);

@@ -6,7 +6,19 @@ const BUFFER_BYTES: usize = 96 << 10;
 
 /// Empties every archive, and keeps the store away. The backup may lack more blocks than the resolvers have kept.
 fn empty_the_archives(seed: u64, has_gap: bool) -> Result<Run, Violation> {
-    let mut run = Run::new(seed);
+    let mut run = prune_the_log(Run::new(seed))?;
+    if !has_gap {
+        run.is_trading = false;
+        run.await_finality()?;
+        run.is_trading = true;
+    }
+    run.cluster.store.set_condition(Condition::Away);
+    run.pass(Duration::from_secs(has_gap.into()))?;
+    wipe_the_archives(&mut run)?;
+    Ok(run)
+}
+
+fn prune_the_log(mut run: Run) -> Result<Run, Violation> {
     let scenario = &mut run.cluster.scenario;
     (scenario.resolver.block_buffer_bytes, scenario.resolver.block_buffer_bytes_max) = (0, BUFFER_BYTES);
     (scenario.topology.slot, scenario.request_gap) = (Duration::from_millis(300), Duration::from_millis(20));
@@ -19,20 +31,16 @@ fn empty_the_archives(seed: u64, has_gap: bool) -> Result<Run, Violation> {
         (highest(run, Role::Sequencer, "log_pruned_index") == 0)
             .then(|| format!("nothing is pruned: {:?}", run.cluster.report(archive(0))))
     })?;
-    if !has_gap {
-        run.is_trading = false;
-        run.await_finality()?;
-        run.is_trading = true;
-    }
-    run.cluster.store.set_condition(Condition::Away);
-    run.pass(Duration::from_secs(has_gap.into()))?;
+    Ok(run)
+}
+
+fn wipe_the_archives(run: &mut Run) -> Result<(), Violation> {
     for id in run.cluster.of(Role::Archive) {
         run.cluster.kill(id);
         run.cluster.drive(id).disk.wipe();
         run.cluster.start(id);
     }
-    run.pass(Duration::from_secs(2))?;
-    Ok(run)
+    run.pass(Duration::from_secs(2))
 }
 
 fn highest(run: &Run, role: Role, metric: &str) -> u64 {
@@ -120,4 +128,69 @@ fn spools_that_are_lost_or_damaged_at_any_moment_lose_nothing() -> Result<(), Vi
         finish(run)?;
     }
     Ok(())
+}
+
+/// A venue whose whole log is final, and how many transactions that has.
+fn old_venue() -> Result<(Run, u64), Violation> {
+    let mut run = prune_the_log(Run::new(0))?;
+    run.trade_until("executed_seq", 2_000)?;
+    run.is_trading = false;
+    let age = run.await_finality()?.0;
+    run.is_trading = true;
+    Ok((run, age))
+}
+
+fn restart_the_gateways(run: &mut Run) {
+    for id in run.cluster.of(Role::Gateway) {
+        run.cluster.kill(id);
+        run.cluster.start(id);
+    }
+}
+
+/// Empties the archives beside new gateways, offers several times what either bound allows, and says where the log ends.
+fn trade_through_a_long_refill(run: &mut Run) -> Result<u64, Violation> {
+    run.cluster.store.set_condition(Condition::Away);
+    restart_the_gateways(run);
+    wipe_the_archives(run)?;
+    // Neither bound begins anew with a gateway.
+    run.pass(Duration::from_secs(10))?;
+    restart_the_gateways(run);
+    run.pass(Duration::from_secs(20))?;
+    Ok(run.highest("executed_seq"))
+}
+
+#[test]
+fn a_gateway_that_starts_during_a_refill_serves_up_to_the_bound_on_unrooted_transactions()
+-> Result<(), Violation> {
+    let (mut run, age) = old_venue()?;
+    let unrooted_max = age / 2;
+    run.cluster.scenario.archive.unrooted_max = unrooted_max;
+    let unrooted = trade_through_a_long_refill(&mut run)? - age;
+    println!("{unrooted} of {unrooted_max}");
+    // Urgent transactions pass the brake, and so does the rest of a request that has begun below it.
+    assert!((unrooted_max / 2..unrooted_max * 5 / 4).contains(&unrooted), "{unrooted} of {unrooted_max}");
+    run.cluster.store.set_condition(Condition::Healthy);
+    finish(run)
+}
+
+#[test]
+fn the_backlogs_budget_holds_during_a_refill() -> Result<(), Violation> {
+    const BUDGET_BYTES: u64 = 60 << 10;
+    let backlog = |run: &Run| highest(run, Role::Archive, "backlog_bytes");
+    let (mut run, _) = old_venue()?;
+    run.cluster.scenario.gateway.backlog_budget_bytes = BUDGET_BYTES;
+    run.stop_roles(|role| role == Role::Poster)?;
+    run.wait(|run| {
+        (backlog(run) < BUDGET_BYTES / 2).then(|| format!("the backlog has {} bytes", backlog(run)))
+    })?;
+    let stop = trade_through_a_long_refill(&mut run)?;
+    run.is_trading = false;
+    run.cluster.store.set_condition(Condition::Healthy);
+    run.wait(|run| (run.highest("backup_seq") < stop).then(|| "no refill".into()))?;
+    run.pass(Duration::from_secs(1))?;
+    let bytes = backlog(&run);
+    println!("{bytes} of {BUDGET_BYTES}");
+    assert!((BUDGET_BYTES * 3 / 4..BUDGET_BYTES * 5 / 4).contains(&bytes), "{bytes} bytes wait");
+    run.nemesis.release();
+    finish(run)
 }
