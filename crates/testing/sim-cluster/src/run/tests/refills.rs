@@ -155,7 +155,7 @@ fn trade_through_a_long_refill(run: &mut Run) -> Result<u64, Violation> {
     // Neither bound begins anew with a gateway.
     run.pass(Duration::from_secs(10))?;
     restart_the_gateways(run);
-    run.pass(Duration::from_secs(20))?;
+    run.pass(Duration::from_secs(50))?;
     Ok(run.highest("executed_seq"))
 }
 
@@ -166,7 +166,6 @@ fn a_gateway_that_starts_during_a_refill_serves_up_to_the_bound_on_unrooted_tran
     let unrooted_max = age / 2;
     run.cluster.scenario.archive.unrooted_max = unrooted_max;
     let unrooted = trade_through_a_long_refill(&mut run)? - age;
-    println!("{unrooted} of {unrooted_max}");
     // Urgent transactions pass the brake, and so does the rest of a request that has begun below it.
     assert!((unrooted_max / 2..unrooted_max * 5 / 4).contains(&unrooted), "{unrooted} of {unrooted_max}");
     run.cluster.store.set_condition(Condition::Healthy);
@@ -177,20 +176,19 @@ fn a_gateway_that_starts_during_a_refill_serves_up_to_the_bound_on_unrooted_tran
 fn the_backlogs_budget_holds_during_a_refill() -> Result<(), Violation> {
     const BUDGET_BYTES: u64 = 60 << 10;
     let backlog = |run: &Run| highest(run, Role::Archive, "backlog_bytes");
-    let (mut run, _) = old_venue()?;
+    let (mut run, age) = old_venue()?;
     run.cluster.scenario.gateway.backlog_budget_bytes = BUDGET_BYTES;
     run.stop_roles(|role| role == Role::Poster)?;
     run.wait(|run| {
         (backlog(run) < BUDGET_BYTES / 2).then(|| format!("the backlog has {} bytes", backlog(run)))
     })?;
     let stop = trade_through_a_long_refill(&mut run)?;
-    run.is_trading = false;
     run.cluster.store.set_condition(Condition::Healthy);
-    run.wait(|run| (run.highest("backup_seq") < stop).then(|| "no refill".into()))?;
-    run.pass(Duration::from_secs(1))?;
-    let bytes = backlog(&run);
-    println!("{bytes} of {BUDGET_BYTES}");
-    assert!((BUDGET_BYTES * 3 / 4..BUDGET_BYTES * 5 / 4).contains(&bytes), "{bytes} bytes wait");
     run.nemesis.release();
+    run.heal()?;
+    // Annexes are not estimated. They are a large part only of batches as small as these.
+    let unpublished = run.cluster.export(Seq(stop))?.into_iter().take(stop as usize).skip(age as usize);
+    let bytes = keelhaul_clearing::Packed::from_iter(unpublished.map(|it| it.0)).bytes().len() as u64;
+    assert!((BUDGET_BYTES * 3 / 4..BUDGET_BYTES * 5 / 4).contains(&bytes), "{bytes} bytes waited");
     finish(run)
 }
