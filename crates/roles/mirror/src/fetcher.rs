@@ -19,10 +19,14 @@ const TRANSACTIONS_MAX: u64 = 32_768;
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A recovery may have lost an annex for good. No auditor needs one, so that must not hold the certificates up.
 const ANNEX_DENIALS_MAX: u32 = 12;
+/// The answer to an earlier request than so many is too old to show that the mirror keeps up.
+const REQUESTS_KEPT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
     pub archives: ReplicaClient,
+    /// The ids of the last requests, and when they were sent.
+    requests: VecDeque<(u64, Time)>,
     /// Those of the consecutive batches that are being fetched.
     pub headers: VecDeque<Header>,
     annexes: BTreeMap<BatchNumber, Bytes>,
@@ -42,6 +46,11 @@ impl Fetcher {
 
     pub fn is_idle(&self) -> bool {
         self.headers.is_empty() && self.fetched.is_empty()
+    }
+
+    /// When a request was sent, if that was lately.
+    pub fn asked_at(&self, id: u64) -> Option<Time> {
+        self.requests.iter().find(|&&(sent, _)| sent == id).map(|&(_, time)| time)
     }
 
     pub fn abandon(&mut self) {
@@ -122,6 +131,11 @@ impl Fetcher {
             (None, _, Some(end)) => Lookup::Headers { from: BatchNumber(end.0 + 1), limit: HEADERS_MAX },
             (None, _, None) => return Time::MAX,
         };
-        self.archives.poll(io, |id| ArchiveMessage::Lookup { id, lookup })
+        let now = io.now();
+        self.archives.poll(io, |id| {
+            self.requests.truncate(REQUESTS_KEPT - 1);
+            self.requests.push_front((id, now));
+            ArchiveMessage::Lookup { id, lookup }
+        })
     }
 }

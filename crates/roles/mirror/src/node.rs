@@ -146,16 +146,24 @@ impl Mirror {
         self.fetcher.is_idle() && !self.writer.is_busy()
     }
 
+    /// The answer may have waited in a socket, so it counts as of when it was asked for.
+    fn hear_newest(&mut self, id: u64, newest: BatchNumber) {
+        self.newest = newest;
+        if let Some(asked_at) = self.fetcher.asked_at(id) {
+            self.catch_up.hear(newest, asked_at);
+        }
+    }
+
     /// Has the bodies fetched of those that continue its chain, and says whether they showed anything new.
-    fn take_headers(&mut self, headers: &[Header]) -> io::Result<bool> {
+    fn take_headers(&mut self, id: u64, headers: &[Header]) -> io::Result<bool> {
         let end = self.storage.held();
         let Some(first) = headers.first().filter(|first| first.number.0 == end.0 + 1 && self.is_idle())
         else {
             return Ok(false);
         };
         // A full page shows that there may be more.
-        self.newest =
-            BatchNumber(end.0 + headers.len() as u64 + u64::from(headers.len() == HEADERS_MAX as usize));
+        let is_full = headers.len() == HEADERS_MAX as usize;
+        self.hear_newest(id, BatchNumber(end.0 + headers.len() as u64 + u64::from(is_full)));
         if end.0 == 0 && first.parent == [0; 32] || self.has_header(end, first.parent)? {
             if end < self.storage.end {
                 return self.mend_header(first).map(|()| true);
@@ -171,10 +179,10 @@ impl Mirror {
     fn take_answer(&mut self, id: u64, result: LookupResult, now: Time) -> io::Result<()> {
         let is_news = match result {
             LookupResult::Headers(headers) if headers.is_empty() => {
-                self.newest = self.storage.end;
+                self.hear_newest(id, self.storage.end);
                 false
             }
-            LookupResult::Headers(headers) => self.take_headers(&headers)?,
+            LookupResult::Headers(headers) => self.take_headers(id, &headers)?,
             LookupResult::Annexes(annexes) => self.fetcher.take_annexes(annexes),
             LookupResult::Transactions(first, page) => self.fetcher.take_transactions(first, &page, now),
             LookupResult::Pruned(kept_from) => {
@@ -184,7 +192,6 @@ impl Mirror {
             _ => false,
         };
         self.fetcher.archives.on_response_or_rotate(id, is_news);
-        self.catch_up.hear_told(self.newest, now);
         Ok(())
     }
 
@@ -280,5 +287,53 @@ impl Node for Mirror {
                 "Bodies that differed from their header.",
                 self.fetcher.mismatch_count,
             )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_disk::SimulatedDisk;
+    use keelhaul_protocol::Role;
+
+    use super::*;
+
+    /// The time, and the id of the last request.
+    struct Clock(Time, u64);
+
+    impl Io for Clock {
+        fn now(&self) -> Time {
+            self.0
+        }
+
+        fn send(&mut self, _: NodeId, _: Message) {}
+
+        fn random(&mut self) -> u64 {
+            self.1 += 1;
+            self.1
+        }
+    }
+
+    #[test]
+    fn a_mirror_that_asks_seldom_is_healthy_but_not_on_an_answer_that_waited() -> Result<(), Fatal> {
+        let [id, archive] = [Role::Mirror, Role::Archive].map(|role| NodeId { role, index: 0 });
+        let topology = Topology { nodes: [id, archive].into_iter().collect(), ..Topology::default() };
+        let mut mirror =
+            Mirror::new(id, &topology, Epoch::default(), [0; 32], Box::new(SimulatedDisk::new()))?;
+        let mut io = Clock(Time::ZERO, 0);
+        let mut is_healthy_after = |rest_ms, wait_ms| {
+            io.0 += Duration::from_millis(rest_ms);
+            mirror.advance(&mut io)?;
+            io.0 += Duration::from_millis(wait_ms);
+            let answer = ArchiveMessage::LookupResult { id: io.1, result: LookupResult::Headers(Vec::new()) };
+            mirror.receive(archive, answer.into(), &mut io)?;
+            mirror.advance(&mut io).map(|_| mirror.report().is_ready())
+        };
+        // It asks nothing while it writes.
+        for _ in 0..10 {
+            assert!(is_healthy_after(1_500, 1)?);
+        }
+        assert!(!is_healthy_after(1_500, 6_000)?);
+        assert!(is_healthy_after(0, 1)?);
+        Ok(())
     }
 }
