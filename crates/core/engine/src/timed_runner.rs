@@ -26,6 +26,8 @@ pub struct RuleRun {
     pub time: Duration,
     /// The part of that which shows how slow the rule is. Whoever makes any rule trap has its call interpreted again.
     pub rule_time: Duration,
+    /// Its cost, less that of the loops that were skipped.
+    pub worked_cost: u64,
 }
 
 /// A runner that times its calls.
@@ -62,7 +64,10 @@ impl TimedRunner {
         // A virtual machine may count its own pause as processor time.
         let cost = if run == Run::ABANDONED { arguments.cost_max } else { run.cost as u32 };
         let time = own.min(2 * worst_case_time(cost));
-        self.runs.push(RuleRun { seq, rule, time, rule_time: time.saturating_sub(diagnosing) });
+        // What is skipped depends on when the compiler finishes, which a simulation must not.
+        let worked_cost =
+            run.cost.saturating_sub(if self.is_simulated { 0 } else { self.runner.recalled_cost() });
+        self.runs.push(RuleRun { seq, rule, time, rule_time: time.saturating_sub(diagnosing), worked_cost });
         (run, run.cost.max(elapsed.as_nanos() as u64))
     }
 }

@@ -10,6 +10,7 @@
 //! calls have held up the log, here and on the executors. That has no allowance, and owes nothing to their cost.
 //!
 //! Nobody must be blamed for a machine. So calls count by processor time or by their cost, and never by more than the time that has passed.
+//! The cost of a loop that was skipped takes no time, so cost also counts for no more than the work that was seen.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -64,6 +65,8 @@ struct Broker {
     remote_seconds: f32,
     since: Time,
     stall_seconds: f32,
+    /// The time that executors have reported for its calls since then, and that of the cost which was worked through here.
+    worked_seconds: f32,
     /// How many calls it has made since then, and their cost.
     calls: f32,
     cost: f32,
@@ -89,6 +92,11 @@ impl Broker {
             usual_rerun_cost: mean(self.usual_rerun_cost, self.rerun_cost),
             ..Self::default()
         }
+    }
+
+    /// The most of its debt that may rest on its calls' cost.
+    fn credible_seconds(&self, now: Time) -> f32 {
+        self.worked_seconds.min((now - self.since).as_secs_f32())
     }
 
     /// The seconds of its debt that would be the same on any machine.
@@ -149,6 +157,10 @@ impl Debts {
         }
         self.now = io.now();
         let (taken, overlap) = (pipeline.taken(), 1.0 / executors.max(1) as f32);
+        for (id, index, runs) in by_request(runs, |run| run.seq, pipeline) {
+            let cost: u64 = runs.iter().map(|run| run.worked_cost).sum();
+            self.broker(id, index, taken).worked_seconds += cost as f32 * UNIT_SECONDS;
+        }
         for (id, index, calls) in by_request(calls, |call| call.seq, pipeline) {
             let broker = self.broker(id, index, taken);
             let (mut cost, mut validated_cost, mut validated) = (0, 0, 0);
@@ -166,7 +178,7 @@ impl Debts {
             let allowance = validated as f32 * broker.usual_cost * UNIT_ALLOWANCE;
             let excess = (validated_cost as f32 * UNIT_SECONDS - allowance) * overlap;
             broker.remote_seconds = (broker.remote_seconds + excess).max(0.0);
-            let surprise = broker.surprise(overlap);
+            let surprise = broker.surprise(overlap).min(broker.worked_seconds);
             if surprise > 2.0 * broker.foreseen_from && surprise * EVIDENCE_DIVISOR > self.limit_seconds {
                 self.foresee(id, surprise, &calls[calls.len() - 1], pipeline);
             }
@@ -215,7 +227,7 @@ impl Debts {
         times.sort_by_key(|time| time.seq);
         for (id, _, times) in by_request(&times, |time| time.seq, pipeline) {
             let seconds: f32 = times.iter().map(|time| time.us as f32 * 1e-6).sum();
-            self.broker(id, front.index, pipeline.taken());
+            self.broker(id, front.index, pipeline.taken()).worked_seconds += seconds;
             self.lengthen_stall(id, seconds / executors.max(1) as f32);
             for time in times {
                 // A group or a `settle` may make many calls, none of which is slow.
@@ -280,15 +292,14 @@ impl Debts {
         }
         let broker = &mut self.brokers[usize::from(id.0)];
         broker.foreseen_from = surprise;
-        let debt =
-            surprise.min((self.now - broker.since).as_secs_f32()) * (1.0 + waiting as f32 / broker.calls);
+        let debt = surprise.min(broker.credible_seconds(self.now)) * (1.0 + waiting as f32 / broker.calls);
         self.judge(Suspect::Broker(id), debt);
     }
 
     fn charge(&mut self, id: BrokerId, seconds: f32) {
-        let Broker { debt, remote_seconds, since, .. } = &mut self.brokers[usize::from(id.0)];
-        debt.seconds = (debt.seconds + seconds).max(0.0);
-        let debt = debt.seconds + remote_seconds.min((self.now - *since).as_secs_f32());
+        let broker = &mut self.brokers[usize::from(id.0)];
+        broker.debt.seconds = (broker.debt.seconds + seconds).max(0.0);
+        let debt = broker.debt.seconds + broker.remote_seconds.min(broker.credible_seconds(self.now));
         self.judge(Suspect::Broker(id), debt);
     }
 
@@ -348,5 +359,17 @@ fn a_quick_rules_traps_throttle_a_broker_only_if_they_take_most_of_the_time() {
             debts.count_brokers_call(BrokerId(1), ms(40), ms(diagnosing_ms));
         }
         assert_eq!(!debts.take_offenders().is_empty(), is_throttled, "{diagnosing_ms} ms in {period_ms}");
+    }
+}
+
+#[test]
+fn the_cost_of_calls_on_executors_is_no_debt_after_a_pause_unless_they_took_time() {
+    for (worked_seconds, is_suspect) in [(0.002, false), (1.0, true)] {
+        let mut debts = Debts::new(Duration::from_millis(250));
+        let broker = debts.broker(BrokerId(1), LogIndex(1), LogIndex(1));
+        (broker.remote_seconds, broker.worked_seconds) = (10.0, worked_seconds);
+        debts.now += Duration::from_millis(300);
+        debts.charge(BrokerId(1), 0.0);
+        assert_eq!(!debts.suspects.is_empty(), is_suspect);
     }
 }
