@@ -25,20 +25,20 @@ parser.add_argument("--perf", help="where to write a profile of the archive and 
 flags = parser.parse_args()
 
 
-def executed(name):
+def executed(name: str) -> float:
     try:
         return venue.metric(name, "executed_seq")
     except OSError:
         return 0
 
 
-def thread_seconds(name):
+def thread_seconds(name: str) -> dict[str, float]:
     """The processor time of a node's threads, by their ids."""
     tasks = Path(f"/proc/{venue.pids[name]}/task").iterdir()
     return {it.name: int((it / "schedstat").read_text().split()[0]) / 1e9 for it in tasks}
 
 
-def record():
+def record() -> None:
     # No checkpoint follows the first, so a resolver has all the traffic to copy.
     grace = "archive.checkpoint_grace_ms=36000000"
     venue.deploy(MACHINES, "--store", f"file://{venue.work}/store", "--brokers", 3000, "--set", grace)
@@ -50,7 +50,7 @@ def record():
     venue.stop()
 
 
-def time_copying(program):
+def time_copying(program: str) -> None:
     # Without its headers the archive makes no checkpoint.
     disk = venue.data(ARCHIVE) / "disk"
     for file in [disk / "headers", *sorted(disk.glob("manifest-*"))[1:]]:

@@ -16,6 +16,8 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A dry run passed a request that was too large](core-dry-run-passes-a-request-that-is-too-large.md)
 - [One dry run stopped both resolvers](core-dry-run-stops-both-resolvers.md)
 - [A dry run within its limits was refused](core-dry-run-within-its-limits-is-refused.md)
+- [A gateway that started during a refill refused every payment](core-gateway-that-starts-in-a-refill.md)
+- [A mirror with slow syncs kept up, but was mostly unhealthy](core-mirror-with-slow-syncs-is-unhealthy.md)
 - [A second payout stalled a split book](core-second-payout-stalls-a-split-book.md)
 - [An unquoted `1,250.00 €` paid 1.00](csv-amount-with-a-currency-sign-is-paid-short.md)
 - [A calendar dropped holidays that it could not read](csv-calendar-drops-holidays.md)
@@ -30,8 +32,10 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [25,000 units of a fund were moved as 25](csv-thousands-are-paid-as-decimals.md)
 - [Large dry runs delayed others' payments](exec-dry-runs-delay-others-payments.md)
 - [A resolver that reloaded took twice its memory](exec-reload-keeps-two-states.md)
+- [Calls whose loops were skipped were struck for time that they never took](exec-skipped-calls-are-struck-for-their-cost.md)
 - [A node that woke was healthy while far behind](exec-woken-node-is-healthy.md)
 - [A rule's native code could take far longer than its cost allows, unwatched](exec-work-sinks-into-an-unwatched-loop.md)
+- [When its loops are no longer skipped, an honest broker stalls the venue and is throttled](gateway-end-of-skipping-gets-a-broker-throttled.md)
 - [Answers that `iso20022` wrote again had other names](iso-answers-come-again-under-other-names.md)
 - [`iso20022` confirmed a cancelled instruction with another's settlement](iso-confirms-a-trade-that-took-anothers-place.md)
 - [A resend by a hard link stopped `iso20022`](iso-hard-link-stops-the-inbox.md)

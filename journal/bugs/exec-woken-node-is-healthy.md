@@ -12,4 +12,7 @@ We also thought of having the listener send its time, and the teller echo it. Th
 
 **Test.** `a_node_that_wakes_and_has_read_only_old_messages_is_not_healthy`, in [health.rs](../../crates/roles/resolver/tests/engine/health.rs), and the one in [catch_up.rs](../../crates/core/timing/src/catch_up.rs).
 
-**Cost.** A node is healthy a second later after such a silence, but not after a start. The fix assumes that a node reads its sockets' backlog within that second, or hears a fresh head on another link. In the instant of waking, `/health` may still give its report from before the pause.
+**Cost.** A node is healthy a second later after such a silence, but not after a start. The fix assumes that a node reads its sockets' backlog within that second, or hears a fresh head on another link.
+
+**Still open.** An independent test of the fix, by a model, got 200 from 7 of 28 probes that waited for a node to wake, against 12 before. A turn runs its tasks, and so the report, before the node has advanced. Advancing first after a pause should mend that, and was not tried. [The script](../../tests/known-bugs/exec-woken-node-says-healthy-once.py) shows it.
+That test also saw, once, that a following sequencer with syncs of 1.1 s was unhealthy in 12 of 14 polls. Its own sync passes for a silence. That came with this fix, and has no script.

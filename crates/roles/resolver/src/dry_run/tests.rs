@@ -226,6 +226,7 @@ fn a_long_dry_run_repeats_no_transaction_for_its_calls_while_its_accounts_trade(
         let (mut serial, run) = payments_then_calls(1_000, quantity, calls);
         let request = run.transactions.clone();
         let (found, done) = answer_beside(&mut serial, run, sideline, |it| _ = it.execute(&payment));
+        assert!(done[0] < 500 && done.len() <= 25, "{done:?}");
         assert!(
             done.len() > 3 && done.is_sorted() && done.windows(2).all(|it| it[1] - it[0] < 500),
             "{done:?}"
