@@ -19,6 +19,7 @@ If you read only a few, read these, in this order:
 
 **The repairs of version 0.6**
 
+- [Carrying the minute](carrying-the-minute.md)
 - [Copying blocks](copying-blocks.md)
 - [Dry runs that resume](dry-runs-that-resume.md)
 - [What executors do beside their rules](executors-beside-their-rules.md)

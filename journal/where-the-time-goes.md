@@ -193,3 +193,36 @@ Compilers ran during the loading and the draining, so only the burst's rows are 
 2. **Full means 26 cores here.** With 50 to 90 threads runnable, `vmstat` showed 15 to 20% idle throughout. Our guess is a kernel that packs threads onto few virtual cores, as its command line suggests. We left that as it is.
 3. **The profile is flat.** Compiled rules take 9 µs, system calls 13 with the load's, the allocator 6.8 and copying 3.4. No function of ours takes 3.
 4. **In the costly bond's seconds** the executors went from 5 cores to 8, as no more were to be had, and the resolvers fell from 4.7 to 3.5.
+
+## The same again, for fdedba39
+
+This is the same command after [the work on the burst](carrying-the-minute.md), on a like machine that ran nothing else. Nothing was stolen. **None of 18,000,000 was refused, and the p99 was 205 ms,** with the profiler running.
+
+| phase, ms | limit | typical | slowest 1% | the first gateway had finished | the last | why it was last |
+|---|--:|--:|--:|--:|--:|---|
+| **a request** | 0.7 | 30 | 205 | | | |
+| from the gateway and back to it | 0.7 | 21 | 194 | 190 | 198 | more work: 1.6 times the bytes |
+| `queue` | 0 | 0.5 | 30 | 30 | 31 | the same |
+| `commit` | 0.66 | 3.9 | **135** | 132 | 137 | the same |
+| `executors` | 0 | 2.9 | 35 | 31 | 37 | the same |
+| `resolver` | 0 | 9.3 | 98 | 96 | 99 | the same |
+| `delivery` | 0.03 | 1.6 | 9.7 | 9.6 | 9.7 | dearer work |
+
+| s | draining, from the burst's end: half had finished | the last | loading the book: half | the last | why it was last |
+|---|--:|--:|--:|--:|---|
+| executed | 0 | 1 | 39 | 39 | the resolver's thread ran for 64% of the loading |
+| applied, on the archives' disks, backed up | 1 | 1 | 40 | 40 | waiting for others |
+| hashed | 2 | 3 | 41 | 41 | the same |
+| in the store's history | 13 | 13 | 51 | 51 | the same |
+
+| role | processes | cores each: computing | sending | on disk | µs a transaction | its busiest thread ran | waited for a core | slept for |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| gateway | 2 | 1.85 | 0.58 | 0.01 | 16.2 | 56% | 13% | timers 21%, messages 11% |
+| executor | 4 | 1.03 | 0.02 | 0 | 14.1 | 33% | 14% | messages 52% |
+| archive | 3 | 0.95 | 0.03 | 0.14 | 11.2 | 43% | 11% | threads 39%, disk 6% |
+| resolver | 2 | 1.44 | 0.09 | 0.01 | 10.3 | **66%** | 10% | timers 13%, messages 8% |
+| referee | 1 | 1.07 | 0 | 0 | 3.6 | 51% | 4% | threads 44% |
+| sequencer | 3 | 0.16 | 0.06 | 0.08 | 3.1 | 31% | 16% | messages 39%, disk 11% |
+| the load | 1 | 3.04 | 1.00 | 0.01 | 13.5 | 39% | 15% | timers 44% |
+
+The machine was 74% busy, against 80%, and threads waited half as long for cores. The slowest 1% now wait mostly in `commit`. All nodes share one disk, which took 276 MB a second, and we suspect that. It was not traced.

@@ -33,9 +33,11 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Large dry runs delayed others' payments](exec-dry-runs-delay-others-payments.md)
 - [A resolver that reloaded took twice its memory](exec-reload-keeps-two-states.md)
 - [Calls whose loops were skipped were struck for time that they never took](exec-skipped-calls-are-struck-for-their-cost.md)
+- [A rule that turns slow stalls the venue for seconds (open)](exec-sleeper-stalls-for-seconds.md)
 - [A node that woke was healthy while far behind](exec-woken-node-is-healthy.md)
 - [A rule's native code could take far longer than its cost allows, unwatched](exec-work-sinks-into-an-unwatched-loop.md)
 - [When its loops are no longer skipped, an honest broker stalls the venue and is throttled](gateway-end-of-skipping-gets-a-broker-throttled.md)
+- [A layer beneath h2 hung sessions](gateway-layer-beneath-h2-hangs-sessions.md)
 - [Answers that `iso20022` wrote again had other names](iso-answers-come-again-under-other-names.md)
 - [`iso20022` confirmed a cancelled instruction with another's settlement](iso-confirms-a-trade-that-took-anothers-place.md)
 - [A resend by a hard link stopped `iso20022`](iso-hard-link-stops-the-inbox.md)
@@ -65,12 +67,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`report` deleted the only copy of a day's fails, and its exit code could hide that](report-deletes-a-good-file.md)
 - [A holiday's report had a fail that was not due](report-holiday-has-a-fail-that-was-not-due.md)
 - [`rotate` left the store's old key valid after 1.5 s of SlowDown, and said that the old secrets were gone](rotate-gives-up-at-slowdown.md)
+- [A killed archive took a minute to die](store-killed-archive-cannot-die.md)
 - [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
 - [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
 - [Trading stopped while all archives refilled](store-trading-stops-for-a-refill.md)
 - [A used-up pledge stopped the repeat of its `capture`](submit-lookup-stands-before-a-repeat.md)
 - [The venue's key paid a broker's CSV file a second time](submit-venues-key-pays-a-brokers-csv-again.md)
+- [The test of 2,400 batches outlasted its wait](tests-many-batches-outlast-a-wait.md)
 - [A node of aaf7d2d3 was not refused by its successor](upgrade-forgotten-node-is-not-refused.md)
 
 ## The log and the clocks
