@@ -63,7 +63,7 @@ def process_names() -> dict[str, str]:
     names = {}
     for pid in filter(str.isdigit, os.listdir("/proc")):
         if command := text(f"/proc/{pid}/cmdline"):
-            node = re.search(r"\0node\0--config\0(?:[^\0]*/)?([^/\0]+)\.toml", command)
+            node = re.search(r"\0node\0--(?:config|name)\0(?:[^\0]*/)?([^/\0]+?)(?:\.toml)?\0", command)
             is_load = "\0bench\0" in command
             names[pid] = node[1] if node else "load" if is_load else text(f"/proc/{pid}/comm").strip()
     return names
