@@ -74,8 +74,12 @@ impl Hosts {
     }
 
     fn get(&self, host: u8, path: &str) -> Option<(u16, String)> {
+        self.get_at(host, 7399, path)
+    }
+
+    fn get_at(&self, host: u8, port: u16, path: &str) -> Option<(u16, String)> {
         let client = reqwest::blocking::Client::builder().no_proxy().build().unwrap();
-        let answer = client.get(format!("http://{}.{host}:7399{path}", self.network)).send().ok()?;
+        let answer = client.get(format!("http://{}.{host}:{port}{path}", self.network)).send().ok()?;
         Some((answer.status().as_u16(), answer.text().ok()?))
     }
 
@@ -180,6 +184,66 @@ fn a_machine_follows_its_file_and_keeps_to_its_own_release() {
     until("it has left", || !nodes_of(&machine).contains_key("executor-1"));
     assert!(hosts.path("data-1/executor-1").is_dir() && hosts.logged(1, "has ended").is_empty());
     assert!(failure(&mut hosts.command(PROGRAM, 1)).contains("in use by another process"));
+}
+
+#[test]
+fn nodes_start_from_the_last_right_file_while_the_machine_refuses_another() {
+    let (hosts, strangers) = (Hosts::new(), Hosts::new());
+    for venue in [&hosts, &strangers] {
+        venue.init(&[&format!("1 {ROLES}")]);
+    }
+    let machine = hosts.start(PROGRAM, 1);
+    keelhaul(&hosts.dir, "bootstrap --dir .");
+    hosts.wait_until_ready(1);
+    let (file, whole) = (hosts.path("1.toml"), fs::read(hosts.file(1)).unwrap());
+    let wrong = [Some(whole[..whole.len() / 2].to_vec()), Some(fs::read(strangers.file(1)).unwrap()), None];
+    for (round, text) in wrong.into_iter().enumerate() {
+        let refusals = || hosts.logged(1, "kept the old configuration").len();
+        let before = refusals();
+        text.map_or_else(|| fs::remove_file(&file), |text| fs::write(&file, text)).unwrap();
+        until("it refuses the file", || refusals() > before);
+        kill_process(nodes_of(&machine)["gateway-0"], Signal::KILL).unwrap();
+        until("it has seen the death", || hosts.logged(1, "has ended").len() > round);
+        hang_up(&machine);
+        until("the round is over", || hosts.logged(1, "every node has restarted").len() > round);
+        assert_eq!(hosts.logged(1, "has ended").len(), round + 1);
+    }
+    Broker::new(&hosts.manifest()).trade_during(|_| {});
+}
+
+#[test]
+fn a_machine_does_not_take_another_process_for_its_node() {
+    let hosts = Hosts::new();
+    hosts.init(&[&format!("1 {ROLES}")]);
+    let line = "node --config config/archive-0.toml --data-dir data-1/archive-0 --log-file left.log";
+    let mut left = Running::start(Command::new(PROGRAM).args(line.split(' ')).current_dir(&hosts.dir));
+    until("it has its ports", || {
+        fs::read_to_string(hosts.path("left.log")).is_ok_and(|it| it.contains("started"))
+    });
+    let _machine = hosts.start(PROGRAM, 1);
+    keelhaul(&hosts.dir, "bootstrap --dir .");
+    let archive = keelhaul_node::Config::read(&hosts.path("config/archive-0.toml")).unwrap();
+    until("the other process is healthy", || {
+        hosts.get_at(1, archive.http_port, "/health").is_some_and(|it| it.0 == 200)
+    });
+    until("the machine's own has failed", || !hosts.logged(1, "has ended").is_empty());
+    let page = || hosts.get(1, "/readyz").unwrap().1;
+    until("only the archive is missed", || page().matches("false").count() == 2);
+    assert!(page().contains(r#""archive-0":false"#));
+    left.signal(Signal::KILL);
+    hosts.wait_until_ready(1);
+}
+
+/// A minimal host has no other programs than these.
+#[test]
+fn the_units_run_only_keelhaul_and_the_shell() {
+    for unit in ["keelhaul.service", "keelhaul@.service"] {
+        let text = fs::read_to_string(format!("{}/../../deploy/{unit}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        for line in text.lines().filter(|line| line.starts_with("Exec")) {
+            let program = line.split(['=', ' ']).nth(1).unwrap();
+            assert!(["/usr/local/bin/keelhaul", "/bin/sh"].contains(&program), "{line}");
+        }
+    }
 }
 
 #[test]

@@ -28,9 +28,13 @@ pub struct MachineConfig {
 impl MachineConfig {
     /// Reads a file, and checks everything in it.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
+        Ok(Self::read_with_text(path)?.0)
+    }
+
+    pub(super) fn read_with_text(path: &Path) -> anyhow::Result<(Self, String)> {
         let text = keelhaul_environment::read_text(path)
             .with_context(|| format!("cannot read {}", path.display()))?;
-        Self::parse(&text).with_context(|| format!("{} is wrong", path.display()))
+        Ok((Self::parse(&text).with_context(|| format!("{} is wrong", path.display()))?, text))
     }
 
     fn parse(text: &str) -> anyhow::Result<Self> {

@@ -1,8 +1,9 @@
 //! Keeps one node's process running.
 
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
-    process::Stdio,
+    process::{ExitStatus, Stdio},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -11,8 +12,9 @@ use clap::ValueEnum;
 use keelhaul_protocol::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
+    io::AsyncReadExt,
     process::{Child, Command},
-    sync::oneshot,
+    sync::{oneshot, watch},
     task::JoinHandle,
     time::{sleep, timeout},
 };
@@ -24,6 +26,9 @@ const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(30);
 /// A gateway answers what it has taken within 20 s of SIGTERM. Only a node that is frozen needs longer.
 const STOP_TIME_MAX: Duration = Duration::from_secs(25);
+
+/// The nodes whose ports are held by the machine's own processes. At any other's, a stranger could answer.
+pub(super) type Listening = watch::Sender<BTreeSet<NodeId>>;
 
 /// How a machine's nodes are started.
 pub struct Launch {
@@ -44,7 +49,7 @@ impl Launch {
         command.args(["--machine-pid", &std::process::id().to_string(), "--log-format", format.get_name()]);
         command.arg("--config").arg(&self.config).arg("--data-dir").arg(self.data_dir.join(id.to_string()));
         // A terminal's signals are for the machine, which stops its nodes in order.
-        command.process_group(0).stdin(Stdio::null()).kill_on_drop(true).spawn()
+        command.process_group(0).stdin(Stdio::null()).stdout(Stdio::piped()).kill_on_drop(true).spawn()
     }
 }
 
@@ -67,9 +72,9 @@ pub(super) struct Keeper {
 
 impl Keeper {
     /// Call it on the main thread, since a node is killed when the thread that started it ends.
-    pub fn start(launch: Arc<Launch>, id: NodeId) -> Self {
+    pub fn start(launch: Arc<Launch>, id: NodeId, listening: Listening) -> Self {
         let (stop, stopped) = oneshot::channel();
-        Self { stop, task: tokio::spawn(keep(launch, id, stopped)) }
+        Self { stop, task: tokio::spawn(keep(launch, id, listening, stopped)) }
     }
 
     /// Tells the node to stop at once. The result is ready when its process is gone.
@@ -79,15 +84,20 @@ impl Keeper {
     }
 }
 
-async fn keep(launch: Arc<Launch>, id: NodeId, mut stopped: oneshot::Receiver<()>) {
+async fn keep(launch: Arc<Launch>, id: NodeId, listening: Listening, mut stopped: oneshot::Receiver<()>) {
     let mut pause = Duration::ZERO;
     loop {
         let started = Instant::now();
         let ending = match launch.spawn(id) {
-            Ok(mut child) => tokio::select! {
-                status = child.wait() => status.map_or_else(|error| error.to_string(), |it| it.to_string()),
-                _ = &mut stopped => return end(id, child).await,
-            },
+            Ok(mut child) => {
+                let status = tokio::select! {
+                    status = run(id, &mut child, &listening) => Some(status),
+                    _ = &mut stopped => None,
+                };
+                listening.send_if_modified(|nodes| nodes.remove(&id));
+                let Some(status) = status else { return end(id, child).await };
+                status.map_or_else(|error| error.to_string(), |it| it.to_string())
+            }
             Err(error) => format!("cannot start it: {error}"),
         };
         pause = next_pause(pause, started.elapsed());
@@ -96,6 +106,14 @@ async fn keep(launch: Arc<Launch>, id: NodeId, mut stopped: oneshot::Receiver<()
             return;
         }
     }
+}
+
+/// A node writes one byte to its standard output once it has its ports.
+async fn run(id: NodeId, child: &mut Child, listening: &Listening) -> std::io::Result<ExitStatus> {
+    if child.stdout.as_mut().expect("it is piped").read_u8().await.is_ok() {
+        listening.send_if_modified(|nodes| nodes.insert(id));
+    }
+    child.wait().await
 }
 
 fn next_pause(last: Duration, lifetime: Duration) -> Duration {

@@ -1,14 +1,16 @@
 //! `keelhaul machine`: runs a host's nodes from one file, each as its own process.
 //!
-//! Each node reads that file for itself, and follows it as it would its own. The machine only starts and stops them, and
-//! never touches their folders.
+//! Each node follows the last file that the machine has accepted, as it would its own. The machine only starts and stops
+//! them, and never touches their folders.
 
+mod accepted;
 mod file;
 mod health;
 mod keeper;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    path::PathBuf,
     sync::Arc,
     time::Duration,
 };
@@ -27,16 +29,19 @@ use crate::{
     files::{FileVersion, files_for_clients, lock_folder, version},
     process::listen,
 };
+use accepted::Accepted;
 pub use file::{ConfigFile, MachineConfig};
-use keeper::Keeper;
+use keeper::{Keeper, Listening};
 pub use keeper::{Launch, end_with_machine};
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Runs a machine's nodes until SIGTERM or SIGINT. `http_port` takes the place of the file's.
-pub fn run_machine(launch: Launch, http_port: Option<u16>) -> anyhow::Result<()> {
+pub fn run_machine(mut launch: Launch, http_port: Option<u16>) -> anyhow::Result<()> {
     let seen = version(&launch.config);
-    let config = MachineConfig::read(&launch.config)?;
+    let (config, text) = MachineConfig::read_with_text(&launch.config)?;
+    let accepted = Accepted::new(&text).context("cannot keep a copy of the file")?;
+    let file = std::mem::replace(&mut launch.config, accepted.path());
     crate::files::allow_many_open_files()?;
     let _lock = lock_folder(&launch.data_dir)?;
     let http_port = http_port.unwrap_or(config.http_port);
@@ -53,12 +58,15 @@ pub fn run_machine(launch: Launch, http_port: Option<u16>) -> anyhow::Result<()>
         let mut machine = Machine {
             launch: Arc::new(launch),
             config: watch::Sender::new(Arc::new(config)),
+            file,
             seen,
+            accepted,
+            listening: Listening::default(),
             keepers: BTreeMap::new(),
             stopping: BTreeMap::new(),
             round: Round::default(),
         };
-        let routes = health::routes(machine.config.subscribe());
+        let routes = health::routes(machine.config.subscribe(), machine.listening.clone());
         let serving = keelhaul_http_server::serve(listener, || None, routes, budgets, Stopping::default());
         tokio::pin!(serving);
         let ending = loop {
@@ -81,7 +89,10 @@ struct Machine {
     launch: Arc<Launch>,
     /// The file as it last was right.
     config: watch::Sender<Arc<MachineConfig>>,
+    file: PathBuf,
     seen: FileVersion,
+    accepted: Accepted,
+    listening: Listening,
     keepers: BTreeMap<NodeId, Keeper>,
     /// Nodes whose processes have been told to stop. None starts again before that one is gone.
     stopping: BTreeMap<NodeId, JoinHandle<()>>,
@@ -98,7 +109,7 @@ struct Round {
 
 impl Machine {
     fn follow_file(&mut self) {
-        let now = version(&self.launch.config);
+        let now = version(&self.file);
         if std::mem::replace(&mut self.seen, now) != now
             && let Err(error) = self.reread()
         {
@@ -106,10 +117,11 @@ impl Machine {
         }
     }
 
-    fn reread(&self) -> anyhow::Result<()> {
-        let (new, old) = (MachineConfig::read(&self.launch.config)?, self.config.borrow().clone());
+    fn reread(&mut self) -> anyhow::Result<()> {
+        let ((new, text), old) = (MachineConfig::read_with_text(&self.file)?, self.config.borrow().clone());
         ensure!(new.any_node().venue == old.any_node().venue, "the file is that of another venue");
         ensure!(new.host == old.host, "the file is that of {}, and this is {}", new.host, old.host);
+        self.accepted.replace(&text)?;
         self.config.send_replace(Arc::new(new));
         Ok(())
     }
@@ -123,7 +135,9 @@ impl Machine {
         }
         self.stopping.retain(|_, task| !task.is_finished());
         for &id in config.nodes.keys().filter(|id| !self.stopping.contains_key(id)) {
-            self.keepers.entry(id).or_insert_with(|| Keeper::start(self.launch.clone(), id));
+            self.keepers
+                .entry(id)
+                .or_insert_with(|| Keeper::start(self.launch.clone(), id, self.listening.clone()));
         }
     }
 
@@ -139,7 +153,8 @@ impl Machine {
         sleep(POLL_PERIOD).await;
         let awaited = self.round.awaited.and_then(|id| self.config.borrow().nodes.get(&id).cloned());
         if let Some(config) = awaited {
-            if self.stopping.contains_key(&config.name) || !health::is_healthy(config).await {
+            if self.stopping.contains_key(&config.name) || !health::is_healthy(config, &self.listening).await
+            {
                 return;
             } else if self.round.waiting.is_empty() {
                 tracing::info!("every node has restarted");

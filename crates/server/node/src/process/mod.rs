@@ -12,6 +12,7 @@ mod operator_api;
 mod roles;
 
 use std::{
+    io::Write,
     net::{SocketAddr, TcpListener},
     num::NonZero,
     path::Path,
@@ -66,8 +67,16 @@ pub fn run(file: ConfigFile, data_dir: &Path) -> anyhow::Result<()> {
     }
     let data = DataDir::claim(data_dir, &config)?;
     data.keep_stamps();
+    let has_machine = file.node.is_some();
     let watcher = ConfigWatcher::new(file, config.clone())?;
-    roles::start(&Process { config, data, watcher, exits_on_sigterm, stopping: Stopping::default() })
+    roles::start(&Process {
+        config,
+        data,
+        watcher,
+        has_machine,
+        exits_on_sigterm,
+        stopping: Stopping::default(),
+    })
 }
 
 /// Process 1, which a node is in a container, ignores every signal that it has no handler for.
@@ -87,6 +96,8 @@ struct Process {
     watcher: ConfigWatcher,
     config: Config,
     data: DataDir,
+    /// It waits to hear that the node has its ports.
+    has_machine: bool,
     exits_on_sigterm: Arc<AtomicBool>,
     stopping: Stopping,
 }
@@ -113,6 +124,9 @@ impl Process {
         let (id, identity) = (self.config.name, self.watcher.identity());
         let (interface, port) = self.config.endpoint();
         let (peers, clients) = (listen((interface, port))?, listen((interface, self.config.http_port))?);
+        if self.has_machine {
+            writeln!(std::io::stdout())?;
+        }
         let tls = || self.watcher.identity().tls.map(|tls| tls.public);
         let (runtime, handle) = Runtime::new(identity, self.config.cluster_view()?, peers, sockets(id.role))?;
         let (stopped, stop) = oneshot::channel();
