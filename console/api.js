@@ -12,6 +12,7 @@ export const session = {
   status: undefined,
   // The business date, once the latest entries are known.
   date: undefined,
+  isDayClosed: false,
   get key() {
     return sessionStorage.getItem(KEY_ITEM);
   },

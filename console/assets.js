@@ -42,6 +42,9 @@ export function inWords(asset, amount) {
   return decimals === undefined ? whole(amount) : `${decimal(amount, decimals)} ${symbol}`;
 }
 
+// For a figure that stands beside its asset's name, and so would pass for whole units.
+export const unitsOf = (asset) => (recordOf(asset)?.decimals === undefined ? "smallest units of " : "");
+
 // A price is cash units for 1,000,000 units. People quote a bond's in per cent, and a fund's for one whole unit.
 export function priceInWords(asset, price) {
   const [record, cash] = [recordOf(asset), recordOf(cashOf(asset))];

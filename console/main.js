@@ -1,6 +1,7 @@
 // The console: once a second it asks for `/v1/status`, and shows that beside the statuses before it.
 
 import { call, session } from "./api.js";
+import { learnWhetherClosed } from "./day.js";
 import { Span, events } from "./figures.js";
 import { showNodes, showProcesses } from "./nodes.js";
 import { brief, byId, duration, searchAddress, whole, write } from "./page.js";
@@ -89,6 +90,7 @@ async function refresh() {
     showFound();
     byId("unsettled").hidden = status.feature_level < 2;
     if (status.feature_level >= 2) showUnsettled();
+    if (status.feature_level >= 4) learnWhetherClosed();
     recent ??= showRecent(status).finally(() => (recent = null));
   }
   return null;

@@ -28,7 +28,9 @@ export function wait({ waiting_for: cause = "ready", seller_side }) {
 export async function instructionGrid(instructions) {
   await learnSymbols(instructions.map(({ asset }) => asset));
   const date = ({ settle_date }) => (settle_date < session.date ? html("span", { class: "bad" }, settle_date) : settle_date);
-  const row = (it) => [instructionLink(it), assetLink(it.asset), date(it), wait(it), figure(it.asset, it.quantity), inWords(cashOf(it.asset), it.cash_amount)];
+  // A phone has no room for the date.
+  const name = (it) => html("span", {}, instructionLink(it), ...(it.settle_date < session.date ? [html("span", { class: "overdue" })] : []));
+  const row = (it) => [name(it), assetLink(it.asset), date(it), wait(it), figure(it.asset, it.quantity), inWords(cashOf(it.asset), it.cash_amount)];
   return grid(["seller/buyer/ref", "asset", "settles on", "waiting for", "quantity", "cash"], instructions.map(row), 2);
 }
 
@@ -52,14 +54,34 @@ export async function instructions(state, after) {
 // Resolves to null if it is not open.
 export const openInstruction = (name) => call(`v1/instructions/${name}`).catch((error) => (error.code === "not_found" ? null : Promise.reject(error)));
 
-function stepRow({ seq, date, tx, amount }) {
+function stepRow({ seq, date, tx, amount }, staysOpen) {
   const step = {
     instruct: amount === "0" ? "instructed" : "instructed, which matched",
     set_hold: tx.held ? "put it on hold" : "lifted its hold",
     cancel: amount === "0" ? "asked to cancel" : "cancelled",
-    settle: "settled",
+    settle: staysOpen ? "settled in part" : "settled",
   }[tx.op];
   return [link(`transaction ${seq}`, whole(seq)), date, Number(tx.by) === 0 ? "the venue" : `broker ${tx.by}`, step];
+}
+
+// Whether the instruction was still open after each step. A matched one takes an `instruct` only once it has ended.
+async function openAfter(name, life) {
+  let [next, following] = [life.next, undefined];
+  while (next && !following && life.entries.at(-1)?.tx.op === "settle") {
+    ({ next, entries: [following] } = await page(`v1/instructions/${name}/history`, { from: next, limit: 1 }));
+  }
+  return life.entries.map((_, place) => {
+    const after = life.entries[place + 1] ?? following;
+    return after ? after.tx.op !== "instruct" : life.state === "open";
+  });
+}
+
+// What an instruction that has ended was for, by its latest `instruct` on this page.
+async function endedTerms({ entries }) {
+  const tx = entries.findLast((entry) => entry.tx.op === "instruct")?.tx;
+  if (!tx) return [];
+  await learnSymbols([tx.asset]);
+  return [["asset", assetLink(tx.asset)], ["quantity", figure(tx.asset, tx.quantity)], ["cash", inWords(cashOf(tx.asset), tx.cash_amount ?? 0)]];
 }
 
 export async function instruction(name, from) {
@@ -69,9 +91,10 @@ export async function instruction(name, from) {
   if (life.code && it) return [...terms, note(`No history: ${life.message}`)];
   if (life.code) throw life.code === "not_found" ? { message: `It was never given${session.broker === 0 ? "" : " for an account of yours"}.` } : life;
   const state = { settled: ["teal", "settled"], cancelled: ["red", "cancelled"], unknown: ["red", "not open, and not indexed"] }[life.state];
+  const staysOpen = await openAfter(name, life);
   return [
-    ...(state ? [table([["state", html("b", { class: state[0] }, state[1])]])] : terms),
-    html("div", { class: "life" }, grid(["seq", "business day", "by", "step"], life.entries.map(stepRow), 0)),
+    ...(state ? [table([["state", html("b", { class: state[0] }, state[1])], ...(life.next ? [] : await endedTerms(life))])] : terms),
+    html("div", { class: "life" }, grid(["seq", "business day", "by", "step"], life.entries.map((entry, place) => stepRow(entry, staysOpen[place])), 0)),
     ...pager(`instruction ${name}`, from, life.next),
     ...(life.known_from ? [note(`What happened before transaction ${whole(life.known_from)} is not indexed.`)] : []),
   ];

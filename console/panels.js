@@ -1,5 +1,6 @@
 // The panels that only show a status: health, stages, re-runs and the hottest accounts.
 
+import { session } from "./api.js";
 import { sum } from "./figures.js";
 import { byId, bytes, duration, html, link, percent, searchAddress, update, whole, write } from "./page.js";
 
@@ -38,7 +39,8 @@ export function showHealth(tone, text) {
 
 const hasLedger = (count) => 2 * count("ledger", (node) => node.ready) > count("ledger", () => true);
 
-const names = (nodes) => new Intl.ListFormat("en").format(nodes.map((node) => node.name));
+// An alarm must fit in the header.
+const names = ([first, ...others]) => [first.name, ...(others.length > 1 ? [`${others.length} more`] : others.map((node) => node.name))].join(" and ");
 const areDown = (nodes) => `${names(nodes)} ${nodes.length === 1 ? "is" : "are"} down`;
 
 // A batch needs a root from every shard. An executor begins with the shard of its number, and may take another over.
@@ -102,8 +104,9 @@ export function health(status) {
   const lacksClerk = status.feature_level >= 2 && count("clerk", () => true) > 0 && !hasClerk(status);
   if (lacksClerk) return ["red", "No clerk is ready: instructions, events and orders wait"];
   if (!status.executed) return ["amber", "The gateway cannot tell where the log ends"];
-  if (down.length > 0) return ["amber", `Serving, with ${named(down)} down`];
-  if (behind.length > 0) return ["amber", `Serving, with ${named(behind)} not ready`];
+  const faults = down.length > 0 ? `, with ${named(down)} down` : behind.length > 0 ? `, with ${named(behind)} not ready` : "";
+  if (session.isDayClosed) return ["amber", `The day is closed: nothing moves until the next one opens${faults}`];
+  if (faults) return ["amber", `Serving${faults}`];
   return ["teal", `All ${nodes.length} nodes healthy`];
 }
 
@@ -125,7 +128,7 @@ export function showStages(status) {
   const backlog = `${bytes(status.backlog_bytes)} of ${bytes(status.backlog_budget_bytes)}`;
   write("backlog", hasArchive ? backlog : "unknown");
   // The status does not say why it gives no time.
-  const isDraining = hasArchive && hasLedger(count) && count("poster", (node) => node.ready) > 0;
+  const isDraining = hasArchive && settlementStop(status) === null;
   write("drain", isDraining ? timeToDrain(status.backlog_seconds) : "not draining");
   const heard = (seq) => (status.store_unknown ? "unknown" : whole(seq));
   write("backed-up", hasArchive ? heard(status.backed_up) : "unknown");

@@ -7,6 +7,7 @@ import { accountLink, decimal, grid, html, link, moment, table, whole } from "./
 import { stagesOf } from "./panels.js";
 
 const LEGS_SHOWN_MAX = 16;
+const AMOUNT_MAX = "9223372036854775807";
 const ACCOUNT_FIELDS = ["from", "to", "buyer", "seller", "account", "issuer"];
 const QUANTITY_FIELDS = ["amount", "quantity", "keep", "units", "supply"];
 const CASH_FIELDS = ["cash_amount", "charge_max", "limit", "tolerance"];
@@ -46,12 +47,20 @@ function steps(reached, seq) {
 }
 
 // The rows of a transaction's or an asset's fields. The two fields of a coupon's rate make one.
-function fieldRows({ coupon_hundredths = 0, ...record }, asset = record.asset) {
+function fieldRows({ coupon_hundredths = 0, ...record }, asset = record.asset, legs = []) {
   const coupon = (bps) => ["coupon", `${decimal(100 * bps + Number(coupon_hundredths), 4, 0)}%`];
-  return Object.entries(record).map(([name, value]) => (name === "coupon_bps" ? coupon(value) : field(name, value, asset, record)));
+  return Object.entries(record).map(([name, value]) => (name === "coupon_bps" ? coupon(value) : field(name, value, asset, record, legs)));
 }
 
-function field(name, value, asset, record) {
+// An item names no asset, so only a delivery that is surely its own can say what a whole unit is.
+function quantityOf({ seller, buyer, quantity }, legs) {
+  const isItsOwn = (leg) => leg.kind === "delivery" && [leg.from, leg.to, leg.amount].join() === [seller, buyer, quantity].join();
+  const [asset, ...others] = new Set(legs.filter(isItsOwn).map((leg) => leg.asset));
+  return asset === undefined || others.length > 0 ? `${whole(quantity)} smallest units` : inWords(asset, quantity);
+}
+
+function field(name, value, asset, record, legs) {
+  if (name === "charge_max" && String(value) === AMOUNT_MAX) return [name, "no cap"];
   if (name === "by") return [name, Number(value) === 0 ? "the venue" : `broker ${value}`];
   if (ACCOUNT_FIELDS.includes(name)) return [name, link(`account ${value}`)];
   if (name === "asset" || name === "cash") return [name, assetLink(value)];
@@ -63,7 +72,7 @@ function field(name, value, asset, record) {
     return [name, `${whole(value)}, or ${Number((100 * share).toPrecision(12))} for each 100 units`];
   }
   if (name === "items") {
-    const item = (it) => html("div", {}, instructionLink(it), it.quantity === undefined ? "" : `, for ${whole(it.quantity)} units`);
+    const item = (it) => html("div", {}, instructionLink(it), it.quantity === undefined ? "" : `, for ${quantityOf(it, legs)}`);
     return [name, html("div", {}, ...value.map(item))];
   }
   if (name === "txs")
@@ -99,7 +108,7 @@ export async function transaction(seq, from = 1) {
     ["business day", entry.date],
     ...(entry.id === undefined ? [] : [["id", reference(entry.id, hash(entry.id))]]),
     ...(entry.stream === undefined ? [] : [["stream", reference(`${entry.stream}/${entry.number}`)]]),
-    ...fieldRows(entry.tx).filter((it) => !isWithheld(it)),
+    ...fieldRows(entry.tx, entry.tx.asset, entry.legs).filter((it) => !isWithheld(it)),
     ...("seller" in entry.tx && "ref" in entry.tx ? [["instruction", instructionLink(entry.tx)]] : []),
     ["in", place],
   ];

@@ -1,5 +1,5 @@
 // The search box. A bare number may be a transaction, an account or a batch, so it is looked up as all
-// three. A UUID is a request's id, `desk-7/1041` a reference on a stream, and anything else may be an asset's symbol, or else a transaction's `reference`.
+// three. A UUID is a request's id, `desk-7/1041` a reference on a stream, and anything else may be an asset's symbol. All but a UUID may also be a transaction's `reference`.
 //
 // What is found is looked up again at every refresh, so a transaction can be watched becoming final.
 
@@ -33,7 +33,8 @@ const LISTS = {
 
 async function listCard(kind, of, after) {
   const [list, , heading] = LISTS[kind];
-  const parts = await list(of, after).catch((error) => [note(error.message)]);
+  const excuse = (error) => [note(error.code === "malformed" && !after ? "That number is out of range." : error.message)];
+  const parts = await list(of, after).catch(excuse);
   return html("section", { class: `card ${kind}` }, html("h2", {}, heading(of)), ...(parts.length ? parts : [note("None.")]));
 }
 
@@ -110,18 +111,23 @@ async function cards(query) {
   const [, about, symbol] = (!isSpelledOut && /^(asset|holders) (.+)$/i.exec(query)) || [];
   const showAbout = (asset) => (about.toLowerCase() === "asset" ? card("asset", asset) : listCard("holders", asset));
   const isInstruction = /^\d+\/\d+\/\d+$/.test(query);
+  // A reference may look like anything, so it is tried beside every other reading, and what it finds comes first.
+  let trouble = [];
+  const referenced = isSpelledOut ? [] : await referenceCards(query).catch((error) => {
+    trouble = [noteCard(`The references cannot be searched: ${error.message}`)];
+    return [];
+  });
   const readings = [
+    referenced,
     lists,
     isInstruction ? listCard("instruction", query) : [],
     symbol ? symbolCards(symbol, showAbout).catch(unsearchable) : [],
     isSpelledOut ? [] : symbolCards(query).catch(unsearchable),
     ...kinds.map((kind) => card(kind, digits.replaceAll(",", ""), from, to)),
-    stream ? sent(`v1/streams/${encodeURIComponent(stream)}/${number}`, isInstruction) : [],
+    stream ? sent(`v1/streams/${encodeURIComponent(stream)}/${number}`, isInstruction || referenced.length > 0) : [],
   ];
-  const found = (await Promise.all(readings)).flat();
+  const found = [...(await Promise.all(readings)).flat(), ...trouble];
   if (found.length > 0) return found;
-  const referenced = await referenceCards(query).catch((error) => [noteCard(`The references cannot be searched: ${error.message}`)]);
-  if (referenced.length > 0) return referenced;
   const examples = "“tx 88”, “account 7”, “accounts”, “instructions”, “batch 3”, a symbol, a request's id, a reference, or a stream's number such as “desk-7/1041”";
   return [noteCard(`Nothing is called “${query}”. Try ${examples}.`)];
 }

@@ -1,7 +1,8 @@
 // What is unsettled, and why: totals by reason and currency, and the first instructions, with the overdue ones on top.
 
 import { page, session } from "./api.js";
-import { assetLink, figure, learnSymbols } from "./assets.js";
+import { assetLink, figure, learnSymbols, unitsOf } from "./assets.js";
+import { unpaid, unpaidGrid } from "./day.js";
 import { filters, instructionGrid, wait } from "./open-items.js";
 import { byId, grid, html, link, note, paced, searchAddress, update, whole, write } from "./page.js";
 
@@ -35,7 +36,7 @@ function totals({ sums, isWhole }) {
     sum.isOverdue ? html("a", { href: searchAddress("instructions overdue"), class: "bad" }, "overdue") : "on time",
     wait(sum),
     link(`instructions ${sum.waiting_for}`, whole(sum.count)),
-    html("span", {}, `${figure(sum.cash, sum.amount)} `, assetLink(sum.cash)),
+    html("span", {}, `${figure(sum.cash, sum.amount)} ${unitsOf(sum.cash)}`, assetLink(sum.cash)),
   ];
   const counted = whole(sums.reduce((total, { count }) => total + count, 0n));
   const rest = html("p", { class: "key amber" }, `Only the first ${counted} are counted. `, link("unsettled", "Count all"));
@@ -50,14 +51,25 @@ let full;
 addEventListener("hashchange", () => (full = undefined));
 
 export async function unsettled() {
-  full ??= count(Infinity).then((counted) => ({ ...counted, time: new Date().toISOString().slice(11, 19) }));
+  full ??= Promise.all([count(Infinity), unpaid()]).then(([counted, payments]) => ({ ...counted, payments, time: new Date().toISOString().slice(11, 19) }));
   const counted = await full.catch((error) => ((full = undefined), Promise.reject(error)));
-  return [...totals(counted), note(`Counted at ${counted.time} UTC, on the business date ${counted.date}. Reload to count again.`)];
+  return [...totals(counted), ...unpaidGrid(counted.payments), note(`Counted at ${counted.time} UTC, on the business date ${counted.date}. Reload to count again.`)];
 }
 
-async function firstInstructions({ sums }) {
-  const list = async (state) => (await page("v1/instructions", { state, limit: PANEL_ROWS })).instructions;
-  const overdue = sums.some(({ isOverdue }) => isOverdue) ? await list("overdue") : [];
+// Where the search for overdue instructions stands. They may lie far beyond those that are counted, so each refresh goes on by a page.
+let searchedTo;
+
+async function firstOverdue({ sums, isWhole }) {
+  if (sums.some(({ isOverdue }) => isOverdue)) searchedTo = undefined;
+  else if (isWhole) return [];
+  const { instructions, next } = await page("v1/instructions", { state: "overdue", after: searchedTo, limit: PANEL_ROWS });
+  if (instructions.length === 0) searchedTo = next;
+  return instructions;
+}
+
+async function firstInstructions({ sums, isWhole }) {
+  const list = async () => (await page("v1/instructions", { limit: PANEL_ROWS })).instructions;
+  const overdue = await firstOverdue({ sums, isWhole });
   const others = sums.some(({ isOverdue }) => !isOverdue) && overdue.length < PANEL_ROWS ? await list() : [];
   const shown = [...overdue, ...others.filter(({ settle_date }) => settle_date >= session.date)].slice(0, PANEL_ROWS);
   return shown.length ? [await instructionGrid(shown), filters()] : [];
@@ -69,7 +81,7 @@ export const showUnsettled = paced(async () => {
     session.date = counted.date;
     const list = await firstInstructions(counted);
     write("business-date", `on the business date ${counted.date}`);
-    update(byId("summary"), totals(counted));
+    update(byId("summary"), [...totals(counted), html("p", { class: "quiet" }, link("unsettled", "with the payments to holders →"))]);
     update(byId("instructions"), list);
   } catch (error) {
     update(byId("summary"), [note(`Cannot be shown: ${error.message}`)]);

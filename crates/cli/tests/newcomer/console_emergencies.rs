@@ -146,6 +146,12 @@ fn a_shard_whose_copies_are_all_down_stops_settlement_at_once_and_the_executors_
     let alarm =
         "Settlement has stopped: executor-0 and executor-2 are down and no other executor has shard 0";
     assert_eq!(desk.texts("#health"), [alarm]);
+    desk.browser.see_text("#drain", "not draining");
+    for width in [360, 1_024, 1_280] {
+        desk.browser.set_width(width);
+        let cut = "(it => it.scrollHeight - it.clientHeight + it.scrollWidth - it.clientWidth)(document.querySelector('#health'))";
+        assert_eq!(desk.browser.evaluate(cut), 0, "at a width of {width}");
+    }
     // The archives notice much later, and are not blamed then either.
     desk.submit(payments(10, 1));
     (0..3).for_each(|it| _ = desk.browser.see_text(&format!("#archive-{it} .work"), "not ready"));

@@ -4,6 +4,7 @@ mod browser;
 mod console;
 mod console_answers;
 mod console_back_office;
+mod console_day;
 mod console_emergencies;
 mod console_lists;
 mod console_setups;

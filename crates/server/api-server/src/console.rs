@@ -17,6 +17,7 @@ const FILES: &[(&str, &str)] = &files![
     "accounts.js",
     "api.js",
     "assets.js",
+    "day.js",
     "recent.js",
     "statement.js",
     "figures.js",
