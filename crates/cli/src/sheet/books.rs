@@ -9,7 +9,7 @@ use super::{
     Names,
     fields::{Fields, SMALLEST_UNITS, in_smallest_units},
     header::Layout,
-    rows::Rows,
+    rows::{Rows, is_plain_word},
 };
 use crate::amounts::Measure;
 
@@ -22,10 +22,6 @@ pub fn read_books(file: impl Read, names: &Names) -> anyhow::Result<Books> {
         let cells = ["account", "asset", "amount"].map(|it| fields.get(it));
         let [Some(account), Some(asset), Some(_)] = cells else { return false };
         names.accounts.find(account).is_ok() || names.assets.find(asset).is_ok()
-    };
-    let is_valid = |fields: Fields<'_>| {
-        fields.get("account").is_some_and(|it| names.accounts.find(it).is_ok())
-            && fields.get("asset").is_some_and(|it| names.assets.find(it).is_ok())
     };
     let required = &["account", "asset", "amount"];
     let mut rows =
@@ -42,7 +38,8 @@ pub fn read_books(file: impl Read, names: &Names) -> anyhow::Result<Books> {
         let amount = amount.with_context(|| rows.describe("amount"))?;
         rows.ensure_no_spill(
             |column, cells| column == "amount" && unit().is_ok_and(|unit| cells.could_be_halves(unit)),
-            is_valid,
+            |column, cell| column == "asset" && is_plain_word(cell, &names.accounts),
+            |column| required.contains(&column),
         )?;
         rows.ensure_whole(|column, begun| match column {
             "account" => names.accounts.could_change(begun),

@@ -7,7 +7,7 @@ use chrono::{Datelike, NaiveDate, Weekday};
 use keelhaul_clearing::Date;
 
 use super::{
-    dates::{self, could_be_date, date, looks_like_date},
+    dates::{self, could_be_day, date, is_mostly_date, weekdays},
     fields::Fields,
     header::Layout,
     rows::Rows,
@@ -15,6 +15,8 @@ use super::{
 
 const COLUMN: &str = "closed";
 const NO_WEEKEND: &str = "no weekend";
+/// The columns that hold words about a holiday. Nobody knows what any other means.
+const TEXT_COLUMNS: [&str; 6] = ["name", "holiday", "description", "note", "remark", "comment"];
 
 pub struct Calendar {
     weekend: Vec<Weekday>,
@@ -26,7 +28,7 @@ impl Calendar {
     pub fn read(file: impl Read) -> anyhow::Result<Self> {
         let could_be_row = Box::new(|fields: Fields<'_>| {
             fields.get(COLUMN).is_some_and(|it| {
-                could_be_date(it) || names_weekday(it) || it.eq_ignore_ascii_case(NO_WEEKEND)
+                could_be_day(it) || weekdays(it).next().is_some() || it.eq_ignore_ascii_case(NO_WEEKEND)
             })
         });
         let layout = Layout { required: &[COLUMN], allows: |_| true, could_be_row };
@@ -35,22 +37,29 @@ impl Calendar {
             let cell = |column| rows.cells().find(|it| it.0 == column).map(|it| it.1);
             let day = cell(COLUMN).with_context(|| format!("{}: is missing", rows.describe(COLUMN)))?;
             let weekday = day.parse::<Weekday>().ok();
-            // A holiday's weekday may stand beside it. Any other day there would be taken for open.
-            // A holiday may be named `1 May`, but that beside a weekday means that the weekday is not the day.
-            let is_day = |cell: &str| {
-                looks_like_date(cell)
-                    || weekday.is_some() && (cell.parse::<Weekday>().is_ok() || could_be_date(cell))
-            };
-            if let Some((other, _)) = rows.cells().find(|&(name, cell)| name != COLUMN && is_day(cell)) {
-                bail!("{}: give each day a row of its own, under `{COLUMN}`", rows.describe(other));
-            }
-            if weekday.is_some() || day.eq_ignore_ascii_case(NO_WEEKEND) {
-                weekend.get_or_insert_with(Vec::new).extend(weekday);
+            let holiday = if weekday.is_some() || day.eq_ignore_ascii_case(NO_WEEKEND) {
+                None
             } else {
-                let day = date(day)
-                    .map_err(|error| anyhow!("{}: is no weekday, and {error}", rows.describe(COLUMN)))?;
+                Some(
+                    date(day)
+                        .map_err(|error| anyhow!("{}: is no weekday, and {error}", rows.describe(COLUMN)))?,
+                )
+            };
+            // The first cell may number the row.
+            let is_number = |cell: &str| cell.parse().is_ok_and(|it: u64| it <= rows.line());
+            let others = rows.cells().enumerate().filter(|&(place, (_, cell))| place > 0 || !is_number(cell));
+            for (_, (column, cell)) in others.filter(|(_, it)| it.0 != COLUMN) {
+                ensure!(
+                    !could_be_another_day(column, cell, weekday, holiday),
+                    "{}: could be a day: give each a row of its own, under `{COLUMN}`, and put any words under `name`",
+                    rows.describe(column)
+                );
+            }
+            if let Some(day) = holiday {
                 rows.ensure_whole(|column, begun| column == COLUMN && dates::could_grow(begun))?;
                 holidays.insert(day, cell("name").unwrap_or_default().to_owned());
+            } else {
+                weekend.get_or_insert_with(Vec::new).extend(weekday);
             }
         }
         let weekend = weekend.context(
@@ -86,10 +95,19 @@ impl Calendar {
     }
 }
 
-/// As `Sat.`, `Saturdays` and `Good Friday` do.
-fn names_weekday(cell: &str) -> bool {
-    let is_weekday = |word: &str| word.trim_end_matches(['s', 'S']).parse::<Weekday>().is_ok();
-    cell.split(|it: char| !it.is_alphabetic()).any(is_weekday)
+/// Whether a cell beside a row's weekday or holiday could name another day, which would then be taken for open.
+fn could_be_another_day(
+    column: &str,
+    cell: &str,
+    weekday: Option<Weekday>,
+    holiday: Option<NaiveDate>,
+) -> bool {
+    let own = weekday.or(holiday.map(|it| it.weekday()));
+    match holiday {
+        Some(day) if dates::repeats(cell, day) => false,
+        Some(_) if TEXT_COLUMNS.contains(&column.trim_end_matches('s')) => is_mostly_date(cell),
+        _ => could_be_day(cell) || weekdays(cell).any(|it| Some(it) != own),
+    }
 }
 
 fn naive(date: Date) -> NaiveDate {
@@ -104,6 +122,8 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
         "closed,name\nSaturday\nSunday\n2027-03-26,Good Friday\n2027-03-29,Easter Monday",
         "Alder Exchange 2027\rAs of;2027-01-04\rClosed;Name\rSat\rSun\r2027-05-01;1 May\r2027-03-26;\"Good Friday\n(Easter)\"\r2027-03-29",
         "\u{feff}Holidays;;\r\n\r\nName;Closed;Day\r\n;SAT;\r\n;sun;\r\n;;\r\nGood Friday;26.03.2027;Friday\r\n;29-Mar-2027;",
+        "TARGET2 closing days\nHolidays 2027/28\nclosed,name,system\nSat,Weekend,T2S\nSun,Weekend,T2S\n2027-03-26,Good Friday,T2S\n2027-03-29\n",
+        "no,closed,name\n1,Sat\n2,Sun\n3,2027-03-26,Good Friday\n4,2027-03-29,In lieu of 28 March 2027\n5,2027-12-26,2. Weihnachtstag\n",
     ] {
         let calendar = read(text).unwrap();
         assert_eq!(calendar.next_after(day("2027-03-25")).unwrap(), day("2027-03-30"));
@@ -126,10 +146,22 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
         ("closed,name\nSunday\nFriday, 26. März\n", "cell B3"),
         ("closed,until\nSunday\n2027-12-24,31-Dec-27\n", "cell B3"),
         ("closed,until\nSunday\n2027-12-24,31. Dezember 2027\n", "cell B3"),
+        ("closed,until\nSunday\n2027-03-26,Easter Monday\n", "cell B3"),
+        ("closed,days\nSunday\n2027-03-26,2\n", "cell B3"),
+        ("closed,until\nSunday\n2027-03-26,\"Montag, 29. März\"\n", "cell B3"),
+        ("day,closed\n,Sunday\n26,Friday\n", "cell A3"),
         ("closed\nSunday\n2027-03-2", "add a line end"),
         ("closed\n2027-03-26", "no weekend"),
         ("2027-03-26", "no header"),
     ] {
         assert!(read(text).err().unwrap().contains(complaint), "{text}");
+    }
+    for form in
+        ["29 Mar 27", "29-Mar", "Mar29", "29.03.", "20270329", "46475", "26-29 March", "29. März 2027"]
+    {
+        for column in ["until", "name"] {
+            let text = format!("closed,{column}\nSunday\n2027-03-26,{form}\n");
+            assert!(read(&text).err().expect(&text).contains("cell B3"), "{text}");
+        }
     }
 }

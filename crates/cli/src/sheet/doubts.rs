@@ -11,9 +11,9 @@ use super::{
     dates,
     fields::{COMMON_REF, Fields, SMALLEST_UNITS, Spelling, kind_of},
     header::keyword,
-    rows::{Begun, Neighbours},
+    rows::{Begun, Neighbours, is_plain_word},
 };
-use crate::amounts::{Measure, Unit};
+use crate::amounts::{Measure, Unit, parse_whole};
 
 /// No result depends on a note.
 pub fn is_note(column: &str) -> bool {
@@ -48,7 +48,10 @@ impl Reading<'_> {
         if !cells.first.ends_with(is_number) || !cells.rest.starts_with(is_number) {
             return false;
         }
-        let Some(Spelling::Measured(measure)) = self.fields.spelling(column) else { return false };
+        let Some(Spelling::Measured(measure)) = self.fields.spelling(column) else {
+            let grouped = || parse_whole(&[cells.first, cells.rest].join(" "));
+            return column == "count" && is_note(cells.rest_column) && grouped().is_ok();
+        };
         // A note such as `50.00` is what a stray delimiter leaves of `1250.00`.
         let has_mark = cells.rest.contains(['.', ',']) || cells.first.ends_with(['.', ',']);
         self.ask_unit(measure, |unit| {
@@ -57,6 +60,22 @@ impl Reading<'_> {
                     && has_mark
                     && unit.parse(&[cells.first, cells.rest].concat()).is_ok())
         })
+    }
+
+    /// Whether a cell cannot have been meant for another column, since the row has only one of its kind.
+    pub fn is_anchor(&self, column: &str, cell: &str) -> bool {
+        column == "settle_date"
+            || (matches!(column, "op" | "asset") && is_plain_word(cell, &self.names.accounts))
+    }
+
+    /// Whether its operation cannot do without a column.
+    pub fn is_required(&self, column: &str) -> bool {
+        let (field, mut text) = (if column == COMMON_REF { "ref" } else { column }, Vec::new());
+        json::write(self.transaction, &mut text);
+        let mut object: serde_json::Map<_, _> = serde_json::from_slice(&text).expect("it is an object");
+        object.remove(field);
+        let text = serde_json::to_vec(&object).expect("memory can be written");
+        json::parse(&text, Some(BrokerId::VENUE)).is_err_and(|fault| fault.problem == "is missing")
     }
 
     /// Whether more bytes in a column could give another transaction.

@@ -6,21 +6,15 @@
 use std::io::{BufRead, BufReader, Cursor, Read};
 
 use anyhow::{bail, ensure};
-use keelhaul_clearing::json::FieldKind;
 
 use super::{
+    accounts::Accounts,
     cells::unguarded,
     dates::date,
-    fields::{Fields, SMALLEST_UNITS, kind_of},
     header::{ECHO_CHARACTERS_MAX, HEAD_BYTES, Header, Layout},
     records::{Record, Records},
 };
 use crate::amounts::Unit;
-
-/// The most cells over which one amount can spill: it has 19 digits, and India groups them in twos.
-const SPILL_CELLS_MAX: usize = 10;
-/// A row's amounts that are taken to spill at once, as a quantity and its price can.
-const AMOUNTS_MAX: usize = 3;
 
 pub struct Rows<'a> {
     records: Records<Box<dyn BufRead + 'a>>,
@@ -70,6 +64,11 @@ impl Neighbours<'_> {
     pub fn could_be_halves(&self, unit: Unit<'_>) -> bool {
         self.is_at_comma && unit.could_be_halves(self.first, self.rest) && date(self.rest).is_err()
     }
+}
+
+/// Whether a cell that is valid in its column could have been meant as no number and no account.
+pub fn is_plain_word(cell: &str, accounts: &Accounts) -> bool {
+    cell.starts_with(char::is_alphabetic) && accounts.find(cell).is_err()
 }
 
 /// These cells of a file's first row, if it has them all.
@@ -129,67 +128,36 @@ impl<'a> Rows<'a> {
         self.header.name(self.record.cells())
     }
 
-    /// Fails if an amount could go on in the next cells. A row that spills and leaves out its last cells is no longer than
-    /// the header, so it is read again with each such run of cells as one amount. `is_valid` says whether that makes a row.
+    /// Fails if an amount could go on in the next cell. Every later cell would then be a column too far to the right, and
+    /// could be wrong in its own column too. So only two things rule that out: a later cell that `is_anchor`, as it fits no
+    /// column but its own, or that the row's last cell is in a column which `is_required`.
     pub fn ensure_no_spill(
         &self,
         could_be_one: impl Fn(&str, Neighbours<'_>) -> bool,
-        is_valid: impl Fn(Fields<'_>) -> bool,
+        is_anchor: impl Fn(&str, &str) -> bool,
+        is_required: impl Fn(&str) -> bool,
     ) -> anyhow::Result<()> {
         let (columns, record) = (&self.header.columns, &self.record);
         let is_at_comma = self.header.delimiter == b',';
-        // No number is written with a semicolon or a tab, so only a short row gives cause to look for a stray one.
-        if !is_at_comma && record.len() == columns.len() {
-            return Ok(());
-        }
-        for place in 0..record.len() - 1 {
+        let could_spill = |&place: &usize| {
             let (first, rest) = (record.cell(place), record.cell(place + 1));
-            let could_spill = !(first.is_empty()
-                || rest.is_empty()
-                || record.is_quoted(place)
-                || record.is_quoted(place + 1))
+            !(first.is_empty() || rest.is_empty() || record.is_quoted(place) || record.is_quoted(place + 1))
                 && could_be_one(
                     &columns[place],
                     Neighbours { first, rest, rest_column: &columns[place + 1], is_at_comma },
-                );
-            if !could_spill {
-                continue;
-            }
-            let cells = Vec::from_iter(record.cells());
-            ensure!(
-                !self.is_valid_joined(&cells, place, AMOUNTS_MAX, &is_valid),
-                "{}: could be one number with the next cell: if so put quotes around it, and if not add `.00`",
-                self.describe(&columns[place])
-            );
-        }
+                )
+        };
+        // What rules out the last such amount rules out all before it.
+        let Some(place) = (0..record.len() - 1).rfind(could_spill) else { return Ok(()) };
+        let later = (place + 1..record.len()).map(|it| (&*columns[it], record.cell(it)));
+        let mut later = later.filter(|(_, cell)| !cell.is_empty());
+        ensure!(
+            later.clone().any(|(column, cell)| is_anchor(column, unguarded(cell)))
+                || later.next_back().is_some_and(|(column, _)| is_required(column)),
+            "{}: could be one number with the next cell: if so put quotes around it, and if not add `.00`",
+            self.describe(&columns[place])
+        );
         Ok(())
-    }
-
-    /// Whether the cells make a row if a run of them from `place` on is one amount, and up to so many `amounts` have spilled.
-    fn is_valid_joined(
-        &self,
-        cells: &[&str],
-        place: usize,
-        amounts: usize,
-        is_valid: &impl Fn(Fields<'_>) -> bool,
-    ) -> bool {
-        let is_digit = |it: char| it.is_ascii_digit();
-        let goes_on = |cells: &[&str], next: usize| {
-            cells[next - 1].ends_with(is_digit) && cells[next].starts_with(is_digit)
-        };
-        let is_amount = |place: usize| {
-            matches!(kind_of(&self.header.columns[place]), Some(FieldKind::Amount | FieldKind::Price))
-        };
-        // Any valid amount stands for the run, as its own may be wrong in a second way.
-        let amount = format!("1{SMALLEST_UNITS}");
-        let further = (place + 2..cells.len()).take(SPILL_CELLS_MAX).take_while(|&it| goes_on(cells, it));
-        std::iter::once(place + 1).chain(further).any(|last| {
-            let joined = [&cells[..place], &[&*amount], &cells[last + 1..]].concat();
-            let mut later =
-                (place + 1..joined.len() - 1).filter(|&it| goes_on(&joined, it + 1) && is_amount(it));
-            is_valid(Fields(&Vec::from_iter(self.header.name(joined.iter().copied()))))
-                || (amounts > 1 && later.any(|it| self.is_valid_joined(&joined, it, amounts - 1, is_valid)))
-        })
     }
 
     /// Fails if the file ends within this row, and more bytes `could_change` what a column says.

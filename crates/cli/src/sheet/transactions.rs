@@ -53,12 +53,11 @@ pub fn read<'a>(
                 None => anyhow!("line {}: {problem}", rows.line()),
             })?;
         let reading = Reading { names: &names, fields: Fields(&cells), transaction: &transaction, owner };
-        // A note that would be too long in the other reading must not rule that out.
-        let is_valid = |fields: Fields<'_>| {
-            parse(Fields(&Vec::from_iter(fields.0.iter().copied().filter(|it| !doubts::is_note(it.0)))))
-                .is_ok()
-        };
-        rows.ensure_no_spill(|column, cells| reading.could_be_one(column, cells), is_valid)?;
+        rows.ensure_no_spill(
+            |column, cells| reading.could_be_one(column, cells),
+            |column, cell| reading.is_anchor(column, cell),
+            |column| reading.is_required(column),
+        )?;
         rows.ensure_whole(|column, begun| reading.could_change(column, begun))?;
         if owner.is_none() && Fields(&cells).get("by").is_none() && !transaction.operation.is_venue_only() {
             bail!(

@@ -72,12 +72,14 @@ pub fn could_be_halves(first: &str, rest: &str, scale: i32) -> bool {
     }
     // In `14.01.2027`, `14-Jan-27` and `17/4` the digits begin a longer code, and are no number of their own.
     let is_code = |tail: &str| {
-        tail.starts_with(['.', '-', '/', ':'])
-            && tail.split_whitespace().next().is_some_and(|it| it.contains(is_digit))
+        let marks = ['.', '-', '/', ':'];
+        let last_part =
+            tail.split_whitespace().next().and_then(|it| it.rsplit(marks).find(|it| !it.is_empty()));
+        tail.starts_with(marks) && last_part.is_some_and(|it| it.starts_with(is_digit))
     };
     let after_decimals = tail.strip_prefix('.').map_or(tail, |it| it.trim_start_matches(is_digit));
     let as_thousands = digits.len() == 3 && could_lead_thousands(first) && !is_code(after_decimals);
-    let fits = digits.len() <= 2 || digits.trim_end_matches('0').len() as i64 <= scale.into();
+    let fits = digits.len() <= 3 || digits.trim_end_matches('0').len() as i64 <= scale.into();
     as_thousands || (fits && !is_code(tail))
 }
 

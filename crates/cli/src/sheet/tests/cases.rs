@@ -5,7 +5,7 @@ use std::io::Read;
 use keelhaul_clearing::{BrokerId, Note, json};
 
 use super::{
-    super::{Accounts, Report, read_books},
+    super::{Accounts, Names, Report, read_books},
     names, read_lines,
 };
 use crate::output::Output;
@@ -55,6 +55,9 @@ fn an_amount_that_spills_is_refused_even_if_it_is_wrong_in_a_second_way() {
         "1,250 b31",
         "12,50 € net",
         "12,5 euros net",
+        "1,250-B31",
+        "1,250.00/B31",
+        "1234,567",
     ];
     for cells in spills.into_iter().chain([
         "EUR 1,250.00",
@@ -81,6 +84,35 @@ fn an_amount_that_spills_is_refused_even_if_it_is_wrong_in_a_second_way() {
         "500.00,17",
     ] {
         assert!(read(&payment(&format!("EUR,{cells}\n"))).unwrap().contains("\"amount\":50000"), "{cells}");
+    }
+}
+
+#[test]
+fn an_amount_that_spills_is_refused_even_if_a_later_cell_is_wrong_too() {
+    for text in [
+        "op,from,asset,amount,to,reference\ntransfer,10,EUR,1,250,Smyth\n",
+        "op,from,asset,amount,to,reference,memo\ntransfer,10,EUR,1,250,,Rent\n",
+        "op,buyer,seller,asset,quantity,price,reference\ntrade,11,10,B31,1,100.00,99.50 €\n",
+        "op;from;to;asset;amount;reference;memo\ntransfer;10;20;EUR;12;50.00;INV-17\n",
+        "op,asset,first,amount,count,reference\nissue,EUR,10,5.00,1,000\n",
+    ] {
+        assert_refused(text, "one number");
+    }
+    // The payee is called as the asset is.
+    let names = Names { accounts: Accounts::read(&b"name,account\nEUR,20\n"[..]).unwrap(), ..names() };
+    let text = "op,from,amount,to,asset,reference\ntransfer,10,1,250,EUR,EUR\n";
+    assert!(read_lines(text.as_bytes(), &names).is_err());
+}
+
+#[test]
+fn a_whole_amount_before_a_number_is_read_if_a_later_cell_can_be_in_no_other_column() {
+    for text in [
+        "op,from,asset,amount,to,reference\ntransfer,10,EUR,500,20,\n",
+        "op,amount,from,to,asset,reference\ntransfer,500,10,20,EUR,INV-17\n",
+        "asset,amount,from,to,op,reference\nEUR,500,10,20,transfer,INV-17\n",
+        "op,seller,buyer,asset,quantity,cash_amount,settle_date,ref,memo\ninstruct,10,20,B31,500,495,2027-01-04,1,Rent\n",
+    ] {
+        assert!(read(text).expect(text).contains(":50000"), "{text}");
     }
 }
 

@@ -4,7 +4,7 @@ use chrono::{Days, NaiveDate};
 use rand::{
     Rng, SeedableRng,
     rngs::StdRng,
-    seq::{IndexedRandom, SliceRandom},
+    seq::{IndexedMutRandom, IndexedRandom, SliceRandom},
 };
 
 use super::{
@@ -205,16 +205,47 @@ fn an_amount_with_commas_and_no_quotes_is_refused_whatever_follows_it() {
 }
 
 #[test]
-fn a_full_row_between_semicolons_or_tabs_may_have_any_reference() {
+fn between_semicolons_or_tabs_a_reference_is_refused_only_if_it_could_hold_the_amounts_decimals() {
     let names = names();
     for seed in 0..1000 {
         let mut random = StdRng::seed_from_u64(seed);
-        let tail = ["", ".", ".01", ",5", " Main Street", "-A", "A"].choose(&mut random).unwrap();
+        let tail = *["", ".", ".01", ",5", " Main Street", "-A", "A"].choose(&mut random).unwrap();
         let reference = format!("{}{tail}", random.random_range(1..3000));
-        let text =
-            transfer("500", &[&reference, "Rent"], [";", "\t"].choose(&mut random).unwrap(), &mut random);
-        let read = |text: &str| read_lines(text.as_bytes(), &names).expect(text).remove(0).transaction;
-        assert_eq!(read(&text), read("op,from,to,asset,amount\ntransfer,10,20,EUR,500.00\n"));
+        let (amount, delimiter) =
+            (["500", "500.00"][seed as usize % 2], [";", "\t"].choose(&mut random).unwrap());
+        let text = transfer(amount, &[&reference, "Rent"], delimiter, &mut random);
+        let read =
+            |text: &str| read_lines(text.as_bytes(), &names).ok().map(|mut it| it.remove(0).transaction);
+        let could_be_stray = tail.starts_with(['.', ','])
+            && text.contains(&format!("{delimiter}500{delimiter}{reference}{delimiter}Rent"));
+        let meant = read("op,from,to,asset,amount\ntransfer,10,20,EUR,500.00\n").unwrap();
+        assert_eq!(read(&text), (!could_be_stray).then_some(meant), "{text:?}");
+    }
+}
+
+#[test]
+fn an_amount_with_a_comma_and_no_quotes_is_refused_whatever_another_cell_holds() {
+    let wrong = ["Smyth", "n/a", "99.50 €", "eur", "#N/A", "7", "1,5", "2027-01-04", "?"];
+    let names = names();
+    for seed in 0..5000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let amount = *["1,250", "1,250.00", "12,50", "1,000,000"].choose(&mut random).unwrap();
+        let mut cells = match random.random() {
+            true => vec![("amount", amount), ("op", "transfer"), ("from", "10"), ("to", "20")],
+            false => vec![
+                ("quantity", amount),
+                ("op", "trade"),
+                ("buyer", "10"),
+                ("seller", "20"),
+                ("price", "99"),
+            ],
+        };
+        cells.push(("asset", "B31"));
+        cells[1..].choose_mut(&mut random).unwrap().1 = wrong.choose(&mut random).unwrap();
+        cells.shuffle(&mut random);
+        let (header, row): (Vec<_>, Vec<_>) = cells.into_iter().unzip();
+        let text = format!("{},reference,memo\n{}\n", header.join(","), row.join(","));
+        assert!(read_lines(text.as_bytes(), &names).is_err(), "{text:?}");
     }
 }
 
