@@ -232,4 +232,11 @@ async fn only_its_agent_and_the_venue_see_a_cycles_totals() {
     assert!(
         venue.answer("order|totals|--asset|FUND|--as|1").unwrap_err().contains("only the issuer's agent")
     );
+
+    let issuer = operator.get("/v1/assets/2").await.unwrap()["issuer"].take();
+    operator.settles(json!([{"op": "set_frozen", "account": issuer, "frozen": true}])).await;
+    for (caller, seen) in [(&operator, &cycles), (&agent, &Value::Null)] {
+        assert_eq!(caller.get("/v1/assets/2").await.unwrap()["cycles"], *seen);
+        assert_eq!(caller.get("/v1/assets").await.unwrap()["assets"][1]["cycles"], *seen);
+    }
 }

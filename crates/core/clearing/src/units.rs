@@ -60,6 +60,12 @@ impl BrokerId {
     pub fn carries(self, account: crate::Account) -> bool {
         self == account.broker || self == Self::VENUE
     }
+
+    /// Whether it is the agent of the assets that an account has issued. The venue always is.
+    #[inline]
+    pub fn is_agent_of(self, issuer: crate::Account) -> bool {
+        self == Self::VENUE || (self == issuer.broker && !issuer.frozen)
+    }
 }
 
 impl Amount {

@@ -29,7 +29,7 @@ pub(super) fn as_agent(
 ) -> Result<(Security, Lifecycle), Status> {
     let (_, terms) = security(view, asset)?;
     let issuer = opened(view, terms.issuer)?;
-    ensure(by == BrokerId::VENUE || (by == issuer.broker && !issuer.frozen), Status::NotPermitted)?;
+    ensure(by.is_agent_of(issuer), Status::NotPermitted)?;
     Ok((terms, Lifecycle::of(view, asset)))
 }
 

@@ -1,12 +1,12 @@
 //! The totals of an asset's cycles of orders, which only its agent and the venue see.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use keelhaul_api_types as rpc;
-use keelhaul_clearing::{Asset, AssetId, BrokerId, Cycle, Lifecycle, Seq};
+use keelhaul_clearing::{Asset, AssetId, Cycle, Lifecycle, Seq};
 use keelhaul_protocol::api::Failure;
 
-use super::instruction_summary::brokers;
+use super::agents;
 use crate::{caller::Caller, service::Service};
 
 pub(super) struct Cycles(BTreeMap<u32, Lifecycle>);
@@ -22,11 +22,10 @@ impl Cycles {
         let dealing =
             assets.iter().filter(|(.., it)| it.forward || it.closed.is_some() || it.open.orders > 0);
         let dealing =
-            dealing.filter_map(|(asset, record, it)| Some((asset.0, record.listing.security?.issuer.0, *it)));
-        let (is_venue, reader) = (caller.broker == BrokerId::VENUE, u32::from(caller.broker.0));
-        let issuers = BTreeSet::from_iter(dealing.clone().filter(|_| !is_venue).map(|it| it.1));
-        let agents = brokers(&service.for_venue(), issuers, seq).await?;
-        let shown = dealing.filter(|(_, issuer, _)| is_venue || agents.get(issuer) == Some(&reader));
+            dealing.filter_map(|(asset, record, it)| Some((asset.0, record.listing.security?.issuer, *it)));
+        let issuers = dealing.clone().map(|it| it.1).collect();
+        let (represented, _) = agents::represented(service, caller.broker, issuers, seq).await?;
+        let shown = dealing.filter(|(_, issuer, _)| represented.contains(issuer));
         Ok(Self(shown.map(|(asset, _, it)| (asset, it)).collect()))
     }
 

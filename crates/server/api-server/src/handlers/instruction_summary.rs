@@ -72,7 +72,7 @@ async fn cash_assets(
     Ok(cash)
 }
 
-pub(super) async fn brokers(
+async fn brokers(
     service: &Service,
     accounts: BTreeSet<u32>,
     seq: Seq,

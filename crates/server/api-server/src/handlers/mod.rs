@@ -1,5 +1,6 @@
 //! What each call means, and what a broker may see, whichever transport carried it.
 
+mod agents;
 pub mod books;
 mod cycles;
 pub mod dry_run;

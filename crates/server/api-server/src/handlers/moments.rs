@@ -8,10 +8,10 @@ use keelhaul_protocol::{
     api::{Code, Failure},
     archive::Lookup,
     history::moment::{Day, MomentQuery, MomentResult, NextPage, PAGE_ITEMS_MAX, PageQuery, PositionKey},
-    results::{Read, ReadResult, balances::BalanceQuery, open_items::OpenItem},
+    results::{Read, open_items::OpenItem},
 };
 
-use super::{books::build, open_items::show_instruction, status::executed_with_doubt};
+use super::{agents, books::build, open_items::show_instruction, status::executed_with_doubt};
 use crate::{broker_quota::Work, caller::Caller, fetch, service::Service};
 
 const LIMIT_DEFAULT: u64 = 10_000;
@@ -171,15 +171,8 @@ impl Reading {
         let Some(issuer) = security.map(|it| it.issuer).filter(|_| self.reader != BrokerId::VENUE) else {
             return Ok(false);
         };
-        let query = BalanceQuery::of([issuer]).with_assets([asset]);
-        let (seq, found) = service.for_venue().read(Read::Balances(query.clone()), Some(seq)).await?;
-        if matches!(found, ReadResult::NotCarried(_) | ReadResult::TooLarge) {
-            return Err(Code::Unavailable.because("a resolver did not give the issuer's account"));
-        }
-        if !found.unwrap_balances().0[0]
-            .record
-            .is_some_and(|record| record.broker == self.reader && !record.frozen)
-        {
+        let (represented, seq) = agents::represented(service, self.reader, [issuer].into(), seq).await?;
+        if represented.is_empty() {
             return Ok(false);
         }
         // Any broker may have its own holders without a majority, but an agent may have been replaced meanwhile.
