@@ -10,4 +10,4 @@
 
 **Test.** `a_full_row_between_semicolons_or_tabs_may_have_any_reference` in [properties.rs](../../crates/cli/src/sheet/tests/properties.rs).
 
-**Cost.** A stray semicolon within `1250.00`, in a row that was exactly one cell short, is no longer noticed, as one within `1250` never was. It gives the very bytes of the ordinary row.
+**Cost.** A stray semicolon within `1250.00`, in a row that was exactly one cell short, is no longer noticed, as one within `1250` never was. It gives the very bytes of the ordinary row. That paid short, so [this fix was undone](csv-row-with-two-faults-is-paid-short.md), with its test.

@@ -147,16 +147,16 @@ impl<'a> Rows<'a> {
                     Neighbours { first, rest, rest_column: &columns[place + 1], is_at_comma },
                 )
         };
-        // What rules out the last such amount rules out all before it.
-        let Some(place) = (0..record.len() - 1).rfind(could_spill) else { return Ok(()) };
-        let later = (place + 1..record.len()).map(|it| (&*columns[it], record.cell(it)));
-        let mut later = later.filter(|(_, cell)| !cell.is_empty());
-        ensure!(
-            later.clone().any(|(column, cell)| is_anchor(column, unguarded(cell)))
-                || later.next_back().is_some_and(|(column, _)| is_required(column)),
-            "{}: could be one number with the next cell: if so put quotes around it, and if not add `.00`",
-            self.describe(&columns[place])
-        );
+        for place in (0..record.len() - 1).filter(could_spill) {
+            let later = (place + 1..record.len()).map(|it| (&*columns[it], record.cell(it)));
+            let mut later = later.filter(|(_, cell)| !cell.is_empty());
+            ensure!(
+                later.clone().any(|(column, cell)| is_anchor(column, unguarded(cell)))
+                    || later.next_back().is_some_and(|(column, _)| is_required(column)),
+                "{}: could be one number with the next cell: if so put quotes around it, and if not add `.00`",
+                self.describe(&columns[place])
+            );
+        }
         Ok(())
     }
 
