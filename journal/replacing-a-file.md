@@ -15,7 +15,7 @@ Only the last was built.
 | **A draft with no name, which gets the old file's rights and is linked in at the end** | Chosen. |
 
 The draft is opened with `O_TMPFILE`. It gets the owner, group, mode and access list before any work is done. If the caller cannot give it those, or the file has other hard links, is a mount of its own or is in a folder that the caller cannot write,
-the draft is copied into the old file, as `>` would do. Only then is the replacement not atomic. Where a file system cannot link such a file, a named copy exists while it is copied at the end.
+the draft is copied into the old file, as `>` would do. Only then is the replacement not atomic, and [a named copy outlives a kill](bugs/output-in-place-loses-both-versions.md). Where a file system cannot link such a file, a named copy exists while it is copied at the end.
 
 ## Descriptors
 

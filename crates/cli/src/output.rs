@@ -1,8 +1,5 @@
 //! Where commands read and write: files, the terminal, and a progress bar.
 
-mod descriptors;
-mod draft;
-
 use std::{
     fs::File,
     io::{self, BufReader, BufWriter, Seek, SeekFrom, Write},
@@ -41,6 +38,10 @@ macro_rules! remark {
         _ = writeln!(std::io::stderr(), $($line)*);
     }};
 }
+
+// They come after the macros, which they use.
+mod descriptors;
+mod draft;
 
 /// Prints the command's result. If the reader has gone, as `head` does, the program ends in silence.
 pub fn print(text: &str) {
@@ -171,7 +172,7 @@ impl<'a> Output<'a> {
     pub fn write_all<T>(
         &mut self,
         lines: impl IntoIterator<Item = T>,
-        write: impl Fn(&mut BufWriter<File>, T) -> io::Result<()>,
+        mut write: impl FnMut(&mut BufWriter<File>, T) -> io::Result<()>,
     ) -> anyhow::Result<()> {
         let written = lines
             .into_iter()

@@ -6,7 +6,7 @@ mod programs;
 
 use std::{
     fs::{self, Permissions},
-    io::Write,
+    io::{Read, Write},
     os::unix::{
         fs::{MetadataExt, PermissionsExt, chown, symlink},
         process::CommandExt,
@@ -81,6 +81,7 @@ fn a_new_file_has_the_usual_rights_and_every_link_to_a_file_shows_its_new_conten
         replay(Command::new(PROGRAM), &dir, given);
         assert_eq!(fs::read_to_string(path(other)).unwrap(), RESULT);
     }
+    assert_eq!(dir.path().read_dir().unwrap().count(), 6);
 }
 
 #[test]
@@ -113,4 +114,24 @@ fn a_command_that_is_killed_leaves_the_old_file_and_nothing_beside_it() {
     running.wait().unwrap();
     assert_eq!(dir.path().read_dir().unwrap().count(), 2);
     assert!(fs::read_to_string(dir.path().join("out")).unwrap().starts_with("yesterday"));
+}
+
+#[test]
+fn a_command_that_is_killed_as_it_overwrites_a_file_in_place_leaves_a_whole_copy() {
+    let (dir, mut command) = (folder(), Command::new(PROGRAM));
+    let [out, link] = ["out", "link"].map(|it| dir.path().join(it));
+    fs::hard_link(&out, &link).unwrap();
+    command.args(["replay", "/dev/stdin", "--results", "out"]).current_dir(&dir);
+    let mut running = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    running.stdin.as_ref().unwrap().write_all(LINE.repeat(50_000).as_bytes()).unwrap();
+    // Its draft is begun. A pipe in the file's place now holds the copying up halfway.
+    fs::remove_file(&out).unwrap();
+    assert!(Command::new("mkfifo").arg(&out).status().unwrap().success());
+    drop(running.stdin.take());
+    let mut pipe = fs::File::open(&out).unwrap();
+    pipe.read_exact(&mut [0]).unwrap();
+    running.kill().unwrap();
+    let said = String::from_utf8(running.wait_with_output().unwrap().stderr).unwrap();
+    let copy = said.trim_end().split_once("all of it is in ").expect(&said).1;
+    assert_eq!(fs::read_to_string(copy).unwrap().lines().count(), 50_000);
 }

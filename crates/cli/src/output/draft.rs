@@ -2,10 +2,11 @@
 //!
 //! A draft has no name while it is written, so a command that is killed leaves nothing behind. It gets the old file's owner,
 //! group, mode and access list, and is renamed over it. Where that would change who can use the file, or is impossible, it is
-//! copied into the old file instead, as `>` would do.
+//! copied into the old file instead, as `>` would do, and has a name of its own until that is done.
 
 use std::{
-    fs::{File, Permissions},
+    env,
+    fs::{self, File, Permissions},
     io::{self, Seek},
     os::{
         fd::AsRawFd,
@@ -52,26 +53,43 @@ impl Draft {
 
     pub fn finish(self) -> io::Result<()> {
         if self.may_rename {
-            match self.named()?.persist(&self.target) {
+            match self.named(folder_of(&self.target))?.persist(&self.target) {
                 // The file is a mount of its own, as in a container.
                 Err(failure) if failure.error.kind() == io::ErrorKind::ResourceBusy => {}
                 renamed => return Ok(renamed?),
             }
         }
-        self.copy_to(&File::create(&self.target)?)
+        self.overwrite()
     }
 
-    /// Gives it a hidden name, or else a copy of it, where the file system cannot link a file that has none.
-    fn named(&self) -> io::Result<TempPath> {
+    /// The old contents go before the new ones are in place, so those are first put where a kill would leave them.
+    fn overwrite(&self) -> io::Result<()> {
+        if !self.may_rename {
+            // It lacks the old file's rights, so nobody else may read it.
+            self.file.set_permissions(Permissions::from_mode(0o600))?;
+        }
+        let spare = self.named(folder_of(&self.target)).or_else(|_| self.named(&env::temp_dir()))?.keep()?;
+        File::open(folder_of(&spare)).and_then(|folder| folder.sync_all()).ok();
+        remark!(
+            "keelhaul: {} must be overwritten in place. If that is cut short, all of it is in {}",
+            self.target.display(),
+            spare.display()
+        );
+        self.copy_to(&File::create(&self.target)?)?;
+        fs::remove_file(spare)
+    }
+
+    /// Gives it a hidden name in a folder, or else a copy of it, where the file system cannot link a file that has none.
+    fn named(&self, folder: &Path) -> io::Result<TempPath> {
         self.file.sync_data()?;
         let (own, mut names) = (format!("/proc/self/fd/{}", self.file.as_raw_fd()), Builder::new());
-        names.prefix(".keelhaul-").permissions(Permissions::from_mode(0o666));
+        names.prefix(".keelhaul-").permissions(self.file.metadata()?.permissions());
         let link = |name: &Path| Ok(linkat(CWD, &own, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
-        if let Ok(linked) = names.make_in(folder_of(&self.target), link) {
+        if let Ok(linked) = names.make_in(folder, link) {
             return Ok(linked.into_temp_path());
         }
-        let copy = names.tempfile_in(folder_of(&self.target))?;
-        if self.target.exists() {
+        let copy = names.tempfile_in(folder)?;
+        if self.may_rename && self.target.exists() {
             copy_rights(&self.target, copy.as_file())?;
         }
         self.copy_to(copy.as_file()).map(|()| copy.into_temp_path())
