@@ -63,7 +63,7 @@ static KNOWN: std::sync::LazyLock<Names> = std::sync::LazyLock::new(|| {
     let mut assets = amounts::Catalog::default();
     for terms in LISTINGS {
         let listing = format!(r#"{{"op":"list_asset","by":0,{terms}}}"#);
-        assets.learn(&json::parse(listing.as_bytes(), None).unwrap()).unwrap();
+        assets.learn(&json::parse(listing.as_bytes(), None).unwrap());
     }
     Names { assets, accounts: accounts::Accounts::read(NAMES.as_bytes()).unwrap() }
 });

@@ -54,8 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     args.cluster.run_patiently(async |client, status| {
         // Not from the status, which is old on the small side of a partition.
         let mut last = Seq(args.freshness.query(&client, &[]).await?.seq);
-        let assets = if is_csv(&args.out) { Catalog::of_all(&client).await? } else { Catalog::default() };
-        let names = args.sheet.names(assets)?;
+        let needs_assets = is_csv(&args.out) && args.what != What::Log;
+        let assets = if needs_assets { Catalog::of_all(&client).await? } else { Catalog::default() };
+        let mut names = args.sheet.names(assets)?;
         let columns = match args.what {
             What::Log => &Report::log_columns(),
             What::Results => Report::RESULTS,
@@ -71,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             export_legs(&client, last, &names, &mut output).await?;
         } else {
             let progress = progress_bar(Some(last.0));
-            History { args: &args, names: &names, output: &mut output, progress, next: Seq(1), last }
+            History { args: &args, names: &mut names, output: &mut output, progress, next: Seq(1), last }
                 .export(&client, status.broker)
                 .await?;
         }
@@ -112,7 +113,7 @@ async fn export_legs(
 /// Writes the log or the results: from the cluster, or from the base ledger if its store has lost them.
 struct History<'a, 'b> {
     args: &'a Args,
-    names: &'a Names,
+    names: &'a mut Names,
     output: &'a mut Report<'b>,
     progress: ProgressBar,
     next: Seq,

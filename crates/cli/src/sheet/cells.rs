@@ -65,6 +65,23 @@ pub fn unguarded(cell: &str) -> &str {
     cell.strip_prefix('\'').filter(|rest| needs_guard(rest)).unwrap_or(cell)
 }
 
+/// A reader skips the spaces around a cell, so a symbol that has some goes between apostrophes.
+pub fn wrapped(symbol: &str) -> String {
+    if needs_wrapping(symbol) { format!("'{symbol}'") } else { symbol.to_owned() }
+}
+
+pub fn unwrapped(cell: &str) -> &str {
+    within_apostrophes(cell).filter(|it| needs_wrapping(it)).unwrap_or(cell)
+}
+
+fn needs_wrapping(symbol: &str) -> bool {
+    std::iter::successors(Some(symbol), |it| within_apostrophes(it)).any(|it| it != it.trim())
+}
+
+fn within_apostrophes(text: &str) -> Option<&str> {
+    text.strip_prefix('\'')?.strip_suffix('\'')
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Content {
     /// Anybody's words: a note, a symbol or an account's name.

@@ -101,7 +101,9 @@ impl Reading<'_> {
                 begun.bare().is_some_and(|cell| self.ask_unit(measure, |unit| unit.could_grow(cell)))
             }
             Some(Spelling::Plain(FieldKind::Account)) => self.names.accounts.could_change(begun),
-            Some(Spelling::Plain(FieldKind::Asset)) => could_be_longer_symbol(begun),
+            Some(Spelling::Plain(FieldKind::Asset)) => {
+                begun.bare().is_some_and(|it| it.starts_with('#')) || could_be_longer_symbol(begun)
+            }
             Some(Spelling::Plain(FieldKind::Date)) => dates::could_grow(begun),
             Some(Spelling::Plain(FieldKind::Number | FieldKind::Amount | FieldKind::Price)) => {
                 begun.bare().is_some()
@@ -118,6 +120,8 @@ impl Reading<'_> {
             "by" => self.owner.is_none_or(|it| it == BrokerId::VENUE),
             // A valid row has just one of each pair, if its operation takes any.
             "ref" | COMMON_REF => false,
+            // Where it is optional, it only confirms what the amount says.
+            "asset" => false,
             "cash_amount" | "units" if matches!(self.transaction.operation, Operation::Order { .. }) => false,
             _ if is_note(column) => false,
             _ => {
@@ -134,7 +138,7 @@ impl Reading<'_> {
     fn ask_unit(&self, measure: Measure, ask: impl FnOnce(Unit<'_>) -> bool) -> bool {
         let assets = &self.names.assets;
         self.fields
-            .in_unit(assets, measure, |symbol| assets.find(symbol), |unit| Ok(ask(unit)))
+            .in_unit(assets, measure, |name| assets.find_name(name), |unit| Ok(ask(unit)))
             .unwrap_or(false)
     }
 }

@@ -10,6 +10,7 @@ use serde_json::{Map, Value};
 
 use super::{
     Columns, Names,
+    cells::wrapped,
     fields::{Fields, SMALLEST_UNITS, Spelling},
     is_csv,
 };
@@ -121,9 +122,10 @@ impl<'a> Report<'a> {
         })
     }
 
+    /// `names` has only the assets that a reader knows from the rows before, so it learns from these as that will.
     pub fn transactions<'b>(
         &mut self,
-        names: &Names,
+        names: &mut Names,
         lines: impl IntoIterator<Item = (&'b Transaction, &'b Note)>,
     ) -> anyhow::Result<()> {
         self.output.write_all(lines, |out, (transaction, note)| {
@@ -133,6 +135,7 @@ impl<'a> Report<'a> {
             let mut text = Vec::new();
             json::write_noted(transaction, note.borrowed(), &mut text);
             let cells = names.spell(&serde_json::from_slice(&text)?);
+            names.assets.learn(transaction);
             self.columns.write_row(
                 out,
                 all_fields().iter().map(|(name, _)| cells.get(*name).and_then(Value::as_str).unwrap_or("")),
@@ -180,6 +183,7 @@ impl Names {
                 self.accounts.name(text.parse().expect("it is an id"))
             }
             Some(Spelling::Plain(FieldKind::Asset)) => self.assets.name(text.parse().expect("it is an id")),
+            _ if name == "symbol" => wrapped(text),
             _ => text.to_owned(),
         };
         cells.iter().map(|&(name, text)| (name.to_owned(), spell(name, text).into())).collect()

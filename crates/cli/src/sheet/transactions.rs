@@ -11,6 +11,7 @@ use keelhaul_clearing::{
 
 use super::{
     Names,
+    cells::unwrapped,
     claims::{Claim, Openings},
     dates::date,
     doubts::{self, Reading},
@@ -69,7 +70,7 @@ pub fn read<'a>(
         for claim in openings.add(&transaction.operation, &said, |column| rows.describe(column)) {
             on_claim(claim, &names.assets)?;
         }
-        names.assets.learn(&transaction).with_context(|| rows.describe("asset"))?;
+        names.assets.learn(&transaction);
         Ok(Some(Line { number: rows.line(), transaction, note }))
     };
     Ok(std::iter::from_fn(move || next().transpose()))
@@ -122,13 +123,8 @@ impl Translator<'_> {
         let number = match spelling {
             Spelling::Measured(measure) => self.measured(fields, cell, measure)?,
             Spelling::Plain(FieldKind::Account) => self.names.accounts.find(cell)?.0.into(),
-            Spelling::Plain(FieldKind::Asset) => match self.names.assets.find(cell) {
-                Err(_)
-                    if cell
-                        .trim_start_matches('#')
-                        .parse::<u32>()
-                        .is_ok_and(|it| self.is_only_an_id(cell, it)) =>
-                {
+            Spelling::Plain(FieldKind::Asset) => match self.names.assets.find_name(cell) {
+                Err(_) if cell.parse().is_ok_and(|it| self.is_only_an_id(cell, it)) => {
                     bail!("is an asset's id, but CSV names assets by symbol, and has amounts in whole units")
                 }
                 asset => asset?.0.into(),
@@ -137,6 +133,7 @@ impl Translator<'_> {
             Spelling::Plain(FieldKind::Flag) => return self.put(&flag(cell)?),
             Spelling::Plain(FieldKind::Date) => return self.put(&date(cell)?.to_string()),
             Spelling::Plain(FieldKind::Keyword) => return self.put(&keyword(cell)),
+            Spelling::Plain(FieldKind::Text) if name == "symbol" => return self.put(&unwrapped(cell)),
             Spelling::Plain(FieldKind::Text) => return self.put(&cell),
             Spelling::Plain(FieldKind::List) => return self.list(cell),
         };
@@ -170,7 +167,7 @@ impl Translator<'_> {
             self.said.push((self.member, asset));
             return assets.unit(asset, measure)?.parse(number.trim_end());
         }
-        fields.in_unit(assets, measure, |symbol| assets.find(symbol), |unit| unit.parse(cell))
+        fields.in_unit(assets, measure, |name| assets.find_name(name), |unit| unit.parse(cell))
     }
 
     /// A list is JSON within its cell, and each member's values are strings that are spelled as cells are.

@@ -104,6 +104,19 @@ atomic,1,,,,,,,,"[{""op"":""sweep"",""from"":""11"",""to"":""12"",""asset"":""EU
 }
 
 #[tokio::test]
+async fn an_exported_log_replays_though_an_asset_was_unknown_or_had_no_decimals_at_first() {
+    let venue = Venue::funded().await.at_level(4).await;
+    let unknown = json!({"op": "transfer", "from": 10, "to": 11, "asset": 9, "amount": 5});
+    venue.broker(0, 0).submit("unknown", 1, json!([unknown])).await.unwrap();
+    venue.apply(&[json!({"op": "set_decimals", "asset": 1, "decimals": 2})]).await;
+    let [sheet, lines] = ["log.csv", "log.jsonl"].map(|name| {
+        venue.answer(&format!("export|log|{name}")).unwrap();
+        venue.answer(&format!("replay|{name}")).unwrap()
+    });
+    assert_eq!(sheet, lines);
+}
+
+#[tokio::test]
 async fn a_wrong_cell_is_named_and_nothing_is_sent() {
     let venue = listed_venue();
     let wrong = [

@@ -1,6 +1,6 @@
 //! What a command knows of the assets: their symbols and their decimals, neither of which ever changes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_clearing::{AssetId, BrokerId, Operation, Outcome, Status, Symbol, Transaction};
@@ -32,6 +32,8 @@ pub struct Catalog {
     ids: HashMap<Box<str>, Vec<AssetId>>,
     /// A symbol for each spelling in small letters, to suggest it without a search.
     similar: HashMap<String, Symbol>,
+    /// Those that a file lists twice with different terms. Either listing may be the one that fails.
+    doubtful: BTreeSet<AssetId>,
 }
 
 impl Catalog {
@@ -90,16 +92,15 @@ impl Catalog {
     }
 
     /// Learns what a file's line will list. A line that has been applied teaches nothing more, so every run reads a file alike.
-    pub fn learn(&mut self, transaction: &Transaction) -> anyhow::Result<()> {
+    pub fn learn(&mut self, transaction: &Transaction) {
         match transaction.operation {
             _ if transaction.by != BrokerId::VENUE => {}
             Operation::ListAsset { asset, ref listing, decimals, .. } => {
                 let (symbol, cash) = (listing.symbol.clone(), listing.security.map(|it| it.cash));
                 let terms = Terms { symbol, cash, is_bond: listing.is_bond(), decimals };
-                ensure!(
-                    self.assets.get(&asset).is_none_or(|(known, is_listed)| *is_listed || *known == terms),
-                    "asset {asset} is listed twice with different terms, so its amounts would be ambiguous"
-                );
+                if self.assets.get(&asset).is_some_and(|(known, is_listed)| !is_listed && *known != terms) {
+                    self.doubtful.insert(asset);
+                }
                 self.insert(asset, terms, false);
             }
             Operation::SetDecimals { asset, decimals } => {
@@ -107,21 +108,19 @@ impl Catalog {
             }
             _ => {}
         }
-        Ok(())
     }
 
     /// Learns what these have listed.
     pub fn learn_executed<'a>(&mut self, executed: impl Iterator<Item = (&'a Transaction, Outcome)>) {
         for (transaction, _) in executed.filter(|(_, outcome)| outcome.status == Status::Ok) {
-            // It fails only for an asset that is listed twice, and then one listing is not `ok`.
-            _ = self.learn(transaction);
+            self.learn(transaction);
         }
     }
 
     /// The one asset with exactly this symbol.
     pub fn find(&self, symbol: &str) -> anyhow::Result<AssetId> {
         match self.ids.get(symbol).map(Vec::as_slice) {
-            Some(&[asset]) => Ok(asset),
+            Some(&[asset]) => self.listed(asset).map(|_| asset),
             Some([first, second, ..]) => bail!("assets {first} and {second} both have this symbol"),
             _ => match self.similar.get(&symbol.to_ascii_lowercase()) {
                 Some(similar) => bail!("no asset has this symbol, but one has {}", similar.0),
@@ -142,11 +141,21 @@ impl Catalog {
 
     /// Its symbol, or `#` and its id if no symbol names it alone. A reader would not see spaces around one.
     pub fn name(&self, asset: AssetId) -> String {
-        let symbol = self
-            .terms(asset)
-            .map(|terms| &*terms.symbol.0)
-            .filter(|it| self.ids[*it].len() == 1 && *it == it.trim());
-        symbol.map_or_else(|| format!("#{asset}"), String::from)
+        let symbol = self.listed(asset).ok().map(|terms| &*terms.symbol.0);
+        if let Some(symbol) = symbol.filter(|it| self.ids[*it].len() == 1 && *it == it.trim()) {
+            return symbol.to_owned();
+        }
+        let mut name = format!("#{asset}");
+        while self.ids.contains_key(&*name) {
+            name.insert(1, '0');
+        }
+        name
+    }
+
+    /// The asset with this [name](Self::name).
+    pub fn find_name(&self, name: &str) -> anyhow::Result<AssetId> {
+        let id = name.strip_prefix('#').filter(|_| !self.ids.contains_key(name));
+        id.and_then(|it| it.parse().ok()).map_or_else(|| self.find(name), Ok)
     }
 
     /// How a number about an asset is written. It fails if the asset has no decimals.
@@ -178,6 +187,10 @@ impl Catalog {
     }
 
     fn listed(&self, asset: AssetId) -> anyhow::Result<&Terms> {
+        ensure!(
+            !self.doubtful.contains(&asset),
+            "asset {asset} is listed twice with different terms, so write it as #{asset}, in smallest units"
+        );
         self.terms(asset).with_context(|| format!("there is no asset {asset}"))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use keelhaul_clearing::{BrokerId, Note, json};
+use keelhaul_clearing::{BrokerId, Note, files, json};
 
 use super::{
     super::{Accounts, Names, Report, read_books},
@@ -259,12 +259,49 @@ fn a_log_that_is_written_is_read_back() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("log.csv");
     let mut log = Report::begin(&path, Output::replace, &Report::log_columns()).unwrap();
-    log.transactions(&names, lines.iter().map(|it| (&it.0, &it.1))).unwrap();
+    log.transactions(&mut names, lines.iter().map(|it| (&it.0, &it.1))).unwrap();
     log.finish().unwrap();
     let text = std::fs::read_to_string(&path).unwrap();
     assert!(text.contains("transfer,1,'000417,''1.50,'0012,'MAR27,GROW,1.5000,"), "{text}");
     let read = read_lines(text.as_bytes(), &names).unwrap();
     assert_eq!(Vec::from_iter(read.into_iter().map(|it| (it.transaction, it.note))), lines);
+}
+
+#[test]
+fn any_log_is_read_back_by_one_who_knows_no_asset() {
+    let awkward = [
+        r#""op":"transfer","from":1,"to":2,"asset":7,"amount":5"#,
+        r##""op":"list_asset","asset":1,"symbol":"#7","kind":"cash""##,
+        r#""op":"transfer","from":1,"to":2,"asset":7,"amount":5"#,
+        r#""op":"transfer","from":1,"to":2,"asset":1,"amount":5"#,
+        r#""op":"set_decimals","asset":1,"decimals":2"#,
+        r#""op":"transfer","from":1,"to":2,"asset":1,"amount":5"#,
+        r#""op":"list_asset","asset":2,"symbol":" =E ","kind":"cash","decimals":3"#,
+        r#""op":"list_asset","asset":3,"symbol":"' E '","kind":"cash","decimals":3"#,
+        r#""op":"list_asset","asset":1,"symbol":"E","kind":"cash","decimals":3"#,
+        r#""op":"transfer","from":1,"to":2,"asset":1,"amount":5"#,
+        r#""op":"capture","account":1,"ref":2,"asset":2,"amount":5"#,
+        r#""op":"settle","asset":2,"items":[{"seller":1,"buyer":2,"ref":3,"quantity":4}]"#,
+    ];
+    let awkward = awkward.map(|it| format!(r#"{{"by":0,{it}}}"#)).join("\n");
+    for log in [
+        &awkward,
+        include_str!("../../../../../tests/vectors/basic.jsonl"),
+        include_str!("../../../../../tests/vectors/extremes.jsonl"),
+        include_str!("../../../../../tests/vectors/terms.jsonl"),
+        include_str!("../../../../../tests/vectors/level-2.jsonl"),
+        include_str!("../../../../../tests/vectors/level-4.jsonl"),
+    ] {
+        let lines = Vec::from_iter(files::read_lines(log.as_bytes()).map(Result::unwrap));
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("log.csv");
+        let mut file = Report::begin(&path, Output::replace, &Report::log_columns()).unwrap();
+        file.transactions(&mut Names::default(), lines.iter().map(|it| (&it.transaction, &it.note))).unwrap();
+        file.finish().unwrap();
+        let read = read_lines(&std::fs::read(&path).unwrap(), &Names::default()).unwrap();
+        assert_eq!(read.len(), lines.len());
+        read.iter().zip(&lines).for_each(|(read, line)| assert_eq!(read.transaction, line.transaction));
+    }
 }
 
 #[test]

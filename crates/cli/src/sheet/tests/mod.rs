@@ -26,7 +26,7 @@ fn names() -> Names {
         r#""asset":6,"symbol":"NIKKEI","kind":"fund","decimals":0,"cash":3,"issuer":10,"price":1000000"#,
     ] {
         let listing = format!(r#"{{"op":"list_asset","by":0,{terms}}}"#);
-        names.assets.learn(&json::parse(listing.as_bytes(), None).unwrap()).unwrap();
+        names.assets.learn(&json::parse(listing.as_bytes(), None).unwrap());
     }
     names
 }
