@@ -2334,10 +2334,12 @@ func (x *Reserve) GetUntil() string {
 }
 
 type Release struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Ref           uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
-	Amount        *uint64                `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Ref     uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Amount  *uint64                `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// It needs feature level 5.
+	Asset         *uint32 `protobuf:"varint,4,opt,name=asset,proto3,oneof" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2393,11 +2395,20 @@ func (x *Release) GetAmount() uint64 {
 	return 0
 }
 
+func (x *Release) GetAsset() uint32 {
+	if x != nil && x.Asset != nil {
+		return *x.Asset
+	}
+	return 0
+}
+
 type Capture struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
-	Ref           uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
-	Amount        *uint64                `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account uint32                 `protobuf:"varint,1,opt,name=account,proto3" json:"account,omitempty"`
+	Ref     uint64                 `protobuf:"varint,2,opt,name=ref,proto3" json:"ref,omitempty"`
+	Amount  *uint64                `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	// It needs feature level 5.
+	Asset         *uint32 `protobuf:"varint,4,opt,name=asset,proto3,oneof" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2449,6 +2460,13 @@ func (x *Capture) GetRef() uint64 {
 func (x *Capture) GetAmount() uint64 {
 	if x != nil && x.Amount != nil {
 		return *x.Amount
+	}
+	return 0
+}
+
+func (x *Capture) GetAsset() uint32 {
+	if x != nil && x.Asset != nil {
+		return *x.Asset
 	}
 	return 0
 }
@@ -2690,8 +2708,10 @@ func (x *Cancel) GetRef() uint64 {
 }
 
 type Settle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*SettleItem          `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*SettleItem          `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// It needs feature level 5.
+	Asset         *uint32 `protobuf:"varint,2,opt,name=asset,proto3,oneof" json:"asset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2731,6 +2751,13 @@ func (x *Settle) GetItems() []*SettleItem {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Settle) GetAsset() uint32 {
+	if x != nil && x.Asset != nil {
+		return *x.Asset
+	}
+	return 0
 }
 
 type SettleItem struct {
@@ -3760,17 +3787,21 @@ const file_transactions_proto_rawDesc = "" +
 	"\x05asset\x18\x04 \x01(\rR\x05asset\x12\x16\n" +
 	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x19\n" +
 	"\x05until\x18\x06 \x01(\tH\x00R\x05until\x88\x01\x01B\b\n" +
-	"\x06_until\"]\n" +
+	"\x06_until\"\x82\x01\n" +
 	"\aRelease\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x1b\n" +
-	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01B\t\n" +
-	"\a_amount\"]\n" +
+	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01\x12\x19\n" +
+	"\x05asset\x18\x04 \x01(\rH\x01R\x05asset\x88\x01\x01B\t\n" +
+	"\a_amountB\b\n" +
+	"\x06_asset\"\x82\x01\n" +
 	"\aCapture\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\rR\aaccount\x12\x10\n" +
 	"\x03ref\x18\x02 \x01(\x04R\x03ref\x12\x1b\n" +
-	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01B\t\n" +
-	"\a_amount\"\xa0\x02\n" +
+	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01\x12\x19\n" +
+	"\x05asset\x18\x04 \x01(\rH\x01R\x05asset\x88\x01\x01B\t\n" +
+	"\a_amountB\b\n" +
+	"\x06_asset\"\xa0\x02\n" +
 	"\bInstruct\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
 	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
@@ -3795,9 +3826,11 @@ const file_transactions_proto_rawDesc = "" +
 	"\x06Cancel\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
 	"\x05buyer\x18\x02 \x01(\rR\x05buyer\x12\x10\n" +
-	"\x03ref\x18\x03 \x01(\x04R\x03ref\"7\n" +
+	"\x03ref\x18\x03 \x01(\x04R\x03ref\"\\\n" +
 	"\x06Settle\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.keelhaul.v1.SettleItemR\x05items\"z\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.keelhaul.v1.SettleItemR\x05items\x12\x19\n" +
+	"\x05asset\x18\x02 \x01(\rH\x00R\x05asset\x88\x01\x01B\b\n" +
+	"\x06_asset\"z\n" +
 	"\n" +
 	"SettleItem\x12\x16\n" +
 	"\x06seller\x18\x01 \x01(\rR\x06seller\x12\x14\n" +
@@ -4053,6 +4086,7 @@ func file_transactions_proto_init() {
 	file_transactions_proto_msgTypes[24].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[25].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[26].OneofWrappers = []any{}
+	file_transactions_proto_msgTypes[29].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[30].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[31].OneofWrappers = []any{}
 	file_transactions_proto_msgTypes[32].OneofWrappers = []any{}

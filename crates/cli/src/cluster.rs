@@ -233,10 +233,12 @@ impl PaymentArgs {
         })
     }
 
-    /// Whether an earlier run with this `--id` was applied.
-    pub async fn is_repeat(&self, client: &Client) -> Result<bool, Failure> {
-        let Some(id) = self.request_id else { return Ok(false) };
-        Ok(if_seen(client.request_entries(id).await)?.is_some())
+    /// What an earlier run with this `--id` applied.
+    pub async fn earlier_run(&self, client: &Client) -> anyhow::Result<Option<Transaction>> {
+        let Some(id) = self.request_id else { return Ok(None) };
+        let entry = if_seen(client.request_entries(id).await)?.and_then(|mut entries| entries.pop());
+        let parsed = entry.map(|it| keelhaul_clearing::json::parse_noted(it.tx.as_bytes(), None));
+        Ok(parsed.transpose()?.map(|it| it.0))
     }
 
     fn note(&self) -> Note<&str> {

@@ -99,9 +99,9 @@ def item(*, seller: int, buyer: int, ref: int, quantity: Units | None = None) ->
     return _given(seller=seller, buyer=buyer, ref=ref, quantity=quantity)
 
 
-def settle(*items: Mapping[str, Any]) -> Transaction:
-    """Settles up to 256 instructions, all or none, on their net amounts."""
-    return {"op": "settle", "items": list(items)}
+def settle(*items: Mapping[str, Any], asset: int | None = None) -> Transaction:
+    """Settles up to 256 instructions, all or none, on their net amounts. Each `quantity` must be of any `asset`."""
+    return _given(op="settle", items=list(items), asset=asset)
 
 
 def reserve(
@@ -111,14 +111,14 @@ def reserve(
     return _given(op="reserve", account=account, ref=ref, to=to, asset=asset, amount=amount, until=until)
 
 
-def release(account: int, *, ref: int, amount: Units | None = None) -> Transaction:
+def release(account: int, *, ref: int, amount: Units | None = None, asset: int | None = None) -> Transaction:
     """Makes all or some of a reservation available to its owner again."""
-    return _given(op="release", account=account, ref=ref, amount=amount)
+    return _given(op="release", account=account, ref=ref, amount=amount, asset=asset)
 
 
-def capture(account: int, *, ref: int, amount: Units | None = None) -> Transaction:
+def capture(account: int, *, ref: int, amount: Units | None = None, asset: int | None = None) -> Transaction:
     """Moves all or some of a reservation to the account for which it was made."""
-    return _given(op="capture", account=account, ref=ref, amount=amount)
+    return _given(op="capture", account=account, ref=ref, amount=amount, asset=asset)
 
 
 def order(account: int, *, asset: int, cash_amount: Units = 0, units: Units = 0) -> Transaction:

@@ -13,7 +13,7 @@ use crate::cluster::{ClusterArgs, submit_alone};
 ///
 /// It cannot be undone. From then on, an auditor whose release does not know the level stops.
 ///
-/// At level 4, each older bond needs a `track`. This writes a file of those for you to check and submit, and does so
+/// From level 4, each older bond needs a `track`. This writes a file of those for you to check and submit, and does so
 /// again if it is repeated.
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +30,8 @@ pub fn run(Args { level, out, cluster }: Args) -> anyhow::Result<()> {
     cluster.run(async |client, status| {
         if status.feature_level >= level.into() {
             say!("The venue is at feature level {} already.", status.feature_level);
-            return tracks::write(&client, FeatureLevel(level), &out).await;
+            let level = FeatureLevel(status.feature_level.try_into()?);
+            return tracks::write(&client, level, &out).await;
         }
         let operation = Operation::SetFeatureLevel { level: FeatureLevel(level) };
         let (seq, _) = submit_alone(&client, BrokerId::VENUE, operation).await?;

@@ -42,7 +42,7 @@ pub fn run(Args { date, confirm, json, cluster }: Args) -> anyhow::Result<()> {
         ensure!(status.broker == u32::from(BrokerId::VENUE.0), "only the venue's key can close a day");
         ensure!(
             FeatureLevel(status.feature_level.try_into()?) >= FeatureLevel::FOURTH,
-            "closing a day needs feature level 4: run `keelhaul activate 4`"
+            "closing a day needs feature level 4 or above: run `keelhaul activate 5`"
         );
         let today: Date = client.assets_from(AssetId(u32::MAX)).await?.date.parse().map_err(anyhow::Error::msg)?;
         ensure!(date == today, "the business date is {today}, so {date} cannot be closed");

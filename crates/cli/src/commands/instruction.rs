@@ -140,7 +140,7 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
                 "but it can still settle until the other side cancels too"
             }
         }),
-        Action::Settle { items } => cluster.submit_and_say(Operation::Settle { items }, |_| "settled"),
+        Action::Settle { items } => cluster.submit_and_say(Operation::settle(items), |_| "settled"),
         Action::Show(Named { id }) => cluster.run(async |client, _| {
             say!("{}", serde_json::to_string_pretty(&client.instruction(id).await?)?);
             Ok(())

@@ -81,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let date = choose(&client, args.day, calendar.as_ref(), level, today).await?;
         ensure_can_move(&client, today, date).await?;
         if level == FeatureLevel::FIRST {
-            remark!("warning: coupons and redemptions are declared only after `keelhaul activate 4`");
+            remark!("warning: coupons and redemptions are declared only after `keelhaul activate 5`");
         }
         ensure_none_is_missed(&bonds, level, today, date)?;
         let mut plan = Plan::new(today, date);
@@ -164,13 +164,13 @@ fn ensure_none_is_missed(bonds: &[Bond], level: FeatureLevel, today: Date, date:
     if level < FeatureLevel::FOURTH {
         if let Some((asset, due)) = untracked.iter().find(|&&(_, due)| due <= date) {
             bail!(
-                "bond {asset} has a payment on {due}, and payments need feature level 4: run `keelhaul activate 4`"
+                "bond {asset} has a payment on {due}, and payments need feature level 4 or above: run `keelhaul activate 5`"
             );
         }
     } else if let Some((asset, _)) = untracked.first() {
         bail!(
             "the venue does not know what is paid of {} bonds, of which the first is {asset}: \
-             run `keelhaul activate 4`, and submit the file that it writes",
+             run `keelhaul activate 5`, and submit the file that it writes",
             untracked.len()
         );
     }

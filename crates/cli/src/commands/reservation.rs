@@ -1,6 +1,6 @@
 //! `keelhaul reservation`.
 
-use keelhaul_clearing::{AccountId, Amount, AssetId, Date, Operation, Pledge, Ref};
+use keelhaul_clearing::{AccountId, Amount, AssetId, Date, FeatureLevel, Operation, Pledge, Ref};
 use keelhaul_client::{Client, Failure, rpc::ReservationRecord};
 
 use crate::{
@@ -89,21 +89,15 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
             ),
         Action::Release { named: named @ Named { account, reference }, amount } => cluster.submit_named(
             async |lookup| {
-                Ok(Operation::Release {
-                    account,
-                    reference,
-                    amount: named.part(&cluster, lookup, amount).await?,
-                })
+                let (amount, asset) = named.part(&cluster, lookup, amount).await?;
+                Ok(Operation::Release { account, reference, amount, asset })
             },
             |amount| format!("released {amount}"),
         ),
         Action::Capture { named: named @ Named { account, reference }, amount } => cluster.submit_named(
             async |lookup| {
-                Ok(Operation::Capture {
-                    account,
-                    reference,
-                    amount: named.part(&cluster, lookup, amount).await?,
-                })
+                let (amount, asset) = named.part(&cluster, lookup, amount).await?;
+                Ok(Operation::Capture { account, reference, amount, asset })
             },
             |amount| format!("captured {amount}"),
         ),
@@ -118,25 +112,33 @@ pub fn run(Args { action, cluster }: Args) -> anyhow::Result<()> {
 }
 
 impl Named {
-    /// An amount of it. A symbol must be that of its asset, unless an earlier run with this id may have used it up.
+    /// An amount of it, and the asset to state. A symbol must be that of its asset, unless an earlier run with this id may
+    /// have used it up.
     async fn part(
         self,
         cluster: &PaymentArgs,
         lookup: &mut Lookup<'_>,
         amount: Option<AmountArg>,
-    ) -> anyhow::Result<Option<Amount>> {
+    ) -> anyhow::Result<(Option<Amount>, Option<AssetId>)> {
         let amount = match amount {
-            None => return Ok(None),
-            Some(AmountArg::Bare(number)) => return Ok(Some(Amount(number))),
+            None => return Ok((None, None)),
+            Some(AmountArg::Bare(number)) => return Ok((Some(Amount(number)), None)),
             Some(amount) => amount,
         };
         let asset = self.asset(lookup.client).await?.map(AssetArg::Id);
+        let earlier = cluster.earlier_run(lookup.client).await?;
         let holding = match lookup.holding(asset, &amount).await {
             // Its `ref` has been used again since, for another asset.
-            Err(_) if cluster.is_repeat(lookup.client).await? => lookup.holding(None, &amount).await,
+            Err(_) if earlier.is_some() => lookup.holding(None, &amount).await,
             holding => holding,
         };
-        Ok(Some(holding?.1))
+        let (asset, amount) = holding?;
+        // A repeat must equal the first run, which may have been below level 5.
+        let level = match earlier {
+            Some(transaction) => transaction.operation.level().0.into(),
+            None => lookup.client.status().await?.feature_level,
+        };
+        Ok((Some(amount), (level >= u32::from(FeatureLevel::FIFTH.0)).then_some(asset)))
     }
 
     async fn asset(self, client: &Client) -> Result<Option<AssetId>, Failure> {

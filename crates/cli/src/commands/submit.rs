@@ -10,6 +10,7 @@ mod levels;
 mod pipe;
 mod request_size;
 mod sender;
+mod stated_assets;
 mod target;
 
 use std::{
@@ -19,10 +20,11 @@ use std::{
 
 use anyhow::{Context, ensure};
 use input::Snapshot;
-use keelhaul_clearing::BrokerId;
+use keelhaul_clearing::{BrokerId, FeatureLevel};
 use keelhaul_client::{Client, rpc::StatusReply};
 use pipe::Pipe;
 use sender::Tally;
+use stated_assets::StatedAssets;
 use target::Target;
 
 use crate::{
@@ -115,9 +117,15 @@ async fn submit_file(
     let (survey, claims) = snapshot.survey(target, &names)?;
     ensure_owner_is_stated(target, survey.first_by)?;
     levels::ensure_usable(client, status, &survey, snapshot.path).await?;
-    check_claims(target, claims, &names.assets).await.with_context(|| snapshot.path.display().to_string())?;
+    let name = || snapshot.path.display().to_string();
+    check_claims(target, &claims, &names.assets).await.with_context(name)?;
+    let stated = if claims.is_empty() || status.feature_level < FeatureLevel::FIFTH.0.into() {
+        StatedAssets::default()
+    } else {
+        StatedAssets::choose(target, &claims, snapshot.lines(target, &names)?).await.with_context(name)?
+    };
     snapshot.ensure_current(&survey, target, &names)?;
-    let lines = snapshot.lines(target, &names)?;
+    let lines = stated.add_to(snapshot.lines(target, &names)?);
     let tally =
         sender::apply(target, lines, None, Some(survey.count), args.results.as_deref(), names.clone())
             .await?;
@@ -129,10 +137,10 @@ async fn submit_file(
 
 /// A line that has been applied may have used its item up, so it is only compared with what was applied. Whatever its
 /// lookup gives, that cannot stop a second run.
-async fn check_claims(target: &Target, claims: Vec<Claim>, assets: &Catalog) -> anyhow::Result<()> {
+async fn check_claims(target: &Target, claims: &[Claim], assets: &Catalog) -> anyhow::Result<()> {
     let (mut held, mut applied) = (Held::default(), 0);
     for claim in claims {
-        let mut check = async || claim.check(held.asset(&target.client, &claim).await?, assets);
+        let mut check = async || claim.check(held.asset(&target.client, claim).await?, assets);
         if claim.place > applied
             && let Err(error) = check().await
         {

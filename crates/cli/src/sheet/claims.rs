@@ -1,5 +1,5 @@
-//! The amount of a `capture`, a `release` or a `settle` is scaled by the symbol beside it. The venue never sees that symbol,
-//! so it is checked here against the asset of the reservation or instruction.
+//! The amount of a `capture`, a `release` or a `settle` is scaled by the symbol beside it. That is checked here against the
+//! asset of the reservation or instruction, so that a file with a wrong one is refused before any of it is sent.
 
 use std::collections::{BTreeSet, HashMap, hash_map::Entry};
 
@@ -21,10 +21,12 @@ pub struct Claim {
     pub place: u64,
     item: OpenItem,
     /// The symbol's asset.
-    said: AssetId,
+    pub said: AssetId,
+    /// Whether one `asset` can say what all of its row's amounts are in.
+    pub is_rows_only_asset: bool,
     /// The assets with which earlier rows open such an item. Any of those rows may fail.
     opened_with: BTreeSet<AssetId>,
-    cell: String,
+    pub cell: String,
 }
 
 impl Claim {
@@ -83,20 +85,28 @@ impl Openings {
         if let Some((item, asset)) = opened {
             self.items.entry(item).or_default().insert(asset);
         }
+        let (amounts, stated) = match *operation {
+            Operation::Settle { ref items, asset } => {
+                (items.iter().filter(|it| it.quantity.is_some()).count(), asset)
+            }
+            _ => (1, None),
+        };
+        let is_rows_only_asset =
+            said.len() == amounts && said.iter().all(|it| it.1 == stated.unwrap_or(said[0].1));
         let claim = |&(member, said): &(usize, AssetId)| {
             let (item, cell) = match *operation {
                 Operation::Release { account, reference, .. }
                 | Operation::Capture { account, reference, .. } => {
                     (OpenItem::Reservation(account, reference), describe("amount"))
                 }
-                Operation::Settle { ref items } => (
+                Operation::Settle { ref items, .. } => (
                     OpenItem::Instruction(items[member].id),
                     format!("{}: member {member}", describe("items")),
                 ),
                 _ => return None,
             };
             let opened_with = self.items.get(&item).cloned().unwrap_or_default();
-            Some(Claim { place: self.rows, item, said, opened_with, cell })
+            Some(Claim { place: self.rows, item, said, is_rows_only_asset, opened_with, cell })
         };
         said.iter().filter_map(claim).collect()
     }

@@ -54,7 +54,7 @@ fn tried(state: &State) -> Vec<(Value, [BrokerId; 2])> {
     let mut scratch = copy();
     Vec::from_iter(rows.map(|(key, row)| {
         let id = InstructionId { seller: key.home(), buyer: AccountId(key.minor), reference: Ref(key.major) };
-        let operation = Operation::Settle { items: vec![Item { id, quantity: None }] };
+        let operation = Operation::settle(vec![Item { id, quantity: None }]);
         let wait = match scratch.execute(&Transaction { by: BrokerId::VENUE, operation }).status {
             Status::Ok => {
                 scratch = copy();

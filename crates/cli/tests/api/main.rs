@@ -16,6 +16,7 @@ mod ids;
 mod inputs;
 mod level_2;
 mod level_4;
+mod level_5;
 mod lives;
 mod memory;
 mod moments;

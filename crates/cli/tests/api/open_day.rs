@@ -309,7 +309,7 @@ async fn no_payment_of_an_older_bond_is_passed_before_level_4_is_active_and_the_
     venue.apply(&[announce(3, "2028-01-14")]).await;
     assert!(venue.complaint("open-day 2028-01-15 --confirm").contains("bond 3 has a payment on 2028-01-14"));
     for words in ["open-day 2028-01-17", "open-day 2028-01-17 --confirm"] {
-        assert!(venue.complaint(words).contains("run `keelhaul activate 4`"));
+        assert!(venue.complaint(words).contains("run `keelhaul activate 5`"));
     }
 
     let output = venue.command("activate 4 --cluster cluster.json").output().unwrap();

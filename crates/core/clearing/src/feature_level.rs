@@ -21,8 +21,10 @@ impl FeatureLevel {
     pub const THIRD: Self = Self(3);
     /// Brings tracked coupons, claims, tolerance, the order of matching, decimals and the closed day.
     pub const FOURTH: Self = Self(4);
+    /// Brings the field `asset` of `release`, `capture` and `settle`, and ends coupons by `declare`.
+    pub const FIFTH: Self = Self(5);
     /// The highest level that this release knows. It knows all below too.
-    pub const SUPPORTED: Self = Self::FOURTH;
+    pub const SUPPORTED: Self = Self::FIFTH;
 
     /// Fails unless this release can work at this level.
     #[inline]

@@ -115,7 +115,7 @@ impl Transaction {
                 check_date("settle_date", Some(deal.settle_date))
             }
             Operation::SetHold { id, .. } | Operation::Cancel { id } => check_instruction(*id),
-            Operation::Settle { items } => check_items(items),
+            Operation::Settle { items, .. } => check_items(items),
             Operation::Announce { record_date, .. } => check_date("record_date", *record_date),
             Operation::Declare { rate, retire_ppm, next, per, .. } => {
                 per.map_or(Ok(()), |per| positive("per", per.get()))?;

@@ -159,7 +159,7 @@ impl Transaction {
     /// Its items, if it is a `settle`.
     #[inline]
     pub fn items(&self) -> &[Item] {
-        if let Operation::Settle { items } = &self.operation { items } else { &[] }
+        if let Operation::Settle { items, .. } = &self.operation { items } else { &[] }
     }
 
     /// The movements that it makes: one, a group's, or none.

@@ -17,6 +17,13 @@ fn tagged_fields_have_the_documented_bytes() {
         (declare, r#","per":9"#, b"\x21\x07\x03\x09\0\0"),
         (declare, r#","extra":false"#, b"\x5a\x07\x03\0\0\x02\x01\0"),
         (declare, r#","per":9,"extra":true"#, b"\x5a\x07\x03\0\0\x04\0\x09\x01\x01"),
+        (r#""op":"release","account":7,"ref":3"#, r#","asset":9"#, b"\x53\x07\x03\0\x02\0\x09"),
+        (r#""op":"capture","account":7,"ref":3"#, r#","asset":9"#, b"\x54\x07\x03\0\x02\0\x09"),
+        (
+            r#""op":"settle","items":[{"seller":1,"buyer":2,"ref":3}]"#,
+            r#","asset":9"#,
+            b"\x58\x01\x01\x02\x03\0\x02\0\x09",
+        ),
         (cash, "", b"\x04\x07\x01E\0"),
         (cash, r#","decimals":2"#, b"\x44\x07\x01E\0\x02\x01\x02"),
         (

@@ -17,9 +17,10 @@ fn parse(text: &str) -> Result<Transaction, Malformed> {
     json::parse(text.as_bytes(), None)
 }
 
-/// The field at fault, or `-` for the text as a whole.
+/// The field at fault, or `-` for the text as a whole. No vector is above level 4.
 fn blamed(text: &str) -> String {
-    parse(text).expect_err(text).field.unwrap_or("-".to_owned())
+    let checked = parse(text).and_then(|it| it.check_level(FeatureLevel::FOURTH));
+    checked.expect_err(text).field.unwrap_or("-".to_owned())
 }
 
 fn sweep(keep: &str) -> String {

@@ -94,7 +94,7 @@ fn main() {
     let mut items = ids.map(|id| Item { id, quantity: None });
     let settles =
         std::iter::repeat_with(|| Vec::from_iter(items.by_ref().take(256))).take_while(|it| !it.is_empty());
-    measure(serial, "settle", settles.map(|items| (0, Operation::Settle { items })));
+    measure(serial, "settle", settles.map(|items| (0, Operation::settle(items))));
 
     for name in ["pay_holders", "pay_holders who traded"] {
         prepare(serial, r#""announce","asset":2,"record_date":"1970-01-01""#);

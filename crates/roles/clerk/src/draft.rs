@@ -82,7 +82,7 @@ impl Draft {
 
     pub fn transactions(&self) -> Packed<Transaction> {
         let operation = |task: &Task| match task {
-            Task::Settle(it) => Operation::Settle { items: it.items.iter().map(|&(_, item)| item).collect() },
+            Task::Settle(it) => Operation::settle(it.items.iter().map(|&(_, item)| item).collect()),
             Task::Range(range) => range.operation(),
         };
         self.tasks

@@ -28,7 +28,7 @@ impl Measure {
                 (Self::Quantity, Some(it.asset()))
             }
             Reserve { ref pledge, .. } => (Self::Quantity, Some(pledge.asset)),
-            Release { .. } | Capture { .. } => (Self::Quantity, None),
+            Release { asset, .. } | Capture { asset, .. } => (Self::Quantity, asset),
             Declare { asset, .. }
             | Coupon { asset, .. }
             | Strike { asset, .. }

@@ -95,7 +95,10 @@ mod tests {
             let submissions = vec![Submission { request: Some(request), ..Default::default() }];
             assert_eq!(refusal(&Submissions { submissions, ..Submissions::default() }), expected);
         }
-        let operation = Some(Operation::Settle(crate::Settle { items: vec![Default::default(); PARTS_MAX] }));
+        let operation = Some(Operation::Settle(crate::Settle {
+            items: vec![Default::default(); PARTS_MAX],
+            asset: None,
+        }));
         let swarm = SubmitRequest {
             txs: vec![Transaction { operation, ..Default::default() }],
             ..Default::default()

@@ -43,7 +43,7 @@ pub async fn write(client: &Client, level: FeatureLevel, path: &Path) -> anyhow:
     ensure!(
         !path.is_file() || fs::read(path).is_ok_and(|old| old == text),
         "{count} bonds need a `track`, and {name} holds other lines, which may be your corrections: \
-         submit that file, or give --out another"
+         submit that file if it is from after `activate 5`, or give --out another"
     );
     let mut output = Output::replace(path)?;
     output.write_all([text], |out, text| out.write_all(&text))?;
@@ -51,6 +51,11 @@ pub async fn write(client: &Client, level: FeatureLevel, path: &Path) -> anyhow:
     say!(
         "Bonds that are not tracked yet: {count}. {name} gives each the first payment that it seems to owe."
     );
+    if level < FeatureLevel::FIFTH {
+        say!(
+            "At level 4 an agent can still declare a coupon, which this file would have paid again. Level 5 prevents that."
+        );
+    }
     if overdue > 0 {
         say!(
             "For {overdue} of them that is the record date for which it is suspended, and `open-day` will pay it."

@@ -6,8 +6,8 @@ use super::{
     entitlements,
 };
 use crate::{
-    AccountId, Amount, AssetId, BrokerId, Date, Entitlement, Event, Leg, LegKind, Lifecycle, Record,
-    Security, Status, View, pricing, tables::RateUnits, transaction::ensure,
+    AccountId, Amount, AssetId, BrokerId, Date, Entitlement, Event, FeatureLevel, Leg, LegKind, Lifecycle,
+    Record, Security, Status, View, pricing, tables::RateUnits, transaction::ensure,
 };
 
 impl Event {
@@ -78,7 +78,10 @@ pub(super) fn declare(
 ) -> Result<Amount, Status> {
     let ((_, lifecycle), record) = (as_agent(view, asset, by)?, listed(view, asset)?);
     ensure(!record.is_overdue(view.date()), Status::Suspended)?;
-    ensure(record.tracking.is_none() || retire_ppm > 0 || extra, Status::WrongKind)?;
+    // The state would not know which coupon this paid, so a later `track` could have it paid again.
+    let pays_by_coupon = record.tracking.is_some()
+        || (record.listing.is_bond() && view.feature_level() >= FeatureLevel::FIFTH);
+    ensure(!pays_by_coupon || retire_ppm > 0 || extra, Status::WrongKind)?;
     ensure(retire_ppm == 0 || by == BrokerId::VENUE, Status::NotPermitted)?;
     lifecycle.ensure_idle()?;
     ensure(lifecycle.record_date.is_some_and(|date| date <= view.date()), Status::NotDue)?;

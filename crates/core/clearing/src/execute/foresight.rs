@@ -23,9 +23,9 @@ pub fn execute_movements<V: View>(transaction: &Transaction, view: &mut V, rules
 pub fn call_rules<V: View>(transaction: &Transaction, view: &mut V, rules: &mut impl AllRules<V>) {
     let by = transaction.by;
     match transaction.operation {
-        Operation::Settle { ref items } => _ = settlement::plan(view, by, items, rules),
-        Operation::Capture { account, reference, amount } => {
-            _ = reservations::plan_capture(view, by, (account, reference), amount, rules);
+        Operation::Settle { ref items, asset } => _ = settlement::plan(view, by, items, asset, rules),
+        Operation::Capture { account, reference, amount, asset } => {
+            _ = reservations::plan_capture(view, by, (account, reference), (amount, asset), rules);
         }
         Operation::Order { account, asset, cash_amount, units } => {
             _ = orders::plan_order(
@@ -61,7 +61,7 @@ impl Transaction {
         mut visit: impl FnMut(&Movement),
     ) {
         match self.operation {
-            Operation::Settle { ref items } => {
+            Operation::Settle { ref items, .. } => {
                 for id in items.iter().map(|item| item.id) {
                     let Some(Instruction { deal, .. }) = row(Instruction::key(id)).map(Record::decode) else {
                         continue;

@@ -170,17 +170,17 @@ fn dispatch<V: View>(
         Op::Reserve { account, reference, ref pledge } => {
             reservations::reserve(view, by, (account, reference), **pledge)?.into()
         }
-        Op::Release { account, reference, amount } => {
-            reservations::release(view, by, (account, reference), amount)?
+        Op::Release { account, reference, amount, asset } => {
+            reservations::release(view, by, (account, reference), (amount, asset))?
         }
-        Op::Capture { account, reference, amount } => {
-            reservations::capture(view, by, (account, reference), amount, rules)?
+        Op::Capture { account, reference, amount, asset } => {
+            reservations::capture(view, by, (account, reference), (amount, asset), rules)?
         }
 
         Op::Instruct { id, ref deal, held } => instructions::instruct(view, by, id, **deal, held)?.into(),
         Op::SetHold { id, held } => instructions::set_hold(view, by, id, held)?.into(),
         Op::Cancel { id } => instructions::cancel(view, by, id)?.into(),
-        Op::Settle { ref items } => settlement::settle(view, by, items, rules)?,
+        Op::Settle { ref items, asset } => settlement::settle(view, by, items, asset, rules)?,
 
         Op::Announce { asset, record_date } => events::announce(view, by, asset, record_date)?.into(),
         Op::Declare { asset, rate, retire_ppm, next, per, extra } => {

@@ -7,11 +7,13 @@ use super::{
     rule_call::{self, Op},
 };
 use crate::{
-    AccountId, Amount, BrokerId, Date, Detail, Leg, LegKind, Pledge, Record, Ref, Reservation, Rules, Status,
-    View, transaction::ensure,
+    AccountId, Amount, AssetId, BrokerId, Date, Detail, Leg, LegKind, Pledge, Record, Ref, Reservation,
+    Rules, Status, View, transaction::ensure,
 };
 
 type Id = (AccountId, Ref);
+/// How much an operation asks for, and of which asset, as far as it says.
+type Part = (Option<Amount>, Option<AssetId>);
 
 impl Pledge {
     fn has_lapsed(&self, date: Date) -> bool {
@@ -19,7 +21,8 @@ impl Pledge {
     }
 
     /// How much an operation takes of it.
-    fn part(&self, amount: Option<Amount>) -> Result<Amount, Status> {
+    fn part(&self, (amount, asset): Part) -> Result<Amount, Status> {
+        ensure(asset.is_none_or(|it| it == self.asset), Status::Mismatch)?;
         let part = amount.unwrap_or(self.amount);
         ensure(part <= self.amount, Status::TooMuch).map(|()| part)
     }
@@ -42,16 +45,11 @@ pub(super) fn reserve(view: &mut impl View, by: BrokerId, id: Id, pledge: Pledge
     Ok(amount)
 }
 
-pub(super) fn release(
-    view: &mut impl View,
-    by: BrokerId,
-    id: Id,
-    amount: Option<Amount>,
-) -> Result<Done, Status> {
+pub(super) fn release(view: &mut impl View, by: BrokerId, id: Id, part: Part) -> Result<Done, Status> {
     let reservation @ Reservation { pledge, .. } = Reservation::read(view, id).ok_or(Status::UnknownRef)?;
     let takes_back = by.carries(opened(view, id.0)?) && pledge.has_lapsed(view.date());
     ensure(by.carries(opened(view, pledge.to)?) || takes_back, Status::NotPermitted)?;
-    let amount = pledge.part(amount)?;
+    let amount = pledge.part(part)?;
     take(view, id, reservation, amount);
     Ok(Done { amount, detail: Detail::recorded(Vec::new(), vec![pledge.to]) })
 }
@@ -68,10 +66,10 @@ pub(super) fn capture<V: View>(
     view: &mut V,
     by: BrokerId,
     id: Id,
-    amount: Option<Amount>,
+    part: Part,
     rules: &mut impl Rules<V>,
 ) -> Result<Done, Stop> {
-    let Capture { reservation, delivery, charge } = plan_capture(view, by, id, amount, rules)?;
+    let Capture { reservation, delivery, charge } = plan_capture(view, by, id, part, rules)?;
     charge.map_or(Ok(()), |leg| ensure_available(view, leg.from, leg.asset, leg.amount))?;
 
     take(view, id, reservation, delivery.amount);
@@ -89,7 +87,7 @@ pub(super) fn plan_capture<V: View>(
     view: &V,
     by: BrokerId,
     id: Id,
-    amount: Option<Amount>,
+    part: Part,
     rules: &mut impl Rules<V>,
 ) -> Result<Capture, Stop> {
     let reservation @ Reservation { pledge, .. } = Reservation::read(view, id).ok_or(Status::UnknownRef)?;
@@ -97,7 +95,7 @@ pub(super) fn plan_capture<V: View>(
     let named = [opened(view, from)?, opened(view, to)?];
     ensure(by.carries(named[1]), Status::NotPermitted)?;
     ensure(!pledge.has_lapsed(view.date()), Status::Lapsed)?;
-    let delivery = Leg { from, to, asset, amount: pledge.part(amount)? };
+    let delivery = Leg { from, to, asset, amount: pledge.part(part)? };
     ensure_movable(view, asset, &named)?;
 
     let (record, mut charge) = (view.asset(asset).ok_or(Status::UnknownAsset)?, None);

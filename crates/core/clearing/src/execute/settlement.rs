@@ -33,9 +33,10 @@ pub(super) fn settle(
     view: &mut impl View,
     by: BrokerId,
     items: &[Item],
+    asset: Option<AssetId>,
     rules: &mut impl for<'a> Rules<Netting<'a>>,
 ) -> Result<Done, Stop> {
-    let Settlement { netting, legs, left, has_event, .. } = plan(view, by, items, rules)?;
+    let Settlement { netting, legs, left, has_event, .. } = plan(view, by, items, asset, rules)?;
     let nets = netting.into_nets();
     let balances = Vec::from_iter(nets.keys().map(|&(asset, account)| view.balance(account, asset)));
     ensure_covered(view, &nets, &balances).map_err(|(status, _)| status)?;
@@ -63,7 +64,7 @@ pub fn settlement_legs<'a>(
     items: &[Item],
     rules: &mut impl Rules<Netting<'a>>,
 ) -> Result<Vec<SettledLeg>, (Status, usize)> {
-    let planned = plan(view, BrokerId::VENUE, items, rules);
+    let planned = plan(view, BrokerId::VENUE, items, None, rules);
     planned.map(|settlement| settlement.legs).map_err(|stop| (stop.status, stop.member.unwrap_or(0).into()))
 }
 
@@ -82,7 +83,7 @@ pub fn try_settlement<'a>(
     id: InstructionId,
     rules: &mut impl Rules<Netting<'a>>,
 ) -> (Status, Option<Shortfall>) {
-    let nets = match plan(view, BrokerId::VENUE, &[Item { id, quantity: None }], rules) {
+    let nets = match plan(view, BrokerId::VENUE, &[Item { id, quantity: None }], None, rules) {
         Ok(settlement) => settlement.netting.into_nets(),
         Err(stop) => return (stop.status, None),
     };
@@ -95,6 +96,7 @@ pub(super) fn plan<'a>(
     view: &'a impl View,
     by: BrokerId,
     items: &[Item],
+    asset: Option<AssetId>,
     rules: &mut impl Rules<Netting<'a>>,
 ) -> Result<Settlement<'a>, Stop> {
     let (legs, left) = (Vec::with_capacity(3 * items.len()), Vec::with_capacity(items.len()));
@@ -106,7 +108,7 @@ pub(super) fn plan<'a>(
         has_event: false,
     };
     for (place, item) in items.iter().enumerate() {
-        settlement.add(view, by, item, rules).map_err(|stop| stop.at_member(place))?;
+        settlement.add(view, by, item, asset, rules).map_err(|stop| stop.at_member(place))?;
     }
     Ok(settlement)
 }
@@ -117,10 +119,12 @@ impl<'a> Settlement<'a> {
         view: &impl View,
         by: BrokerId,
         &Item { id, quantity }: &Item,
+        asset: Option<AssetId>,
         rules: &mut impl Rules<Netting<'a>>,
     ) -> Result<(), Stop> {
         let mut instruction = Instruction::read(view, id).ok_or(Status::UnknownRef)?;
         let (deal, (sides, accounts)) = (instruction.deal, acting(view, id, by)?);
+        ensure(quantity.and(asset).is_none_or(|it| it == deal.asset), Status::Mismatch)?;
         ensure(instruction.is_matched(), Status::Unmatched)?;
         ensure(deal.settle_date <= view.date(), Status::NotDue)?;
         ensure(instruction.held == Sides::NEITHER, Status::OnHold)?;

@@ -72,8 +72,10 @@ operations! {
     0x12 "reserve" Reserve { account: AccountId, reference: Ref, pledge: Box<Pledge> }
         => LEVEL_2.naming(account).naming(&pledge.to);
     0x13 "release" Release { account: AccountId, reference: Ref, amount: Option<Amount> }
+        tagged { 0 asset: AssetId, FIFTH; }
         => LEVEL_2.naming(account);
     0x14 "capture" Capture { account: AccountId, reference: Ref, amount: Option<Amount> }
+        tagged { 0 asset: AssetId, FIFTH; }
         => LEVEL_2.moving().calling_rules_of_rows().naming(account);
     0x15 "instruct" Instruct { id: InstructionId, deal: Box<Deal>, held: bool = false }
         => LEVEL_2.naming(&id.seller).naming(&id.buyer);
@@ -82,6 +84,7 @@ operations! {
     0x17 "cancel" Cancel { id: InstructionId }
         => LEVEL_2.naming(&id.seller).naming(&id.buyer);
     0x18 "settle" Settle { items: Vec<Item> }
+        tagged { 0 asset: AssetId, FIFTH; }
         => LEVEL_2.moving().calling_rules_of_rows().of_members(items.len());
     0x19 "announce" Announce { asset: AssetId, record_date: Option<Date> }
         => LEVEL_2.public().about(asset);
@@ -127,6 +130,11 @@ impl Operation {
     /// A `list_asset` with the fields of level 1 alone.
     pub fn list_asset(asset: AssetId, listing: Listing) -> Self {
         Self::ListAsset { asset, listing: Box::new(listing), accrual: None, decimals: None }
+    }
+
+    /// A `settle` that states no asset.
+    pub fn settle(items: Vec<Item>) -> Self {
+        Self::Settle { items, asset: None }
     }
 
     /// A `declare` with the fields of level 2 alone.

@@ -138,7 +138,7 @@ impl Model {
     }
 
     fn settle(&mut self, coder: &mut impl Coder, by: BrokerId, given: &Operation) -> Option<Operation> {
-        let given = if let Operation::Settle { items } = given { &items[..] } else { &[] };
+        let given = if let Operation::Settle { items, .. } = given { &items[..] } else { &[] };
         let count = self.predictor.magnitude(
             coder,
             Context::new(Field::Length, [SETTLE.into(), 0], 0),
@@ -152,7 +152,7 @@ impl Model {
                 quantity: self.optional_amount(coder, by, quantity),
             }
         };
-        (count <= ITEMS_MAX).then(|| Operation::Settle { items: (0..count as usize).map(item).collect() })
+        (count <= ITEMS_MAX).then(|| Operation::settle((0..count as usize).map(item).collect()))
     }
 
     fn reserve(&mut self, coder: &mut impl Coder, by: BrokerId, given: &Operation) -> Operation {
@@ -186,8 +186,8 @@ impl Model {
         given: &Operation,
     ) -> Operation {
         let (name, amount) = match *given {
-            Operation::Release { account, reference, amount }
-            | Operation::Capture { account, reference, amount } => ((account, reference), amount),
+            Operation::Release { account, reference, amount, .. }
+            | Operation::Capture { account, reference, amount, .. } => ((account, reference), amount),
             _ => Default::default(),
         };
         let ([account], reference) =
@@ -196,8 +196,8 @@ impl Model {
                 None => self.forgotten(coder, [name.0], name.1),
             };
         match (variant, self.optional_amount(coder, by, amount)) {
-            (RELEASE, amount) => Operation::Release { account, reference, amount },
-            (_, amount) => Operation::Capture { account, reference, amount },
+            (RELEASE, amount) => Operation::Release { account, reference, amount, asset: None },
+            (_, amount) => Operation::Capture { account, reference, amount, asset: None },
         }
     }
 

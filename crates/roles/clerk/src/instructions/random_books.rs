@@ -63,7 +63,7 @@ struct Book {
 }
 
 fn settle(items: Vec<Item>) -> Transaction {
-    Transaction { by: BrokerId::VENUE, operation: Operation::Settle { items } }
+    Transaction { by: BrokerId::VENUE, operation: Operation::settle(items) }
 }
 
 impl Book {

@@ -69,7 +69,7 @@ pub(crate) fn for_each_step(entry: &Entry, mut visit: impl FnMut(InstructionId, 
         }
         Operation::SetHold { id, .. } => visit(id, Step::SetHold),
         Operation::Cancel { id } => visit(id, Step::Cancel),
-        Operation::Settle { ref items } => items.iter().for_each(|item| visit(item.id, Step::Settle)),
+        Operation::Settle { ref items, .. } => items.iter().for_each(|item| visit(item.id, Step::Settle)),
         _ => {}
     }
 }

@@ -58,7 +58,7 @@ fn the_rules_of_settles_captures_and_orders_run_on_the_executors_even_right_behi
             {
                 let pledge = Box::new(Pledge { to, asset, amount, until: None });
                 operations.push(Operation::Reserve { account, reference, pledge });
-                operations.push(Operation::Capture { account, reference, amount: None });
+                operations.push(Operation::Capture { account, reference, amount: None, asset: None });
             }
             Movement::Trade { buyer, seller, asset, quantity, .. } => {
                 let deal =
@@ -66,9 +66,7 @@ fn the_rules_of_settles_captures_and_orders_run_on_the_executors_even_right_behi
                 let id = InstructionId { seller, buyer, reference };
                 operations.push(Operation::Instruct { id, deal: Box::new(deal), held: false });
                 items.push(Item { id, quantity: None });
-                operations.extend(
-                    (items.len() == 5).then(|| Operation::Settle { items: std::mem::take(&mut items) }),
-                );
+                operations.extend((items.len() == 5).then(|| Operation::settle(std::mem::take(&mut items))));
             }
             Movement::Subscribe { account, asset, cash_amount } => {
                 setup.push(Operation::SetAsset { asset, suspended: None, forward: Some(true) });

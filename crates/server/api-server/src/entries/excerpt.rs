@@ -55,10 +55,11 @@ impl<'a> Excerpt<'a> {
             Operation::Atomic(members) => {
                 *members = excerpt.keep_members(members, |place, member| reader.is_party_to(place, member));
             }
-            Operation::Settle { items } => {
+            Operation::Settle { items, asset } => {
                 *items = excerpt.keep_members(items, |_, item| {
                     reader.carries(item.id.seller) || reader.carries(item.id.buyer)
                 });
+                asset.take_if(|_| items.iter().all(|item| item.quantity.is_none()));
             }
             other => {
                 let (first, count) =

@@ -63,7 +63,7 @@ pub(super) fn check_nothing_is_left(log: &Log) -> Result<(), Violation> {
     let rows = |table| state.rows_between(RowKey::at(table, 0), RowKey::at(table, u128::MAX));
     let mut operations = Vec::from_iter(rows(Table::Instruction).map(|(key, _)| {
         let id = InstructionId { seller: key.home(), buyer: AccountId(key.minor), reference: Ref(key.major) };
-        Operation::Settle { items: vec![Item { id, quantity: None }] }
+        Operation::settle(vec![Item { id, quantity: None }])
     }));
     for (key, _) in rows(Table::Lifecycle) {
         let asset = AssetId(key.owner);

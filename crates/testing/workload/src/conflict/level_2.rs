@@ -110,8 +110,8 @@ impl Generator {
         }
         let mut parts = items.clone();
         parts[0].quantity = Some(self.amount());
-        story.push((carrier(first), Operation::Settle { items: parts }));
-        story.push((BrokerId::VENUE, Operation::Settle { items }));
+        story.push((carrier(first), Operation::settle(parts)));
+        story.push((BrokerId::VENUE, Operation::settle(items)));
         story
     }
 
@@ -128,10 +128,13 @@ impl Generator {
         let parts = [Amount(pledge.amount.0.div_ceil(3)), self.amount()].map(Some);
         vec![
             (carrier(account), Operation::Reserve { account, reference, pledge }),
-            (carrier(to), Operation::Capture { account, reference, amount: parts[0] }),
-            (carrier(account), Operation::Release { account, reference, amount: parts[1] }),
-            (carrier(to), Operation::Capture { account, reference, amount: self.pick(&[None, parts[0]]) }),
-            (carrier(to), Operation::Release { account, reference, amount: None }),
+            (carrier(to), Operation::Capture { account, reference, amount: parts[0], asset: None }),
+            (carrier(account), Operation::Release { account, reference, amount: parts[1], asset: None }),
+            (
+                carrier(to),
+                Operation::Capture { account, reference, amount: self.pick(&[None, parts[0]]), asset: None },
+            ),
+            (carrier(to), Operation::Release { account, reference, amount: None, asset: None }),
         ]
     }
 

@@ -142,8 +142,8 @@ impl Generator {
             settle_date,
             partial: true,
         });
-        let settles = [Some(Amount(170)), None]
-            .map(|quantity| Operation::Settle { items: vec![Item { id, quantity }] });
+        let settles =
+            [Some(Amount(170)), None].map(|quantity| Operation::settle(vec![Item { id, quantity }]));
         by_venue([Operation::Instruct { id, deal, held: false }].into_iter().chain(settles))
     }
 

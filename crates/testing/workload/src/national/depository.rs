@@ -219,8 +219,8 @@ impl Depository {
                 if asset.0 >= FIRST_SECURITY && self.happens(flags.pledge_percent) =>
             {
                 let end = match self.happens(10.0) {
-                    true => Operation::Capture { account, reference, amount: None },
-                    false => Operation::Release { account, reference, amount: None },
+                    true => Operation::Capture { account, reference, amount: None, asset: None },
+                    false => Operation::Release { account, reference, amount: None, asset: None },
                 };
                 self.send_later(market, to, end);
                 Operation::Reserve {
