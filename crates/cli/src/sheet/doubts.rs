@@ -11,9 +11,9 @@ use super::{
     dates,
     fields::{COMMON_REF, Fields, SMALLEST_UNITS, Spelling, kind_of},
     header::keyword,
-    rows::{Begun, Neighbours},
+    rows::{Begun, Neighbours, is_plain_word},
 };
-use crate::amounts::{Measure, Unit};
+use crate::amounts::{Measure, Unit, parse_whole};
 
 /// No result depends on a note.
 pub fn is_note(column: &str) -> bool {
@@ -48,7 +48,10 @@ impl Reading<'_> {
         if !cells.first.ends_with(is_number) || !cells.rest.starts_with(is_number) {
             return false;
         }
-        let Some(Spelling::Measured(measure)) = self.fields.spelling(column) else { return false };
+        let Some(Spelling::Measured(measure)) = self.fields.spelling(column) else {
+            let grouped = || parse_whole(&[cells.first, cells.rest].join(" "));
+            return column == "count" && is_note(cells.rest_column) && grouped().is_ok();
+        };
         // A note such as `50.00` is what a stray delimiter leaves of `1250.00`.
         let has_mark = cells.rest.contains(['.', ',']) || cells.first.ends_with(['.', ',']);
         self.ask_unit(measure, |unit| {
@@ -57,6 +60,22 @@ impl Reading<'_> {
                     && has_mark
                     && unit.parse(&[cells.first, cells.rest].concat()).is_ok())
         })
+    }
+
+    /// Whether a cell cannot have been meant for another column, since the row has only one of its kind.
+    pub fn is_anchor(&self, column: &str, cell: &str) -> bool {
+        column == "settle_date"
+            || (matches!(column, "op" | "asset") && is_plain_word(cell, &self.names.accounts))
+    }
+
+    /// Whether its operation cannot do without a column.
+    pub fn is_required(&self, column: &str) -> bool {
+        let (field, mut text) = (if column == COMMON_REF { "ref" } else { column }, Vec::new());
+        json::write(self.transaction, &mut text);
+        let mut object: serde_json::Map<_, _> = serde_json::from_slice(&text).expect("it is an object");
+        object.remove(field);
+        let text = serde_json::to_vec(&object).expect("memory can be written");
+        json::parse(&text, Some(BrokerId::VENUE)).is_err_and(|fault| fault.problem == "is missing")
     }
 
     /// Whether more bytes in a column could give another transaction.
@@ -82,7 +101,9 @@ impl Reading<'_> {
                 begun.bare().is_some_and(|cell| self.ask_unit(measure, |unit| unit.could_grow(cell)))
             }
             Some(Spelling::Plain(FieldKind::Account)) => self.names.accounts.could_change(begun),
-            Some(Spelling::Plain(FieldKind::Asset)) => could_be_longer_symbol(begun),
+            Some(Spelling::Plain(FieldKind::Asset)) => {
+                begun.bare().is_some_and(|it| it.starts_with('#')) || could_be_longer_symbol(begun)
+            }
             Some(Spelling::Plain(FieldKind::Date)) => dates::could_grow(begun),
             Some(Spelling::Plain(FieldKind::Number | FieldKind::Amount | FieldKind::Price)) => {
                 begun.bare().is_some()
@@ -99,6 +120,8 @@ impl Reading<'_> {
             "by" => self.owner.is_none_or(|it| it == BrokerId::VENUE),
             // A valid row has just one of each pair, if its operation takes any.
             "ref" | COMMON_REF => false,
+            // Where it is optional, it only confirms what the amount says.
+            "asset" => false,
             "cash_amount" | "units" if matches!(self.transaction.operation, Operation::Order { .. }) => false,
             _ if is_note(column) => false,
             _ => {
@@ -115,7 +138,7 @@ impl Reading<'_> {
     fn ask_unit(&self, measure: Measure, ask: impl FnOnce(Unit<'_>) -> bool) -> bool {
         let assets = &self.names.assets;
         self.fields
-            .in_unit(assets, measure, |symbol| assets.find(symbol), |unit| Ok(ask(unit)))
+            .in_unit(assets, measure, |name| assets.find_name(name), |unit| Ok(ask(unit)))
             .unwrap_or(false)
     }
 }

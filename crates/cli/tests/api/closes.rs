@@ -54,7 +54,7 @@ fn tried(state: &State) -> Vec<(Value, [BrokerId; 2])> {
     let mut scratch = copy();
     Vec::from_iter(rows.map(|(key, row)| {
         let id = InstructionId { seller: key.home(), buyer: AccountId(key.minor), reference: Ref(key.major) };
-        let operation = Operation::Settle { items: vec![Item { id, quantity: None }] };
+        let operation = Operation::settle(vec![Item { id, quantity: None }]);
         let wait = match scratch.execute(&Transaction { by: BrokerId::VENUE, operation }).status {
             Status::Ok => {
                 scratch = copy();
@@ -232,4 +232,11 @@ async fn only_its_agent_and_the_venue_see_a_cycles_totals() {
     assert!(
         venue.answer("order|totals|--asset|FUND|--as|1").unwrap_err().contains("only the issuer's agent")
     );
+
+    let issuer = operator.get("/v1/assets/2").await.unwrap()["issuer"].take();
+    operator.settles(json!([{"op": "set_frozen", "account": issuer, "frozen": true}])).await;
+    for (caller, seen) in [(&operator, &cycles), (&agent, &Value::Null)] {
+        assert_eq!(caller.get("/v1/assets/2").await.unwrap()["cycles"], *seen);
+        assert_eq!(caller.get("/v1/assets").await.unwrap()["assets"][1]["cycles"], *seen);
+    }
 }
