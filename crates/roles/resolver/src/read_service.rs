@@ -59,6 +59,8 @@ const WAKE_PERIOD: Duration = Duration::from_millis(100);
 /// 80,000 small reads, in about 30 MB. Beyond it those of the broker who has most are dropped, and asked again.
 const PENDING_SIZE_MAX: usize = 4 << 20;
 const READ_SIZE: usize = 50;
+/// A gateway is told of the queues of so many brokers, the longest first. In a stall there are thousands.
+const ANNOUNCED_READERS_MAX: usize = 64;
 
 pub(crate) struct PendingRead {
     pub min_seq: Seq,
@@ -94,6 +96,8 @@ pub(crate) struct ReadService {
     awake: BTreeSet<BrokerId>,
     asleep: BTreeSet<(Seq, BrokerId)>,
     all_wake_at: Time,
+    /// The last transaction that was shown when readers were last woken.
+    woken_through: Seq,
     /// The brokers take turns in a circle, which goes on after this one.
     served_last: BrokerId,
     gateways: BTreeMap<NodeId, GatewayLoad>,
@@ -120,6 +124,7 @@ impl ReadService {
             awake: BTreeSet::new(),
             asleep: BTreeSet::new(),
             all_wake_at: Time::ZERO,
+            woken_through: Seq(0),
             served_last: BrokerId::VENUE,
             gateways: BTreeMap::new(),
             means,
@@ -142,9 +147,14 @@ impl ReadService {
         }
         load.set_part(reader, part);
         let reads = self.readers.entry(reader).or_default();
+        // To wake its reader would have all its reads looked through, for each one that comes.
+        if pending.min_seq > self.woken_through {
+            self.asleep.insert((pending.min_seq, reader));
+        } else {
+            self.awake.insert(reader);
+        }
         reads.pending.insert((gateway, id), pending);
         reads.none_ready_at = None;
-        self.awake.insert(reader);
     }
 
     /// Serves a slice of what is ready and paid for, and says when more may be.
@@ -196,7 +206,8 @@ impl ReadService {
         if self.announce_at.take_if(|due| *due <= now).is_some() {
             for (&gateway, load) in waiting {
                 let ids_of = |reader: &BrokerId| Some((*reader, self.readers.get(reader)?.ids(gateway)?));
-                let ids = load.parts.keys().filter_map(ids_of).collect();
+                let longest = load.by_size.iter().rev().take(ANNOUNCED_READERS_MAX);
+                let ids = longest.map(|(_, reader)| reader).filter_map(ids_of).collect();
                 let queued = QueuedReads { seq: pipeline.shown(), index: pipeline.finished(), ids };
                 io.send(gateway, ResultMessage::QueuedReads(queued).into());
             }
@@ -205,6 +216,7 @@ impl ReadService {
     }
 
     fn wake_readers(&mut self, shown: Seq, now: Time) {
+        self.woken_through = shown;
         let through = if now >= self.all_wake_at { Seq(u64::MAX) } else { shown };
         if now >= self.all_wake_at {
             self.all_wake_at = now + WAKE_PERIOD;
@@ -323,6 +335,7 @@ impl ReadService {
         self.readers.clear();
         self.awake.clear();
         self.asleep.clear();
+        self.woken_through = Seq(0);
         self.gateways.clear();
     }
 }

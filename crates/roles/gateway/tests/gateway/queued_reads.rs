@@ -66,6 +66,28 @@ fn a_busy_resolver_delays_no_copy_of_a_read_that_it_lacks_or_is_too_far_behind_f
     }
 }
 
+#[test]
+fn a_resolver_that_answers_nothing_gets_each_read_once_and_few_repeats_however_many_wait() {
+    let mut scene = Scene::new(1, 100_000, Settings::default());
+    scene.ask(0, submission(1, None, [1])).unwrap();
+    let sent = Rc::new(RefCell::new(Vec::new()));
+    let noted = sent.clone();
+    scene.world.set_filter(move |_, _, message| match *message {
+        Message::Results(ResultMessage::Read { id, reader: READER, .. }) => {
+            noted.borrow_mut().push(id);
+            Delivery::Drop
+        }
+        _ => Delivery::Pass,
+    });
+    for _ in 0..2_000 {
+        scene.call(0, 0, Call::Read { reader: READER, read: Read::Keys, min_seq: Some(Seq(1)) });
+    }
+    (0..1_000).for_each(|_| scene.step());
+    let sent = sent.take();
+    assert_eq!(std::collections::BTreeSet::from_iter(&sent).len(), 2_000);
+    assert!((2_500..2_800).contains(&sent.len()), "{}", sent.len());
+}
+
 /// The milliseconds at which a statement that nobody answers is sent in 1,200 ms. Archives are heard for the first `heard_ms`.
 fn sendings_of_a_statement(heard_ms: u64) -> Vec<u64> {
     let mut scene = Scene::new(1, 100_000, Settings::default());

@@ -430,6 +430,20 @@ fn a_gateway_is_told_which_reads_are_queued_until_the_last_is_answered() {
 }
 
 #[test]
+fn reads_that_wait_for_execution_wake_nobody_and_only_the_longest_queues_are_announced() {
+    let (pipeline, mut service, mut io) = (many_balances(), ReadService::default(), Recorder::default());
+    for (id, reader) in (0..).zip((1..=3_000).chain([7])) {
+        let pending = PendingRead::new(Read::Keys, Seq(1), LogIndex(0), Time::ZERO);
+        service.push(BrokerId(reader), NodeId { role: Role::Gateway, index: 0 }, id, pending);
+    }
+    assert!(service.awake.is_empty());
+    while io.queued.is_empty() {
+        io.now = service.serve_due(&pipeline, &mut io);
+    }
+    assert_eq!((io.queued[0].ids.len(), io.queued[0].ids[&BrokerId(7)]), (ANNOUNCED_READERS_MAX, (6, 3_000)));
+}
+
+#[test]
 fn a_query_is_refused_only_once_it_has_had_its_full_room() {
     let pipeline = many_balances();
     let find = |end: u32, needed| {
