@@ -82,7 +82,9 @@ fn a_resolver_that_answers_nothing_gets_each_read_once_and_few_repeats_however_m
     for _ in 0..2_000 {
         scene.call(0, 0, Call::Read { reader: READER, read: Read::Keys, min_seq: Some(Seq(1)) });
     }
-    (0..1_000).for_each(|_| scene.step());
+    for _ in 0..1_000 {
+        scene.step();
+    }
     let sent = sent.take();
     assert_eq!(std::collections::BTreeSet::from_iter(&sent).len(), 2_000);
     assert!((2_500..2_800).contains(&sent.len()), "{}", sent.len());
