@@ -20,6 +20,6 @@ Thinning checked that a successor was intact, and then deleted the third newest 
 | pages of the registry, pieces of the backup, writes | Their keys hold the entry, so no two owners share one. |
 | runs of the index | Their keys hold the span, and one goes only while two readings of the store show a longer run over it. |
 
-**Left.** An archive that is two snapshots behind may be writing the very state that another thins out. That can leave an old snapshot without some parts, but never one of the newest batch.
+**Left.** An archive that is two snapshots behind may be writing the very state that another thins out. That can leave an old snapshot without some parts, but never one of the newest batch. It has [since been fixed](store-snapshot-is-thinned-out-as-it-is-written.md).
 
 **Tests.** `a_state_stays_just_as_long_as_a_snapshot_of_its_batch_does`, in [thinning.rs](../../crates/roles/archive/src/backup/thinning.rs), tries every pattern of seven snapshots with and without a batch between them. The recovery's two cases are in [snapshots.rs](../../crates/platform/snapshot/tests/snapshots.rs).

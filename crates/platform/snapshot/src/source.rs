@@ -1,6 +1,6 @@
 //! Finding and reading snapshots, which may be damaged or forged.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use bytes::Bytes;
 use keelhaul_image::{Builder, Piece, core_count, side_by_side};
@@ -82,6 +82,12 @@ pub fn read_state(source: &dyn SnapshotSource, manifest: &Manifest) -> io::Resul
 pub fn delete(store: &VenueStore, batch: BatchNumber) -> io::Result<()> {
     store.delete(&manifest_key(batch))?;
     store.list(&parts_folder(batch))?.iter().try_for_each(|part| store.delete(&part.key))
+}
+
+/// Whether the store lists all these parts of a batch's state. None is read.
+pub fn has_parts(store: &dyn Store, batch: BatchNumber, parts: &[Part]) -> io::Result<bool> {
+    let listed = BTreeSet::from_iter(store.list(&parts_folder(batch))?.into_iter().map(|object| object.key));
+    Ok(parts.iter().all(|part| listed.contains(&part_key(batch, part))))
 }
 
 /// Sets aside the manifests that are damaged, and the snapshots whose headers are not wanted.

@@ -34,9 +34,12 @@ impl Writer {
         if self.gathered.len() >= PART_BYTES { self.store_part(store) } else { Ok(()) }
     }
 
-    /// Stores the last part, and then the manifest.
+    /// Stores the last part, and then the manifest, unless a part has been deleted meanwhile.
     pub fn finish(mut self, store: &dyn Store) -> io::Result<Manifest> {
         self.store_part(store)?;
+        if !crate::has_parts(store, self.manifest.batch(), &self.manifest.state)? {
+            return Err(io::Error::other("parts of the snapshot were deleted as it was written"));
+        }
         store.put(&manifest_key(self.manifest.batch()), self.manifest.encode())?;
         Ok(self.manifest)
     }

@@ -22,7 +22,7 @@ use keelhaul_snapshot::{self as public, PART_BYTES, SnapshotSource};
 use keelhaul_store::{SharedStore, Store, VenueStore, if_intact, in_parallel};
 use serde::{Deserialize, Serialize};
 
-use super::{JobError, layout};
+use super::{JobError, layout, thinning::NEWEST_KEPT};
 use crate::{
     files::Files,
     storage::{
@@ -90,25 +90,67 @@ impl Snapshot {
 
     /// Deletes its private half, and its state unless another snapshot names that. Each description goes before its parts, so
     /// that an interruption leaves no damage.
+    ///
+    /// An archive that is behind may be writing that very state. Each looks again once it is done, so one of the two sees what
+    /// the other did, and takes the torn snapshot away.
     pub fn delete(&self, store: &VenueStore) -> io::Result<()> {
-        store.backup().delete(&key(self.position.index))?;
-        for part in &self.parts {
-            if let Part::Registry(key) = part {
-                store.backup().delete(key)?;
+        let (backup, batch) = (store.backup(), self.batch.header.number);
+        self.delete_private_half(&*backup)?;
+        let mut may_have_state = true;
+        loop {
+            match Self::newest_of(&*backup, batch)? {
+                Some(other) if !other.is_torn(store)? => return Ok(()),
+                Some(torn) => {
+                    torn.delete_private_half(&*backup)?;
+                    may_have_state = true;
+                }
+                None if std::mem::take(&mut may_have_state) => public::delete(store, batch)?,
+                None => return Ok(()),
             }
         }
-        let batch = self.batch.header.number;
-        if Self::any_is_of(&*store.backup(), batch)? { Ok(()) } else { public::delete(store, batch) }
+    }
+
+    fn delete_private_half(&self, backup: &dyn Store) -> io::Result<()> {
+        backup.delete(&key(self.position.index))?;
+        self.parts.iter().try_for_each(|part| match part {
+            Part::Registry(key) => backup.delete(key),
+            Part::State(_) => Ok(()),
+        })
     }
 
     /// The log also grows without transactions, so several snapshots may be of one batch. They share its state.
-    fn any_is_of(backup: &dyn Store, batch: BatchNumber) -> io::Result<bool> {
+    fn newest_of(backup: &dyn Store, batch: BatchNumber) -> io::Result<Option<Self>> {
         for index in Self::list(backup)? {
             if let Some(found) = Self::get(backup, index)?.filter(|it| it.batch.header.number <= batch) {
-                return Ok(found.batch.header.number == batch);
+                return Ok(Some(found).filter(|it| it.batch.header.number == batch));
             }
         }
-        Ok(false)
+        Ok(None)
+    }
+
+    /// The manifest that auditors are to find.
+    fn manifest(&self) -> public::Manifest {
+        let mut manifest = public::Manifest::new(self.batch.header);
+        for part in &self.parts {
+            manifest.state.extend(if let Part::State(part) = part { Some(part) } else { None });
+        }
+        manifest
+    }
+
+    /// Whether it is so old that it may have been thinned out, and lacks a part or its manifest. Damage to a newer one is
+    /// mended instead.
+    fn is_torn(&self, store: &VenueStore) -> io::Result<bool> {
+        let backup = store.backup();
+        if Self::list(&*backup)?.get(NEWEST_KEPT - 1).is_none_or(|&kept| kept <= self.position.index) {
+            return Ok(false);
+        }
+        let registries = Self::list_registries(&*backup)?;
+        let has_registry = self.parts.iter().all(|part| match part {
+            Part::Registry(key) => registries.iter().any(|(_, listed)| listed == key),
+            Part::State(_) => true,
+        });
+        let has_state = public::has_parts(store, self.batch.header.number, &self.manifest().state)?;
+        Ok(!(has_registry && has_state && self.is_published(store)?))
     }
 
     /// Reads all of it.
@@ -119,11 +161,7 @@ impl Snapshot {
 
     /// Whether auditors find its manifest, as it was written.
     pub fn is_published(&self, store: &VenueStore) -> io::Result<bool> {
-        let source: SharedStore = Arc::new(store.clone());
-        let mut manifest = public::Manifest::new(self.batch.header);
-        for part in &self.parts {
-            manifest.state.extend(if let Part::State(part) = part { Some(part) } else { None });
-        }
+        let (source, manifest): (SharedStore, _) = (Arc::new(store.clone()), self.manifest());
         Ok(if_intact(source.newest_through(manifest.batch()))?.flatten() == Some(manifest))
     }
 
@@ -209,6 +247,12 @@ impl Snapshot {
             }
         }
         let parts = state.finish(store)?.state.into_iter().map(Part::State).chain(keys).collect();
-        store.backup().put(&key(position.index), layout::encode(&Self { position, batch, parts })?)
+        let snapshot = Self { position, batch, parts };
+        store.backup().put(&key(position.index), layout::encode(&snapshot)?)?;
+        if !snapshot.is_torn(store)? {
+            return Ok(());
+        }
+        snapshot.delete(store)?;
+        Err(io::Error::other("another archive has thinned this snapshot out as it was written"))
     }
 }
