@@ -24,6 +24,4 @@ We did not reproduce the pass, so that is its likely cause and no more. The scen
 
 - The record trails the ledger by the time that an archive takes to hear and save it. What became final while every archive was down is not in it.
 - If the store and the archives' disks are put back with the ledgers', nothing remembers.
-- Notes are only counted, so old ledgers that lost no entry pass once as many other notes are posted.
-- A running archive sees only heads. Old ledgers that have grown past the recorded height pass it, and replace its record.
-- Old ledgers that outran the floor answer the public until somebody stops them.
+- At first notes were only counted, a running archive saw only heads, and old ledgers answered the public until somebody stopped them. [The leader now checks the record](bugs/settle-old-ledgers-outrun-the-floor.md).

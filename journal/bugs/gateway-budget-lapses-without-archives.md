@@ -1,6 +1,6 @@
 # The backlog's budget lapsed while no archive was up
 
-**Found by** an independent test of [an earlier fix](settle-restart-inflates-backlog.md), by a model. It is open, as the fix below was undone.
+**Found by** an independent test of [an earlier fix](settle-restart-inflates-backlog.md), by a model. The first fix was undone, and [the second](#the-resolvers-count) holds.
 
 **How it showed.** With every archive down, gateways took transactions past `backlog_budget_bytes`.
 
@@ -21,3 +21,12 @@
 - The check was off for a gateway's first 1.5 s, in which it took four times the budget.
 
 To refuse honest payments is worse than a backlog that grows during an outage. Two of the new tests stay, and are expected to fail.
+
+## The resolvers count
+
+We had thought that an exact figure needs new formats. But only archives publish, so without them the backlog only grows, and by just what the resolvers execute.
+Each resolver now [adds those bytes](../../crates/roles/resolver/src/backlog.rs) to the last figure that an archive gave it, and reports the sum. A gateway that hears no archive goes by that, as it would by an archive's. So nothing is guessed or divided, and a gateway's restart changes nothing.
+
+**Cost.** One sum for each entry. Annexes are not counted, nor is what the pending entries still publish. A gateway turns to the resolvers 1.5 s after it last heard an archive. While the backlog is full and no archive is up, a repeat stays in doubt, as it did if the backlog had filled first.
+
+**Tests.** Both that were expected to fail now pass. The first had required the undone fix's halves of the room, and now requires that just as much is taken as with the archives up. `the_backlogs_budget_holds_while_no_archive_is_up_and_the_gateways_restart` has the real resolvers.

@@ -161,13 +161,15 @@ fn one_archive_without_the_store_writes_nothing_and_holds_up_nothing_but_the_sta
     let text = fs::read_to_string(&config).unwrap();
     fs::create_dir(&empty).unwrap();
     fs::write(&config, text.replace("/store\"", "/mount-point\"")).unwrap();
+    let watcher = Connection::new(&cluster.manifest());
+    let before = watcher.status().executed;
+    until("all have seen the backup", || watcher.status().backed_up == before);
     cluster.restart(node("archive-0")).unwrap();
     until("it complains", || health(&cluster, "archive-0").contains("the store is empty"));
     broker.trade_during(|_| {});
-    let watcher = Connection::new(&cluster.manifest());
     let executed = watcher.status().executed as f64;
     until("the others back up", || cluster.metric(node("archive-1"), "backup_seq") == Some(executed));
-    assert_eq!(watcher.status().backed_up, 0);
+    assert_eq!(watcher.status().backed_up, before);
     assert!(cluster.metric(node("archive-0"), "backup_lag_seconds").unwrap() > 0.0);
     assert!(contents(&empty).is_empty() && !cluster.is_ready(node("archive-0")));
 

@@ -51,3 +51,34 @@ fn a_gateway_that_has_heard_no_archive_says_that_it_does_not_know_what_is_stored
     cluster.restart(node("archive-0")).unwrap();
     until("it has heard", || !watcher.status().store_unknown());
 }
+
+#[test]
+fn no_stage_falls_while_all_archives_refill_beside_a_gateway_that_runs_on_or_restarts() {
+    let dir = TempDir::new().unwrap();
+    let counts = [(Role::Executor, 1), (Role::Gateway, 1)].into();
+    let mut cluster = start(&dir, Options { counts, slot_ms: Some(200), ..Options::default() });
+    let (mut broker, watcher) = (Broker::new(&cluster.manifest()), Connection::new(&cluster.manifest()));
+    let stages = || {
+        let status = watcher.status();
+        let in_store = |seq| (!status.store_unknown()).then_some(seq);
+        [in_store(status.stored), in_store(status.backed_up), status.r#final]
+    };
+    broker.trade_during(|_| until("every stage has begun", || stages().iter().all(|&it| it > Some(0))));
+    let archives = ["archive-0", "archive-1", "archive-2"].map(node);
+    for restarts_gateway in [false, true] {
+        let before = stages();
+        archives.iter().for_each(|&id| cluster.wipe(id).unwrap());
+        if restarts_gateway {
+            cluster.restart(node("gateway-0")).unwrap();
+        }
+        archives.iter().for_each(|&id| cluster.restart(id).unwrap());
+        until("the archives are back", || {
+            let now = stages();
+            let has_held = |(now, before): (&Option<u64>, &Option<u64>)| {
+                now >= before || restarts_gateway && now.is_none()
+            };
+            assert!(now.iter().zip(&before).all(has_held), "from {before:?} to {now:?}");
+            !now.contains(&None) && archives.iter().all(|&id| cluster.is_ready(id))
+        });
+    }
+}

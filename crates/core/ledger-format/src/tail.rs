@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use keelhaul_protocol::{
     Hash,
     ledger::{
-        EntryRef, Head, Height, LedgerEntry, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
+        BoardEnd, EntryRef, Head, Height, LedgerEntry, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply,
+        Request, Response,
     },
 };
 
@@ -25,8 +26,8 @@ pub struct Standing {
     pub included: ChainState,
     /// After the last pending one.
     pub tip: ChainState,
-    /// Whether the last entry is pending and does not count.
-    pub is_tip_skipped: bool,
+    /// How many of the last entries are pending and do not count.
+    pub skipped_at_tip: usize,
     /// While a verdict stands that names a last good height, the watermarks there. Those of the three ends may be false.
     pub last_good: Option<Watermarks>,
     /// The entry that the tail [holds](ChainTail::hold), and every later one up to the tip.
@@ -74,7 +75,7 @@ pub struct ChainTail {
     head: Option<Head>,
     key: Option<PublishedKey>,
     awaits_key: bool,
-    notes_read: u64,
+    board: BoardEnd,
     entries: BTreeMap<(Height, Hash), KnownEntry>,
     /// The hash of the last final entry that was folded, and the state after it. It stands in for all before.
     base: Option<(Hash, ChainState)>,
@@ -98,14 +99,21 @@ impl ChainTail {
         self.hold = self.hold.max(Some(height));
     }
 
-    /// Takes in any answer, however late.
-    pub fn receive(&mut self, Response { head, reply }: &Response) {
+    /// Takes in any answer, however late. It returns true if the ledger may have lost what was read, which is then forgotten.
+    pub fn receive(&mut self, Response { head, reply }: &Response) -> bool {
         match reply {
             Reply::Entries(entries) => entries.iter().for_each(|entry| self.remember(entry, head)),
             Reply::Notes(notes) => notes.iter().for_each(|note| self.read_note(note)),
             _ => {}
         }
-        let head = self.head.take().filter(|known| known.revision > head.revision).unwrap_or(head.clone());
+        let epoch = self.head.as_ref().map(|known| known.revision().epoch);
+        let head =
+            self.head.take().filter(|known| known.revision() > head.revision()).unwrap_or(head.clone());
+        let is_replaced =
+            epoch.is_some_and(|it| it < head.revision().epoch) || self.board.is_undone_by(&head);
+        if is_replaced {
+            *self = Self { awaits_key: self.awaits_key, hold: self.hold, ..Self::default() };
+        }
         self.head = Some(head.clone());
         (self.standing, self.wanted) = (None, None);
         if !self.has_unread_notes() {
@@ -115,6 +123,7 @@ impl ChainTail {
                 Err(height) => self.wanted = Some((height, height < finalized)),
             }
         }
+        is_replaced
     }
 
     /// What must be read before there is a standing. With none, ask for the head now and then.
@@ -123,7 +132,7 @@ impl ChainTail {
             return Some(Request::Head);
         }
         if self.has_unread_notes() {
-            return Some(Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX });
+            return Some(Request::Notes { from: self.board.count + 1, limit: PAGE_NOTES_MAX });
         }
         let (height, goes_back) = self.wanted?;
         let back = if goes_back { u64::from(PAGE_ENTRIES_MAX) - 1 } else { 0 };
@@ -142,12 +151,11 @@ impl ChainTail {
     }
 
     fn has_unread_notes(&self) -> bool {
-        self.head.as_ref().is_some_and(|head| head.notes > self.notes_read)
+        self.head.as_ref().is_some_and(|head| head.notes > self.board.count)
     }
 
     fn read_note(&mut self, note: &Note) {
-        if note.number == self.notes_read + 1 {
-            self.notes_read = note.number;
+        if self.board.take(note) {
             if PublishedKey::learn(&mut self.key, note) {
                 (self.entries, self.base, self.held) = Default::default();
             }
@@ -192,7 +200,9 @@ impl ChainTail {
     }
 
     fn fold_steps(&mut self, head: &Head) -> Result<Vec<Step>, Height> {
-        let Some(hold) = self.hold.map(|it| it.min(head.finalized.height)) else { return Ok(Vec::new()) };
+        // A later height may be of a ledger that has lost its end, and must not pass over the entries that come in its place.
+        self.hold = self.hold.min(Some(head.finalized.height));
+        let Some(hold) = self.hold else { return Ok(Vec::new()) };
         let (mut at, mut path) = ((head.tip().height, head.tip().hash), Vec::new());
         while at.0 > hold {
             let known = self.entries.get(&at).ok_or(at.0)?;
@@ -218,16 +228,13 @@ impl ChainTail {
         let kept_after = steps.first().map_or(head.finalized.height, |held| held.height);
         self.entries.retain(|&(height, _), _| height > kept_after);
         let (included, tip) = (self.state_at(head.included())?, self.state_at(head.tip())?);
-        let before_tip = head.pending.iter().nth_back(1).map_or(Ok(included), |&link| self.state_at(link))?;
-        Ok(Standing {
-            head,
-            finalized,
-            included,
-            tip,
-            is_tip_skipped: tip.skipped_count > before_tip.skipped_count,
-            last_good,
-            steps,
-        })
+        let (mut before, mut skipped_at_tip) = (included, 0);
+        for &link in &head.pending {
+            let after = self.state_at(link)?;
+            skipped_at_tip = if after.skipped_count > before.skipped_count { skipped_at_tip + 1 } else { 0 };
+            before = after;
+        }
+        Ok(Standing { head, finalized, included, tip, skipped_at_tip, last_good, steps })
     }
 
     /// The state after an entry, or the height to read to find it. It is folded from as far back as is known.

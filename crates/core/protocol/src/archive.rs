@@ -255,16 +255,16 @@ pub struct ArchiveStatus {
     pub rooted: BatchNumber,
     /// The newest later batch on whose root executors are known to have differed.
     pub contested: Option<BatchNumber>,
-    /// The size of the transactions that are not yet published, in their canonical encoding.
-    pub backlog_bytes: u64,
+    /// The size of the transactions that are not yet published, in their canonical encoding, once it can tell.
+    pub backlog_bytes: Option<u64>,
     /// Whether it is keeping up with the log.
     pub is_current: bool,
     /// Whether it knows of no file that is missing or damaged.
     pub is_whole: bool,
-    /// The last transaction that it knows to be in the store's Parquet tables.
-    pub in_store: Seq,
-    /// The last transaction that it has seen in the backup, and found to be of its own history.
-    pub backed_up: Seq,
+    /// The last transaction that it knows to be in the store's Parquet tables, once it has read and confirmed those.
+    pub in_store: Option<Seq>,
+    /// The last transaction that it has seen in the backup, and found to be of its own history, once it has found that.
+    pub backed_up: Option<Seq>,
     /// How far it knows the backup in the object store to reach, unless the store is failing it.
     pub backup: Option<BackupEnd>,
     /// The furthest that it has seen the backup reach, even if that is beyond its own files or differs from them. There is
@@ -278,11 +278,6 @@ pub struct ArchiveStatus {
     pub limits: Option<Limits>,
     /// The backlog by what it last knew to be published, which it gives even while it cannot tell the true one.
     pub backlog_bytes_max: Option<u64>,
-}
-
-impl ArchiveStatus {
-    /// The `backlog_bytes` of an archive that cannot tell yet. No transaction is so small.
-    pub const BACKLOG_UNKNOWN: u64 = 1;
 }
 
 /// How far the sequence may run ahead of the work that is done in the background.

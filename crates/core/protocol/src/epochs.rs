@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Role, archive::Position};
+use crate::{NodeId, Role, archive::Position, ledger::FinalEnd};
 
 /// The high half of a Raft term. So it is in every message of consensus, and on every replica's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Display)]
@@ -131,6 +131,10 @@ pub struct Answer {
     pub has_read_store: bool,
     /// The asker's claim, and whether that is promised or refused. There is none while the promise is being saved.
     pub verdict: Option<(Claim, bool)>,
+    /// What the base ledger must hold. Ledgers on old disks can reach the floor again with empty slots, but not this.
+    pub final_end: FinalEnd,
+    /// The [leadership](crate::ledger::Head::leadership) that has said that it does, and whose heads are believed.
+    pub believed: u64,
 }
 
 /// Between a replica of either log and an archive.
@@ -149,4 +153,11 @@ pub enum EpochMessage {
     },
     /// The answer.
     Answer(Answer),
+    /// From the leader of the ledgers, to an archive that does not believe it yet.
+    Holds {
+        /// That of the archive's last answer, which its chain and its notice board continue.
+        final_end: FinalEnd,
+        /// What its heads bear.
+        leadership: u64,
+    },
 }

@@ -6,12 +6,17 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, epochs::Floor};
+use crate::{
+    Hash,
+    epochs::{Epoch, Floor},
+};
 
 /// The largest payload of an entry.
 pub const ENTRY_BYTES_MAX: usize = 262_144;
 /// The largest body of a note.
 pub const NOTE_BYTES_MAX: usize = 512;
+/// The most appends that may be pending. Two use every slot, and the rest is slack for a poster that works ahead.
+pub const PENDING_MAX: usize = 4;
 /// The most entries in one answer.
 pub const PAGE_ENTRIES_MAX: u32 = 8;
 /// The most notes in one answer.
@@ -107,11 +112,74 @@ pub struct EntryRef {
     pub slot: u64,
 }
 
+/// How often the chain has changed. It has no order, since ledgers that have lost their end count again from there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct ChangeCount(pub u64);
+
+/// Orders the heads of the ledger, also across a loss of its end.
+///
+/// A loss that an archive has witnessed begins an epoch. Empty slots can be lost without one, so they count last, and the
+/// next write outranks them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revision {
+    /// That of the leader which answered.
+    pub epoch: Epoch,
+    /// How many appends, rewrites and notes there have been.
+    pub writes: u64,
+    /// The slot that was running.
+    pub slot: u64,
+}
+
+/// The notice board up to some note, in brief.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BoardEnd {
+    /// How many notes that is.
+    pub count: u64,
+    /// Tells them from any other so many.
+    pub checksum: u64,
+}
+
+impl BoardEnd {
+    /// Takes in a note if it is the next one, and says whether it was.
+    pub fn take(&mut self, Note { number, slot, author, body }: &Note) -> bool {
+        let is_next = *number == self.count + 1;
+        if is_next {
+            let mut hasher = blake3::Hasher::new();
+            hasher.update(&self.checksum.to_le_bytes()).update(&slot.to_le_bytes());
+            let hash = hasher.update(&[*author as u8]).update(body).finalize();
+            let checksum = u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
+            *self = Self { count: *number, checksum };
+        }
+        is_next
+    }
+
+    /// Whether a later head shows that its ledger lacks some of these notes. If it has more, they must be read first.
+    pub fn is_undone_by(&self, head: &Head) -> bool {
+        head.notes < self.count
+            || head.notes == self.count && head.notes_checksum.is_some_and(|it| it != self.checksum)
+    }
+}
+
+/// What a head has shown to be final, and every later ledger must therefore hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FinalEnd {
+    /// The height of the last final entry.
+    pub height: Height,
+    /// Its hash.
+    pub hash: Hash,
+    /// How many notes there were.
+    pub notes: u64,
+    /// Their checksum, unless an earlier release made the record.
+    pub notes_checksum: Option<u64>,
+}
+
 /// The end of the chain at one instant.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
-    /// Grows with every change.
-    pub revision: u64,
+    /// Differs after every change. [`Self::revision`] orders heads.
+    #[serde(rename = "revision")]
+    pub changes: ChangeCount,
     /// The slot that is running. An append accepted now is included as slot `slot + 2` begins, or in the
     /// first slot after that which no pending append has taken.
     pub slot: u64,
@@ -133,9 +201,21 @@ pub struct Head {
     /// The last entry of the replicas' log that has been applied.
     #[serde(default)]
     pub index: u64,
+    /// The [checksum](BoardEnd) of all the notes. An earlier release gives none.
+    #[serde(default)]
+    pub notes_checksum: Option<u64>,
+    /// Drawn by the leader as its term began. Ledgers on old disks can reach a term again, but not this.
+    #[serde(default)]
+    pub leadership: u64,
 }
 
 impl Head {
+    /// Its place among all the heads that the ledger has shown.
+    pub fn revision(&self) -> Revision {
+        let writes = self.changes.0.saturating_sub(self.slot);
+        Revision { epoch: Epoch::of(self.term), writes, slot: self.slot }
+    }
+
     /// What the replicas' log must hold from now on.
     pub fn floor(&self) -> Floor {
         Floor { term: self.term, index: self.index }
@@ -203,6 +283,9 @@ pub enum Request {
     Memos { from: u64, limit: u32 },
     /// A `Rewrite` that is safe to repeat: it takes nothing unless the head has just this count of `rewrites`.
     RewriteOnce { rewrite: Rewrite, rewrites: u64 },
+    /// For an archive only: an append in the place of the pending entry with this hash. That is a rewrite of the entry, and of
+    /// all that are pending after it.
+    Displace { append: Append, displaced: Hash },
 }
 
 /// What came of a [`Request`].

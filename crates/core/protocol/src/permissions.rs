@@ -61,6 +61,7 @@ impl Message {
             Self::Mirror(message) => permits_mirror(message, link),
             Self::Clerk(message) => permits_clerk(message, link),
             Self::Epoch(EpochMessage::Ask { .. }) => link.is(&[Sequencer, Ledger], &[Archive]),
+            Self::Epoch(EpochMessage::Holds { .. }) => link.is(&[Ledger], &[Archive]),
             Self::Epoch(EpochMessage::Answer(_)) => link.is(&[Archive], &[Sequencer, Ledger]),
             Self::Settlement(_) => link.is(&[Poster, Archive], &[Gateway, Archive]),
             Self::ForkCheck(_) => link.is(&[Poster, Archive], &[Gateway]),
@@ -269,6 +270,7 @@ fn permits_ledger(message: &LedgerMessage, link: Link) -> bool {
         LedgerMessage::Request { request: Request::Append(_), .. } => {
             link.is(&[Archive], &[Poster]) || link.is(&[Poster], &[Ledger])
         }
+        LedgerMessage::Request { request: Request::Displace { .. }, .. } => link.is(&[Archive], &[Ledger]),
         // With rewrites, a thief could keep every entry from becoming final.
         LedgerMessage::Request {
             request:

@@ -360,6 +360,8 @@ pub struct Progress {
     pub hottest: Vec<(AccountId, u16)>,
     /// The brokers who are holding up the log, or did so lately enough to be restrained still.
     pub holdups: Vec<Holdup>,
+    /// The backlog that an archive last told it of, and all that it has executed since.
+    pub backlog_bytes: Option<u64>,
 }
 
 /// That a broker's calls to rules kept everything behind them waiting. It steers admission, and no result depends on it.

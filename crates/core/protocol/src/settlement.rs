@@ -6,7 +6,7 @@ use keelhaul_clearing::Seq;
 pub use keelhaul_public_types::BatchNumber;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use crate::Hash;
+use crate::{Hash, ledger::Revision};
 
 /// What binds the venue to a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,8 +133,8 @@ impl ForkCheck {
 /// while the ledger's headers are known to be the venue's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettlementProgress {
-    /// Orders what different posters saw: it grows with every append and rewrite.
-    pub revision: u64,
+    /// The head that it was read under. There is none for what a node only remembers, which any view of the ledger outranks.
+    pub revision: Option<Revision>,
     /// The last transaction whose header is on the ledger.
     pub anchored: Seq,
     /// The last whose whole batch is, or else a certificate for it.
@@ -151,8 +151,29 @@ pub struct SettlementProgress {
     pub before_certificates: Option<Seq>,
     /// The last final entry up to which archives have found their own bytes on the ledger.
     pub vouched: crate::ledger::Height,
-    /// Whether the ledger claims more than the sender vouches for, so that another may know of later stages.
-    pub is_partial: bool,
+    /// Whether `certified` and `finalized` are all that the ledger claims.
+    pub coverage: Coverage,
+}
+
+/// How the stages that are vouched for compare with those that the ledger claims.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Coverage {
+    /// They are the same.
+    #[default]
+    Whole,
+    /// The entries that claim more have yet to be compared. So the stages are only lower bounds, and may even be 0.
+    Behind(Claimed),
+    /// The next entry is false, so nothing more can be vouched for.
+    Refuted(Claimed),
+}
+
+/// The stages that the ledger's entries claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimed {
+    /// By its last included entry.
+    pub certified: Seq,
+    /// By its last final one.
+    pub finalized: Seq,
 }
 
 impl SettlementProgress {
@@ -161,18 +182,42 @@ impl SettlementProgress {
         self.before_certificates.map_or(self.certified, |before| before.min(self.certified))
     }
 
-    /// The newer of two reports. If that is partial, it keeps what the other has vouched for.
+    /// Whether the stages after `anchored` are only lower bounds.
+    pub fn is_behind(&self) -> bool {
+        matches!(self.coverage, Coverage::Behind(_))
+    }
+
+    /// What still holds of it once the ledger may have gone on.
+    #[must_use]
+    pub fn remembered(&self) -> Self {
+        let claimed = Claimed { certified: self.anchored, finalized: Seq(0) };
+        Self { revision: None, coverage: Coverage::Behind(claimed), ..self.clone() }
+    }
+
+    /// The newer of two reports. If that falls short of the ledger's claims, it keeps what the other has vouched for.
     #[must_use]
     pub fn merge(self, known: Option<&Self>) -> Self {
         let Some(known) = known.cloned() else { return self };
         let (mut newer, older) = if self.revision >= known.revision { (self, known) } else { (known, self) };
-        if newer.is_partial {
-            let standing = if older.rewrites == newer.rewrites { older.certified } else { older.finalized };
-            newer.certified = newer.certified.max(standing.min(newer.anchored));
-            newer.finalized = newer.finalized.max(older.finalized.min(newer.certified));
-            newer.released = newer.released.max(older.released.min(newer.finalized));
-            newer.vouched = newer.vouched.max(older.vouched);
-        }
+        let (Coverage::Behind(claimed) | Coverage::Refuted(claimed)) = newer.coverage else { return newer };
+        let standing = if older.rewrites == newer.rewrites { older.certified } else { older.finalized };
+        newer.certified = newer.certified.max(standing.min(claimed.certified));
+        // A memory knows of no claims, but a ledger that was read may have lost or corrected what was final.
+        let finalized = if newer.revision.is_some() { claimed.finalized } else { older.finalized };
+        newer.finalized = newer.finalized.max(finalized.min(newer.certified));
+        newer.released = newer.released.max(older.released.min(newer.finalized));
+        newer.vouched = newer.vouched.max(older.vouched);
         newer
+    }
+
+    /// Whether nobody can have vouched for more under that head, so that its stages can be shown as facts.
+    pub fn is_conclusive(&self) -> bool {
+        self.revision.is_some()
+            && match self.coverage {
+                Coverage::Behind(claimed) => {
+                    self.certified >= claimed.certified && self.finalized >= claimed.finalized
+                }
+                Coverage::Whole | Coverage::Refuted(_) => true,
+            }
     }
 }

@@ -77,7 +77,7 @@ pub struct Audit<'a> {
     finalized: Watermarks,
     included: Watermarks,
     /// The head's revision at the last refresh.
-    revision: Option<u64>,
+    revision: Option<ledger::Revision>,
     withheld: Option<BatchNumber>,
     verdicts: Verdicts,
     /// If it was saved on a ledger that is lost: the last batch that it saw there, and that this one has too.
@@ -238,7 +238,7 @@ impl<'a> Audit<'a> {
     /// Extends the audit to what the ledger has gained since.
     pub fn refresh(&mut self) -> Result<(), Error> {
         let head = self.source.head()?;
-        if self.revision == Some(head.revision) {
+        if self.revision == Some(head.revision()) {
             return Ok(());
         } else if head.finalized.height < self.goal {
             return Err(unchecked("the ledger no longer has its final entries"));
@@ -267,7 +267,7 @@ impl<'a> Audit<'a> {
         };
         self.withheld = self.source.withheld_under(key)?.map(|withheld| withheld.batch);
         self.verdicts.update(self.source)?;
-        (self.revision, self.has_previewed) = (Some(head.revision), false);
+        (self.revision, self.has_previewed) = (Some(head.revision()), false);
         Ok(())
     }
 

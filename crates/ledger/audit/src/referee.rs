@@ -17,7 +17,8 @@ use keelhaul_protocol::{
     epochs::Epoch,
     keys::{HaltKeys, HaltOrder},
     ledger::{
-        self, EntryRef, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply, Request, Response,
+        self, BoardEnd, EntryRef, Head, LedgerMessage, Note, PAGE_ENTRIES_MAX, PAGE_NOTES_MAX, Reply,
+        Request, Response, Revision,
     },
     settlement::BatchNumber,
     timing::CatchUp,
@@ -47,8 +48,9 @@ pub struct Referee {
     head: Option<Head>,
     epoch: Epoch,
     /// The last request, and the revision that was known by then. Only a ledger that has lost its end answers with a lower one.
-    asked: (u64, u64),
-    notes_read: u64,
+    asked: (u64, Revision),
+    /// The notes that it has read.
+    board: BoardEnd,
     key: Option<PublishedKey>,
     /// The wrong batch that it last logged.
     logged_wrong: Option<InvalidBatch>,
@@ -90,8 +92,8 @@ impl Referee {
             start_up: StartUp::AwaitsHead,
             head: None,
             epoch: Epoch::default(),
-            asked: (0, 0),
-            notes_read: 0,
+            asked: Default::default(),
+            board: BoardEnd::default(),
             key: None,
             logged_wrong: None,
             open: BTreeSet::new(),
@@ -124,8 +126,7 @@ impl Referee {
     /// Forgets what a restart would, since other entries and notes come in the place of those that the ledger has lost.
     fn start_again(&mut self) {
         tracing::warn!("the base ledger has lost its end: reading it afresh");
-        (self.head, self.asked, self.notes_read, self.key, self.logged_wrong, self.too_old) =
-            Default::default();
+        (self.head, self.asked, self.board, self.key, self.logged_wrong, self.too_old) = Default::default();
         (self.open, self.decided, self.rejected, self.halt_orders) = Default::default();
         (self.restated, self.doubts, self.page, self.previewed) = Default::default();
         // The machine may have room for only one state.
@@ -141,7 +142,11 @@ impl Referee {
         let has_forked =
             matches!(reply, Reply::Entries(entries) if entries.first().is_some_and(has_other_parent));
         let ends_otherwise = head.finalized.height == read.height && head.finalized.hash != read.hash;
-        (id == asked && head.revision < revision)
+        let is_shorter = self.head.as_ref().is_some_and(|known| {
+            known.revision() < head.revision() && head.finalized.height < known.finalized.height
+        });
+        (id == asked && head.revision() < revision)
+            || is_shorter
             || ((has_forked || ends_otherwise) && self.unconfirmed.is_none())
     }
 
@@ -155,7 +160,7 @@ impl Referee {
     fn bookmarks(&self) -> impl PartialEq + use<> {
         let previewed = self.auditor.preview.next_height(&self.auditor.reader.state);
         (
-            self.notes_read,
+            self.board.count,
             self.page.len(),
             previewed,
             self.head.as_ref().map(|head| (head.notes, head.included())),
@@ -171,7 +176,7 @@ impl Referee {
             Reply::Entries(entries) if self.can_judge(&head) => self.read_entries(&head, entries),
             _ => {}
         }
-        if self.head.as_ref().is_none_or(|known| known.revision <= head.revision) {
+        if self.head.as_ref().is_none_or(|known| known.revision() <= head.revision()) {
             self.head = Some(head);
         }
         before != self.bookmarks()
@@ -204,14 +209,13 @@ impl Referee {
 
     /// Whether it knows all that the board says of the entries under this head.
     fn can_judge(&self, head: &Head) -> bool {
-        self.key.is_some() && head.notes <= self.notes_read
+        self.key.is_some() && head.notes <= self.board.count
     }
 
     fn read_note(&mut self, note: &Note) {
-        if note.number != self.notes_read + 1 {
+        if !self.board.take(note) {
             return;
         }
-        self.notes_read = note.number;
         let is_news = PublishedKey::learn(&mut self.key, note);
         match Notice::read(note) {
             Some(Notice::Correction(correction)) => {
@@ -256,7 +260,7 @@ impl Referee {
     }
 
     fn has_unread_notes(&self) -> bool {
-        self.head.as_ref().is_none_or(|head| head.notes > self.notes_read)
+        self.head.as_ref().is_none_or(|head| head.notes > self.board.count)
     }
 
     fn has_unread_entries(&self) -> bool {
@@ -449,7 +453,7 @@ impl Referee {
             let from = self.auditor.reader.state.link.height.next();
             Request::Entries { from, limit: PAGE_ENTRIES_MAX, pending: false }
         } else if self.has_unread_notes() {
-            Request::Notes { from: self.notes_read + 1, limit: PAGE_NOTES_MAX }
+            Request::Notes { from: self.board.count + 1, limit: PAGE_NOTES_MAX }
         } else if let Some(verdict) = self.decide(is_executing) {
             Request::Post { body: Notice::Verdict(verdict).encode(), stamp: 0 }
         } else if let from = self.auditor.preview.next_height(&self.auditor.reader.state)
@@ -484,6 +488,9 @@ impl Node for Referee {
                     self.start_again();
                 }
                 let brought_news = self.learn(response);
+                if self.head.as_ref().is_some_and(|head| self.board.is_undone_by(head)) {
+                    self.start_again();
+                }
                 self.ledger.on_response(id, brought_news);
             }
             Message::Archive(ArchiveMessage::LookupResult { id, result }) => {
@@ -515,7 +522,7 @@ impl Node for Referee {
         if self.ledger.is_due(now) {
             let request = self.next_request(is_executing);
             let id = self.ledger.send(io, |id| LedgerMessage::Request { id, request });
-            self.asked = (id, self.head.as_ref().map_or(0, |head| head.revision));
+            self.asked = (id, self.head.as_ref().map(Head::revision).unwrap_or_default());
         }
         let may_fetch = self.may_fetch();
         let bodies_due = self.bodies.advance(self.auditor.wanted().take_while(|_| may_fetch), io);

@@ -61,7 +61,7 @@ pub trait LedgerSource {
         let (mut tail, mut last_asked) = (ChainTail::default(), None);
         while let Some(request) = tail.next_request() {
             let response = self.ask(request.clone())?;
-            let asked = Some((request, response.head.revision));
+            let asked = Some((request, response.head.revision()));
             if asked == last_asked {
                 return Err(unchecked("the ledger does not serve all that its head names"));
             }

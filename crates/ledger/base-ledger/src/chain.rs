@@ -14,9 +14,12 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use keelhaul_protocol::ledger::{
-    Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, PAGE_ENTRIES_MAX, Rejection, Reply,
-    Request, Response, Rewrite,
+use keelhaul_protocol::{
+    Hash,
+    ledger::{
+        Append, Author, ChangeCount, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerEntry, PAGE_ENTRIES_MAX,
+        PENDING_MAX, Rejection, Reply, Request, Response, Rewrite,
+    },
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,8 +29,6 @@ use crate::notice_board::NoticeBoard;
 const FINALITY_SLOTS: u64 = 2;
 /// The running slot is partly gone, so a full slot of latency ends when the second after it begins.
 const LATENCY_SLOTS: u64 = 2;
-/// Two pending appends use every slot. The rest is slack for a poster that works ahead.
-const PENDING_MAX: usize = 4;
 
 /// The chain, and its notice board.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Serves any request. In the answer, `slot_left_ms`, `term` and `index` are 0, as a chain has no clock and no log.
+    /// Serves any request. In the answer, what only a replica with a clock and a log can tell is 0.
     pub fn serve(&mut self, author: Author, request: Request) -> Response {
         let reply = match request {
             Request::Head => Ok(Reply::Head),
@@ -59,6 +60,8 @@ impl Chain {
             Request::Rewrite(rewrite) | Request::RewriteOnce { rewrite, .. } => {
                 self.rewrite(rewrite).map(Reply::Rewritten)
             }
+            Request::Displace { .. } if author != Author::Archive => Err(Rejection::Forbidden),
+            Request::Displace { append, displaced } => self.displace(append, displaced).map(Reply::Accepted),
             Request::Post { body, stamp } => self.post(author, body, stamp).map(Reply::Posted),
         };
         Response { head: self.head(), reply: reply.unwrap_or_else(Reply::Rejected) }
@@ -71,6 +74,25 @@ impl Chain {
         let slot = (self.slot + LATENCY_SLOTS).max(self.head().tip().slot + 1);
         self.revision += 1;
         Ok(self.push(LedgerEntry { height, parent, slot, author: Author::Venue, payload }))
+    }
+
+    /// Drops a pending entry and all after it, and accepts another in its place.
+    fn displace(&mut self, append: Append, displaced: Hash) -> Result<EntryRef, Rejection> {
+        self.entries.truncate(self.find_displaced(&append, displaced)?);
+        self.rewrites += 1;
+        self.append(append)
+    }
+
+    /// Where in `entries` the pending one is that has this hash, and the append's place in the chain.
+    fn find_displaced(&self, append: &Append, displaced: Hash) -> Result<usize, Rejection> {
+        if append.payload.len() > ENTRY_BYTES_MAX {
+            return Err(Rejection::TooLarge);
+        }
+        let is_displaced = |(link, entry): &(EntryRef, LedgerEntry)| {
+            link.slot > self.slot
+                && (link.hash, link.height, entry.parent) == (displaced, append.height, append.parent)
+        };
+        self.entries.iter().rposition(is_displaced).ok_or(Rejection::Stale)
     }
 
     /// Begins the next slot: includes the append that is due, and finalizes what is now deep enough.
@@ -114,7 +136,7 @@ impl Chain {
     pub fn head(&self) -> Head {
         let (recent, pending) = self.not_final().partition(|link| link.slot <= self.slot);
         Head {
-            revision: self.revision,
+            changes: ChangeCount(self.revision),
             slot: self.slot,
             slot_left_ms: 0,
             finalized: self.finalized,
@@ -124,6 +146,8 @@ impl Chain {
             rewrites: self.rewrites,
             term: 0,
             index: 0,
+            notes_checksum: self.board.checksum(self.board.len()),
+            leadership: 0,
         }
     }
 
@@ -144,6 +168,9 @@ impl Chain {
             Request::RewriteOnce { rewrites, .. } if *rewrites != self.rewrites => false,
             Request::Rewrite(rewrite) | Request::RewriteOnce { rewrite, .. } => {
                 check_depth(*rewrite).is_ok() && !self.head().recent.is_empty()
+            }
+            Request::Displace { append, displaced } => {
+                author == Author::Archive && self.find_displaced(append, *displaced).is_ok()
             }
             Request::Post { body, stamp } => self.board.check(self.slot, author, body, *stamp) == Ok(None),
         }

@@ -5,6 +5,7 @@
 
 mod chain;
 mod checkpoint;
+mod final_ends;
 pub mod http;
 mod node;
 mod notice_board;

@@ -27,6 +27,7 @@ use keelhaul_replicated_log::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    final_ends::FinalEnds,
     read_index::ReadIndex,
     seeded_rewrite,
     state_machine::{Command, StateMachine},
@@ -95,6 +96,8 @@ struct Forwarded {
 /// What a leader has in hand. It is dropped with the term, and the callers try again.
 struct Leadership {
     term: u64,
+    /// What its heads bear. It is never 0, which stands for none.
+    id: u64,
     /// The term's barrier has been applied.
     is_current: bool,
     /// The command that is in the log but not yet applied.
@@ -112,6 +115,7 @@ pub struct Ledger {
     replica: Replica,
     state: StateMachine,
     leadership: Option<Leadership>,
+    final_ends: FinalEnds,
     /// Followers track it too, so that a new leader does not cut a slot short.
     slot_end: Time,
     /// By the id under which each went to the leader.
@@ -136,6 +140,7 @@ impl Ledger {
             state,
             replica,
             leadership: None,
+            final_ends: FinalEnds::default(),
             slot_end: topology.slot,
             forwarded: BTreeMap::new(),
         })
@@ -225,6 +230,7 @@ impl Ledger {
 
     fn respond(&self, caller: Caller, mut response: Response, io: &mut dyn Io) {
         (response.head.term, response.head.index) = (self.replica.term(), self.state.applied().0);
+        response.head.leadership = self.leadership.as_ref().map_or(0, |leadership| leadership.id);
         response.head.slot_left_ms = self.slot_end.saturating_sub(io.now()).as_millis() as u64;
         caller.respond(response, io);
     }
@@ -276,12 +282,22 @@ impl Ledger {
         if self.leadership.as_ref().map(|leadership| leadership.term) != term {
             self.leadership = term.map(|term| Leadership {
                 term,
+                id: io.random() | 1,
                 is_current: false,
                 in_flight: None,
                 queue: VecDeque::new(),
                 reads: ReadIndex::new(io),
             });
         }
+    }
+
+    /// Holds the chain to the archives' records before any more of it is served. It says whether that ended the leadership.
+    fn check_final_ends(&mut self, io: &mut dyn Io) -> Result<bool, Fatal> {
+        let current = self.leadership.as_ref().filter(|it| it.is_current).map(|it| it.id);
+        let may_serve = current.map_or(Ok(true), |it| self.final_ends.check(&mut self.state, it, io))?;
+        self.leadership.take_if(|_| !may_serve);
+        self.replica.note_lacked_floor(self.final_ends.lacked(&mut self.state)?);
+        Ok(!may_serve)
     }
 
     /// Does the leader's next job, if the log is free for it, and says whether there was one.
@@ -331,6 +347,7 @@ impl Node for Ledger {
             (Role::Ledger, Message::Consensus(bytes)) => self.replica.receive(from, &bytes, io)?,
             (_, Message::Epoch(EpochMessage::Answer(answer))) => {
                 self.replica.hear_archive(from, &answer, io);
+                self.final_ends.hear(from, &answer);
             }
             (Role::Ledger, Message::Ledger(LedgerMessage::Forward { id, author, request })) => {
                 self.enqueue(author, request, Caller::Node(from, id));
@@ -379,11 +396,12 @@ impl Node for Ledger {
         self.state.stay_within(self.replica.last())?;
         self.track_leadership(io);
         let has_applied = self.apply(io)?;
+        let has_resigned = self.check_final_ends(io)?;
         let wake = wake.min(self.serve_reads(io)?);
         let has_proposed = self.propose(io)?;
         let (now, leader) = (io.now(), self.replica.leader());
         self.forwarded.retain(|_, waiting| waiting.deadline > now && Some(waiting.leader) == leader);
-        if has_applied || has_proposed {
+        if has_applied || has_resigned || has_proposed {
             return Ok(now);
         }
         // A slot that is overdue waits for the command in flight, whose commit will wake this replica.

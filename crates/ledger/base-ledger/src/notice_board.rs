@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Hash,
-    ledger::{Author, NOTE_BYTES_MAX, Note, PAGE_NOTES_MAX, Rejection},
+    ledger::{Author, BoardEnd, NOTE_BYTES_MAX, Note, PAGE_NOTES_MAX, Rejection},
 };
 
 /// Enough for honest use, which is a challenge now and then.
@@ -20,11 +20,18 @@ const FREE_NOTES_PER_SLOT: u8 = 8;
 pub(crate) struct NoticeBoard {
     notes: Vec<Note>,
     numbers: BTreeMap<(Author, Hash), u64>,
+    /// The checksum after each note.
+    checksums: Vec<u64>,
 }
 
 impl NoticeBoard {
     pub fn len(&self) -> u64 {
         self.notes.len() as u64
+    }
+
+    /// The checksum of the first so many notes, if there are as many.
+    pub fn checksum(&self, count: u64) -> Option<u64> {
+        count.checked_sub(1).map_or(Some(0), |last| self.checksums.get(last as usize).copied())
     }
 
     /// Adds a note and gives its number. A repeat adds nothing and gives the original's.
@@ -39,7 +46,9 @@ impl NoticeBoard {
     }
 
     pub fn push(&mut self, note: Note) {
-        assert_eq!(note.number, self.len() + 1, "notes are numbered without gaps");
+        let mut end = BoardEnd { count: self.len(), checksum: self.checksums.last().copied().unwrap_or(0) };
+        assert!(end.take(&note), "notes are numbered without gaps");
+        self.checksums.push(end.checksum);
         self.numbers.insert((note.author, blake3::hash(&note.body).into()), note.number);
         self.notes.push(note);
     }

@@ -8,7 +8,7 @@ use std::io;
 use bytes::Bytes;
 use keelhaul_protocol::{
     Fatal, Timestamp,
-    ledger::{Author, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
+    ledger::{Author, FinalEnd, Height, LedgerEntry, PAGE_ENTRIES_MAX, Reply, Request, Response, Rewrite},
     log::LogIndex,
 };
 use keelhaul_replicated_log::Replica;
@@ -139,6 +139,20 @@ impl StateMachine {
         }
     }
 
+    /// Whether the chain and the notice board go on from there. It is `None` if the state was discarded as damaged.
+    pub fn holds(&mut self, end: &FinalEnd) -> Result<Option<bool>, Fatal> {
+        let (last, checksum) = (self.chain().head().finalized, self.chain().board.checksum(end.notes));
+        if checksum.is_none() || end.notes_checksum.is_some_and(|it| Some(it) != checksum) {
+            return Ok(Some(false));
+        } else if end.height >= last.height {
+            return Ok(Some((end.height, end.hash) == (last.height, last.hash)));
+        }
+        match self.files.read_final_entry(end.height.next())? {
+            Some(child) => Ok(Some(child.entry.parent == end.hash)),
+            None => self.start_again("a final entry is damaged").map(|()| None),
+        }
+    }
+
     /// Forgets what was applied if the log no longer has it all, since other entries may take its place.
     pub fn stay_within(&mut self, last: LogIndex) -> Result<(), Fatal> {
         if self.applied() > last { self.start_again("it is beyond the end of the log") } else { Ok(()) }
@@ -189,7 +203,9 @@ impl StateMachine {
         };
         let Some(index) = append else { return Ok(Some(entry)) };
         let Some(bytes) = replica.read(index, 1)?.into_iter().next() else { return Ok(None) };
-        let Command::Serve(_, Request::Append(append)) = Command::decode(&bytes)? else {
+        let Command::Serve(_, Request::Append(append) | Request::Displace { append, .. }) =
+            Command::decode(&bytes)?
+        else {
             return self.start_again("a final entry is not this log's").map(|()| None);
         };
         Ok(Some(LedgerEntry { payload: append.payload, ..entry }))

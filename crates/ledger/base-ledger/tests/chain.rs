@@ -160,7 +160,7 @@ proptest! {
                 _ => chain.tick(),
             }
             let after = chain.head();
-            prop_assert!(after == before || after.revision > before.revision);
+            prop_assert!(after == before || after.revision() > before.revision());
             prop_assert!(after.recent.len() <= 2);
             prop_assert!(chain.final_entries().take(was_final.len()).eq(&was_final));
         }
@@ -171,4 +171,26 @@ proptest! {
         }
         prop_assert_eq!(parent, chain.head().finalized);
     }
+}
+
+#[test]
+fn only_an_archive_displaces_an_entry_and_only_the_pending_one_that_it_names() {
+    let mut chain = busy_chain();
+    let [first, second] = ["e", "f"].map(|payload| append(&mut chain, payload).unwrap());
+    let before = chain.head();
+    let mut displace = |author, parent, displaced: EntryRef| {
+        chain.serve(author, Request::Displace { append: child_of(parent, "true"), displaced: displaced.hash })
+    };
+    for (author, parent, displaced, rejection) in [
+        (Author::Venue, before.pending[0], first, Rejection::Forbidden),
+        (Author::Archive, before.pending[0], second, Rejection::Stale),
+        (Author::Archive, before.recent[0], before.recent[1], Rejection::Stale),
+    ] {
+        let response = displace(author, parent, displaced);
+        assert_eq!((response.reply, &response.head), (Reply::Rejected(rejection), &before));
+    }
+    let response = displace(Author::Archive, before.pending[0], first);
+    let Reply::Accepted(link) = response.reply else { panic!("{response:?}") };
+    assert_eq!((response.head.pending, response.head.rewrites), (vec![before.pending[0], link], 1));
+    assert_eq!(displace(Author::Archive, before.pending[0], first).reply, Reply::Rejected(Rejection::Stale));
 }

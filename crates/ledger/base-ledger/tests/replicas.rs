@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     Message, NodeId, Role, Topology,
     ledger::{
         Append, Author, ENTRY_BYTES_MAX, EntryRef, Head, Height, LedgerMessage, Rejection, Reply, Request,
-        Response, Rewrite,
+        Response, Revision, Rewrite,
     },
 };
 use keelhaul_replicated_log::StoppedLog;
@@ -31,7 +31,7 @@ struct Cluster {
     settings: Settings,
     disks: [SimulatedDisk; 3],
     /// Every head that any replica has shown, by revision.
-    heads: BTreeMap<u64, Head>,
+    heads: BTreeMap<Revision, Head>,
 }
 
 impl Cluster {
@@ -66,8 +66,13 @@ impl Cluster {
             response = answers.try_recv().ok();
             response.is_some()
         });
-        let head = Head { slot_left_ms: 0, term: 0, index: 0, ..response.as_ref()?.head.clone() };
-        assert_eq!(self.heads.entry(head.revision).or_insert(head.clone()), &head, "one revision, two heads");
+        let head =
+            Head { slot_left_ms: 0, term: 0, index: 0, leadership: 0, ..response.as_ref()?.head.clone() };
+        assert_eq!(
+            self.heads.entry(head.revision()).or_insert(head.clone()),
+            &head,
+            "one revision, two heads"
+        );
         response
     }
 
@@ -293,7 +298,7 @@ fn a_deposed_leader_is_not_confirmed_by_a_life_that_was_outlived() {
     cluster.world.lead_to_twin(replica(doubled), replica(other));
     cluster.world.cut(replica(other), replica(leader));
     cluster.world.run_for(15 * SLOT);
-    let newest = cluster.try_ask(other, Request::Head).unwrap().head.revision;
+    let newest = cluster.try_ask(other, Request::Head).unwrap().head.revision();
 
     // What would tell the older process of the newer is lost.
     cluster.world.set_filter(|_, _, message| match message {
@@ -302,7 +307,7 @@ fn a_deposed_leader_is_not_confirmed_by_a_life_that_was_outlived() {
     });
     [leader, doubled].into_iter().for_each(|index| cluster.world.set_paused(replica(index), false));
     let response = cluster.try_ask(leader, Request::Head);
-    assert!(response.is_none_or(|response| response.head.revision >= newest), "the head went back");
+    assert!(response.is_none_or(|response| response.head.revision() >= newest), "the head went back");
 }
 
 #[test]

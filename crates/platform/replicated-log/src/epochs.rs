@@ -43,6 +43,8 @@ pub struct Epochs {
     bid: Option<Bid>,
     /// Whether an operator has let it go on below the archives' newest floor, or without hearing them.
     pub accepts_loss: bool,
+    /// An archive whose floor the log only seems to hold, as the owner has found other contents there.
+    pub contradicted_by: Option<NodeId>,
     asking_since: Option<Duration>,
     opposed_since: Option<Duration>,
     timer: Periodic,
@@ -58,6 +60,7 @@ impl Epochs {
             claimants: Claimants::default(),
             bid: None,
             accepts_loss: false,
+            contradicted_by: None,
             asking_since: None,
             opposed_since: None,
             timer: Periodic::new(ASK_PERIOD),
@@ -101,7 +104,8 @@ impl Epochs {
             let is_void = self.accepts_loss || Epoch::of(newest.term) < self.known.void_below;
             let is_succession = lacks(succession);
             let floor = if is_succession { succession } else { newest };
-            (is_succession || !is_void && lacks(newest)).then_some(OutageKind::BelowFloor {
+            let lacks_newest = lacks(newest) || self.contradicted_by == Some(archive);
+            (is_succession || !is_void && lacks_newest).then_some(OutageKind::BelowFloor {
                 archive,
                 floor,
                 is_succession,

@@ -8,9 +8,9 @@ use keelhaul_clearing::Seq;
 use keelhaul_protocol::{Report, Time, archive::ArchiveStatus, timing::Stall};
 
 pub(crate) struct Stages {
-    backed_up: Stall<Seq>,
-    anchored: Stall<Seq>,
-    stored: Stall<Seq>,
+    backed_up: Stall<Option<Seq>>,
+    anchored: Stall<Option<Seq>>,
+    stored: Stall<Option<Seq>>,
     /// Whether all that has a root is anchored.
     lacks_roots: bool,
 }
@@ -26,10 +26,11 @@ impl Stages {
         let (held, anchored) = (status.stored.seq, anchored.unwrap_or(status.stored.seq));
         for (stall, done) in [
             (&mut self.backed_up, status.backed_up),
-            (&mut self.anchored, anchored),
+            (&mut self.anchored, Some(anchored)),
             (&mut self.stored, status.in_store),
         ] {
-            stall.review(done, done < held, now);
+            // A figure that stays unread is a stall too.
+            stall.review(done, done.unwrap_or_default() < held, now);
         }
         self.lacks_roots = rooted <= anchored;
     }

@@ -23,6 +23,7 @@ use crate::{
     fork_guard::ForkGuard,
     log_end::LogEnd,
     overview::{NodeView, Overview},
+    reached::{InStore, OnLedger},
     sequencers::Sequencers,
 };
 
@@ -43,8 +44,7 @@ pub(crate) struct ClusterView {
     catch_up_to: Option<LogIndex>,
     connected_at: Time,
     logged_outage: Option<String>,
-    settled: Option<SettlementProgress>,
-    first_reports: BTreeMap<NodeId, SettlementProgress>,
+    on_ledger: OnLedger,
     poster_heard_at: Time,
     /// Present while those who tell of the ledger are silent, or out of touch with it.
     pub observer: Option<Observer>,
@@ -55,9 +55,7 @@ pub(crate) struct ClusterView {
     keys_versions: BTreeMap<NodeId, u64>,
     /// The furthest that any archive has allowed. Work that was once done is not overdue because its disk was lost.
     limits: Option<Limits>,
-    backed_up: Seq,
-    /// How far the tables reach, by the archives that have seen the store since they started.
-    stored: Option<Seq>,
+    in_store: InStore,
     backlog_bytes: u64,
     pub backlog_budget_bytes: u64,
     pub is_backlog_full: bool,
@@ -129,6 +127,12 @@ impl ClusterView {
 
     pub fn on_progress(&mut self, progress: Progress, now: Time) {
         self.on_resolver(now);
+        if let Some(backlog_bytes) = progress.backlog_bytes
+            && progress.index >= self.progress.index
+            && !self.has_archive(now)
+        {
+            self.set_backlog(backlog_bytes);
+        }
         let sequenced = progress.sequenced.max(self.progress.sequenced);
         let executed = progress.executed.max(self.progress.executed);
         // A resolver that has only copied blocks so far knows no hot accounts, and must not erase the other's.
@@ -150,21 +154,8 @@ impl ClusterView {
         self.progress.executed = self.progress.executed.max(seq);
     }
 
-    /// A partial report may be behind what this gateway showed before its restart, so it shows no stages until it has
-    /// a whole one, has heard every archive, or sees for itself that the ledger claims no more.
-    pub fn on_settled(&mut self, from: NodeId, settled: SettlementProgress) {
-        if self.settled.is_some() || !settled.is_partial {
-            self.settled = Some(settled.merge(self.settled.as_ref()));
-            return;
-        }
-        self.first_reports.insert(from, settled);
-        let merged = self.first_reports.values().cloned().reduce(|one, other| one.merge(Some(&other)));
-        let has_heard_all = self.topology.of(Role::Archive).all(|it| self.first_reports.contains_key(&it));
-        // An archive that is cut off from the ledger names no revision.
-        self.settled = merged.filter(|merged| {
-            merged.revision > 0
-                && (has_heard_all || self.observer.as_ref().is_some_and(|it| it.is_covered_by(merged)))
-        });
+    pub fn on_settled(&mut self, settled: SettlementProgress) {
+        self.on_ledger.hear(settled);
     }
 
     pub fn on_posters_check(&mut self, check: ForkCheck, now: Time) {
@@ -185,7 +176,7 @@ impl ClusterView {
         }
         let observer = self.observer.get_or_insert_with(|| Observer::new(gateway, &self.topology));
         let (wake, settled, check) = (observer.advance(io), observer.progress(), observer.fork_check());
-        settled.into_iter().for_each(|settled| self.on_settled(gateway, settled));
+        settled.into_iter().for_each(|settled| self.on_settled(settled));
         check.into_iter().for_each(|check| self.fork_guard.on_check(check));
         wake
     }
@@ -197,18 +188,17 @@ impl ClusterView {
             by_restart: one.by_restart.max(other.by_restart),
             by_store: one.by_store.max(other.by_store),
         });
-        let informed = self
-            .archives
-            .values()
-            .filter(|(it, _)| it.backup.is_some() || it.store_end.is_some() || it.in_store > Seq(0));
-        self.stored = informed.map(|(status, _)| status.in_store).max().or(self.stored);
-        let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        self.backed_up = fresh.clone().map(|(status, _)| status.backed_up).min().unwrap_or_default();
-        let knowing = fresh.filter(|(status, _)| status.backlog_bytes != ArchiveStatus::BACKLOG_UNKNOWN);
-        let furthest = knowing.max_by_key(|(status, heard_at)| (status.stored.seq, *heard_at));
-        self.backlog_bytes = furthest.map_or(self.backlog_bytes, |(status, _)| status.backlog_bytes);
+        let fresh = self.archives.iter().filter(|(_, (_, heard_at))| now < *heard_at + REPORT_TIMEOUT);
+        self.in_store.hear(from, &status, fresh.clone().map(|(&id, _)| id));
+        let knowing =
+            fresh.filter_map(|(_, (it, heard_at))| Some((it.stored.seq, *heard_at, it.backlog_bytes?)));
+        self.set_backlog(knowing.max().map_or(self.backlog_bytes, |(.., bytes)| bytes));
+    }
+
+    fn set_backlog(&mut self, backlog_bytes: u64) {
+        self.backlog_bytes = backlog_bytes;
         let percent = if self.is_backlog_full { RELEASE_PERCENT } else { 100 };
-        let (backlog_bytes, budget_bytes) = (self.backlog_bytes, self.backlog_budget_bytes);
+        let budget_bytes = self.backlog_budget_bytes;
         let is_full = backlog_bytes > budget_bytes.saturating_mul(percent) / 100;
         match (std::mem::replace(&mut self.is_backlog_full, is_full), is_full) {
             (false, true) => {
@@ -224,7 +214,7 @@ impl ClusterView {
     /// Whether no archive can tell the backlog yet, and all that have an estimate put it over the budget.
     pub fn may_backlog_be_full(&self, now: Time) -> bool {
         let fresh = self.archives.values().filter(|(_, heard_at)| now < *heard_at + REPORT_TIMEOUT);
-        fresh.clone().all(|(status, _)| status.backlog_bytes == ArchiveStatus::BACKLOG_UNKNOWN)
+        fresh.clone().all(|(status, _)| status.backlog_bytes.is_none())
             && fresh.filter_map(|(status, _)| status.backlog_bytes_max).min()
                 > Some(self.backlog_budget_bytes)
     }
@@ -250,7 +240,7 @@ impl ClusterView {
     pub fn backlog(&self) -> Backlog {
         Backlog {
             bytes: self.backlog_bytes,
-            published: self.settled.as_ref().map_or(Seq(0), |settled| settled.certified),
+            published: self.on_ledger.stages().map_or(Seq(0), |settled| settled.certified),
             executed: self.progress.executed,
             limits: self.limits,
         }
@@ -385,11 +375,10 @@ impl ClusterView {
             is_connected: self.is_connected(now),
             outage: self.outage(now),
             progress: self.progress.clone(),
-            settled: self.settled.clone(),
+            settled: self.on_ledger.stages(),
             rooted: self.archives.values().map(|(status, _)| status.rooted).max().unwrap_or_default(),
-            stored: self.stored.unwrap_or_default(),
-            knows_store: self.stored.is_some(),
-            backed_up: self.backed_up,
+            stored: self.in_store.stored(),
+            backed_up: self.in_store.backed_up,
             backlog_bytes: self.backlog_bytes,
             backlog_budget_bytes: self.backlog_budget_bytes,
         }

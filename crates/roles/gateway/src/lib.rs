@@ -29,6 +29,7 @@ mod keys;
 mod log_end;
 mod overview;
 mod proposer;
+mod reached;
 mod sequencers;
 mod settings;
 mod stages;

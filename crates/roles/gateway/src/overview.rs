@@ -26,16 +26,15 @@ pub struct Overview {
     pub outage: Option<String>,
     /// The furthest that a resolver has come.
     pub progress: Progress,
-    /// The latest view of the base ledger, unless the gateway has had none since it started.
+    /// The latest view of the base ledger, unless the gateway has had none since it started. Its later stages must not be
+    /// shown as facts while it [is behind](SettlementProgress::is_behind).
     pub settled: Option<SettlementProgress>,
     /// The last batch whose root is known.
     pub rooted: BatchNumber,
-    /// The last transaction that is in the object store.
-    pub stored: Seq,
-    /// The last transaction that every running archive had seen in the backup, when one was last heard.
-    pub backed_up: Seq,
-    /// Whether it has heard an archive that has seen the store. Until then those two are 0, whatever the store holds.
-    pub knows_store: bool,
+    /// The last transaction that is in the object store, once an archive has said so.
+    pub stored: Option<Seq>,
+    /// The last transaction that every running archive has seen in the backup, once all have said so.
+    pub backed_up: Option<Seq>,
     /// The size of what is not yet published.
     pub backlog_bytes: u64,
     /// The size past which new transactions are refused.

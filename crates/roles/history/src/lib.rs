@@ -122,6 +122,11 @@ impl Historian {
         }
     }
 
+    /// As [`Self::stored`], once it has read the index and found that to be of the archive's own history.
+    pub fn known_stored(&self) -> Option<Seq> {
+        (self.confirmed.is_some() || self.confirmed_catalog().is_some()).then(|| self.stored())
+    }
+
     /// As [`Self::stored`], but short of any file that it found damaged or could not read, and that the archive holds.
     pub fn safely_stored(&self) -> Seq {
         let doubted = self.checker.doubted.range(self.held.start..).next();

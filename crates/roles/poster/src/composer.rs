@@ -189,7 +189,8 @@ impl Composer {
         };
     }
 
-    fn next_action(&mut self, LedgerView { standing, slot_end }: &LedgerView, now: Time) -> Action {
+    fn next_action(&mut self, view @ LedgerView { standing, slot_end }: &LedgerView, now: Time) -> Action {
+        let (parent, displaced) = view.next_place();
         let tip = &standing.tip.watermarks;
         let newest = self.newest_batch(tip);
         // A job has the encoder for a moment, and the next does not begin before this has had its turn.
@@ -209,7 +210,9 @@ impl Composer {
                 false => !self.status.has_diverged && (fills_entry || encoder.done().batch >= newest),
             },
             lacks_headers: newest < self.anchorable_elsewhere,
-            is_contested: standing.is_tip_skipped,
+            // An entry that displaces another is sure of its place, so it need not take a later slot than the next.
+            is_contested: standing.skipped_at_tip > 0
+                && (displaced.is_none() || parent.slot < standing.head.slot + 2),
         })
     }
 

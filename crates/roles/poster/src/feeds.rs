@@ -119,6 +119,8 @@ pub(crate) struct BodyFeed {
     transactions: VecDeque<Transaction>,
     /// The first transaction that has not been fetched.
     unfetched: Seq,
+    /// The offset before which the stream has been let go.
+    released: u64,
     pace: Pace,
     pub mismatches: u64,
 }
@@ -136,6 +138,7 @@ impl BodyFeed {
             annexes: BTreeMap::new(),
             transactions: VecDeque::new(),
             unfetched: Seq(1),
+            released: 0,
             pace: Pace::new(topology.slot),
             mismatches: 0,
         }
@@ -191,6 +194,10 @@ impl BodyFeed {
                 after_batch = finalized.segment.after.batch.0,
                 "skipping to the segment that is being posted"
             );
+            self.restart(&mut encoder, finalized.segment);
+        }
+        // A ledger that has lost final entries needs their bytes again.
+        if std::mem::replace(&mut self.released, finalized.cursor.offset) > finalized.cursor.offset {
             self.restart(&mut encoder, finalized.segment);
         }
         encoder.release(finalized.cursor.offset);

@@ -6,8 +6,8 @@ use keelhaul_ledger_format::{ChainTail, Notice, PublishedKey, Standing, Verdict}
 use keelhaul_protocol::{
     Time,
     keys::HaltOrder,
-    ledger::{Note, PAGE_NOTES_MAX, Reply, Request, Response},
-    settlement::{BatchNumber, SettlementProgress},
+    ledger::{EntryRef, Note, PAGE_NOTES_MAX, PENDING_MAX, Reply, Request, Response, Revision},
+    settlement::{BatchNumber, Claimed, Coverage, SettlementProgress},
 };
 use tracing::{error, warn};
 
@@ -22,13 +22,30 @@ pub(crate) struct LedgerView {
 }
 
 impl LedgerView {
+    /// The parent of the venue's next entry, and the entry that it displaces if a thief has filled the ledger's queue.
+    pub fn next_place(&self) -> (EntryRef, Option<EntryRef>) {
+        let Standing { head, skipped_at_tip, .. } = &self.standing;
+        let displaced_count = if head.pending.len() < PENDING_MAX { 0 } else { *skipped_at_tip };
+        let (kept, displaced) = head.pending.split_at(head.pending.len() - displaced_count);
+        (kept.last().copied().unwrap_or(head.included()), displaced.first().copied())
+    }
+
     /// The stages, as far as they are vouched for. How fast the backlog drains is known only to whoever compresses it.
     pub fn progress(&self, vouched: Option<Vouched>) -> SettlementProgress {
         let Standing { head, finalized, included, .. } = &self.standing;
         let (true_final, true_included) =
             vouched.map(|it| (it.finalized.watermarks, it.included.watermarks)).unwrap_or_default();
+        let claimed = Claimed {
+            certified: included.watermarks.published.seq,
+            finalized: finalized.watermarks.published.seq,
+        };
+        let coverage = match vouched {
+            _ if true_included.published >= included.watermarks.published => Coverage::Whole,
+            Some(Vouched { is_refuted: true, .. }) => Coverage::Refuted(claimed),
+            _ => Coverage::Behind(claimed),
+        };
         SettlementProgress {
-            revision: head.revision,
+            revision: Some(head.revision()),
             anchored: included.watermarks.anchored.seq,
             certified: included.watermarks.published.seq.min(true_included.published.seq),
             finalized: finalized.watermarks.published.seq.min(true_final.published.seq),
@@ -38,7 +55,7 @@ impl LedgerView {
             rewrites: head.rewrites,
             before_certificates: included.watermarks.certified.map(|certified| certified.after.seq),
             vouched: vouched.map(|it| it.finalized.height).unwrap_or_default(),
-            is_partial: true_included.published < included.watermarks.published,
+            coverage,
         }
     }
 }
@@ -47,7 +64,7 @@ impl LedgerView {
 pub(crate) struct LedgerWatcher {
     pub tail: ChainTail,
     /// Of the newest head: its revision, when its slot ends, and how many notes it has.
-    revision: u64,
+    revision: Revision,
     slot_end: Time,
     notes: u64,
     notes_read: u64,
@@ -61,6 +78,8 @@ pub(crate) struct LedgerWatcher {
     pub view: Option<LedgerView>,
     /// How many entries it has seen that do not count, including those that a rewrite has taken since.
     pub skipped_count: u64,
+    /// How often it has read the ledger afresh, as that may have lost its end.
+    pub restart_count: u64,
 }
 
 impl LedgerWatcher {
@@ -71,12 +90,14 @@ impl LedgerWatcher {
     /// Takes in any answer, however late, and says whether it has shown something more to read.
     pub fn receive(&mut self, response: &Response, now: Time) -> bool {
         let (Response { head, reply }, unread) = (response, self.next_request());
-        self.tail.receive(response);
-        if let Reply::Notes(notes) = reply {
+        if self.tail.receive(response) {
+            (self.notes_read, self.upheld, self.unlogged_reason, self.halt_orders) = Default::default();
+            self.restart_count += 1;
+        } else if let Reply::Notes(notes) = reply {
             notes.iter().for_each(|note| self.read_note(note));
         }
-        if self.revision <= head.revision {
-            (self.revision, self.notes) = (head.revision, head.notes);
+        if self.revision <= head.revision() {
+            (self.revision, self.notes) = (head.revision(), head.notes);
             self.slot_end = now + Duration::from_millis(head.slot_left_ms);
         }
         if let Some(mut standing) = self.tail.standing().cloned() {

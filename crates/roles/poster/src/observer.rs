@@ -12,11 +12,7 @@ use keelhaul_protocol::{
     timing::Periodic,
 };
 
-use crate::{
-    fork_check::ForkChecker,
-    ledger_watcher::{LedgerView, LedgerWatcher},
-    voucher::Vouched,
-};
+use crate::{fork_check::ForkChecker, ledger_watcher::LedgerWatcher, voucher::Vouched};
 
 /// How often an announcement is repeated.
 pub(crate) const ANNOUNCE_PERIOD: Duration = Duration::from_millis(400);
@@ -123,14 +119,6 @@ impl Observer {
             .map(|view| view.progress(self.vouched))
     }
 
-    /// Whether those stages are all that the ledger claims.
-    pub fn is_covered_by(&self, stages: &SettlementProgress) -> bool {
-        self.watcher.view.as_ref().is_some_and(|LedgerView { standing, .. }| {
-            stages.certified >= standing.included.watermarks.published.seq
-                && stages.finalized >= standing.finalized.watermarks.published.seq
-        })
-    }
-
     pub(crate) fn check_invariants(&self) {
         if let Some(SettlementProgress { released, finalized, certified, anchored, .. }) = self.progress() {
             assert!(
@@ -154,18 +142,12 @@ impl Observer {
         io: &mut dyn Io,
     ) -> Time {
         let progress = self.progress().zip(self.watcher.view.as_ref()).map(|(own, view)| {
-            let Standing { finalized, included, .. } = &view.standing;
-            // A correction may have taken back what was vouched for.
-            let known = known.map(|known| SettlementProgress {
-                revision: 0,
-                certified: known.certified.min(included.watermarks.published.seq),
-                finalized: known.finalized.min(finalized.watermarks.published.seq),
-                ..known.clone()
-            });
-            own.merge(known.as_ref())
+            // A correction or a loss of the ledger's end may have taken back what was vouched for.
+            let vouched = |known: &SettlementProgress| known.vouched.min(view.standing.head.finalized.height);
+            own.merge(known.map(|it| SettlementProgress { vouched: vouched(it), ..it.remembered() }).as_ref())
         });
         // The revision changes all the time, and can wait for the timer.
-        let stages = progress.clone().map(|progress| SettlementProgress { revision: 0, ..progress });
+        let stages = progress.clone().map(|progress| SettlementProgress { revision: None, ..progress });
         if self.announce_timer.due(io.now()) || stages != self.announced {
             self.announced = stages;
             let is_stale = self.view_confirmed_at.is_none_or(|at| io.now() > at + VIEW_AGE_MAX);
@@ -177,8 +159,7 @@ impl Observer {
             }
             if let Some(known) = known.filter(|_| is_stale) {
                 // What was vouched for still holds, and a gateway that reads the ledger itself needs it.
-                let known = SettlementProgress { revision: 0, is_partial: true, ..known.clone() };
-                io.send_each(topology.of(Role::Gateway), known);
+                io.send_each(topology.of(Role::Gateway), known.remembered());
             }
             // This lets a gateway start, so it comes after the stages.
             if let Some(check) = self.fork_check() {

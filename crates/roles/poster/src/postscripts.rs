@@ -57,6 +57,11 @@ impl<N> Postscripts<N> {
         }
     }
 
+    /// Forgets what the board has shown, since the ledger may have lost it.
+    pub fn restarted(self) -> Self {
+        Self::new(self.keys, self.registry_of, self.slot)
+    }
+
     pub fn receive(&mut self, message: &Message, now: Time) {
         let Message::Ledger(LedgerMessage::Response { response, .. }) = message else { return };
         let Reply::Notes(notes) = &response.reply else { return };

@@ -47,6 +47,8 @@ pub struct Signing<N> {
     warm_up: Option<WarmUp>,
     /// Why it last found that it may not sign.
     objection: Option<&'static str>,
+    /// An entry that it carries to the ledger itself, once that is free to be asked.
+    displacement: Option<Request>,
     postscripts: Option<Postscripts<N>>,
     read_keys: Option<ReadKeys>,
     registry_of: Option<fn(&N) -> &Registry>,
@@ -109,6 +111,7 @@ impl<N: Node> Signing<N> {
             signer,
             warm_up: Some(WarmUp::default()),
             objection: None,
+            displacement: None,
             postscripts: None,
             read_keys: None,
             registry_of: None,
@@ -226,13 +229,20 @@ impl<N: Node> Signing<N> {
         self.warm_up.iter_mut().for_each(|it| it.review(composer.is_compressing(), io.now()));
         if let Some(append) = payload.filter(|_| objection.is_none()).and_then(|it| signer.sign(it, observer))
         {
-            io.send_each(
-                topology.of(Role::Poster),
-                LedgerMessage::Request { id: 0, request: Request::Append(append) },
-            );
+            match observer.watcher.view.as_ref().and_then(|view| view.next_place().1) {
+                // A poster may be the thief, so the ledger takes this from no poster.
+                Some(displaced) => {
+                    self.displacement = Some(Request::Displace { append, displaced: displaced.hash })
+                }
+                None => io.send_each(
+                    topology.of(Role::Poster),
+                    LedgerMessage::Request { id: 0, request: Request::Append(append) },
+                ),
+            }
         }
         let wake = self.postscripts.iter_mut().fold(wake, |wake, it| wake.min(it.advance(&self.archive, io)));
         let write = match &mut self.postscripts {
+            _ if self.displacement.is_some() => &mut self.displacement,
             Some(postscripts) if publication.is_none() && objection.is_none() => &mut postscripts.next,
             _ => &mut publication,
         };
@@ -276,8 +286,8 @@ impl Signer {
     }
 
     fn sign(&self, (payload, certificate): Draft, Observer { watcher, .. }: &Observer) -> Option<Append> {
-        let standing = &watcher.view.as_ref()?.standing;
-        let (tip, parent) = (standing.tip, standing.head.tip());
+        let view = watcher.view.as_ref()?;
+        let (tip, (parent, _)) = (view.standing.tip, view.next_place());
         Some(
             Signed { certificate, ..Signed::batches(tip.generation, payload) }
                 .sign(&self.key.under(watcher.key()?), parent),
@@ -292,7 +302,11 @@ impl<N: Node> Node for Signing<N> {
                 if !(self.admits_head)(&mut self.archive, &response.head) => {}
             Message::Ledger(_) => {
                 self.postscripts.iter_mut().for_each(|it| it.receive(&message, io.now()));
+                let restart_count = self.observer.watcher.restart_count;
                 self.observer.receive(&message, io.now());
+                if self.observer.watcher.restart_count > restart_count {
+                    self.postscripts = self.postscripts.take().map(Postscripts::restarted);
+                }
             }
             Message::Mirror(message) => self.on_mirror_message(from, &message, io),
             // On a thief's word it would prune what is not yet published.

@@ -13,6 +13,8 @@ use keelhaul_protocol::Hash;
 pub(crate) struct Vouched {
     pub finalized: Step,
     pub included: Step,
+    /// Whether the entry after that is included too, and false.
+    pub is_refuted: bool,
 }
 
 #[derive(Debug, Default)]
@@ -34,6 +36,7 @@ impl Voucher {
             steps.windows(2).rposition(|it| it[0].watermarks.origin() != it[1].watermarks.origin());
         let mut count = certified.filter(|_| trusts_certificates).map_or(1, |index| index + 2);
         let mut known = std::mem::take(&mut self.findings);
+        let mut is_refuted = false;
         while let Some(step) = steps.get(count) {
             let (before, after) = (&steps[count - 1].watermarks, &step.watermarks);
             if (before.published, before.cursor) != (after.published, after.cursor) {
@@ -49,6 +52,7 @@ impl Voucher {
                 });
                 self.findings.extend(finding.map(|finding| (step.hash, finding)));
                 if finding != Some(true) {
+                    is_refuted = finding.is_some() && step.height <= head.included().height;
                     break;
                 }
             }
@@ -58,6 +62,7 @@ impl Voucher {
         Some(Vouched {
             finalized: last_by(head.finalized.height)?,
             included: last_by(head.included().height)?,
+            is_refuted,
         })
     }
 }

@@ -27,8 +27,10 @@
 //! | `load_gauge` | how much of its work the node's thread gives to the workers |
 //! | `splitter` | when they execute too, on a split book |
 //! | `holdups` | which brokers the gateways should restrain, for their slow calls to rules |
+//! | `backlog` | what the gateways take the backlog to be while no archive is up |
 
 mod archive_watch;
+mod backlog;
 mod block_buffer;
 mod block_fetcher;
 mod dispatch;
@@ -77,6 +79,7 @@ use keelhaul_state::State;
 pub use self::settings::{Reads, Reruns, Settings};
 use self::{
     archive_watch::ArchiveWatch,
+    backlog::Backlog,
     block_buffer::BlockBuffer,
     block_fetcher::{BlockFetcher, is_far_ahead},
     dispatch::Dispatcher,
@@ -114,6 +117,7 @@ pub struct Resolver {
     /// Whether it has finished what the sequencers' leader has committed.
     catch_up: CatchUp<LogIndex>,
     archive_watch: ArchiveWatch,
+    backlog: Backlog,
     timers: Timers,
     load_gauge: LoadGauge,
     splitter: Splitter,
@@ -157,6 +161,7 @@ impl Resolver {
             readiness: Readiness::loading(archives, &engine.workers, Time::ZERO),
             catch_up: CatchUp::default(),
             archive_watch: ArchiveWatch::new(id, topology),
+            backlog: Backlog::default(),
             timers: Timers::default(),
             load_gauge: LoadGauge::new(&settings, engine.workers.count()),
             splitter: Splitter::new(&settings, engine.workers.count()),
@@ -266,6 +271,7 @@ impl Resolver {
     fn on_archive(&mut self, from: NodeId, message: ArchiveMessage, now: Time) -> Result<(), Fatal> {
         match message {
             ArchiveMessage::Status(status) => {
+                self.backlog.on_archive_status(&status);
                 self.block_fetcher.on_archive_status(from, *status, now);
                 self.fence.promised =
                     self.block_fetcher.archives(now).map(|(_, it)| it.epoch).max().unwrap_or_default();

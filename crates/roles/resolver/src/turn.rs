@@ -188,8 +188,17 @@ impl Resolver {
     /// Hands the blocks and results that the publisher has made to those who serve them.
     fn finish_published(&mut self, io: &dyn Io) {
         while let Some(published) = self.publisher.pop() {
-            let Published { block, size_bytes, writes, has_requests, rule_times, result, unauthorized_count } =
-                published;
+            self.backlog.add(published.block.index, published.sequenced_bytes);
+            let Published {
+                block,
+                size_bytes,
+                writes,
+                has_requests,
+                rule_times,
+                result,
+                unauthorized_count,
+                ..
+            } = published;
             self.pipeline.finish(block.index);
             self.requests_unauthorized += unauthorized_count as u64;
             self.read_service.on_writes(&writes);
@@ -308,6 +317,7 @@ impl Resolver {
             halted: registry.halted(),
             feature_level: self.pipeline.book.feature_level(),
             hottest: self.validator.hottest.accounts.clone(),
+            backlog_bytes: self.backlog.bytes,
         };
         drop(registry);
         let is_raised = progress.feature_level > FeatureLevel::FIRST;

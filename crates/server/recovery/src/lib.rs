@@ -255,7 +255,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     let store_taken_at = predecessor.store_taken_at(sources)?;
 
     let mut report = Report::default();
-    let successor = Successor::of(sources);
+    let (successor, trusts_certificates) = (Successor::of(sources), sources.trusts_certificates);
     let mut survey = Survey::take(sources, rehearsal.suspect, &mut report)?;
     let earlier =
         (survey.lineage.generation == rehearsed.generation && survey.doubt.is_none()).then_some(earlier);
@@ -281,6 +281,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     predecessor.announce_new_ledger(survey.ledger, &successor, &rebuilt.headers)?;
     // The generation counts in the store only once no other can win the base ledger.
     let ledger_taken_at = predecessor.yield_ledger(survey.ledger, &successor, &rebuilt.headers)?;
+    predecessor.ensure_nothing_false_came(survey.ledger, trusts_certificates)?;
     keelhaul_archive::save_succession(&store, &survey.ledger.head()?).context("cannot write to the store")?;
     let keys = survey.keys.succeed(successor.name, &rebuilt.kept);
     survey.lineage.recoveries = keys.recoveries.clone();

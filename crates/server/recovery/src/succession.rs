@@ -11,7 +11,7 @@ use keelhaul_audit::LedgerSource;
 use keelhaul_ledger_format::{BatchEnd, NewLedger, Notice, SigningKey, Succession};
 use keelhaul_protocol::{
     Role, Time,
-    ledger::{Append, Height, Rejection, Reply, Request},
+    ledger::{Append, BoardEnd, Height, Rejection, Reply, Request},
     settlement::{BatchNumber, GenerationName},
     timing::{LEASE_RENEWAL_PERIOD, LEASE_SLOTS, LEASE_TERM_MIN, REQUEST_DEADLINE, lease_term},
 };
@@ -77,6 +77,8 @@ pub(crate) struct Predecessor {
     /// The wrong batch, if the venue is halted and this recovery leaves it so.
     pub halted_at: Option<u64>,
     correction_count: usize,
+    /// What the ledger claimed when its bodies were checked, if they were.
+    checked: Option<Unvouched>,
     /// Whether the venue has never written to the ledger.
     is_blank: bool,
     /// Whether the ledger is to take the place of a lost one.
@@ -148,6 +150,7 @@ impl Predecessor {
             obstacle: obstacle.or(forged.map(describe_forgery)),
             halted_at,
             correction_count,
+            checked: claims.filter(|_| !is_judged),
             is_blank: is_empty && key.is_none(),
             is_new,
         })
@@ -223,6 +226,20 @@ impl Predecessor {
     /// A recovery that the ledger refuses would fail only after it had shut the venue out of its store.
     pub fn ensure_may_be_succeeded(&self) -> anyhow::Result<()> {
         self.obstacle.clone().map_or(Ok(()), |obstacle| bail!(obstacle))
+    }
+
+    /// Once the succession is final, fails if a thief of the signing key got a false entry in before it. The successor's
+    /// archives would believe that.
+    pub fn ensure_nothing_false_came(
+        &self,
+        ledger: &mut dyn BaseLedger,
+        trusts_certificates: bool,
+    ) -> anyhow::Result<()> {
+        let Some(checked) = self.checked else { return Ok(()) };
+        let later = checked.since(ledger)?;
+        ensure!(trusts_certificates || !later.has_certificate(), "{OVERSTATED}");
+        ensure!(later.false_body(ledger)?.is_none(), "{OVERSTATED}");
+        Ok(())
     }
 
     /// Once the store has been taken, gives a moment after which it has confirmed no lease.
@@ -324,7 +341,10 @@ fn is_below_floor(
 ) -> anyhow::Result<bool> {
     let (head, entries) = sources.ledger.entries(height.max(Height(1)), 1)?;
     let is_replaced = height > Height(0) && entries.first().is_none_or(|entry| entry.hash() != hash);
-    Ok(is_replaced || floor.is_undone_by(&head))
+    let mut board = BoardEnd::default();
+    sources.ledger.read_notes(&mut |note| _ = note.number <= floor.notes && board.take(note))?;
+    let has_other_notes = floor.notes_checksum.is_some_and(|it| it != board.checksum);
+    Ok(is_replaced || has_other_notes || floor.is_undone_by(&head))
 }
 
 /// The generation that a recovery makes.

@@ -25,6 +25,16 @@ impl Unvouched {
         Ok(Some(Self { vouched: ledger.watermarks_at(finality.vouched.min(finality.height))?, claimed }))
     }
 
+    /// What the ledger has come to claim since this was read.
+    pub fn since(self, ledger: &mut dyn LedgerSource) -> anyhow::Result<Self> {
+        Ok(Self { vouched: self.claimed, claimed: ledger.standing()?.included.watermarks })
+    }
+
+    /// Whether it claims a certificate.
+    pub fn has_certificate(self) -> bool {
+        self.claimed.origin() != self.vouched.origin()
+    }
+
     /// Whether the venue has had mirrors that the operator's plan does not know. No archive vouches for a certificate otherwise.
     pub fn shows_unknown_mirrors(self, sources: &Sources) -> bool {
         !sources.trusts_certificates && self.vouched.certified.is_some()
@@ -33,7 +43,7 @@ impl Unvouched {
     /// The batch to disown, if a thief has certified any and the operator has not disowned that yet.
     pub fn forged_certificate(self, sources: &Sources) -> Option<BatchNumber> {
         let first = self.vouched.published.next_batch();
-        let is_forged = !sources.trusts_certificates && self.claimed.origin() != self.vouched.origin();
+        let is_forged = !sources.trusts_certificates && self.has_certificate();
         (is_forged && sources.assurances.disowned.is_none_or(|disowned| disowned > first)).then_some(first)
     }
 

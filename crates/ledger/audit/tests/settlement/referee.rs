@@ -158,3 +158,23 @@ fn a_running_referee_judges_what_comes_in_the_place_of_a_ledgers_lost_end() {
         assert_eq!([25, 24].map(|batch| challenge(&mut stage, batch).wrong), [Some(BatchNumber(25)), None]);
     }
 }
+
+#[test]
+fn a_referee_reads_the_notes_that_come_in_the_place_of_lost_ones() {
+    // It never sees a lower revision, as if it had been paused until the other notes were as many, or more.
+    for others in [2, 3] {
+        let mut stage = settle(History::new(traffic(14, 2600), repeat(100)), 9000);
+        start_referee(&mut stage, &SimulatedDisk::new());
+        let mut survivor = stage.chain().clone();
+        assert_eq!(challenge(&mut stage, 25).wrong, None);
+        stage.run_for(SLOT);
+
+        for batch in 1..=others {
+            survivor.post(Author::Public, Notice::Challenge(BatchNumber(batch)).encode(), 0).unwrap();
+        }
+        (0..1000).for_each(|_| survivor.tick());
+        *stage.chain() = survivor;
+        let is_decided = |stage: &Stage| stage.chain().verdict(BatchNumber(1)).unwrap().is_some();
+        assert!(stage.run_until(SLOT * 20, is_decided), "no verdict came");
+    }
+}

@@ -148,8 +148,7 @@ fn settles_beside(thief: impl Fn(&mut Chain)) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the thief has stopped settlement")]
-fn known_issue_settlement_goes_on_while_a_thief_keeps_the_ledgers_queue_full() {
+fn settlement_goes_on_while_a_thief_keeps_the_ledgers_queue_full() {
     let fill = |chain: &mut Chain| {
         while chain.append(Append::after(Chain::head(chain).tip(), Bytes::from_static(b"mine"))).is_ok() {}
     };

@@ -125,7 +125,9 @@ impl Client {
                 post(REWRITE_PATH).json(&RewriteBody { rewrite, rewrites: Some(rewrites) })
             }
             Request::Post { body, stamp } => post(NOTES_PATH).json(&Post { body, stamp }),
-            Request::Memo(_) | Request::Memos { .. } => return Err(io::ErrorKind::Unsupported.into()),
+            Request::Memo(_) | Request::Memos { .. } | Request::Displace { .. } => {
+                return Err(io::ErrorKind::Unsupported.into());
+            }
         })
     }
 }

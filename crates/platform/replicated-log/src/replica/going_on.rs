@@ -48,6 +48,11 @@ impl Replica {
         is_promised
     }
 
+    /// Learns whether its owner lacks what an archive has seen committed, whatever the log's terms say.
+    pub fn note_lacked_floor(&mut self, archive: Option<NodeId>) {
+        self.epochs.contradicted_by = archive;
+    }
+
     /// Whether it leads, but in an epoch that is over, or from a log that lacks a floor.
     pub fn is_opposed(&self) -> bool {
         self.epochs.is_opposed()

@@ -5,10 +5,7 @@
 use std::time::Duration;
 
 use keelhaul_clearing::Seq;
-use keelhaul_protocol::{
-    archive::{ArchiveStatus, Limits},
-    log::LogIndex,
-};
+use keelhaul_protocol::{archive::Limits, log::LogIndex};
 
 use super::Archive;
 
@@ -35,19 +32,15 @@ impl Archive {
     }
 
     /// Any amount may have been published while it was down. To count that would refuse brokers, or call for a certificate.
-    pub(super) fn backlog_bytes(&self) -> u64 {
+    pub(super) fn backlog_bytes(&self) -> Option<u64> {
         if self.lacks_history() {
-            return ArchiveStatus::BACKLOG_UNKNOWN;
+            return None;
         }
         let own = self.storage.batches.backlog_bytes();
         if self.settlement.is_some() || self.age >= SETTLEMENT_TIMEOUT {
-            return own;
+            return Some(own);
         }
-        self.peers
-            .statuses()
-            .map(|(_, peer)| peer.backlog_bytes.min(own))
-            .max()
-            .unwrap_or(ArchiveStatus::BACKLOG_UNKNOWN)
+        self.peers.statuses().filter_map(|(_, peer)| Some(peer.backlog_bytes?.min(own))).max()
     }
 
     /// The backlog by what it last knew to be published. What it has yet to store is reckoned from the spool.

@@ -183,8 +183,8 @@ impl Archive {
             backlog_bytes: self.backlog_bytes(),
             is_current: self.catch_up.is_current(),
             is_whole: self.is_whole(),
-            in_store: self.historian.stored(),
-            backed_up: self.backup.confirmed.position.seq,
+            in_store: self.historian.known_stored(),
+            backed_up: self.backup.backed_up(),
             backup: self.backup.uploader.announced_end(),
             store_end: self.backup.uploader.store_end(),
             snapshot: self.backup.snapshot,
@@ -299,8 +299,8 @@ impl Archive {
 
     fn on_settlement(&mut self, settlement: SettlementProgress) -> Result<(), Fatal> {
         let settlement = settlement.merge(self.settlement().as_ref());
-        let saved =
-            SettlementProgress { revision: 0, drain_bytes_per_second: 0, is_partial: false, ..settlement };
+        let (revision, drain_bytes_per_second, coverage) = Default::default();
+        let saved = SettlementProgress { revision, drain_bytes_per_second, coverage, ..settlement };
         self.floors.note_vouched(settlement.vouched);
         let published = self.settlement.insert(settlement).certified;
         let noted = self.storage.batches.publish(&mut self.files, published);
@@ -584,6 +584,10 @@ impl Node for Archive {
                 io.send(from, EpochMessage::Answer(answer).into());
                 Ok(())
             }
+            Message::Epoch(EpochMessage::Holds { final_end, leadership }) => {
+                self.floors.hear_holds(final_end, leadership);
+                Ok(())
+            }
             Message::Archive(message) => self.handle_message(from, message, io),
             Message::Settlement(settlement) => self.on_settlement(settlement),
             Message::Room(_) => {
@@ -694,7 +698,11 @@ impl Node for Archive {
             .gauge("log_epoch", "The latest epoch of the sequencers.", u64::from(status.epoch.0))
             .gauge("ledger_epoch", "The latest epoch of the ledgers.", u64::from(self.floors.epochs()[1].0))
             .gauge("rooted_batch", "The last batch that has its state root.", status.rooted.0)
-            .gauge("backlog_bytes", "Size of the transactions not yet published.", status.backlog_bytes)
+            .gauge(
+                "backlog_bytes",
+                "Size of the transactions not yet published.",
+                status.backlog_bytes.unwrap_or(0),
+            )
             .gauge("pruned_seq", "The last transaction whose history was pruned.", self.storage.floor().seq.0)
             .gauge("history_bytes", "Size of the history on disk.", history_bytes)
             .gauge(

@@ -70,6 +70,8 @@ pub(crate) struct Backup {
     checker: BackupChecker,
     /// How far the backup is known to hold this archive's own history.
     pub confirmed: BackupEnd,
+    /// Whether that is from the store, and not just the start of the log.
+    has_confirmed: bool,
     /// An end that the archive is yet to reach. A later one does not replace it, or it might never be reached.
     awaited: Option<BackupEnd>,
     /// The newest snapshot within what is confirmed.
@@ -90,6 +92,7 @@ impl Backup {
             writes: WritesUploader::new(store.backup()),
             checker: BackupChecker::new(store.clone()),
             confirmed: BackupEnd::default(),
+            has_confirmed: false,
             awaited: None,
             snapshot: Position::default(),
             previous_snapshot: LogIndex(0),
@@ -114,10 +117,10 @@ impl Backup {
         self.measure_lag(storage.position().seq, now);
 
         let is_reached = |end: &BackupEnd| end.position.index <= storage.position().index;
-        let news = self.uploader.end.filter(|&end| end != self.confirmed);
+        let news = self.uploader.end.filter(|&end| end != self.confirmed || !self.has_confirmed);
         if let Some(end) = news.filter(is_reached).or(self.awaited.filter(is_reached)) {
             confirm(end.position, "the backup in the store", storage, files)?;
-            (self.confirmed, self.awaited) = (end, None);
+            (self.confirmed, self.has_confirmed, self.awaited) = (end, true, None);
         }
         self.awaited = self.awaited.or(news.filter(|end| !is_reached(end)));
 
@@ -128,6 +131,11 @@ impl Backup {
             self.previous_snapshot = std::mem::replace(&mut self.snapshot, newest).index;
         }
         Ok(())
+    }
+
+    /// The last transaction that is confirmed, once anything is.
+    pub fn backed_up(&self) -> Option<Seq> {
+        self.has_confirmed.then_some(self.confirmed.position.seq)
     }
 
     /// Whether the backup has the whole segment that ends at a checkpoint, and the header there.

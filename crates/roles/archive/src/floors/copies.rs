@@ -12,7 +12,7 @@ use keelhaul_protocol::{
     timing::log_limited,
 };
 use keelhaul_store::{VenueStore, if_intact};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Finality;
 
@@ -130,7 +130,7 @@ impl Copies {
         let disk_due = self.on_disk.advance(kept, now, |_| {
             let file = File { generation: generation(&self.store), kept: kept.clone() };
             let mut disk = self.disk.share();
-            move || record::replace(&mut *disk, NAME, &encode(&file)).map(|()| file.kept)
+            move || record::replace(&mut *disk, NAME, &encode(&file, &file.kept)).map(|()| file.kept)
         });
         disk_due.min(self.in_store.advance(kept, now, |holds| {
             let (store, id, kept, is_read) = (self.store.clone(), self.id, kept.clone(), holds.is_some());
@@ -169,7 +169,7 @@ pub fn known_finality<'a>(
 fn read_file(disk: &dyn Disk) -> io::Result<Option<File>> {
     match record::read(&mut *disk.share(), NAME, 0) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => Ok(read?.ok().and_then(|bytes| postcard::from_bytes(&bytes).ok())),
+        read => Ok(read?.ok().and_then(|bytes| decode(&bytes, |file: &mut File| &mut file.kept))),
     }
 }
 
@@ -177,21 +177,37 @@ fn read(store: &VenueStore) -> io::Result<Kept> {
     let (backup, mut kept) = (store.backup(), Kept::default());
     for object in backup.list(NAME)? {
         let bytes = if_intact(backup.get(&object.key))?;
-        kept.merge(&bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default());
+        kept.merge(&bytes.and_then(|bytes| decode(&bytes, |kept: &mut Kept| kept)).unwrap_or_default());
     }
     Ok(kept)
 }
 
 fn write(store: &VenueStore, writer: impl std::fmt::Display, kept: &Kept) -> io::Result<()> {
-    store.backup().put(&format!("{NAME}/{writer}"), encode(kept).into())
+    store.backup().put(&format!("{NAME}/{writer}"), encode(kept, kept).into())
 }
 
 fn generation(store: &VenueStore) -> (u32, [u8; 16]) {
     (store.generation(), store.name())
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("encoding into memory cannot fail")
+/// The value, and then the checksum of the notes in what it holds.
+fn encode(value: &impl Serialize, kept: &Kept) -> Vec<u8> {
+    postcard::to_stdvec(&(value, kept.finality.notes_checksum)).expect("encoding into memory cannot fail")
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8], kept_in: fn(&mut T) -> &mut Kept) -> Option<T> {
+    let (mut value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    kept_in(&mut value).finality.notes_checksum = postcard::from_bytes(rest).unwrap_or_default();
+    Some(value)
+}
+
+#[test]
+fn a_copy_is_read_with_or_without_the_checksum_of_the_notes() {
+    let mut kept = Kept::default();
+    kept.finality.notes = 3;
+    assert_eq!(decode(&postcard::to_stdvec(&kept).unwrap(), |kept| kept), Some(kept.clone()));
+    kept.finality.notes_checksum = Some(7);
+    assert_eq!(decode(&encode(&kept, &kept), |kept| kept), Some(kept));
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use keelhaul_protocol::{
     Hash,
     epochs::Floor,
-    ledger::{Head, Height},
+    ledger::{FinalEnd, Head, Height},
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,12 +21,21 @@ pub struct Finality {
     pub notes: u64,
     /// The last final entry whose bodies an archive had compared with its own.
     pub vouched: Height,
+    /// That of the notes. Earlier releases kept none, so it is stored after all else.
+    #[serde(skip)]
+    pub notes_checksum: Option<u64>,
 }
 
 impl Finality {
     pub(super) fn of(head: &Head, vouched: Height) -> Self {
         let last = head.finalized;
-        Self { seen_at: head.floor(), height: last.height, hash: last.hash, notes: head.notes, vouched }
+        let (notes, notes_checksum) = (head.notes, head.notes_checksum);
+        Self { seen_at: head.floor(), height: last.height, hash: last.hash, notes, vouched, notes_checksum }
+    }
+
+    pub(super) fn end(&self) -> FinalEnd {
+        let Self { height, hash, notes, notes_checksum, .. } = *self;
+        FinalEnd { height, hash, notes, notes_checksum }
     }
 
     /// Whether a later head shows that its ledger lacks some of this. If it is higher, only its entries can show that.

@@ -12,8 +12,7 @@ use keelhaul_protocol::{
     NodeId, Role, Time,
     archive::Position,
     epochs::{Answer, Claim, Claimants, Epoch, Floors, Lead},
-    ledger::{EntryRef, Head, Height},
-    timing::log_limited,
+    ledger::{EntryRef, FinalEnd, Head, Height},
 };
 use keelhaul_store::VenueStore;
 
@@ -32,6 +31,8 @@ pub(crate) struct FloorKeeper {
     promised: BTreeMap<NodeId, Claim>,
     /// The term of the last leader of the ledgers that has said that it holds the floor.
     believed_term: u64,
+    /// The last leadership that has found the record of what is final in its own chain, or 0.
+    believed: u64,
     /// The newest head's tip, last final entry and number of notes.
     chain_end: (EntryRef, EntryRef, u64),
 }
@@ -42,7 +43,7 @@ impl FloorKeeper {
         let kept = copies.merged();
         let (promised, chain_end) = Default::default();
         let believed_term = kept.ledgers.newest.term;
-        Self { to_save: kept.clone(), kept, copies, promised, believed_term, chain_end }
+        Self { to_save: kept.clone(), kept, copies, promised, believed_term, believed: 0, chain_end }
     }
 
     /// The latest epoch of the sequencers, and of the ledgers.
@@ -57,22 +58,21 @@ impl FloorKeeper {
 
     /// Whether a head of the base ledger may be believed. If so, it raises the floor.
     pub fn admits_head(&mut self, head: &Head) -> bool {
-        let finality = self.kept.binding_finality();
+        if head.leadership != self.believed {
+            return false;
+        }
+        let vouched = self.kept.binding_finality().vouched;
         let floors = &mut self.kept.ledgers;
         if head.term != self.believed_term || !floors.epoch.admits(Epoch::of(head.term)) {
             return false;
         }
-        if head.term == floors.newest.term && head.index >= floors.newest.index {
-            if finality.is_undone_by(head) {
-                log_limited!(
-                    error,
-                    "the base ledger lacks what was final, so nothing settles: start the ledgers on their true disks, or \
-                     if those are lost, run `keelhaul recover`"
-                );
-                return false;
-            }
+        // A record that is yet to be read would be hidden by a later one.
+        if self.copies.has_read_store()
+            && head.term == floors.newest.term
+            && head.index >= floors.newest.index
+        {
             floors.newest.index = head.index;
-            self.kept.finality = Finality::of(head, finality.vouched);
+            self.kept.finality = Finality::of(head, vouched);
             let chain_end = (head.tip(), head.finalized, head.notes);
             if std::mem::replace(&mut self.chain_end, chain_end) != chain_end {
                 self.to_save = self.kept.clone();
@@ -81,8 +81,17 @@ impl FloorKeeper {
         true
     }
 
+    /// Believes a leader of the ledgers from now on, if what it holds is still the record.
+    pub fn hear_holds(&mut self, final_end: FinalEnd, leadership: u64) {
+        if final_end == self.kept.binding_finality().end() {
+            self.believed = leadership;
+        }
+    }
+
     /// Notes how far the base ledger is vouched for, so that a recovery need decode only what follows.
     pub fn note_vouched(&mut self, height: Height) {
+        // A later height may be of a ledger that has lost its end.
+        let height = height.min(self.kept.finality.height);
         if height > self.kept.finality.vouched {
             self.kept.finality.vouched = height;
             self.to_save = self.kept.clone();
@@ -137,7 +146,9 @@ impl FloorKeeper {
                 && saved.claimants.life_of(replica) >= Some(claim.life);
             (is_saved || !is_promised).then_some((claim, is_promised))
         });
-        Answer { floors, claimants: self.kept.claimants.of(replica.role), held, has_read_store, verdict }
+        let (claimants, final_end) =
+            (self.kept.claimants.of(replica.role), self.kept.binding_finality().end());
+        Answer { floors, claimants, held, has_read_store, verdict, final_end, believed: self.believed }
     }
 
     /// Reads and writes what is due, and says when to look again.
@@ -150,6 +161,10 @@ impl FloorKeeper {
         }
         let due = self.copies.advance(&self.to_save, now);
         let saved = self.copies.merged();
+        if saved.finality > self.kept.finality {
+            // The store knows more than the leader was held to.
+            self.believed = 0;
+        }
         for kept in [&mut self.kept, &mut self.to_save] {
             kept.merge(&saved);
         }

@@ -169,12 +169,12 @@ fn the_backlog_and_the_release_follow_the_ledger() {
     rig.play_out();
     let (published, finalized) = (rig.script.headers[30].last, rig.script.headers[20].last);
     rig.post(&SettlementProgress {
-        revision: 2,
+        revision: rig::revision(2),
         certified: published,
         finalized,
         ..SettlementProgress::default()
     });
-    rig.post(&SettlementProgress { revision: 1, ..SettlementProgress::default() });
+    rig.post(&SettlementProgress { revision: rig::revision(1), ..SettlementProgress::default() });
     let pending: Packed<Transaction> =
         rig.script.history[published.0 as usize..].iter().map(|(transaction, _)| transaction).collect();
     let mut annex_bytes = 0;

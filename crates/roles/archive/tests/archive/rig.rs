@@ -8,6 +8,7 @@ use keelhaul_disk::SimulatedDisk;
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Topology,
     archive::{ArchiveMessage, Position, ShardRoots},
+    ledger::Revision,
     log::{LogIndex, LogMessage, SequencerStatus},
     settlement::SettlementProgress,
     timing::SEQUENCER_STATUS_PERIOD,
@@ -257,4 +258,9 @@ impl Rig {
         });
         found.filter(|_| answered)
     }
+}
+
+/// That of the base ledger after so many writes.
+pub fn revision(writes: u64) -> Option<Revision> {
+    Some(Revision { writes, ..Revision::default() })
 }

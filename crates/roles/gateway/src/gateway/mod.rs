@@ -339,9 +339,7 @@ impl<Ticket> Node for Gateway<Ticket> {
             }
             Message::Archive(message) => self.on_archive_message(from, message, io),
             // A poster holds no key, so its word on the base ledger does not count.
-            Message::Settlement(settled) if from.role == Role::Archive => {
-                self.cluster.on_settled(from, settled)
-            }
+            Message::Settlement(settled) if from.role == Role::Archive => self.cluster.on_settled(settled),
             Message::Lease(LeaseMessage::Answer { id, left, .. }) => {
                 self.cluster.sequencers.on_lease(id, left)
             }

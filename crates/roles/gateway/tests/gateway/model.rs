@@ -217,6 +217,7 @@ impl Model {
             feature_level: Default::default(),
             hottest: Vec::new(),
             holdups: self.holdups.clone(),
+            backlog_bytes: (!self.is_backlog_unknown).then_some(self.backlog_bytes),
         }
     }
 
@@ -354,11 +355,7 @@ impl Node for Part {
             Role::Resolver => (Message::Results(ResultMessage::Progress(model.progress())), 25),
             Role::Archive => {
                 let status = ArchiveStatus {
-                    backlog_bytes: if model.is_backlog_unknown {
-                        ArchiveStatus::BACKLOG_UNKNOWN
-                    } else {
-                        model.backlog_bytes
-                    },
+                    backlog_bytes: (!model.is_backlog_unknown).then_some(model.backlog_bytes),
                     backlog_bytes_max: Some(model.backlog_bytes),
                     limits: model.limits,
                     backup: (!model.is_store_away).then(|| keelhaul_protocol::archive::BackupEnd {

@@ -57,13 +57,11 @@ fn the_brake_holds_until_the_backlog_is_well_down_and_lets_repeats_through() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10]).unwrap();
     let braked = Err((Code::SettlementBacklog, None));
-    for (backlog_bytes, expected) in [
-        (1_001, braked.clone()),
-        (keelhaul_protocol::archive::ArchiveStatus::BACKLOG_UNKNOWN, braked.clone()),
-        (950, braked),
-        (850, Ok(vec![2])),
-    ] {
-        scene.model.borrow_mut().backlog_bytes = backlog_bytes;
+    for (backlog_bytes, expected) in
+        [(Some(1_001), braked.clone()), (None, braked.clone()), (Some(950), braked), (Some(850), Ok(vec![2]))]
+    {
+        scene.model.borrow_mut().backlog_bytes = backlog_bytes.unwrap_or(1);
+        scene.model.borrow_mut().is_backlog_unknown = backlog_bytes.is_none();
         scene.world.run_for(ms(200));
         assert_eq!(submit(scene, 0, 1, &[10]), Ok(vec![1]));
         assert_eq!(submit(scene, 0, 2, &[11]), expected);
@@ -274,31 +272,34 @@ fn kill_archives(scene: &mut Scene) {
     scene.world.run_for(2 * REPORT_TIMEOUT);
 }
 
-/// Submits one transaction after another, and gives the number of the first that is refused.
-fn first_refused(scene: &mut Scene) -> u64 {
-    let is_refused = |&number: &u64| submit(scene, 0, number, &[number]) == Err((Code::Unavailable, None));
-    (1..1_000).find(is_refused).expect("the budget lapsed")
-}
-
 #[test]
-#[should_panic(expected = "the budget lapsed")]
-fn known_issue_the_backlogs_budget_holds_while_no_archive_is_up() {
-    let [roomy, tight] = [0, 900].map(|backlog_bytes| {
+fn the_backlogs_budget_holds_while_no_archive_is_up() {
+    let taken = |backlog_bytes, has_archives: bool| {
         let scene = &mut scene();
         scene.model.borrow_mut().backlog_bytes = backlog_bytes;
         scene.world.run_for(ms(200));
-        kill_archives(scene);
-        let taken = first_refused(scene) - 1;
+        if !has_archives {
+            kill_archives(scene);
+        }
+        let is_refused = |&number: &u64| {
+            scene.world.run_for(ms(200));
+            submit(scene, 0, number, &[number]) == Err((Code::SettlementBacklog, None))
+        };
+        let taken = (1..1_000).find(is_refused).expect("the budget lapsed") - 1;
         assert_eq!(scene.model.borrow().marks.len() as u64, taken);
+        assert!(scene.model.borrow().backlog_bytes < 1_016);
+        // A repeat's results are with the archives, but it is never refused as if it were new.
+        let repeated = if has_archives { Ok(vec![taken]) } else { Err((Code::OutcomeUnknown, None)) };
+        assert_eq!(submit(scene, 0, taken, &[taken]), repeated);
         taken
-    });
-    // Each of two gateways has half of the room, and a transaction takes at least four bytes.
-    assert!((1..=13).contains(&tight) && (5 * tight..=126).contains(&roomy), "{tight} and {roomy}");
+    };
+    for backlog_bytes in [0, 900] {
+        assert_eq!(taken(backlog_bytes, false), taken(backlog_bytes, true));
+    }
 }
 
 #[test]
-#[should_panic(expected = "the budget lapsed")]
-fn known_issue_a_gateway_that_restarts_while_no_archive_is_up_knows_a_backlog_of_large_transactions() {
+fn a_gateway_that_restarts_while_no_archive_is_up_knows_a_backlog_of_large_transactions() {
     let scene = &mut scene();
     submit(scene, 0, 1, &[10]).unwrap();
     scene.model.borrow_mut().backlog_bytes = 1_001;

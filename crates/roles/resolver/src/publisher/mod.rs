@@ -14,7 +14,7 @@ use keelhaul_protocol::{
     archive::{Block, EncodedBlock},
     history::Particulars,
     log::Command,
-    results::BundleResult,
+    results::{BundleResult, Disposition},
     timing::log_limited,
 };
 use keelhaul_sequencing::{Admitted, Registry};
@@ -37,6 +37,8 @@ const UNDER_WAY_MAX: usize = 32;
 pub(crate) struct Published {
     pub block: Arc<EncodedBlock>,
     pub size_bytes: usize,
+    /// The size of its transactions that got sequence numbers.
+    pub sequenced_bytes: usize,
     pub writes: Packed<Write>,
     pub has_requests: bool,
     /// The senders of the requests whose rules took any time, and that time.
@@ -144,6 +146,7 @@ impl Press {
         let mut published = Published {
             block: Arc::new((&block).into()),
             size_bytes: size_of_block(&block),
+            sequenced_bytes: 0,
             writes: block.writes.clone(),
             has_requests: !block.command.requests().is_empty(),
             rule_times: Vec::new(),
@@ -154,6 +157,9 @@ impl Press {
         let (Command::Bundle(bundle), Admitted::Bundle(dispositions, _)) = (&block.command, admitted) else {
             return published;
         };
+        let sequenced = bundle.requests.iter().zip(&dispositions);
+        let sequenced = sequenced.filter(|(_, it)| matches!(it, Disposition::Sequenced { .. }));
+        published.sequenced_bytes = sequenced.map(|(request, _)| request.transaction_bytes()).sum();
         let (refused, gateway) =
             (credentials.map_or(0, |it| it.unauthorized_count(bundle)), bundle.channel.gateway);
         if refused > 0 {

@@ -105,7 +105,7 @@ pub async fn state(caller: &Caller, request: rpc::StateRequest) -> Result<rpc::S
     // Only a checkpoint's last page says how new it is.
     let reach = match page.seq {
         Some(seq) => seq,
-        None => caller.service.overview().await?.backed_up,
+        None => caller.service.overview().await?.backed_up.unwrap_or_default(),
     };
     caller.service.ensure_informed(reach).await?;
     let encode = |next| postcard::to_stdvec(&next).expect("encoding into memory cannot fail").into();

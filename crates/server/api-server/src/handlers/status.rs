@@ -11,7 +11,7 @@ use keelhaul_protocol::{
     archive::Lookup,
     results::Read,
     results::balances::BalanceQuery,
-    settlement::{BatchNumber, Header, SettlementProgress},
+    settlement::{BatchNumber, Coverage, Header, SettlementProgress},
 };
 use tokio::time::timeout;
 
@@ -63,10 +63,11 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
     let (progress, settled) = (&overview.progress, overview.settled.as_ref());
     let header = timeout(HEADER_WAIT_MAX, header(service, overview.rooted)).await.ok().and_then(Result::ok);
     // The stages are heard of from different nodes. A later one proves all that come before it.
-    let certified = settled.map(|it| it.certified.max(it.finalized));
-    let published = settled.and_then(|it| it.before_certificates).min(certified).or(certified);
+    let vouched = settled.filter(|it| !it.is_behind());
+    let certified = vouched.map(|it| it.certified.max(it.finalized));
+    let published = vouched.and_then(|it| it.before_certificates).min(certified).or(certified);
     let anchored = settled.map(|it| it.anchored).max(certified);
-    let in_store = overview.stored.max(overview.backed_up);
+    let in_store = overview.stored.max(overview.backed_up).unwrap_or_default();
     let executed =
         progress.executed.max(anchored.unwrap_or_default()).max(in_store).max(reached.unwrap_or_default());
     let hottest = progress.hottest.iter().filter(|_| broker == BrokerId::VENUE);
@@ -83,10 +84,10 @@ pub async fn status(caller: &Caller, _: rpc::StatusRequest) -> Result<rpc::Statu
         published: published.map(|seq| seq.0),
         certified: certified.map(|seq| seq.0),
         checked,
-        r#final: settled.map(|it| it.finalized.0),
-        stored: overview.stored.0,
-        backed_up: overview.backed_up.0,
-        store_unknown: (!overview.knows_store).then_some(true),
+        r#final: vouched.map(|it| it.finalized.0),
+        stored: overview.stored.unwrap_or_default().0,
+        backed_up: overview.backed_up.unwrap_or_default().0,
+        store_unknown: overview.stored.and(overview.backed_up).is_none().then_some(true),
         backlog_bytes: overview.backlog_bytes,
         backlog_budget_bytes: overview.backlog_budget_bytes,
         backlog_seconds,
@@ -141,8 +142,10 @@ pub async fn header(service: &Service, number: BatchNumber) -> Result<Option<Hea
 /// The stage of a transaction that is executed.
 pub fn stage(seq: Seq, settled: Option<&SettlementProgress>) -> &'static str {
     let Some(settled) = settled else { return "unknown" };
+    let unchecked = if let Coverage::Behind(claimed) = settled.coverage { claimed.certified } else { Seq(0) };
     let stages = [
         (settled.finalized, "final"),
+        (unchecked, "unknown"),
         (settled.published(), "published"),
         (settled.certified, "certified"),
         (settled.anchored, "anchored"),

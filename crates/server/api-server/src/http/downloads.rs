@@ -91,7 +91,8 @@ impl Downloader {
     }
 
     pub async fn settled(&self) -> Result<SettlementProgress, Failure> {
-        self.service.overview().await?.settled.ok_or_else(|| {
+        let settled = self.service.overview().await?.settled;
+        settled.filter(|it| self.may_audit || !it.is_behind()).ok_or_else(|| {
             Code::Unavailable.because("this gateway has not yet heard which batches are on the base ledger")
         })
     }

@@ -5,10 +5,13 @@ use keelhaul_protocol::{
     Io, NodeId, ReplicaClient, Role, Time, Topology,
     epochs::Epoch,
     lease::LeaseMessage,
-    ledger::{Request, Response},
+    ledger::{Request, Response, Revision},
     settlement::GenerationName,
-    timing::LEASE_LEDGER_TIMEOUT,
+    timing::{LEASE_LEDGER_TIMEOUT, log_limited},
 };
+use keelhaul_store::VenueStore;
+
+use super::predecessors::Predecessors;
 
 pub enum LedgerWord {
     /// No successor had been offered by this uptime.
@@ -25,17 +28,18 @@ struct Question {
     id: u64,
     asked_at: Time,
     /// The newest that was known by then. Only a ledger that has lost its end answers with a lower one.
-    revision: u64,
+    revision: Revision,
 }
 
 /// Each `Time` here is an uptime.
 pub struct LedgerCheck {
     name: GenerationName,
+    predecessors: Predecessors,
     client: ReplicaClient,
     epoch: Epoch,
     tail: ChainTail,
     /// That of the newest head in `tail`.
-    revision: u64,
+    revision: Revision,
     /// The last requests.
     questions: Vec<Question>,
     /// When the ledger last gave its word, or this node began to ask: at its start, or after a long pause.
@@ -44,10 +48,11 @@ pub struct LedgerCheck {
 }
 
 impl LedgerCheck {
-    pub fn new(id: NodeId, topology: &Topology) -> Self {
+    pub fn new(id: NodeId, topology: &Topology, store: VenueStore) -> Self {
         let (name, client) = (topology.generation_name, ReplicaClient::new(id, Role::Ledger, topology));
         let (epoch, tail, revision, questions, awaited_since, last_turn) = Default::default();
-        Self { name, client, epoch, tail, revision, questions, awaited_since, last_turn }
+        let predecessors = Predecessors::new(store);
+        Self { name, predecessors, client, epoch, tail, revision, questions, awaited_since, last_turn }
     }
 
     pub fn reconfigure(&mut self, topology: &Topology) {
@@ -64,6 +69,7 @@ impl LedgerCheck {
         if self.last_turn.replace(now).is_none_or(|last| now >= last + LEASE_LEDGER_TIMEOUT) {
             self.awaited_since = now;
         }
+        self.predecessors.advance(io.now());
         if self.client.is_due(io.now()) {
             let request = self.tail.next_request().unwrap_or(Request::Head);
             let id = self.client.send(io, |id| LeaseMessage::ReadLedger { id, request });
@@ -77,23 +83,32 @@ impl LedgerCheck {
         let &Question { asked_at, revision, .. } =
             self.questions.iter().find(|question| question.id == id)?;
         self.epoch.admits(Epoch::of(response.head.term)).then_some(())?;
-        if response.head.revision < revision {
+        if response.head.revision() < revision || response.head.slot < revision.slot {
             // What is known would hide the heads and notes that come in the place of the lost ones. So would a late answer.
             tracing::warn!("the base ledger has lost its end: reading it afresh");
             (self.tail, self.revision, self.questions) = Default::default();
         }
-        self.revision = self.revision.max(response.head.revision);
+        self.revision = self.revision.max(response.head.revision());
         self.client.measure(id, io.now());
         let unread = self.tail.next_request();
         self.tail.receive(response);
         self.client.on_response(id, self.tail.next_request().is_some_and(|next| Some(next) != unread));
         let standing = self.tail.standing()?;
+        let are_ours = [standing.tip, standing.finalized].map(|state| state.generation == self.name);
+        let word = match (are_ours, self.predecessors.contains(standing.tip.generation)) {
+            ([true, _], _) => Some(LedgerWord::Ours { asked_at }),
+            ([false, true], _) => Some(LedgerWord::SuccessionPending),
+            (_, Some(false)) => Some(LedgerWord::Superseded),
+            // A name that may be a successor's brings no lease, and keeps the store from bringing one.
+            (_, None) => None,
+            // Such ledgers know nothing of this generation, so they count as silent.
+            (_, Some(true)) => {
+                log_limited!(error, "the base ledger lacks the last recovery: going by the store's word");
+                return None;
+            }
+        };
         self.awaited_since = io.uptime();
-        Some(match [standing.tip, standing.finalized].map(|state| state.generation == self.name) {
-            [true, _] => LedgerWord::Ours { asked_at },
-            [false, true] => LedgerWord::SuccessionPending,
-            [false, false] => LedgerWord::Superseded,
-        })
+        word
     }
 }
 
@@ -145,7 +160,8 @@ mod tests {
 
     fn check() -> LedgerCheck {
         let [id, ledger] = [Role::Sequencer, Role::Ledger].map(|role| NodeId { role, index: 0 });
-        LedgerCheck::new(id, &Topology { nodes: [ledger].into(), ..Topology::default() })
+        let topology = Topology { nodes: [ledger].into(), ..Topology::default() };
+        LedgerCheck::new(id, &topology, VenueStore::simulated(&Default::default()))
     }
 
     fn take_over(chain: &mut Chain) {
@@ -174,6 +190,36 @@ mod tests {
         take_over(&mut survivor);
         assert!(matches!(line.next_word(&mut check, &mut survivor), Some(LedgerWord::SuccessionPending)));
         assert!(check.receive(late_id, &late, &line).is_none());
+    }
+
+    #[test]
+    fn a_ledger_that_names_an_earlier_generation_is_silent_and_only_another_name_is_a_successors() {
+        let [id, ledger] = [Role::Sequencer, Role::Ledger].map(|role| NodeId { role, index: 0 });
+        let (blank, mut taken) = (Chain::default(), Chain::default());
+        take_over(&mut taken);
+        (0..5).for_each(|_| taken.tick());
+        // The ledger names nobody or [7; 16]. The store knows the first generation by one name or another, or is away.
+        for (chain, first, is_store_away, is_silent, is_superseded) in [
+            (&blank, 7, true, true, false),
+            (&taken, 7, false, true, false),
+            (&taken, 8, false, false, true),
+            (&taken, 8, true, false, false),
+        ] {
+            let memory = keelhaul_store::MemoryStore::default();
+            let stores = [(1, first), (2, 9)]
+                .map(|(number, name)| VenueStore::simulated(&memory).of_generation(number).named([name; 16]));
+            stores.iter().for_each(|store| store.take_over().unwrap());
+            if is_store_away {
+                memory.set_condition(keelhaul_store::Condition::Away);
+            }
+            let generation_name = GenerationName([9; 16]);
+            let topology = Topology { nodes: [ledger].into(), generation_name, ..Topology::default() };
+            let (mut check, mut line) = (LedgerCheck::new(id, &topology, stores[1].clone()), Line::default());
+            let words =
+                Vec::from_iter((0..20).filter_map(|_| line.next_word(&mut check, &mut chain.clone())));
+            assert!(words.iter().all(|word| matches!(word, LedgerWord::Superseded)));
+            assert_eq!((check.is_silent(), !words.is_empty()), (is_silent, is_superseded));
+        }
     }
 
     #[test]

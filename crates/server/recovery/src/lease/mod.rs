@@ -8,6 +8,7 @@
 //! checked as each message is sent, so it also holds for entries that were appended in time and committed late.
 
 mod ledger_check;
+mod predecessors;
 mod store_check;
 #[cfg(test)]
 mod tests;
@@ -128,7 +129,7 @@ impl Leaseholder<Sequencer> {
         let note =
             record::read(&mut *disk, DENIAL_FILE, 0).map(|note| !note.is_ok_and(|note| note[..] == [0]));
         let lease = Lease {
-            ledger: LedgerCheck::new(id, topology),
+            ledger: LedgerCheck::new(id, topology, store.clone()),
             own_end: Time::ZERO,
             end: Time::ZERO,
             store_end: Time::ZERO,

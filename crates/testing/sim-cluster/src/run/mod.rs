@@ -408,7 +408,7 @@ impl Run {
         }
         let summary = keelhaul_history_checker::check(&record, &log, &mut self.cluster)?;
         self.wait(|run| match run.cluster.call_and_wait(Call::Overview) {
-            Ok(Reply::Overview(overview)) if overview.stored == end => None,
+            Ok(Reply::Overview(overview)) if overview.stored == Some(end) => None,
             _ => Some(format!("the log ends at {end}, but not all of it is stored")),
         })?;
         history::check(&mut self.cluster, &log, &mut self.rng)?;

@@ -1,11 +1,13 @@
 //! The whole venue, while its logs go on in new epochs, or are kept from it by the archives' floors.
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeMap};
 
+use keelhaul_audit::LedgerSource;
 use keelhaul_protocol::{
     Message,
     archive::ArchiveMessage,
     epochs::{Claim, Epoch, EpochMessage},
+    ledger::{self, Append, Head},
 };
 use keelhaul_replicated_log::operator;
 use keelhaul_sim_world::Delivery;
@@ -208,4 +210,79 @@ fn ledgers_go_on_below_the_floor_once_an_operator_accepts_the_loss() -> Result<(
         run.await_finality()?;
     }
     run.cluster.check_chain().map(drop)
+}
+
+fn ledgers_head(run: &mut Run) -> Head {
+    loop {
+        if let Ok(head) = run.cluster.head() {
+            return head;
+        }
+    }
+}
+
+/// Puts the ledgers back while the archives are paused, and lets them reach the floor's term and index again. By then they
+/// have more final entries and notes than were lost, but either the entries or the notes are others.
+fn outrun_the_floor(run: &mut Run, loses_entries: bool) -> Result<(), Violation> {
+    let ledgers = run.cluster.of(Role::Ledger);
+    let post = |run: &mut Run, body: &'static str| {
+        run.cluster.ask(ledger::Request::Post { body: body.into(), stamp: 0 }).unwrap();
+    };
+    let restart = |run: &mut Run, disks: Option<&BTreeMap<NodeId, keelhaul_disk::DiskImage>>| {
+        for id in &ledgers {
+            run.cluster.kill(*id);
+            disks.into_iter().for_each(|disks| run.cluster.drive(*id).disk.restore(&disks[id]));
+        }
+        ledgers.iter().for_each(|&id| run.cluster.start(id));
+        ledgers_head(run).term
+    };
+    run.pass(Duration::from_secs(3))?;
+    let old_disks = run.copy_disks();
+    restart(run, None);
+    if loses_entries {
+        run.await_service()?;
+        run.await_finality()?;
+    } else {
+        post(run, "lost");
+    }
+    run.pass(Duration::from_secs(2))?;
+    let lost = ledgers_head(run);
+
+    run.cluster.world.set_filter(|_, _, _| Delivery::Pass);
+    ARCHIVES.into_iter().for_each(|id| run.cluster.world.set_paused(id, true));
+    let mut term = 0;
+    while term != lost.term {
+        term = restart(run, (term == 0 || term > lost.term).then_some(&old_disks));
+    }
+    post(run, "another");
+    post(run, "and one more");
+    loop {
+        let head = ledgers_head(run);
+        if head.index > lost.index && head.finalized.height > lost.finalized.height {
+            assert_eq!(head.term, lost.term);
+            break;
+        }
+        run.cluster.ask(ledger::Request::Append(Append::after(head.tip(), "filler".into()))).unwrap();
+        run.cluster.world.run_for(Duration::from_millis(300));
+    }
+    ARCHIVES.into_iter().for_each(|id| run.cluster.world.set_paused(id, false));
+    Ok(())
+}
+
+#[test]
+fn ledgers_that_outran_the_floor_stop_until_the_loss_is_accepted_and_then_no_node_needs_a_restart()
+-> Result<(), Violation> {
+    for loses_entries in [true, false] {
+        let mut run = healthy_venue(2)?;
+        outrun_the_floor(&mut run, loses_entries)?;
+        run.expect_no_resume(Role::Ledger)?;
+        assert!(run.cluster.head().is_err());
+
+        for (id, order) in operator::resume_accepting_loss(&run.cluster.survey(Role::Ledger)).unwrap() {
+            run.cluster.tell_replica(id, Some(order));
+        }
+        run.heal()?;
+        let end = run.await_finality()?;
+        assert!(run.cluster.standing().unwrap().finalized.watermarks.published.seq >= end);
+    }
+    Ok(())
 }

@@ -1,5 +1,7 @@
 //! Trading while every archive waits for a refill, for longer than the resolvers have room for blocks.
 
+use std::ops::Range;
+
 use super::*;
 
 const BUFFER_BYTES: usize = 96 << 10;
@@ -173,6 +175,29 @@ fn a_gateway_that_starts_during_a_refill_serves_up_to_the_bound_on_unrooted_tran
 }
 
 #[test]
+fn the_backlogs_budget_holds_while_no_archive_is_up_and_the_gateways_restart() -> Result<(), Violation> {
+    const BUDGET_BYTES: u64 = 120 << 10;
+    let (mut run, age) = old_venue()?;
+    run.cluster.scenario.gateway.backlog_budget_bytes = BUDGET_BYTES;
+    run.is_trading = false;
+    // The resolvers' small buffers would stop trading first.
+    run.cluster.scenario.resolver.block_buffer_bytes_max = 256 << 20;
+    for id in run.cluster.of(Role::Resolver) {
+        run.cluster.kill(id);
+        run.cluster.start(id);
+        run.await_health()?;
+    }
+    run.stop_roles(|role| role == Role::Archive)?;
+    run.is_trading = true;
+    for seconds in [10, 50] {
+        restart_the_gateways(&mut run);
+        run.pass(Duration::from_secs(seconds))?;
+    }
+    let stop = run.highest("executed_seq");
+    finish_within_the_budget(run, age..stop)
+}
+
+#[test]
 fn the_backlogs_budget_holds_during_a_refill() -> Result<(), Violation> {
     const BUDGET_BYTES: u64 = 60 << 10;
     let backlog = |run: &Run| highest(run, Role::Archive, "backlog_bytes");
@@ -184,11 +209,20 @@ fn the_backlogs_budget_holds_during_a_refill() -> Result<(), Violation> {
     })?;
     let stop = trade_through_a_long_refill(&mut run)?;
     run.cluster.store.set_condition(Condition::Healthy);
+    finish_within_the_budget(run, age..stop)
+}
+
+/// Ends the faults, and checks that the transactions in that stretch come to about the budget.
+fn finish_within_the_budget(
+    mut run: Run,
+    Range { start: age, end: stop }: Range<u64>,
+) -> Result<(), Violation> {
+    let budget_bytes = run.cluster.scenario.gateway.backlog_budget_bytes;
     run.nemesis.release();
     run.heal()?;
     // Annexes are not estimated. They are a large part only of batches as small as these.
     let unpublished = run.cluster.export(Seq(stop))?.into_iter().take(stop as usize).skip(age as usize);
     let bytes = keelhaul_clearing::Packed::from_iter(unpublished.map(|it| it.0)).bytes().len() as u64;
-    assert!((BUDGET_BYTES * 3 / 4..BUDGET_BYTES * 5 / 4).contains(&bytes), "{bytes} bytes waited");
+    assert!((budget_bytes * 3 / 4..budget_bytes * 5 / 4).contains(&bytes), "{bytes} bytes waited");
     finish(run)
 }

@@ -1,10 +1,12 @@
 //! A thief who has a poster's file, and so may append to the base ledger and send all that a poster may.
 
 use keelhaul_audit::LedgerSource;
-use keelhaul_ledger_format::{BodyEncoder, Signed, SigningKey, compose};
+use keelhaul_ledger_format::{BodyEncoder, Signed, SigningKey, anchor, compose};
 use keelhaul_protocol::{
     Message,
-    ledger::{Append, LedgerMessage},
+    archive::Lookup,
+    epochs::{Answer, EpochMessage, Floor, Floors},
+    ledger::{self, Append, LedgerMessage},
     settlement::{Finding, ForkCheck, Header, SettlementProgress},
 };
 
@@ -44,7 +46,7 @@ fn lie_about_the_ledger(run: &mut Run, thief: NodeId) {
     let far = Seq(1 << 40);
     let (anchored, published, finalized, released) = (far, far, far, far);
     let settled = SettlementProgress {
-        revision: u64::MAX,
+        revision: Some(keelhaul_protocol::ledger::Revision { writes: u64::MAX, ..Default::default() }),
         anchored,
         certified: published,
         finalized,
@@ -99,4 +101,49 @@ fn an_entry_that_does_not_count_fails_a_run_that_had_no_thief() -> Result<(), Vi
         assert!(violation.contains("does not count"), "{violation}");
     }
     Ok(())
+}
+
+#[test]
+fn a_recovery_refuses_a_false_body_that_is_signed_after_its_check() -> Result<(), Violation> {
+    let mut run = seasoned_venue()?;
+    run.heal()?;
+    run.await_finality()?;
+    run.stop_roles(|role| role == Role::Poster)?;
+    run.await_service()?;
+    run.pass(6 * run.cluster.scenario.topology.slot)?;
+    let standing = run.cluster.standing().unwrap();
+    let marks = standing.tip.watermarks;
+    let lookup = Lookup::Headers { from: marks.anchored.next_batch(), limit: 1 };
+    let headers = run.cluster.call_and_wait(Call::Lookup(lookup))?.unwrap_lookup().unwrap_headers();
+    let mut payload = anchor(&marks, &headers[..1]);
+    payload.watermarks.published = payload.watermarks.anchored;
+
+    let outcome = run.with_sources(&[], |sources| {
+        let rehearsal = keelhaul_recovery::rehearse(sources);
+        rehearsal.ensure_way_is_clear(sources, true).unwrap();
+        let forgery = Signed::batches(standing.tip.generation, payload);
+        let append = forgery.sign(&sources.signing_key, standing.head.tip());
+        assert!(matches!(
+            sources.ledger.ask(Request::Append(append)).unwrap().reply,
+            ledger::Reply::Accepted(_)
+        ));
+        keelhaul_recovery::recover(sources, rehearsal).map(drop)
+    });
+    let refusal = format!("{:#}", outcome.unwrap_err());
+    assert!(refusal.contains("lacks the bodies that it claims"), "{refusal}");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the thief has stopped the base ledger")]
+fn known_issue_the_base_ledger_goes_on_beside_a_stolen_archive() {
+    let mut run = seasoned_venue().unwrap();
+    run.heal().unwrap();
+    let floors = Floors { newest: Floor { term: 1, index: 1 << 40 }, ..Floors::default() };
+    for id in run.cluster.of(Role::Ledger) {
+        let answer = Answer { floors: Floors { succession: floors.newest, ..floors }, ..Answer::default() };
+        run.cluster.world.send(archive(0), id, EpochMessage::Answer(answer).into());
+    }
+    run.cluster.world.run_for(Duration::from_secs(2));
+    assert!(run.cluster.head().is_ok(), "the thief has stopped the base ledger");
 }

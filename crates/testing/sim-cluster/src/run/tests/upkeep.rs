@@ -251,7 +251,7 @@ fn a_venue_trades_and_settles_without_any_one_archive_whose_disk_is_exhausted() 
         run.await_service()?;
         let end = run.await_finality()?;
         run.wait(|run| match run.cluster.call_and_wait(Call::Overview) {
-            Ok(Reply::Overview(overview)) if overview.stored == end => None,
+            Ok(Reply::Overview(overview)) if overview.stored == Some(end) => None,
             _ => Some(format!("not all is stored without {id}")),
         })?;
         run.cluster.drive(id).disk.remove("another program's").unwrap();
