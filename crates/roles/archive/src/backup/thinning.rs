@@ -59,12 +59,14 @@ mod tests {
         Snapshot::put(store, (position, batch), [Ok(image)].into_iter(), [Ok("page".into())].into_iter())
     }
 
+    type Action = Box<dyn FnOnce() + Send>;
+
     /// A store that does something once, just before one of its calls.
     #[derive(derive_more::Debug)]
     struct Interrupted {
         memory: MemoryStore,
         #[debug(skip)]
-        before_call: Mutex<(u32, Option<Box<dyn FnOnce() + Send>>)>,
+        before_call: Mutex<(u32, Option<Action>)>,
     }
 
     impl Interrupted {

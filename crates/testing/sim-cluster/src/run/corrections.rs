@@ -301,6 +301,8 @@ fn a_venue_that_false_roots_have_halted_is_corrected_onto_a_new_ledger() -> Resu
     let mut run = Run::trading(0)?;
     let anchored = run.cluster.standing().unwrap().tip.watermarks.anchored.batch;
     run.tamper(false_hashes(BatchNumber(anchored.0 + 8)))?;
+    // A later snapshot with a true root would let the recovery begin past the false ones, and only keep the halt.
+    run.stop_roles(|role| role == Role::Executor)?;
     let wrong = run.halt()?;
     run.stop_venue()?;
     let refusal = recover_onto_new_ledger(&mut run, false).unwrap_err();
