@@ -26,7 +26,9 @@ unit! {
     /// Names a broker.
     BrokerId(u16);
     /// A whole number of an asset's smallest unit, at most [`Amount::MAX`].
-    #[derive(derive_more::Add, derive_more::Sub)]
+    ///
+    /// Its `+` and `-` panic on an overflow in every build, so that no slip can leave a balance near 2^64. Add up what
+    /// nothing bounds in a wider type.
     Amount(u64);
     /// The submitter's own number for a reservation or an instruction, at most [`Amount::MAX`].
     Ref(u64);
@@ -73,15 +75,35 @@ impl Amount {
     pub const MAX: Self = Self(i64::MAX as u64);
 }
 
+impl std::ops::Add for Amount {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        Self(self.0.strict_add(other.0))
+    }
+}
+
+impl std::ops::Sub for Amount {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.strict_sub(other.0))
+    }
+}
+
 impl std::ops::AddAssign for Amount {
+    #[inline]
     fn add_assign(&mut self, other: Self) {
-        self.0 += other.0;
+        *self = *self + other;
     }
 }
 
 impl std::ops::SubAssign for Amount {
+    #[inline]
     fn sub_assign(&mut self, other: Self) {
-        self.0 -= other.0;
+        *self = *self - other;
     }
 }
 

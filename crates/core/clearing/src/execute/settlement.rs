@@ -45,7 +45,8 @@ pub(super) fn settle(
         if has_event {
             entitlements::keep(view, asset, Lifecycle::of(view, asset).event, account, before);
         }
-        view.write(Write::Balance { account, asset, amount: Amount((i128::from(before.0) + net) as u64) });
+        let after = u64::try_from(i128::from(before.0) + net).expect("each net was checked");
+        view.write(Write::Balance { account, asset, amount: Amount(after) });
     }
     for (item, instruction) in items.iter().zip(&left) {
         instruction.store_unless(instruction.deal.quantity.0 == 0, view, item.id);

@@ -50,7 +50,7 @@ impl<'a> Disturbances<'a> {
     /// Says what waits. That may be a lie, as after a strike, so that the runners plan the wrong transactions.
     /// Returns how many transactions the step may be offered: a long one would soon ask for the true ones.
     pub fn before_step(&mut self, engine: &mut Engine, book: &mut Book, done: usize) -> usize {
-        let end = self.log.len().min(done + pick(&mut self.random, &[30, 200, 700, 700, 700]));
+        let end = self.log.len().min(done + pick(&mut self.random, &[30, 200, 700, 6000, 6000, 6000]));
         // The lie may begin in the middle of a batch.
         let (shift, true_count) = (if self.comes(1) { 1000 } else { 0 }, pick(&mut self.random, &[0, 0, 5]));
         let told = |place: usize| {

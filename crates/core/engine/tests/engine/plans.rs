@@ -146,3 +146,34 @@ fn no_plan_outlives_a_rare_change_that_comes_just_before_it() {
         }
     }
 }
+
+/// A visit between two steps puts their writes into two phases, and a reader could be let in between those.
+#[test]
+fn the_whole_of_a_split_book_has_every_write_however_far_behind_its_workers_are() {
+    let traffic = parse(&Vec::from_iter((1..=60).map(|it| transfer(1 + it % 3, 4, it % 7 + 1))).join("\n"));
+    for seed in 0..40 {
+        let mut serial = Serial::new();
+        serial.execute_all(&parse(SETUP));
+        let (mut book, mut waiting) = (Book::new(serial.state().clone()), Waiting::after(Seq(0)));
+        let mut engine = Engine::new(Workers::simulated(9.try_into().unwrap(), seed));
+        engine.batch_size = Some(2);
+        waiting.push(traffic.clone());
+        for (step, done) in (1..).zip((0..traffic.len()).step_by(2)) {
+            engine.expect(&mut book, &waiting, Seq(u64::MAX));
+            (0..seed).for_each(|_| engine.workers.scheduler().push(|| ()));
+            let mut next = done;
+            while next < done + 2 {
+                next += engine.step(&mut book, Seq(next as u64 + 1), &traffic[next..done + 2]).executed;
+            }
+            waiting.pass(Seq(next as u64), &mut Vec::new());
+            serial.execute_all(&traffic[done..next]);
+            if step % 3 == 0 {
+                assert!(book.whole().writes().eq(serial.state().writes()), "seed {seed}, after {next}");
+            } else {
+                book.visit(|_| ());
+            }
+        }
+        assert!(book.is_split());
+        book.whole_mut();
+    }
+}

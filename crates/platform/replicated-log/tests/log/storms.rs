@@ -135,8 +135,12 @@ fn nor_does_one_in_which_reads_fail() {
         }
         storm.run();
     };
-    let failed: Vec<_> =
-        seeds().step_by(7).filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).collect();
+    let once_failed = [1812, 2974];
+    let failed: Vec<_> = seeds()
+        .step_by(7)
+        .chain(once_failed)
+        .filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err())
+        .collect();
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
 }
 

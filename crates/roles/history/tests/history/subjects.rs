@@ -46,9 +46,9 @@ fn instructed(rng: &mut ChaCha8Rng) -> Book {
 #[test]
 fn pages_from_the_end_have_every_line_with_its_subject_and_instructions_have_every_step() {
     let (mut settled_count, mut step_count) = (0, 0);
-    for seed in 0..4 {
+    for seed in 0..7 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut rig = Rig::new(if seed < 2 { book(seed, 5_000, rng) } else { instructed(rng) }, 1);
+        let mut rig = Rig::new(if seed < 5 { book(seed, 5_000, rng) } else { instructed(rng) }, 1);
         let bundles = rig.book.bundles.clone();
         let entries = Vec::from_iter(bundles.iter().flat_map(ExecutedBundle::entries));
         while rig.executed < rig.book.end() {
@@ -91,7 +91,7 @@ fn pages_from_the_end_have_every_line_with_its_subject_and_instructions_have_eve
                 };
                 entry.transaction.items().iter().map(|item| item.id).chain(own).map(|id| (id, entry.seq))
             }));
-            for &(id, _) in steps.iter().step_by(150) {
+            for &(id, _) in steps.iter().step_by(if seed < 5 { 25 } else { 150 }) {
                 let query = StepsQuery { id, visible: vec![Seq(1)..=to], from: Seq(1), to, limit: 1_000 };
                 let found = rig.ask(0, &Lookup::Steps(query)).unwrap().unwrap_steps().seqs;
                 assert_eq!(
