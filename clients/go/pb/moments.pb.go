@@ -36,6 +36,8 @@ type PositionsRequest struct {
 	Marks bool `protobuf:"varint,5,opt,name=marks,proto3" json:"marks,omitempty"`
 	// Whether the positions are to come as `packed`.
 	Packed bool `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Whether the page is to have the `later_decimals`.
+	LaterDecimals bool `protobuf:"varint,7,opt,name=later_decimals,json=laterDecimals,proto3" json:"later_decimals,omitempty"`
 	// The generation in which the moment was learnt. If a recovery has not kept it, the answer is `recovered`.
 	Generation    *string `protobuf:"bytes,15,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -110,6 +112,13 @@ func (x *PositionsRequest) GetMarks() bool {
 func (x *PositionsRequest) GetPacked() bool {
 	if x != nil {
 		return x.Packed
+	}
+	return false
+}
+
+func (x *PositionsRequest) GetLaterDecimals() bool {
+	if x != nil {
+		return x.LaterDecimals
 	}
 	return false
 }
@@ -238,8 +247,10 @@ type PositionsReply struct {
 	// About how much of the book has been gone through, in basis points.
 	DoneBps uint32 `protobuf:"varint,6,opt,name=done_bps,json=doneBps,proto3" json:"done_bps,omitempty"`
 	// In place of `positions`, and much faster: each one's account, asset and amount as varints, back to back.
-	Packed        []byte `protobuf:"bytes,7,opt,name=packed,proto3" json:"packed,omitempty"`
-	PackedCount   uint32 `protobuf:"varint,8,opt,name=packed_count,json=packedCount,proto3" json:"packed_count,omitempty"`
+	Packed      []byte `protobuf:"bytes,7,opt,name=packed,proto3" json:"packed,omitempty"`
+	PackedCount uint32 `protobuf:"varint,8,opt,name=packed_count,json=packedCount,proto3" json:"packed_count,omitempty"`
+	// If they were asked for: all assets that have decimals now, and had none then.
+	LaterDecimals []uint32 `protobuf:"varint,9,rep,packed,name=later_decimals,json=laterDecimals,proto3" json:"later_decimals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +339,13 @@ func (x *PositionsReply) GetPackedCount() uint32 {
 		return x.PackedCount
 	}
 	return 0
+}
+
+func (x *PositionsReply) GetLaterDecimals() []uint32 {
+	if x != nil {
+		return x.LaterDecimals
+	}
+	return nil
 }
 
 type Position struct {
@@ -594,14 +612,15 @@ var File_moments_proto protoreflect.FileDescriptor
 
 const file_moments_proto_rawDesc = "" +
 	"\n" +
-	"\rmoments.proto\x12\vkeelhaul.v1\"\xfc\x01\n" +
+	"\rmoments.proto\x12\vkeelhaul.v1\"\xa3\x02\n" +
 	"\x10PositionsRequest\x12\x13\n" +
 	"\x02at\x18\x01 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x17\n" +
 	"\x04date\x18\x02 \x01(\tH\x01R\x04date\x88\x01\x01\x12\x19\n" +
 	"\x05after\x18\x03 \x01(\tH\x02R\x05after\x88\x01\x01\x12\x19\n" +
 	"\x05limit\x18\x04 \x01(\x04H\x03R\x05limit\x88\x01\x01\x12\x14\n" +
 	"\x05marks\x18\x05 \x01(\bR\x05marks\x12\x16\n" +
-	"\x06packed\x18\x06 \x01(\bR\x06packed\x12#\n" +
+	"\x06packed\x18\x06 \x01(\bR\x06packed\x12%\n" +
+	"\x0elater_decimals\x18\a \x01(\bR\rlaterDecimals\x12#\n" +
 	"\n" +
 	"generation\x18\x0f \x01(\tH\x04R\n" +
 	"generation\x88\x01\x01B\x05\n" +
@@ -625,7 +644,7 @@ const file_moments_proto_rawDesc = "" +
 	"\x05_dateB\b\n" +
 	"\x06_afterB\b\n" +
 	"\x06_limitB\r\n" +
-	"\v_generation\"\xea\x02\n" +
+	"\v_generation\"\x91\x03\n" +
 	"\x0ePositionsReply\x12\x12\n" +
 	"\x02at\x18\x01 \x01(\x04B\x020\x01R\x02at\x123\n" +
 	"\tpositions\x18\x02 \x03(\v2\x15.keelhaul.v1.PositionR\tpositions\x12\x17\n" +
@@ -635,7 +654,8 @@ const file_moments_proto_rawDesc = "" +
 	"\x05marks\x18\x05 \x03(\v2&.keelhaul.v1.PositionsReply.MarksEntryR\x05marks\x12\x19\n" +
 	"\bdone_bps\x18\x06 \x01(\rR\adoneBps\x12\x16\n" +
 	"\x06packed\x18\a \x01(\fR\x06packed\x12!\n" +
-	"\fpacked_count\x18\b \x01(\rR\vpackedCount\x1a8\n" +
+	"\fpacked_count\x18\b \x01(\rR\vpackedCount\x12%\n" +
+	"\x0elater_decimals\x18\t \x03(\rR\rlaterDecimals\x1a8\n" +
 	"\n" +
 	"MarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -50,7 +50,7 @@ const EXCEPTIONS: [(&str, &str); 10] = [
         r#"#[serde(serialize_with = "crate::json::decimal", skip_serializing_if = "crate::json::is_zero")]
            #[schema(value_type = String, required = false)]"#,
     ),
-    ("AssetRecord.cycles", r#"#[serde(skip_serializing_if = "Vec::is_empty")] #[schema(required = false)]"#),
+    ("AssetRecord.cycles PositionsReply.later_decimals", r#"#[serde(skip_serializing_if = "Vec::is_empty")] #[schema(required = false)]"#),
     ("QueryRequest.assets", "#[schema(required = false)]"),
     ("LogEntry.tx", r#"#[serde(serialize_with = "crate::json::raw")] #[schema(value_type = Transaction)]"#),
 ];

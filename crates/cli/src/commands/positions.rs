@@ -56,8 +56,15 @@ pub trait Page: Send {
 
 pub fn run(Args { list, marks }: Args) -> anyhow::Result<()> {
     let (at, date, generation) = (list.at, list.date(), list.generation.clone());
-    let request =
-        PositionsRequest { at, date, generation, marks, packed: true, limit: Some(u64::MAX), after: None };
+    let request = PositionsRequest {
+        at,
+        date,
+        generation,
+        marks,
+        packed: true,
+        limit: Some(u64::MAX),
+        ..Default::default()
+    };
     list.run(async |client| list.write("positions", position_columns(marks), client.positions(request)).await)
 }
 

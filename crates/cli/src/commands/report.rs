@@ -14,8 +14,11 @@ use std::{
 
 use anyhow::Context;
 use futures_util::TryStreamExt;
-use keelhaul_clearing::{BrokerId, Date};
-use keelhaul_client::{Client, Code, rpc::AccountsRequest};
+use keelhaul_clearing::{AssetId, BrokerId, Date};
+use keelhaul_client::{
+    Client, Code,
+    rpc::{AccountsRequest, PositionsRequest},
+};
 
 use crate::{
     amounts::Catalog,
@@ -59,10 +62,15 @@ pub fn run(Args { date, out, books, sheet, cluster }: Args) -> anyhow::Result<Ex
     cluster.run_patiently(async |client, status| {
         let at = close_of(&client, date).await?;
         let closed_on = business_day(&client, date, at).await?;
-        let names = sheet.names(Catalog::of_all(&client).await?)?;
+        let mut names = sheet.names(Catalog::of_all(&client).await?)?;
         let read =
             |path: &Path| read_books(open_input(path)?, &names).with_context(|| path.display().to_string());
         let books = books.as_deref().map(read).transpose()?;
+        // The books may use today's decimals, but the files must stay as they were at the close.
+        later_decimals(&client, at)
+            .await?
+            .into_iter()
+            .for_each(|it| names.assets.forget_decimals(AssetId(it)));
         fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
         let begin = |path, columns| Report::begin(path, Output::replace, columns);
         let mut position_file = begin(positions, Report::BALANCES)?;
@@ -107,6 +115,13 @@ pub fn run(Args { date, out, books, sheet, cluster }: Args) -> anyhow::Result<Ex
 async fn close_of(client: &Client, date: Date) -> anyhow::Result<u64> {
     let request = AccountsRequest { date: Some(date.to_string()), limit: Some(1), ..Default::default() };
     Ok(pin!(client.accounts(request)).try_next().await?.context("the gateway gave no page")?.at)
+}
+
+/// The assets that have got their decimals since a transaction.
+async fn later_decimals(client: &Client, at: u64) -> anyhow::Result<Vec<u32>> {
+    let request =
+        PositionsRequest { at: Some(at), limit: Some(1), later_decimals: true, ..Default::default() };
+    Ok(pin!(client.positions(request)).try_next().await?.context("the gateway gave no page")?.later_decimals)
 }
 
 /// The date itself, or for a holiday the business day before it. That is the first date with the same close.

@@ -114,6 +114,7 @@ fn fits_moment(query: &MomentQuery, found: &MomentResult) -> bool {
     match found {
         MomentResult::Day(_) => matches!(query, MomentQuery::Day { .. }),
         MomentResult::Instructions(_) => matches!(query, MomentQuery::Instructions(_)),
+        MomentResult::LaterDecimals(_) => matches!(query, MomentQuery::LaterDecimals { .. }),
         MomentResult::Accounts(accounts, _) => matches!(query, MomentQuery::Accounts(_)) && decodes(accounts),
         MomentResult::Positions(positions, marks, _) => {
             matches!(query, MomentQuery::Positions { .. }) && decodes(positions) && decodes(marks)

@@ -110,6 +110,11 @@ impl Catalog {
         }
     }
 
+    /// Takes an asset as it was before its `set_decimals`.
+    pub fn forget_decimals(&mut self, asset: AssetId) {
+        self.assets.entry(asset).and_modify(|(terms, _)| terms.decimals = None);
+    }
+
     /// Learns what these have listed.
     pub fn learn_executed<'a>(&mut self, executed: impl Iterator<Item = (&'a Transaction, Outcome)>) {
         for (transaction, _) in executed.filter(|(_, outcome)| outcome.status == Status::Ok) {

@@ -107,12 +107,20 @@ async fn the_venue_sees_its_own_reference_whichever_half_it_gave() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a past report has changed")]
-async fn known_issue_a_past_report_stays_the_same_when_an_asset_gets_its_decimals() {
+async fn a_past_report_stays_the_same_when_an_asset_gets_its_decimals() {
     let venue = with_a_fail().await;
     venue.broker(0, 0).settles(json!([{"op": "set_date", "date": "2027-01-05"}])).await;
-    let positions = || (venue.report("2027-01-04"), venue.text("day/positions.csv"));
-    let before = positions();
-    venue.broker(0, 0).settles(json!([{"op": "set_decimals", "asset": 1, "decimals": 2}])).await;
-    assert_eq!(positions(), before, "a past report has changed");
+    let files = |date| {
+        assert_eq!(venue.report(date), 0);
+        ["positions", "settled", "payments", "fails"].map(|it| venue.text(&format!("day/{it}.csv")))
+    };
+    let before = files("2027-01-04");
+    let txs =
+        json!([{"op": "set_decimals", "asset": 1, "decimals": 2}, {"op": "close_day", "date": "2027-01-05"}]);
+    venue.broker(0, 0).settles(txs).await;
+    assert_eq!(files("2027-01-04"), before);
+    venue.await_records("2027-01-05").await;
+    assert_eq!(files("2027-01-04"), before);
+    let has_whole_euros = |text: &str| text.lines().any(|it| it.contains(",EUR,") && !it.ends_with("units"));
+    assert!(!has_whole_euros(&before[0]) && has_whole_euros(&files("2027-01-05")[0]));
 }

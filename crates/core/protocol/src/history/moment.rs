@@ -79,13 +79,15 @@ pub enum MomentQuery {
     Positions { page: PageQuery, asset: Option<AssetId>, with_marks: bool },
     /// The instructions that were open at a day's close. Here `from` counts rows.
     Instructions(PageQuery),
+    /// The assets that a `set_decimals` gave their decimals `after` one transaction, up to another.
+    LaterDecimals { after: Seq, through: Seq },
 }
 
 impl MomentQuery {
     /// The last transaction that the answer depends on.
     pub fn reach(&self) -> Seq {
         match *self {
-            Self::Day { through, .. } => through,
+            Self::Day { through, .. } | Self::LaterDecimals { through, .. } => through,
             Self::Accounts(page) | Self::Instructions(page) | Self::Positions { page, .. } => page.at,
         }
     }
@@ -109,6 +111,7 @@ pub enum MomentResult {
     Positions(Packed<(AccountId, AssetId, Amount)>, Packed<(AssetId, Price)>, Option<NextPage>),
     /// There is no page if the store has no record of that close.
     Instructions(Option<InstructionPage>),
+    LaterDecimals(Vec<AssetId>),
 }
 
 /// An instruction that was open at a close, as one reader sees it.

@@ -1,4 +1,5 @@
 //! The table of marks: each price that a bond or a fund was given, in order of asset and then of sequence.
+//! It ends with a row for each `set_decimals`.
 
 use keelhaul_clearing::{BrokerId, Operation, Seq, Status, Transaction};
 use keelhaul_protocol::history::Entry;
@@ -7,6 +8,9 @@ use super::sorted::Table;
 use crate::parquet_file::{Column, Kind};
 
 pub(crate) type Row = [i64; 3];
+
+/// The first column of a `set_decimals`, which is above every asset. Its last has the asset.
+pub(crate) const DECIMALS: i64 = 1 << 32;
 
 #[derive(Default)]
 pub(crate) struct Marks;
@@ -25,11 +29,12 @@ pub(crate) fn row_of(entry: &Entry) -> Option<Row> {
     set_by(&entry.transaction, entry.seq).filter(|_| entry.outcome.status == Status::Ok)
 }
 
-/// The mark that a transaction sets if it is `ok`. An agent's `strike` sets none.
+/// The row that a transaction has if it is `ok`. An agent's `strike` sets none.
 #[inline]
 pub(crate) fn set_by(transaction: &Transaction, seq: Seq) -> Option<Row> {
     let (asset, price) = match transaction.operation {
         _ if transaction.by != BrokerId::VENUE => return None,
+        Operation::SetDecimals { asset, .. } => return Some([DECIMALS, seq.0.cast_signed(), asset.0.into()]),
         Operation::SetPrice { asset, price } | Operation::Strike { asset, price, .. } => (asset, price),
         ref other => other.listing().and_then(|(asset, listing)| Some((asset, listing.security?.price)))?,
     };

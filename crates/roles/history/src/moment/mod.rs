@@ -5,6 +5,7 @@
 
 mod accounts;
 mod day;
+mod decimals;
 mod marks;
 mod positions;
 mod selection;
@@ -27,6 +28,9 @@ pub(crate) fn answer(view: &HistoryView, query: MomentQuery) -> io::Result<Momen
     Ok(match query {
         MomentQuery::Day { date, through } => MomentResult::Day(day::find(view, date, through)),
         MomentQuery::Instructions(page) => MomentResult::Instructions(crate::closes::page(view, page)?),
+        MomentQuery::LaterDecimals { after, through } => {
+            MomentResult::LaterDecimals(decimals::later(view, after, through)?)
+        }
         MomentQuery::Accounts(page) => {
             let carriers = view.carriers(page.at);
             let (accounts, from) = accounts::page(view, &carriers, page)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use keelhaul_clearing::{AccountId, AssetId, BrokerId, Date, Seq, Transaction, View, json};
+use keelhaul_clearing::{AccountId, AssetId, BrokerId, Date, Operation, Seq, Transaction, View, json};
 use keelhaul_protocol::{
     Formats,
     archive::Lookup,
@@ -115,6 +115,16 @@ fn read_as_it_grows(transactions: Vec<Transaction>, switch: u64, rng: &mut ChaCh
         earlier.execute_all(&rig.book.transactions[..past as usize]);
         check(&mut rig, now, present.state(), rng);
         check(&mut rig, Seq(past), earlier.state(), rng);
+        let got_decimals = |it: &Transaction| match it.operation {
+            Operation::SetDecimals { asset, .. } => Some(asset),
+            _ => None,
+        };
+        let since = rig.book.transactions[past as usize..now.0 as usize].iter().filter_map(got_decimals);
+        let due = Vec::from_iter(
+            since.filter(|&it| earlier.state().asset(it).is_none_or(|it| it.decimals.is_none())),
+        );
+        let query = MomentQuery::LaterDecimals { after: Seq(past), through: now };
+        assert_eq!(ask(&mut rig, query).unwrap_later_decimals(), due, "{query:?}");
 
         for later in 0..3 {
             let date = Date(rig.book.dates.choose(rng).unwrap().0 + later);
@@ -143,6 +153,23 @@ fn positions_and_marks_follow_every_operation_of_both_levels() {
     read_as_it_grows(conflict::random(0, 2_000), 0, rng);
     read_as_it_grows(conflict::level_2(1, 4_000), 0, rng);
     read_as_it_grows(conflict::level_2(2, 3_000), 2_000, rng);
+}
+
+#[test]
+fn the_assets_that_got_their_decimals_since_any_moment_are_found_as_runs_merge() {
+    let mut all = vec![json!({"op": "set_feature_level", "level": 4})];
+    all.push(json!({"op": "open_accounts", "first": 1, "broker": 1}));
+    all.push(json!({"op": "list_asset", "asset": 0, "symbol": "C", "kind": "cash"}));
+    for asset in 1..1_000 {
+        let symbol = format!("F{asset}");
+        all.push(json!({"op": "list_asset", "asset": asset, "symbol": symbol, "kind": "fund", "cash": 0, "issuer": 1, "price": 9}));
+        all.push(json!({"op": "set_price", "asset": asset, "price": 7}));
+        all.extend((asset % 3 > 0).then(|| json!({"op": "set_decimals", "asset": asset, "decimals": 2})));
+    }
+    let parse =
+        |it: &serde_json::Value| json::parse(it.to_string().as_bytes(), Some(BrokerId::VENUE)).unwrap();
+    let rig = read_as_it_grows(all.iter().map(parse).collect(), 0, &mut ChaCha8Rng::seed_from_u64(0));
+    assert!(!rig.store.list("index/marks").unwrap().is_empty());
 }
 
 /// The same as the historian should find, by looking at every transaction.

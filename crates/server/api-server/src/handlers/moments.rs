@@ -162,6 +162,11 @@ impl Reading {
         (text, next.map_or(WHOLE_BPS, |next| next.done_bps.into()))
     }
 
+    async fn later_decimals(&self) -> Result<Vec<u32>, Failure> {
+        let query = MomentQuery::LaterDecimals { after: self.cursor.at, through: self.end };
+        Ok(self.ask(query).await?.unwrap_later_decimals().into_iter().map(|it| it.0).collect())
+    }
+
     /// Whether the reader is an asset's agent now, and carried its issuer at the moment too.
     async fn is_agent(&self, asset: AssetId) -> Result<bool, Failure> {
         let (service, at) = (&self.service, self.cursor.at);
@@ -191,13 +196,14 @@ pub async fn positions(
 
 pub async fn holders(caller: &Caller, request: rpc::HoldersRequest) -> Result<rpc::PositionsReply, Failure> {
     let rpc::HoldersRequest { asset, at, date, after, limit, marks, packed, generation } = request;
-    let request = rpc::PositionsRequest { at, date, after, limit, marks, packed, generation };
+    let request =
+        rpc::PositionsRequest { at, date, after, limit, marks, packed, generation, later_decimals: false };
     balances(caller, request, Some(AssetId(asset))).await
 }
 
 async fn balances(
     caller: &Caller,
-    rpc::PositionsRequest { at, date, after, limit, marks, packed, generation }: rpc::PositionsRequest,
+    rpc::PositionsRequest { at, date, after, limit, marks, packed, generation, later_decimals }: rpc::PositionsRequest,
     asset: Option<AssetId>,
 ) -> Result<rpc::PositionsReply, Failure> {
     let (is_first, limit_max) = (after.is_none(), if packed { PAGE_ITEMS_MAX } else { LIMIT_MAX });
@@ -209,10 +215,18 @@ async fn balances(
     let query = MomentQuery::Positions { page: reading.page(is_agent)?, asset, with_marks: marks };
     let (positions, marks, next) = reading.ask(query).await?.unwrap_positions();
     let ((next, done_bps), Cursor { at, all_brokers, .. }) = (reading.next(next), reading.cursor);
+    let later_decimals = if later_decimals { reading.later_decimals().await? } else { Vec::new() };
     build(caller, if packed { marks.len() } else { positions.len() }, move || {
         let marks = marks.iter().map(|(asset, price)| (asset.0, price.0)).collect();
-        let reply =
-            rpc::PositionsReply { at: at.0, next, all_brokers, marks, done_bps, ..Default::default() };
+        let reply = rpc::PositionsReply {
+            at: at.0,
+            next,
+            all_brokers,
+            marks,
+            done_bps,
+            later_decimals,
+            ..Default::default()
+        };
         if packed {
             let (packed, packed_count) = (positions.bytes().clone(), positions.len() as u32);
             return Ok(rpc::PositionsReply { packed, packed_count, ..reply });

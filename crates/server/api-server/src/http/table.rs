@@ -164,10 +164,13 @@ table! {
         limit: Option<u64>,
         /// Whether the page is to have the marks that its assets had then.
         marks: Option<bool>,
+        /// Whether the page is to list the assets that have decimals now, and had none then.
+        later_decimals: Option<bool>,
         /// The generation in which the moment was learnt. If a recovery has not kept it, the answer is `recovered`.
         generation: Option<String>
     ) => moments::positions(PositionsRequest {
-        at, date, after, limit, marks: marks.unwrap_or(false), packed: false, generation
+        at, date, after, limit, marks: marks.unwrap_or(false), packed: false, generation,
+        later_decimals: later_decimals.unwrap_or(false)
     }) -> PositionsReply;
 
     /// An asset's holders at one moment: all for the venue and the asset's agent, and its own for any other broker.
