@@ -112,16 +112,17 @@ impl Queue {
         let Ok(nets) = &trial.result else { return false };
         let debits = || nets.iter().filter(|&&(_, net)| net < 0);
         let funded = debits().flat_map(|&(cell, _)| self.funded_debtors_before(cell, seed, WOKEN_MAX, facts));
-        let funded = Vec::from_iter(funded.take(WOKEN_MAX));
+        let rooms = if trial.changed_for_rules().next().is_some() { &trial.calls[..] } else { &[] };
+        let in_rooms =
+            rooms.iter().flat_map(|&asset| self.funded_in_asset_before(asset, seed, WOKEN_MAX, facts));
+        let funded = Vec::from_iter(funded.chain(in_rooms).take(WOKEN_MAX));
         let is_scarce = |&&(cell, net): &&(Cell, i64)| {
             let demands = [&self.postponed, &self.denied, &self.sent_in_part]
                 .map(|it| it.of_others(Stake::Funds(cell), seed));
             facts.available(cell) + i128::from(net) < demands.iter().sum()
         };
         let mut scarce = Vec::from_iter(debits().filter(is_scarce).map(|it| Stake::Funds(it.0)));
-        if trial.changed_for_rules().next().is_some() {
-            scarce.extend(trial.calls.iter().map(|&asset| Stake::Room(asset)));
-        }
+        scarce.extend(rooms.iter().map(|&asset| Stake::Room(asset)));
         scarce.sort_unstable();
         scarce.dedup();
 

@@ -137,6 +137,9 @@ pub(super) struct Queue {
     debtors: BTreeMap<(Cell, Age), Need>,
     pub suppliers: BTreeSet<(Cell, Age)>,
     watchers: BTreeSet<(Fact, bool, Age)>,
+    /// The debtors by their sellers and by their assets. Under a rule they compete for more than their nets show.
+    sales: BTreeSet<(AccountId, Age)>,
+    in_asset: BTreeSet<(AssetId, Age)>,
     /// The debtors that lack a balance, by how much of it they wait for.
     thresholds: BTreeSet<(Cell, u64, Age)>,
     /// The balances with debtors that have grown, and the facts with watchers that have changed.
@@ -278,12 +281,20 @@ impl Queue {
             self.thresholds.extend(least.map(|least| (cell, least, age)));
             self.debtors.insert((cell, age), Need { whole, least: least.unwrap_or(u64::MAX) });
         }
+        if !parked.nets.is_empty() {
+            let entry = &self.entries[&age];
+            self.sales.insert((entry.id.seller, age));
+            self.in_asset.insert((entry.instruction().deal.asset, age));
+        }
         self.watchers.extend(parked.causes.iter().map(|&fact| (fact, parked.is_patient, age)));
         self.parked.insert(age, parked);
     }
 
     pub fn unpark(&mut self, age: Age) {
         let Some(Parked { nets, causes, is_patient, .. }) = self.parked.remove(&age) else { return };
+        let entry = &self.entries[&age];
+        self.sales.remove(&(entry.id.seller, age));
+        self.in_asset.remove(&(entry.instruction().deal.asset, age));
         for (cell, net) in nets {
             let was_there = if net > 0 {
                 self.suppliers.remove(&(cell, age))
@@ -319,14 +330,36 @@ impl Queue {
         let both = older.zip(funded).flat_map(move |((&(_, older), need), &(.., funded))| {
             [(need.least <= available).then_some(older), (funded < age).then_some(funded)]
         });
-        // Another of their balances may have been offered to a still older one, which has yet to pass it on.
-        let is_funded_elsewhere = move |&older: &Age| {
-            self.parked[&older].nets.iter().any(|&(cell, net)| {
-                net < 0 && i128::from(self.debtors[&(cell, older)].least) <= facts.available(cell)
+        let oldest = self.debtors_of(cell).take(few).take_while(move |&it| it < age);
+        // A charge can be more than the price of a part, though that of the whole covers it.
+        let may_charge = move |older: &Age| {
+            let record = facts.asset(self.entries[older].instruction().deal.asset);
+            record.is_some_and(|it| {
+                it.rule != RuleId::NONE && it.listing.security.is_some_and(|it| it.cash == cell.1)
             })
         };
-        let oldest = self.debtors_of(cell).take(few).take_while(move |&it| it < age);
-        both.flatten().chain(oldest.filter(is_funded_elsewhere))
+        let sales = self.sales.range((cell.0, Age::MIN)..(cell.0, age)).take(few).map(|it| it.1);
+        both.flatten()
+            .chain(oldest.chain(sales.filter(may_charge)).filter(move |&it| self.is_funded(it, facts)))
+    }
+
+    /// Those of the few oldest debtors in an asset that a balance has become enough for.
+    pub fn funded_in_asset_before(
+        &self,
+        asset: AssetId,
+        age: Age,
+        few: usize,
+        facts: &Facts,
+    ) -> impl Iterator<Item = Age> {
+        let oldest = self.in_asset.range((asset, Age::MIN)..(asset, age)).take(few).map(|it| it.1);
+        oldest.filter(move |&it| self.is_funded(it, facts))
+    }
+
+    /// It is still parked if that balance was offered to an older one, which has yet to pass it on.
+    fn is_funded(&self, age: Age, facts: &Facts) -> bool {
+        self.parked[&age].nets.iter().any(|&(cell, net)| {
+            net < 0 && i128::from(self.debtors[&(cell, age)].least) <= facts.available(cell)
+        })
     }
 
     pub fn debtors_of(&self, cell: Cell) -> impl DoubleEndedIterator<Item = Age> {
@@ -466,6 +499,8 @@ impl Queue {
         let is_untried = |age| self.postponed.contains(age) || self.sent_in_part.contains(age);
         assert!(self.behind.iter().all(|&(older, younger)| older < younger && is_untried(older)));
         let nets: usize = self.parked.values().map(|parked| parked.nets.len()).sum();
+        let debtor_count = self.parked.values().filter(|it| !it.nets.is_empty()).count();
+        assert_eq!([self.sales.len(), self.in_asset.len()], [debtor_count; 2]);
         assert_eq!(nets, self.debtors.len() + self.suppliers.len());
     }
 }

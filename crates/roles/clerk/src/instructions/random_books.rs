@@ -352,13 +352,12 @@ fn known_issue_a_part_settles_though_rounded_claims_leave_only_one_that_its_rule
 fn an_instruction_keeps_its_room_under_a_rule_that_reads_a_third_account() {
     judge_random_books([786].into_iter(), Book::new, |_, _| {}, |_, _| {});
     let of_monthly_bonds = |step| Book::of_bonds_paying(12, step);
-    judge_random_books([8_872].into_iter(), of_monthly_bonds, |_, _| {}, move_the_date_or_track);
+    judge_random_books([8_872, 16_624].into_iter(), of_monthly_bonds, |_, _| {}, move_the_date_or_track);
     judge_random_books([955].into_iter(), Book::of_bonds, |_, _| {}, move_the_date_or_track);
 }
 
 #[test]
-#[should_panic(expected = "were overtaken")]
-fn known_issue_a_part_of_a_sale_keeps_the_cash_for_its_flat_charge() {
+fn a_part_of_a_sale_keeps_the_cash_for_its_flat_charge() {
     judge_random_books([10_646].into_iter(), Book::new, |_, _| {}, |_, _| {});
 }
 
