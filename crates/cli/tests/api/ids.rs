@@ -319,16 +319,29 @@ async fn an_applied_id_with_no_transactions_is_a_conflict() {
 }
 
 #[tokio::test]
-async fn an_old_id_beyond_the_feature_level_never_reaches_the_log_and_no_activation_lets_it_in() {
+async fn an_old_id_beyond_the_feature_level_expires_adds_nothing_and_no_activation_lets_it_in() {
     let venue = Venue::funded().await;
     let (broker, old) = (venue.broker(1, 0), id_at(-120));
     let txs = json!([{"op": "order", "account": 10, "asset": 1, "units": 7}]);
     assert_refused(broker.submit_with_id(&id_at(0), txs.clone()).await, 400, "malformed");
-    assert_refused(broker.submit_with_id(&old, txs.clone()).await, 400, "malformed");
+    assert_refused(broker.submit_with_id(&old, txs.clone()).await, 410, "expired");
     let activation = json!([{"op": "set_feature_level", "level": 2}]);
     let answer = venue.broker(0, 0).submit_with_id(&id_at(0), activation).await.unwrap();
     assert_eq!(answer["results"][0]["seq"], "5", "nothing was sequenced in its place");
     assert_refused(broker.submit_with_id(&old, txs).await, 410, "expired");
+}
+
+#[tokio::test]
+async fn an_old_id_expires_though_the_gateway_itself_refuses_its_request() {
+    let venue = Venue::funded().await.at_level(2).await;
+    let ranges = json!(vec![json!({"op": "fill_orders", "asset": 1, "first": 0, "count": 1_000}); 33]);
+    let unknown_level = json!([{"op": "set_feature_level", "level": 99}]);
+    // To close one id may close earlier ones, so each is younger than the last.
+    for (age, txs, status, code) in [(200, ranges, 413, "too_large"), (100, unknown_level, 403, "forbidden")]
+    {
+        assert_refused(venue.broker(0, 0).submit_with_id(&id_at(0), txs.clone()).await, status, code);
+        assert_refused(venue.broker(0, 0).submit_with_id(&id_at(-age), txs).await, 410, "expired");
+    }
 }
 
 #[tokio::test]

@@ -139,6 +139,31 @@ async fn every_gateway_refuses_a_set_date_that_is_not_first_but_a_repeat_gets_it
 }
 
 #[tokio::test]
+async fn no_piece_of_a_request_with_a_late_set_date_is_taken_and_no_late_copy_once_its_refusal_is_final() {
+    let venue = Venue::funded().await.at_level(4).await;
+    let post = async |request: Value| venue.broker(0, 1).post("/v1/transactions", request).await;
+    let balance = async || venue.broker(0, 0).balance(10).await.as_str().unwrap().parse::<u64>().unwrap();
+    let before = balance().await;
+    let (payment, date) = (issue(1, 10, 1), set_date("2028-01-15"));
+    let ranges = vec![json!({"op": "fill_orders", "asset": 1, "first": 0, "count": 1_000}); 33];
+    let large = [vec![payment.clone()], ranges, vec![date.clone()]].concat();
+    let id = || keelhaul_client::new_id().to_string();
+    for request in [json!({"id": id(), "txs": large}), json!({"id": id(), "txs": large, "take": 33})] {
+        assert_refused(post(request).await, 400, "malformed");
+    }
+    assert_refused(post(json!({"id": crate::ids::id_at(-120), "txs": large})).await, 410, "expired");
+
+    let on_stream = |first: u64, txs: Value| json!({"stream": "desk", "first": first, "txs": txs});
+    for txs in [json!(large), json!([payment, date])] {
+        assert_eq!(assert_refused(post(on_stream(1, txs)).await, 400, "malformed")["final"], true);
+    }
+    post(on_stream(1, json!([payment]))).await.unwrap();
+    assert_eq!(assert_refused(post(on_stream(1, json!([payment, date]))).await, 413, "too_large")["fits"], 1);
+    assert_eq!(venue.broker(0, 0).get("/v1/streams/desk").await.unwrap()["next"], 2);
+    assert_eq!(balance().await, before + 1);
+}
+
+#[tokio::test]
 async fn a_date_is_refused_before_its_day_provisional_in_it_and_then_means_its_close_day_for_good() {
     let venue = Venue::on_a_friday().await;
     let broker = venue.broker(1, 1);

@@ -34,6 +34,11 @@ impl Submitter {
     /// Each transaction that it decodes is given to `keep`.
     pub fn of(request: &Request, keep: impl FnMut(Transaction)) -> Self {
         match request {
+            Request::Submit { reference: Some(Reference::Id(broker, _)), transactions, .. }
+                if transactions.is_empty() && transactions.bytes().is_empty() =>
+            {
+                Self::Broker(*broker)
+            }
             Request::Submit { reference, transactions, .. } => {
                 Self::of_transactions(reference.as_ref().map(Reference::broker), transactions, keep)
             }

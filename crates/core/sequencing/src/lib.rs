@@ -204,6 +204,13 @@ impl Registry {
 
     fn admit_request(&mut self, request: &Request, now: Now, ended: &mut Vec<Sealed>) -> Disposition {
         match request {
+            // Without transactions it only closes its id, if that is too old. It takes none, whatever the clocks do.
+            Request::Submit {
+                reference: Some(reference @ Reference::Id(broker, id)), transactions, ..
+            } if transactions.is_empty() => {
+                _ = self.judge_id(*broker, *id, now);
+                self.precedent(reference).map_or(Disposition::IdAhead, Disposition::Repeat)
+            }
             Request::Submit { reference, transactions, recall, .. } => {
                 let (first, count) = (Seq(self.position.seq.0 + 1), transactions.len() as u32);
                 match self.take_reference(reference.as_ref(), *recall, first, transactions, now) {

@@ -4,10 +4,10 @@ use keelhaul_clearing::{
     AccountId, Amount, AssetId, BrokerId, Date, FeatureLevel, Movement, Notes, Operation, Packed, Transaction,
 };
 use keelhaul_protocol::{
-    NodeId, Role, Timestamp,
+    NodeId, RequestId, Role, Timestamp,
     keys::{Access, KeyGrant, KeyProof},
     log::{Bundle, Channel, Command, KeyChange, LogIndex, Reference, Request, StreamId},
-    results::Disposition,
+    results::{Disposition, Precedent},
 };
 use keelhaul_sequencing::{Admission, Admitted, Authorizer, Bridge, Credentials, Examined, Registry};
 
@@ -241,4 +241,24 @@ fn from_level_4_on_a_set_date_must_be_first_even_if_its_own_request_or_bundle_ra
         misplaced(1, &[&[raise(), date()], late, &[date(), raise()], late]),
         [true, false, false, true]
     );
+}
+
+#[test]
+fn a_request_without_transactions_closes_its_own_brokers_id_if_that_is_too_old_and_never_takes_it() {
+    let made_at = 1_800_000_000_000;
+    let reference = Reference::Id(BrokerId(7), RequestId::new(made_at, 1));
+    let (transactions, notes) = Default::default();
+    let empty = Request::Submit { reference: Some(reference.clone()), transactions, notes, recall: None };
+    let mut venue = Venue { time: Timestamp(made_at), ..Venue::default() };
+    assert!(venue.takes(empty.clone(), "seven"));
+    assert_eq!(venue.registry.precedent(&reference), None);
+
+    venue.time.0 += 70_000;
+    let anothers = Reference::Id(BrokerId(8), RequestId::new(made_at, 1));
+    let (transactions, notes) = Default::default();
+    let forged = Request::Submit { reference: Some(anothers.clone()), transactions, notes, recall: None };
+    assert!(!venue.takes(forged, "seven") && venue.takes(empty, "seven"));
+    assert_eq!(venue.registry.precedent(&anothers), None);
+    assert_eq!(venue.registry.precedent(&reference), Some(Precedent::OldId { may_be_lost: false }));
+    assert_eq!((venue.registry.position().seq.0, venue.registry.id_count()), (0, 0));
 }

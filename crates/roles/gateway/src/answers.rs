@@ -135,6 +135,9 @@ pub(crate) fn fits_bundle<Ticket>(jobs: &[Job<Ticket>], answer: &BundleResult) -
             sequenced += *count as usize;
             is_submission
         }
+        (Some(Disposition::Repeat(_)), _) if matches!(job.task, Task::CloseId(..)) => {
+            originals.next().is_some()
+        }
         (Some(Disposition::Repeat(_)), is_submission) => match originals.next() {
             Some(Original::Same { outcomes, .. }) => is_submission && decodes(outcomes),
             original => is_submission && original.is_some(),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use keelhaul_clearing::{AccountId, AssetId, BrokerId, Notes, Outcome, Packed, Seq, Transaction};
 use keelhaul_protocol::{
     Hash,
+    api::Failure,
     archive::{Lookup, LookupResult},
     keys::{KeyGrant, KeyProof},
     log::{LogIndex, Reference, StreamId},
@@ -74,6 +75,8 @@ pub struct Provenance {
 pub enum Call {
     /// `Results`.
     Submit(Submission),
+    /// For a submission that cannot be taken: this failure, unless it is a repeat or its id has expired. Else `Results`.
+    Refuse(Submission, Box<Failure>),
     /// Grants a key or revokes it, as asked by `author`, which is the venue's key or the one to renew: `Reached`.
     SetKey { key: Hash, grant: Option<KeyGrant>, author: KeyProof },
     /// `Reached`, with a sequence number that covers all that was acknowledged before.

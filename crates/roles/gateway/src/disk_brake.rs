@@ -29,7 +29,7 @@ impl Growth {
         match task {
             Task::Submit { submission, .. } if !is_urgent(submission) => Self::Transactions,
             Task::Submit { .. } | Task::SetKey(..) => Self::Urgent,
-            Task::Barrier(_) | Task::Expiry(_) => Self::Barrier,
+            Task::Barrier(_) | Task::Expiry(_) | Task::CloseId(..) => Self::Barrier,
         }
     }
 }

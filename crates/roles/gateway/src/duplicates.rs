@@ -102,6 +102,8 @@ impl Found {
 pub(crate) struct Search {
     pub permit: Permit,
     pub precedent: Precedent,
+    /// Whether those new numbers may be admitted.
+    pub may_go_on: bool,
     /// The end of an entry of the log, which no part of the original comes after.
     through: Seq,
     /// The next transaction to compare.
@@ -127,12 +129,14 @@ impl Search {
         submission: &Submission,
         precedent: Precedent,
         through: Seq,
+        may_go_on: bool,
         permit: Permit,
     ) -> (Self, Lookup) {
         let whole = reference(submission)
             .piece_of()
             .unwrap_or_else(|| fingerprint(&submission.transactions, &submission.notes));
-        let mut search = Self { permit, precedent, through, from: Seq(0), whole, original: Box::default() };
+        let mut search =
+            Self { permit, precedent, may_go_on, through, from: Seq(0), whole, original: Box::default() };
         let lookup = match precedent {
             Precedent::Id { first } => search.read_from(first, submission.transactions.len()),
             _ => search.locate(submission),

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{BrokerId, Seq};
+use keelhaul_clearing::{BrokerId, Demands, Seq};
 use keelhaul_protocol::{
     Time,
     api::{Code, Failure},
     keys::KeyProof,
-    log::{KeyChange, Recall, Request, StreamId},
+    log::{KeyChange, Recall, Reference, Request, StreamId},
     results::Read,
     timing::{API_RESPONSE_TIMEOUT, GATEWAY_CALL_TIMEOUT},
 };
@@ -63,7 +63,7 @@ impl<Ticket> Job<Ticket> {
         match &self.task {
             Task::Submit { submission, .. } => is_urgent(submission),
             Task::SetKey(..) => true,
-            Task::Barrier(_) | Task::Expiry(_) => false,
+            Task::Barrier(_) | Task::Expiry(_) | Task::CloseId(..) => false,
         }
     }
 
@@ -99,14 +99,32 @@ pub(crate) enum Task {
     Barrier(Option<(BrokerId, Read)>),
     /// Nor does this, which was a submission. It ends in this failure, once the store has the bundle.
     Expiry(Failure),
+    /// A submission that is refused, and whose id looks too old. Only the id goes to the log, which closes it if it is.
+    CloseId(Submission, Box<Failure>),
 }
 
 impl Task {
+    pub fn submit(submission: Submission) -> Self {
+        Self::Submit { submission, original_results: Found::default(), recall: None }
+    }
+
+    /// What its transactions ask of the venue, if they are the venue's.
+    pub fn venues_demands(&self) -> Demands {
+        let mut demands = Demands::default();
+        if let Self::Submit { submission: Submission { broker: BrokerId::VENUE, transactions, .. }, .. } =
+            self
+        {
+            transactions.iter().for_each(|transaction| demands.add(&transaction));
+        }
+        demands
+    }
+
     /// About its size in a bundle, with its reference and its key's proof. Those count towards `Message::item_bytes_max`.
     pub fn bytes(&self) -> usize {
         match self {
             Self::Submit { submission, .. } => submission.size_bytes() + 128,
             Self::SetKey(change, _) => 128 + size_of_val(&change.initial_venue_keys[..]),
+            Self::CloseId(..) => 128,
             Self::Barrier(_) | Self::Expiry(_) => 0,
         }
     }
@@ -138,6 +156,11 @@ impl Task {
                 *key,
             )),
             Self::SetKey(change, author) => Some((Request::SetKey(change.clone()), *author)),
+            Self::CloseId(Submission { reference, key, .. }, _) => {
+                let reference = reference.as_ref().and_then(|it| Some(Reference::Id(it.broker(), it.id()?)));
+                let (transactions, notes) = Default::default();
+                Some((Request::Submit { reference, transactions, notes, recall: None }, *key))
+            }
             Self::Barrier(_) | Self::Expiry(_) => None,
         }
     }

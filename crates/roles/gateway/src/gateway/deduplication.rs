@@ -1,7 +1,7 @@
 //! A submission whose id or numbers may have been used before. A resolver says whether they were, and it or an archive
 //! says for what.
 
-use keelhaul_clearing::Seq;
+use keelhaul_clearing::{FeatureLevel, Seq};
 use keelhaul_protocol::{
     Io,
     api::{Code, Failure},
@@ -23,8 +23,11 @@ impl<Ticket> Gateway<Ticket> {
     /// A refusal that may last must not keep a broker from learning what became of an earlier attempt.
     pub(super) fn refuse_unless_duplicate(&mut self, job: Job<Ticket>, failure: Failure, io: &mut dyn Io) {
         let Some(submission @ Submission { reference: Some(reference), .. }) = job.submission() else {
-            let failure =
-                if matches!(job.task, Task::Expiry(_)) { job.unless_in_doubt(failure) } else { failure };
+            let failure = if matches!(job.task, Task::Expiry(_) | Task::CloseId(..)) {
+                job.unless_in_doubt(failure)
+            } else {
+                failure
+            };
             return self.fail(job.ticket, failure);
         };
         if !self.cluster.has_resolver(io.now())
@@ -64,8 +67,12 @@ impl<Ticket> Gateway<Ticket> {
         }
         self.duplicate_lookups.end(permit);
         match precedent {
-            Some(precedent) => self.search_for_original(job, precedent, through, io),
-            None => self.fail(job.ticket, failure),
+            Some(precedent) => {
+                // What is left of it could begin with its `set_date`, and be applied after the whole was refused for good.
+                let may_go_on = !job.task.venues_demands().misplace_date(FeatureLevel::SUPPORTED);
+                self.search_for_original(job, precedent, through, may_go_on, io)
+            }
+            None => self.refuse_unless_expired(job, failure, io),
         }
     }
 
@@ -88,15 +95,17 @@ impl<Ticket> Gateway<Ticket> {
                 self.replay(job, io);
             }
             (Original::Different, _) => self.fail(job.ticket, duplicates::conflict(precedent)),
-            _ => self.search_for_original(job, precedent, through, io),
+            _ => self.search_for_original(job, precedent, through, true, io),
         }
     }
 
+    /// If only the first numbers of a request on a stream were used, the rest is admitted, provided that it `may_go_on`.
     pub(super) fn search_for_original(
         &mut self,
         job: Job<Ticket>,
         precedent: Precedent,
         through: Seq,
+        may_go_on: bool,
         io: &mut dyn Io,
     ) {
         let submission = job.submission().expect("only a submission can be a duplicate");
@@ -104,7 +113,7 @@ impl<Ticket> Gateway<Ticket> {
             let failure = job.unless_in_doubt(too_many_duplicates());
             return self.fail(job.ticket, failure);
         };
-        let (search, lookup) = Search::begin(submission, precedent, through, permit);
+        let (search, lookup) = Search::begin(submission, precedent, through, may_go_on, permit);
         self.ask_archive(job, search, lookup, io);
     }
 
@@ -128,6 +137,15 @@ impl<Ticket> Gateway<Ticket> {
         };
         match search.step(submission, original_results, found, &mut self.duplicate_lookups) {
             Ok(Some(lookup)) => self.ask_archive(job, search, lookup, io),
+            Ok(None) if !submission.transactions.is_empty() && !search.may_go_on => {
+                let used = original_results.results.len();
+                let failure = Code::TooLarge.because(format_args!(
+                    "only its first {used} transactions were applied before, and it has a `set_date` that is not first: \
+                     send those alone for their results, and then the rest"
+                ));
+                let failure = job.unless_in_doubt(failure.with_fits(used as u32));
+                self.end_search(job, search, failure)
+            }
             Ok(None) => {
                 self.duplicate_lookups.end(search.permit);
                 // What is left of a request on a stream is new.

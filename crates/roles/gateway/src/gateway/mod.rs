@@ -152,12 +152,15 @@ impl<Ticket> Gateway<Ticket> {
         {
             return self.fail(ticket, failure);
         }
+        let mut refusal = None;
         let task = match call {
             Call::Submit(submission) if submission.transactions.is_empty() => {
                 return self.reply(ticket, Reply::Results(Results::new(), Provenance::default()));
             }
-            Call::Submit(submission) => {
-                Task::Submit { submission, original_results: Default::default(), recall: None }
+            Call::Submit(submission) => Task::submit(submission),
+            Call::Refuse(submission, failure) => {
+                refusal = Some(*failure);
+                Task::submit(submission)
             }
             Call::SetKey { key, grant, author } => {
                 let initial_venue_keys = self.keys.initial_venue_keys.clone();
@@ -183,21 +186,21 @@ impl<Ticket> Gateway<Ticket> {
             }
         };
         let arrived_after = self.cluster.progress.executed;
-        self.admit(
-            Job {
-                ticket,
-                task,
-                arrived_at: now,
-                waited,
-                admitted_at: now,
-                reservation: None,
-                sent_at: now,
-                is_in_doubt: false,
-                arrived_after,
-            },
-            now,
-            io,
-        );
+        let job = Job {
+            ticket,
+            task,
+            arrived_at: now,
+            waited,
+            admitted_at: now,
+            reservation: None,
+            sent_at: now,
+            is_in_doubt: false,
+            arrived_after,
+        };
+        match refusal {
+            Some(failure) => self.refuse_unless_duplicate(job, failure, io),
+            None => self.admit(job, now, io),
+        }
     }
 
     /// The calls that have ended since this was last asked.

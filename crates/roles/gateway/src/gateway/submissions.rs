@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_clearing::{Outcome, Seq};
+use keelhaul_clearing::{FeatureLevel, Outcome, Seq};
 use keelhaul_protocol::{
     Io, Role, Time,
     api::{Code, Failure},
@@ -205,6 +205,8 @@ impl<Ticket> Gateway<Ticket> {
         let (mut dispositions, mut outcomes) = ((0..).zip(&answer.dispositions), answer.outcomes.iter());
         let (mut usages, mut originals) = (answer.usage.iter().copied(), answer.originals.iter());
         let awaiting_backup = self.expiries.len();
+        // A resolver takes every rise of the level in a bundle for granted, before it knows which are sequenced.
+        let mut has_refused_a_rise = false;
         for mut job in jobs {
             let deadline = job.timed_from() + GATEWAY_CALL_TIMEOUT;
             match job.task {
@@ -213,6 +215,16 @@ impl<Ticket> Gateway<Ticket> {
                 Task::Barrier(Some((reader, read))) => {
                     let query = Query::Read { reader, read, min_seq: answer.seq, min_index: answer.index };
                     self.request(query, Continuation::Reply(job.ticket), deadline, io);
+                }
+                Task::CloseId(submission, failure) => {
+                    usages.next();
+                    let Some((_, &Disposition::Repeat(precedent))) = dispositions.next() else {
+                        self.fail(job.ticket, *failure);
+                        continue;
+                    };
+                    originals.next();
+                    let job = Job { task: Task::submit(submission), ..job };
+                    self.search_for_original(job, precedent, answer.seq, false, io);
                 }
                 Task::Submit { .. } | Task::SetKey(..) => {
                     let (place, &disposition) = dispositions.next().expect("every request has a disposition");
@@ -225,6 +237,9 @@ impl<Ticket> Gateway<Ticket> {
                         matches!(disposition, Disposition::Sequenced { .. }).then_some(usage),
                         now,
                     );
+                    let is_level_unsure = has_refused_a_rise;
+                    has_refused_a_rise |= !matches!(disposition, Disposition::Sequenced { .. })
+                        && job.task.venues_demands().raised >= FeatureLevel::FOURTH;
                     if let Disposition::Repeat(precedent) = disposition {
                         let original = originals.next().expect("every repeat has an original");
                         self.on_repeat(job, precedent, original, answer.seq, io);
@@ -235,7 +250,11 @@ impl<Ticket> Gateway<Ticket> {
                         continue;
                     }
                     if disposition == Disposition::MisplacedDate {
-                        self.refuse_unless_duplicate(job, Failure::misplaced_date(), io);
+                        if is_level_unsure {
+                            self.admit(job, now, io);
+                        } else {
+                            self.refuse_unless_duplicate(job, Failure::misplaced_date(), io);
+                        }
                         continue;
                     }
                     let timing = self.stages.timing(answer, place, job.arrived_at, job.sent_at, now);
@@ -308,7 +327,9 @@ impl<Ticket> Gateway<Ticket> {
 /// What is said of a task that was sent, and is given up.
 fn unanswered(task: &Task) -> Failure {
     match task {
-        Task::Barrier(_) | Task::Expiry(_) => Code::Unavailable.because("the cluster did not answer in time"),
+        Task::Barrier(_) | Task::Expiry(_) | Task::CloseId(..) => {
+            Code::Unavailable.because("the cluster did not answer in time")
+        }
         _ => outcome_unknown(),
     }
 }

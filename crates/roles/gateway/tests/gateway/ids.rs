@@ -155,6 +155,24 @@ fn a_lasting_refusal_does_not_keep_a_broker_from_its_results() {
 }
 
 #[test]
+fn a_lasting_refusal_does_not_keep_an_id_from_expiring_and_a_clock_that_is_set_back_lets_nothing_in() {
+    let scene = &mut scene();
+    scene.model.borrow_mut().time = Timestamp(NOW + 600_000);
+    scene.ask(0, submission(7, None, [10])).unwrap();
+    scene.model.borrow_mut().backlog_bytes = 1_001;
+    scene.world.run_for(ms(2_000));
+    for (time, code) in [(NOW, Code::SettlementBacklog), (NOW + 600_000, Code::Expired)] {
+        // The gateway has last heard of the later time.
+        scene.model.borrow_mut().time = Timestamp(NOW + 600_000);
+        scene.ask(0, Call::Barrier).unwrap();
+        scene.world.run_for(ms(100));
+        scene.model.borrow_mut().time = Timestamp(time);
+        assert_eq!(submit(scene, ID, &[11]), Err(code));
+    }
+    assert_eq!(scene.model.borrow().marks, [10]);
+}
+
+#[test]
 fn a_copy_that_was_given_up_is_never_said_to_have_added_nothing() {
     let scene = &mut scene();
     scene.model.borrow_mut().forgetful = vec![0, 1, 2];

@@ -5,7 +5,8 @@
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use keelhaul_clearing::{
-    Amount, AssetId, Movement, Notes, Operation, Outcome, RuleId, Seq, Status, Transaction,
+    Amount, AssetId, Demands, FeatureLevel, Movement, Notes, Operation, Outcome, RuleId, Seq, Status,
+    Transaction,
 };
 use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
@@ -53,6 +54,8 @@ pub struct Model {
     pub is_store_away: bool,
     /// Whether each bundle's first request is struck.
     pub strikes: bool,
+    /// Whether a late `set_date` is refused behind a rise to level 4 in its bundle, as a resolver does below that level.
+    pub presumes_rises: bool,
     pub limits: Option<keelhaul_protocol::archive::Limits>,
     /// How many balances each transaction adds to the state.
     pub new_entries_each: i32,
@@ -118,6 +121,17 @@ impl Model {
         let (index, mut command) = (self.registry.position().index.next(), command.clone());
         if self.strikes {
             command.strike(0);
+        }
+        if let (true, Command::Bundle(bundle)) = (self.presumes_rises, &mut command) {
+            let mut level = FeatureLevel::FIRST;
+            for request in &mut bundle.requests {
+                let mut demands = Demands::default();
+                request.submission().iter().flat_map(|(_, it)| it.iter()).for_each(|it| demands.add(&it));
+                if demands.misplace_date(level) {
+                    *request = Request::MisplacedDate;
+                }
+                level = level.max(demands.raised);
+            }
         }
         let command = &command;
         let (Admitted::Bundle(dispositions, _), Command::Bundle(bundle)) =

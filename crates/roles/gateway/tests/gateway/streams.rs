@@ -309,3 +309,26 @@ fn known_issue_a_gateway_that_restarts_while_no_archive_is_up_knows_a_backlog_of
     scene.world.run_for(2 * REPORT_TIMEOUT);
     assert!(submit(scene, 0, 2, &[11]).is_err(), "the budget lapsed");
 }
+
+#[test]
+fn a_late_set_date_is_not_refused_for_a_rise_of_the_level_that_was_refused_itself() {
+    use keelhaul_clearing::{Date, FeatureLevel, Operation};
+    let of_venue = |first, operations: &[Operation]| {
+        let Call::Submit(empty) = submission(0, first, []) else { unreachable!() };
+        let by_venue = |it: &Operation| crate::Transaction { operation: it.clone(), ..crate::marked(0) };
+        Call::Submit(crate::Submission { transactions: operations.iter().map(by_venue).collect(), ..empty })
+    };
+    // The rise is out of order, or else it is sequenced.
+    for (first, due) in [(9, Ok(())), (1, Err(Code::Malformed))] {
+        let mut scene = Scene::new(1, 100_000, Settings::default());
+        scene.model.borrow_mut().presumes_rises = true;
+        scene.call(
+            0,
+            1,
+            of_venue(Some(first), &[Operation::SetFeatureLevel { level: FeatureLevel::FOURTH }]),
+        );
+        scene.call(0, 2, of_venue(None, &[crate::marked(1).operation, Operation::SetDate { date: Date(9) }]));
+        let (_, reply) = (0..5_000).flat_map(|_| scene.step()).find(|(ticket, _)| *ticket == 2).unwrap();
+        assert_eq!(reply.map(drop).map_err(|failure| failure.code), due);
+    }
+}

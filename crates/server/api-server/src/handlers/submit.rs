@@ -61,6 +61,8 @@ pub struct CheckedRequest {
     legs: usize,
     warning: Option<String>,
     is_dry_run: bool,
+    /// Why it cannot be taken. It may still be a repeat, or its id may have expired, which the gateway finds out.
+    refusal: Option<Box<Failure>>,
     /// Whether its results are to be packed.
     pub packed: bool,
 }
@@ -77,11 +79,14 @@ impl CheckedRequest {
     }
 
     /// Checks that every node is ready for it, and that its operations' feature level is in force.
-    pub async fn ensure_ready(self, service: &Service) -> Result<Self, Failure> {
+    pub async fn ensure_ready(mut self, service: &Service) -> Result<Self, Failure> {
         let raises = self.demands.raised > FeatureLevel::FIRST && !self.is_dry_run;
         let rise = raises.then(|| service.level().while_a_rise_is_checked());
         if self.level > FeatureLevel::FIRST {
-            Box::pin(service.overview()).await?.ensure_ready_for(self.level)?;
+            match Box::pin(service.overview()).await?.ensure_ready_for(self.level) {
+                Err(refusal) if !refusal.code.is_retryable() => return self.unless_expired(refusal),
+                readiness => readiness?,
+            }
         }
         let needed = self.demands.level_needed(false);
         let is_barred = self.level_allowed.is_some_and(|allowed| allowed < needed);
@@ -89,7 +94,7 @@ impl CheckedRequest {
             // It must not wait for itself.
             drop(rise);
             if let Some(refusal) = Box::pin(self.refusal_for_level(service, needed)).await? {
-                return Err(if is_barred { refusal.for_good() } else { refusal });
+                return if is_barred { Err(refusal.for_good()) } else { self.unless_expired(refusal) };
             }
         }
         if is_barred {
@@ -97,18 +102,43 @@ impl CheckedRequest {
                 format!("it needs feature level {needed}, which is in force: name that in `Keelhaul-Level`");
             return Err(Code::Malformed.because(message).with_next(needed.0.into()));
         }
-        // A resolver decides this for any other request, where it stands in the log.
-        if self.is_dry_run
-            && self.demands.misplace_date(FeatureLevel::SUPPORTED)
-            && (self.demands.misplace_date(FeatureLevel::FIRST)
-                || Box::pin(level::is_in_force(service, FeatureLevel::FOURTH)).await?)
+        if self.demands.misplace_date(FeatureLevel::SUPPORTED)
+            && let Some(refusal) = Box::pin(self.refusal_for_date(service)).await?
         {
-            return Err(Failure::misplaced_date());
+            self.refusal = Some(refusal.into());
+            return if self.is_dry_run { Err(Failure::misplaced_date()) } else { Ok(self) };
         }
         if raises {
             service.level().expect_a_rise();
         }
         Ok(self)
+    }
+
+    /// A refusal that a later level would end says nothing of other copies, so a request in doubt needs its id to expire.
+    fn unless_expired(self, refusal: Failure) -> Result<Self, Failure> {
+        if self.is_dry_run || self.submission.reference.as_ref().and_then(Reference::id).is_none() {
+            return Err(refusal);
+        }
+        Ok(Self { refusal: Some(refusal.into()), ..self })
+    }
+
+    /// For a request with a `set_date` that is not first. The log would refuse it too, but would see only a piece of one
+    /// that is too large.
+    async fn refusal_for_date(&self, service: &Service) -> Result<Option<Failure>, Failure> {
+        let service = service.with_permit(self.submission.broker, Work::ReadingLatest(1)).await?;
+        if !self.demands.misplace_date(FeatureLevel::FIRST)
+            && level::lacking_through(&service, FeatureLevel::FOURTH, None).await?.is_some()
+        {
+            return Ok(None);
+        }
+        // An id ends its doubt by expiring. Numbers do not, and this read lets the gateway's lookup cover the activation.
+        let is_final = match self.submission.stream() {
+            Some((stream, _)) => {
+                standing(&service, stream, None).await.is_ok_and(|(_, is_in_doubt)| !is_in_doubt)
+            }
+            None => false,
+        };
+        Ok(Some(Failure { is_final, ..Failure::misplaced_date() }))
     }
 
     async fn refusal_for_level(
@@ -143,7 +173,7 @@ impl CheckedRequest {
         let Submission { wants_legs, transactions, reference, .. } = &self.submission;
         let needs_lookup =
             transactions.is_empty() && matches!(reference, Some(Reference::Id(..) | Reference::Piece(..)));
-        !self.is_dry_run && !wants_legs && self.warning.is_none() && !needs_lookup
+        !self.is_dry_run && !wants_legs && self.warning.is_none() && self.refusal.is_none() && !needs_lookup
     }
 
     /// By when it must be answered.
@@ -287,7 +317,17 @@ fn check_and_pack(
         Submission { broker, key, reference, transactions, notes, wants_legs },
         !packed.is_empty() && !wants_legs && !is_dry_run,
     );
-    Ok(CheckedRequest { submission, level, level_allowed: None, demands, legs, warning, is_dry_run, packed })
+    Ok(CheckedRequest {
+        submission,
+        level,
+        level_allowed: None,
+        demands,
+        legs,
+        warning,
+        is_dry_run,
+        refusal: None,
+        packed,
+    })
 }
 
 /// The `by` of a transaction that has none. An owner that may not be named is refused when the request is packed.
@@ -474,12 +514,11 @@ pub async fn submit(
     arrived_at: Instant,
 ) -> Result<Submitted, Failure> {
     request.reserve(memory)?;
-    let (is_plain, CheckedRequest { submission, legs, mut warning, is_dry_run, packed, .. }) =
+    let (is_plain, CheckedRequest { submission, legs, mut warning, is_dry_run, refusal, packed, .. }) =
         (request.is_plain(), request);
-    let send =
-        |submission| Submitted::Sent { call: service.send(Call::Submit(submission), arrived_at), packed };
+    let send = |call| Submitted::Sent { call: service.send(call, arrived_at), packed };
     if is_plain {
-        return Ok(send(submission));
+        return Ok(send(Call::Submit(submission)));
     }
     // The gateway refuses such a request, unless it is a repeat. That must get its results.
     let has_room_for_legs = legs <= REQUEST_LEGS_MAX;
@@ -500,7 +539,11 @@ pub async fn submit(
         let legs = (submission.wants_legs && has_room_for_legs)
             .then(|| LegsWanted::new(service, submission.broker, legs, memory))
             .transpose()?;
-        match (send(submission).answer().await?, legs) {
+        let call = match refusal {
+            Some(refusal) => Call::Refuse(submission, refusal),
+            None => Call::Submit(submission),
+        };
+        match (send(call).answer().await?, legs) {
             ((reply, timing), Some(legs)) => legs.add_to(reply, memory).await.map(|reply| (reply, timing)),
             (answer, None) => Ok(answer),
         }
