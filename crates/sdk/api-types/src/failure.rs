@@ -59,7 +59,7 @@ impl From<Error> for Failure {
             fits: error.fits,
             share: error.share.as_deref().and_then(|share| share.parse().ok()),
             retry_after: error.retry_after_ms.map(|wait| Duration::from_millis(wait.into())),
-            is_final: error.r#final == Some(true),
+            is_final: error.r#final == Some(true) && code.may_be_final(),
             progress: None,
             recovered: recovered(error.generation, error.kept_through),
         }
@@ -127,7 +127,7 @@ pub fn failure_of(status: &Status) -> Option<Failure> {
         retry_after: trailer(RETRY_AFTER_TRAILER)
             .and_then(|wait| wait.parse().ok())
             .map(Duration::from_millis),
-        is_final: trailer(FINAL_TRAILER) == Some("true"),
+        is_final: trailer(FINAL_TRAILER) == Some("true") && code.may_be_final(),
         progress: None,
         recovered: recovered(
             trailer(GENERATION_HEADER).map(str::to_owned),

@@ -4,6 +4,7 @@
 //! OpenAPI document is derived from them. So the two transports cannot drift apart.
 
 mod codec;
+mod connection_mark;
 mod failure;
 pub mod framing;
 mod json;
@@ -18,6 +19,7 @@ mod generated {
 }
 
 pub use codec::decode;
+pub use connection_mark::connection_mark;
 pub use failure::{failure_of, status_of, trailer_names};
 pub use generated::*;
 pub use query_reply::QueryReply;

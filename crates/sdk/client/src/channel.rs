@@ -13,12 +13,10 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use h2::{
-    Reason, RecvStream, SendStream,
-    client::{ResponseFuture, SendRequest},
-};
+use h2::{Reason, RecvStream, SendStream, client::ResponseFuture};
 use http_body::Frame;
 use http_body_util::BodyExt;
+use keelhaul_public_types::api::PROXIED_HEADER;
 use tokio::runtime::Handle;
 use tonic::{
     ConnectError,
@@ -29,12 +27,15 @@ use tonic::{
     },
 };
 
-use crate::{dialer::Dialer, transport::causes};
+use crate::{
+    dialer::{Dialed, Dialer},
+    transport::causes,
+};
 
 const USER_AGENT: &str = concat!("keelhaul-rust/", env!("CARGO_PKG_VERSION"));
 
 /// A connection that is being made, or has been. All who wait for it share its failure too.
-type Dialing = Shared<BoxFuture<'static, Result<SendRequest<Bytes>, String>>>;
+type Dialing = Shared<BoxFuture<'static, Result<Dialed, String>>>;
 
 /// Clones share the connection.
 #[derive(Clone)]
@@ -59,8 +60,8 @@ impl Channel {
     /// The connection on which a call can begin.
     fn connection(&self) -> Dialing {
         let mut latest = self.0.latest.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_broken = |made: &Result<SendRequest<Bytes>, _>| {
-            !matches!(made.clone().map(|calls| calls.ready().now_or_never()), Ok(None | Some(Ok(_))))
+        let is_broken = |made: &Result<Dialed, _>| {
+            !matches!(made.clone().map(|it| it.calls.ready().now_or_never()), Ok(None | Some(Ok(_))))
         };
         latest.take_if(|dialing| dialing.peek().is_some_and(is_broken));
         let dial = || {
@@ -83,12 +84,17 @@ impl Channel {
         message: Bytes,
         is_last: bool,
     ) -> Result<(Response<RecvStream>, SendStream<Bytes>), StdError> {
-        let mut calls = self.connection().await.map_err(|cause| ConnectError(cause.into()))?;
+        let Dialed { mut calls, mark } =
+            self.connection().await.map_err(|cause| ConnectError(cause.into()))?;
         request.headers_mut().insert(header::USER_AGENT, HeaderValue::from_static(USER_AGENT));
         let (response, mut stream) = calls.send_request(request, false)?;
         // If this fails, the answer says why.
         _ = stream.send_data(message, is_last);
-        Ok((grpc_only(response).await?, stream))
+        let mut response = grpc_only(response).await?;
+        if response.headers().get(PROXIED_HEADER) == Some(&mark) {
+            response.headers_mut().remove(PROXIED_HEADER);
+        }
+        Ok((response, stream))
     }
 }
 

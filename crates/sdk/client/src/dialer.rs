@@ -12,6 +12,7 @@ use hyper_util::client::{
     legacy::connect::{HttpConnector, proxy::Tunnel},
     proxy::matcher::{Intercept, Matcher},
 };
+use keelhaul_api_types::connection_mark;
 use keelhaul_environment::HttpsProxy;
 use rustls::{
     ClientConfig, RootCertStore,
@@ -24,16 +25,29 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use tokio_rustls::TlsConnector;
-use tonic::codegen::{Service, StdError, http::Uri};
+use tonic::codegen::{
+    Service, StdError,
+    http::{HeaderValue, Uri},
+};
 
 use crate::socket::{LastHeard, Socket};
 
 /// A connection that brings nothing for this long is probed, and after as long again is made anew.
 const KEEP_ALIVE: Duration = Duration::from_secs(3);
 const WINDOW_BYTES: u32 = 16 << 20;
+/// The most that HTTP/2 allows. Feeds that nobody reads fill their own windows, and must leave room for other calls' answers.
+const CONNECTION_WINDOW_BYTES: u32 = u32::MAX >> 1;
 const HEADERS_BYTES_MAX: u32 = 16 << 10;
 /// So many calls may be open before the other end has said how many it takes.
 const FIRST_STREAMS_MAX: usize = 100;
+
+/// An open connection.
+#[derive(Clone)]
+pub struct Dialed {
+    pub calls: SendRequest<Bytes>,
+    /// What a gateway calls it, if that is its other end.
+    pub mark: HeaderValue,
+}
 
 /// The way to one gateway.
 pub struct Dialer {
@@ -57,8 +71,13 @@ impl Dialer {
     }
 
     /// A new connection. Its task ends when it breaks, or nothing uses it any more.
-    pub async fn dial(&self) -> Result<SendRequest<Bytes>, StdError> {
+    pub async fn dial(&self) -> Result<Dialed, StdError> {
         let socket = timeout(KEEP_ALIVE, self.reach()).await.map_err(|_| "connecting timed out")??;
+        let mark = connection_mark([socket.local_addr()?, socket.peer_addr()?]).try_into()?;
+        Ok(Dialed { calls: self.shake_hands(socket).await?, mark })
+    }
+
+    async fn shake_hands(&self, socket: TcpStream) -> Result<SendRequest<Bytes>, StdError> {
         let (socket, last_heard) = Socket::new(socket);
         let Some((connector, name)) = &self.tls else { return start(socket, last_heard).await };
         let handshake = timeout(KEEP_ALIVE, connector.connect(name.clone(), socket));
@@ -116,7 +135,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Transport for S {}
 async fn start(socket: impl Transport, last_heard: LastHeard) -> Result<SendRequest<Bytes>, StdError> {
     let (calls, connection) = Builder::new()
         .initial_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(2 * WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_max_send_streams(FIRST_STREAMS_MAX)
         .max_header_list_size(HEADERS_BYTES_MAX)
         .enable_push(false)
@@ -152,4 +171,26 @@ async fn keep_alive(mut connection: Connection<impl Transport>, last_heard: Last
         Poll::Ready(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn answers_that_nobody_reads_leave_room_for_those_of_other_calls() {
+    use tonic::codegen::http::{Request, Response};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        let mut calls = h2::server::handshake(listener.accept().await.unwrap().0).await.unwrap();
+        while let Some(Ok((_, mut reply))) = calls.accept().await {
+            let mut answer = reply.send_response(Response::new(()), false).unwrap();
+            answer.send_data(Bytes::from(vec![0; WINDOW_BYTES as usize]), true).unwrap();
+        }
+    });
+    let (mut calls, mut unread) = (Dialer::new(&url, None).unwrap().dial().await.unwrap().calls, Vec::new());
+    for _ in 0..3 {
+        let (response, _) = calls.send_request(Request::get(&url).body(()).unwrap(), true).unwrap();
+        let mut answer = response.await.unwrap().into_body();
+        // It gives no room back, as if all of it still waited to be read.
+        while timeout(Duration::from_secs(120), answer.data()).await.expect("it has no room").is_some() {}
+        unread.push(answer);
+    }
 }

@@ -6,7 +6,7 @@
 //! A distant gateway is left sooner, once a near one answers.
 //!
 //! A gateway that is cut off says `unavailable` at once, which is how a client that seldom sends learns of it. So a request
-//! with an id goes to the other gateways before that answer counts.
+//! goes to the other gateways before that answer counts. Those to which no session is open are dialed first.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -75,6 +75,8 @@ struct RoutedQueue {
     ask_at: Instant,
     /// The attempts that went by `link`, from the oldest that is unanswered, and when each did.
     sent: VecDeque<(u64, Instant)>,
+    /// Every open gateway has refused it, and it sends nothing until the others have been dialed.
+    awaits_dials: bool,
     is_closed: bool,
     /// Whether it is among the driver's `ready`, and among its `busy_count`.
     is_ready: bool,
@@ -93,6 +95,8 @@ pub struct Driver {
     links: Vec<Option<Link>>,
     /// Why each of those that are closed could last not be opened.
     unreachable: BTreeMap<usize, String>,
+    /// When that was, or when the gateway refused the key.
+    dial_failed_at: Vec<Option<Instant>>,
     queues: FxHashMap<usize, RoutedQueue>,
     /// The queues that may have something to send.
     ready: Ready,
@@ -124,6 +128,7 @@ impl Driver {
         let links = options.gateways.iter().map(|_| None).collect();
         let (unreachable, queues, ready, attempts) = Default::default();
         Self {
+            dial_failed_at: vec![None; options.gateways.len()],
             options,
             links,
             unreachable,
@@ -191,6 +196,7 @@ impl Driver {
                     moved_at: None,
                     ask_at: now,
                     sent: VecDeque::new(),
+                    awaits_dials: false,
                     is_closed: false,
                     is_ready: false,
                     is_busy: false,
@@ -215,6 +221,9 @@ impl Driver {
     }
 
     pub fn handle_event(&mut self, link: usize, event: Event, now: Instant) {
+        if matches!(event, Event::Unreachable(_) | Event::Refused(_)) {
+            self.dial_failed_at[link] = Some(now);
+        }
         match event {
             Event::Unreachable(cause) => _ = self.unreachable.insert(link, cause),
             Event::Opened => {
@@ -236,9 +245,12 @@ impl Driver {
                 self.queues.values_mut().for_each(|routed| routed.requests.fail_all(&failure));
             }
             Event::Refused(_) => {}
-            Event::Closed => {
-                self.links[link] = None;
+            Event::Closed(cause) => {
+                (self.links[link], self.dial_failed_at[link]) = (None, None);
+                let url = &self.options.gateways[link];
+                let end = Code::Unavailable.because(format_args!("the session with {url} ended: {cause}"));
                 for (&queue, routed) in self.queues.iter_mut().filter(|(_, routed)| routed.link == link) {
+                    routed.requests.note_trouble(end.clone());
                     routed.send_again(now);
                     self.ready.add(queue, routed);
                 }
@@ -249,6 +261,7 @@ impl Driver {
     fn answer(&mut self, attempt: u64, result: Result<Results, Failure>, now: Instant) {
         let Some(Attempt { queue, key, link, sent_at }) = self.attempts.remove(&attempt) else { return };
         let Some(routed) = self.queues.get_mut(&queue) else { return };
+        let mut is_diverted = false;
         match &result {
             Ok(_) if routed.requests.awaits(key) => routed.hedging.on_result(now - sent_at),
             // Copies would add to the overload, and pings are late everywhere.
@@ -257,25 +270,35 @@ impl Driver {
             }
             Err(failure)
                 if failure.code == Code::Unavailable
-                    && let Some(other) = link::next_in_touch(&self.links, link)
-                    && routed.requests.divert(key, attempt, self.links.len() - 1) =>
+                    && let other = link::next_in_touch(&self.links, link)
+                    && (other.is_some() || has_dials_ahead(&self.links, &self.dial_failed_at, now))
+                    && routed.requests.divert(key, attempt, self.links.len() - 1, now) =>
             {
                 self.links[link].iter_mut().for_each(|link| link.note_cut_off(now));
                 if routed.link == link {
-                    (routed.link, routed.moved_at) = (other, Some(now));
-                    routed.send_again(now);
+                    routed.awaits_dials = other.is_none();
+                    routed.requests.note_trouble(failure.clone());
+                    // A stream moves once it has its other answers, as nothing takes it out of doubt but results.
+                    if routed.stream.is_some() {
+                        routed.stays_until = now + ABSENCE;
+                    } else {
+                        (routed.link, routed.moved_at) = (other.unwrap_or(link), Some(now));
+                        routed.send_again(now);
+                    }
                 }
-                return self.ready.add(queue, routed);
+                is_diverted = true;
             }
             _ => {}
         }
-        routed.requests.answer(key, attempt, result, now);
+        if !is_diverted {
+            routed.requests.answer(key, attempt, result, now);
+        }
         let is_awaited =
             |attempt| self.attempts.get(&attempt).is_some_and(|it| routed.requests.awaits(it.key));
         while routed.sent.pop_front_if(|&mut (attempt, _)| !is_awaited(attempt)).is_some() {}
         if routed.is_done() && !routed.is_closed {
             self.busy_count -= usize::from(std::mem::take(&mut routed.is_busy));
-        } else if routed.requests.is_holding_back() {
+        } else if is_diverted || routed.requests.is_holding_back() {
             self.ready.add(queue, routed);
         }
     }
@@ -312,8 +335,11 @@ impl Driver {
             let Some(routed) = self.queues.get_mut(&queue) else { continue };
             routed.is_ready = false;
             linger = Some(routed.hedging.linger().min(linger.unwrap_or(Duration::MAX)));
+            routed.awaits_dials = routed.awaits_dials
+                && self.links.iter().flatten().all(|link| link.cut_off_since.is_some())
+                && has_dials_ahead(&self.links, &self.dial_failed_at, now);
             routed.choose_link(&usable, &mut self.links, now);
-            let Some(link) = &mut self.links[routed.link] else {
+            let Some(link) = self.links[routed.link].as_mut().filter(|_| !routed.awaits_dials) else {
                 advance_to(&mut self.tick_at, now + TICK);
                 continue;
             };
@@ -345,6 +371,12 @@ impl Driver {
         }
         linger.unwrap_or_default()
     }
+}
+
+/// Whether some gateway has no session, and no dial has failed there since the last of the open ones was found cut off.
+fn has_dials_ahead(links: &[Option<Link>], failed_at: &[Option<Instant>], now: Instant) -> bool {
+    let since = links.iter().flatten().map(|link| link.cut_off_since.unwrap_or(now)).max();
+    links.iter().zip(failed_at).any(|(link, &failed_at)| link.is_none() && failed_at < since)
 }
 
 fn advance_to(due: &mut Option<Instant>, time: Instant) {

@@ -55,9 +55,9 @@ async fn run(shared: Arc<Shared>, recipient: Recipient, is_served: watch::Sender
         // All that has arrived is heard before any request is judged to be late.
         for link in woken {
             let Some(session) = &mut sessions[link] else { continue };
-            if session.exchange(&shared, |event| driver.handle_event(link, event, now)).is_none() {
+            if let Err(cause) = session.exchange(&shared, |event| driver.handle_event(link, event, now)) {
                 sessions[link] = None;
-                driver.handle_event(link, Event::Closed, now);
+                driver.handle_event(link, Event::Closed(cause), now);
             }
         }
         has_begun |= !commands.is_empty();

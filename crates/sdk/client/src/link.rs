@@ -10,6 +10,7 @@ use std::{
 
 use keelhaul_api_types::{Submission, Submissions, keelhaul_client::KeelhaulClient};
 use keelhaul_clearing::Seq;
+use prost::Message;
 use smallvec::SmallVec;
 
 use crate::{Failure, Results, channel::Channel, hedging};
@@ -27,8 +28,8 @@ const DISTANCES_KEPT: usize = 5;
 const DISTANCE_MARGIN: Duration = Duration::from_millis(3);
 /// A message is closed at this size.
 const MESSAGE_BYTES: usize = 256 << 10;
-/// What a submission takes besides its transactions, at most.
-const ENVELOPE_BYTES: usize = 256;
+/// A submission counts as at least this much, which bounds how many a message has.
+const SUBMISSION_BYTES_MIN: usize = 256;
 
 pub type Rpc = KeelhaulClient<Channel>;
 
@@ -46,7 +47,8 @@ pub enum Event {
         answers: Vec<(u64, Result<Results, Failure>)>,
         pong: Option<Pong>,
     },
-    Closed,
+    /// The session has ended, for this cause.
+    Closed(String),
     /// No session could be opened, for this cause.
     Unreachable(String),
     /// The gateway does not know the client's key.
@@ -80,7 +82,8 @@ pub struct Link {
     distance: Option<Duration>,
 }
 
-/// The gateways that answer, are in touch with the cluster and are near it. If there is none, any that is open will do.
+/// The gateways that answer, are in touch with the cluster and are near it. If there is none, then those of which
+/// nothing bad is known yet, or else any that is open.
 pub fn usable(links: &[Option<Link>], now: Instant) -> SmallVec<[usize; 8]> {
     let open = || links.iter().enumerate().filter_map(|(place, link)| Some((place, link.as_ref()?)));
     let sound = || open().filter(|(_, link)| link.is_connected && !link.is_silent(PING_TIMEOUT, now));
@@ -88,7 +91,13 @@ pub fn usable(links: &[Option<Link>], now: Instant) -> SmallVec<[usize; 8]> {
         sound().filter_map(|(_, link)| link.distance).min().map(|nearest| 2 * nearest + DISTANCE_MARGIN);
     let near: SmallVec<_> =
         sound().filter(|(_, link)| link.distance <= distance_max).map(|(place, _)| place).collect();
-    if near.is_empty() { open().map(|(place, _)| place).collect() } else { near }
+    if !near.is_empty() {
+        return near;
+    }
+    let untried =
+        open().filter(|(_, link)| link.cut_off_since.is_none() && !link.is_silent(PING_TIMEOUT, now));
+    let untried: SmallVec<_> = untried.map(|(place, _)| place).collect();
+    if untried.is_empty() { open().map(|(place, _)| place).collect() } else { untried }
 }
 
 /// The first gateway after this one that is not known to be cut off.
@@ -163,8 +172,7 @@ impl Link {
             let mut bytes = 0;
             let fitting = self.outbox.iter().take_while(|submission| {
                 let has_room = bytes < MESSAGE_BYTES;
-                bytes +=
-                    ENVELOPE_BYTES + submission.request.as_ref().map_or(0, |request| request.packed.len());
+                bytes += submission.encoded_len().max(SUBMISSION_BYTES_MIN);
                 has_room
             });
             let rest = self.outbox.split_off(fitting.count());
@@ -217,4 +225,22 @@ fn a_late_request_is_copied_only_to_a_gateway_that_has_just_shown_itself_far_qui
     assert!(!is_copied(20, true, 19), "the whole venue stalls");
     assert!(!is_copied(20, false, 0), "it is cut off");
     assert!(!is_copied(10, true, 0), "its answer is from before the stall");
+}
+
+#[test]
+fn no_message_is_longer_than_a_gateway_reads_whichever_fields_make_its_requests_long() {
+    use keelhaul_api_types::SubmitRequest;
+    use keelhaul_public_types::api::REQUEST_BYTES_MAX;
+    let long = || vec![0; REQUEST_BYTES_MAX].into();
+    let requests = [
+        SubmitRequest { packed: long(), ..Default::default() },
+        SubmitRequest { packed_notes: long(), ..Default::default() },
+    ];
+    let submit = |place: usize| Submission { request: Some(requests[place].clone()), ..Default::default() };
+    let (mut link, mut count) = (Link { outbox: [0, 1, 1, 0, 0].map(submit).into(), ..Link::default() }, 0);
+    link.flush(0, Instant::now(), |message| {
+        assert!(message.encoded_len() <= 8 << 20);
+        count += message.submissions.len();
+    });
+    assert_eq!(count, 5);
 }

@@ -23,7 +23,7 @@ use keelhaul_clearing::Noted;
 
 use crate::{
     Code, Failure, OnRefusal, Results,
-    queue::{CallersId, Queue, Transmit},
+    queue::{CallersId, LastTrouble, Queue, Transmit},
     split_request::{self, Done},
 };
 
@@ -39,6 +39,8 @@ struct Request {
     deadline: Instant,
     /// A piece is sent again after a refusal, as other pieces of its request may have been applied.
     is_piece: bool,
+    /// How many gateways' refusals were passed over.
+    diversions: usize,
 }
 
 /// A request that holds the stream's numbers from `first` on.
@@ -80,8 +82,7 @@ pub struct Pipeline {
     /// Only the first so many numbered requests may be sent again. A refusal for overload shrinks it, and each result
     /// adds one.
     window: usize,
-    /// The latest refusal, which explains a request that times out.
-    refusal: Option<Failure>,
+    trouble: LastTrouble,
     /// Why the stream takes no more.
     broken: Option<Failure>,
 }
@@ -183,7 +184,7 @@ impl Pipeline {
         };
         self.retry_at = self.retry_at.max(Some(now + pause));
         if failure.code != Code::OutOfOrder && failure.code != Code::OutcomeUnknown {
-            self.refusal = Some(failure);
+            self.note_trouble(failure);
         }
     }
 
@@ -206,6 +207,13 @@ impl Pipeline {
         }
     }
 
+    /// The state of a request that is simply sent again in its turn.
+    fn due_again(&self) -> State {
+        // Being out of order would also prove that no earlier sender has used its numbers.
+        let code = if self.may_repeat { Code::OutcomeUnknown } else { Code::OutOfOrder };
+        State::Rejected(code.because("it was to be sent again"))
+    }
+
     /// Replaces a request by pieces of `size` transactions, which are all due to be sent.
     fn split(&mut self, place: usize, size: usize, now: Instant) {
         let Numbered { request, first, in_doubt, .. } =
@@ -216,11 +224,14 @@ impl Pipeline {
         let mut callbacks = request.done.map(|done| split_request::join(pieces.len(), done));
         for (piece, first) in pieces.zip((first..).step_by(size)) {
             let done = callbacks.as_mut().and_then(Iterator::next);
-            let request = Request { transactions: piece, done, deadline: request.deadline, is_piece: true };
-            // A rejected request is simply sent again in its turn, which is what a piece needs. Being out of order would
-            // also prove that no earlier sender has used its numbers.
-            let code = if self.may_repeat { Code::OutcomeUnknown } else { Code::OutOfOrder };
-            let state = State::Rejected(code.because("it was split"));
+            let request = Request {
+                transactions: piece,
+                done,
+                deadline: request.deadline,
+                is_piece: true,
+                diversions: 0,
+            };
+            let state = self.due_again();
             self.numbered.push_back(Numbered { request, first, state, in_doubt });
         }
         self.numbered.append(&mut behind);
@@ -232,9 +243,13 @@ impl Queue for Pipeline {
     fn push(&mut self, _: Option<CallersId>, transactions: Noted, done: Done, deadline: Instant) {
         match &self.broken {
             Some(failure) => done(Err(failure.clone())),
-            None => {
-                self.waiting.push_back(Request { transactions, done: Some(done), deadline, is_piece: false })
-            }
+            None => self.waiting.push_back(Request {
+                transactions,
+                done: Some(done),
+                deadline,
+                is_piece: false,
+                diversions: 0,
+            }),
         }
     }
 
@@ -337,6 +352,18 @@ impl Queue for Pipeline {
         self.retry_at.is_some() || self.resend_from < u64::MAX || !self.waiting.is_empty()
     }
 
+    fn divert(&mut self, first: u64, refused: u64, times_max: usize, now: Instant) -> bool {
+        let Ok(place) = self.numbered.binary_search_by_key(&first, |entry| entry.first) else { return false };
+        let (due_again, Numbered { state, request, .. }) = (self.due_again(), &mut self.numbered[place]);
+        let is_latest = matches!(*state, State::Sent { attempt, .. } if attempt == refused);
+        if !is_latest || request.diversions >= times_max {
+            return false;
+        }
+        (*state, request.diversions) = (due_again, request.diversions + 1);
+        (self.in_flight, self.retry_at) = (self.in_flight - 1, self.retry_at.max(Some(now)));
+        true
+    }
+
     fn abandon(&mut self, now: Instant) {
         for entry in &mut self.numbered {
             if matches!(entry.state, State::Sent { .. }) {
@@ -348,16 +375,16 @@ impl Queue for Pipeline {
         }
     }
 
+    fn note_trouble(&mut self, failure: Failure) {
+        let newest = self.waiting.back().or(self.numbered.back().map(|entry| &entry.request));
+        self.trouble.note(failure, newest.map(|request| request.deadline));
+    }
+
     fn expire(&mut self, now: Instant, outage: Option<&Failure>) {
         let numbered = self.numbered.iter().map(|entry| &entry.request);
         let oldest = numbered.chain(&self.waiting).find(|request| request.done.is_some());
-        if oldest.is_none_or(|request| now < request.deadline) {
-            return;
-        }
-        let failure = outage
-            .or(self.refusal.as_ref())
-            .cloned()
-            .unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
+        let Some(oldest) = oldest.filter(|request| request.deadline <= now) else { return };
+        let failure = self.trouble.explain(oldest.deadline, outage);
         if self.is_patient() {
             return self.fail_all(&failure);
         }

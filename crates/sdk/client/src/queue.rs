@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use keelhaul_clearing::Noted;
 
-use crate::{Failure, RequestId, Results, split_request::Done};
+use crate::{Code, Failure, RequestId, Results, split_request::Done};
 
 /// An id that the caller chose.
 #[derive(Clone, Copy)]
@@ -28,6 +28,22 @@ pub struct Label {
 /// first number.
 pub type Transmit<'a> = &'a mut dyn FnMut(u64, Option<Label>, &Noted) -> u64;
 
+/// A queue's latest refusal, or the end of its session. That explains the timeouts of the requests that had come by then.
+#[derive(Default)]
+pub struct LastTrouble(Option<(Failure, Instant)>);
+
+impl LastTrouble {
+    pub fn note(&mut self, failure: Failure, newest_deadline: Option<Instant>) {
+        self.0 = newest_deadline.map(|deadline| (failure, deadline));
+    }
+
+    /// Why the request with this deadline has no results.
+    pub fn explain(&self, deadline: Instant, outage: Option<&Failure>) -> Failure {
+        let met = self.0.as_ref().filter(|(_, newest)| deadline <= *newest).map(|(failure, _)| failure);
+        outage.or(met).cloned().unwrap_or_else(|| Code::Unavailable.because("no gateway answers"))
+    }
+}
+
 /// Requests that wait for their answers.
 pub trait Queue: Send {
     /// Takes a request in, with its caller's own id if it has one.
@@ -42,11 +58,11 @@ pub trait Queue: Send {
     fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant);
     /// Takes back the latest attempt at a request, which its gateway refused, so that it goes to another. It says whether it
     /// did, and does so at most `times_max` times for each.
-    fn divert(&mut self, _key: u64, _attempt: u64, _times_max: usize) -> bool {
-        false
-    }
+    fn divert(&mut self, key: u64, attempt: u64, times_max: usize, now: Instant) -> bool;
     /// Has the requests in flight sent again. Results of the earlier attempts still count.
     fn abandon(&mut self, now: Instant);
+    /// Keeps a failure with which to explain the timeouts of the present requests.
+    fn note_trouble(&mut self, failure: Failure);
     /// Answers the callers whose time has run out. If no gateway is in reach, `outage` says why.
     fn expire(&mut self, now: Instant, outage: Option<&Failure>);
     /// Fails every request, and on a stream all that are yet to come.

@@ -27,7 +27,7 @@ use crate::{
     channel::{Channel, Replies},
     link::{Event, Pong},
     mailbox::Mailbox,
-    transport::{CallError, attempt, with_key},
+    transport::{CallError, attempt, causes, with_key},
 };
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
@@ -140,27 +140,39 @@ impl Session {
         _ = self.outgoing.send_data(framing::encode(message), false);
     }
 
-    /// Sends what has waited for room, and tells of all that has arrived. It gives `None` once the session has ended.
-    pub fn exchange(&mut self, shared: &Shared, mut hear: impl FnMut(Event)) -> Option<()> {
-        while !self.unsent.is_empty() && self.has_room() {
-            let message = self.unsent.pop_front()?;
+    /// Sends what has waited for room, and tells of all that has arrived. Once the session has ended, it says why.
+    pub fn exchange(&mut self, shared: &Shared, mut hear: impl FnMut(Event)) -> Result<(), String> {
+        while !self.unsent.is_empty()
+            && self.has_room()
+            && let Some(message) = self.unsent.pop_front()
+        {
             self.write(&message);
         }
         while let Poll::Ready(piece) = self.incoming.poll_piece(&mut Context::from_waker(&self.waker)) {
-            let mut bytes = piece?.ok()?;
+            let mut bytes = piece.ok_or_else(|| self.farewell())?.map_err(|error| causes(&error))?;
             if !self.partial.is_empty() {
                 self.partial.extend_from_slice(&bytes);
-                let Some(_) = whole_length(&self.partial).ok()? else { continue };
+                let Some(_) = whole_length(&self.partial)? else { continue };
                 bytes = std::mem::take(&mut self.partial).freeze();
             }
-            while let Some(length) = whole_length(&bytes).ok()? {
-                let answers = Answers::decode(bytes.slice(HEAD_BYTES..length)).ok()?;
+            while let Some(length) = whole_length(&bytes)? {
+                let answers =
+                    Answers::decode(bytes.slice(HEAD_BYTES..length)).map_err(|error| causes(&error))?;
                 bytes.advance(length);
                 hear(self.take_in(answers, shared));
             }
             self.partial.extend_from_slice(&bytes);
         }
-        Some(())
+        Ok(())
+    }
+
+    /// What the gateway said after its last answer.
+    fn farewell(&mut self) -> String {
+        let trailers = self.incoming.0.poll_trailers(&mut Context::from_waker(&self.waker));
+        let status =
+            if let Poll::Ready(Ok(Some(it))) = trailers { Status::from_header_map(&it) } else { None };
+        let status = status.filter(|status| !status.message().is_empty());
+        status.map_or_else(|| "no cause was given".into(), |status| status.message().into())
     }
 
     fn take_in(&mut self, mut answers: Answers, shared: &Shared) -> Event {
@@ -180,8 +192,9 @@ impl Session {
 }
 
 /// The length of the message that these bytes begin with, if they hold all of it.
-fn whole_length(bytes: &[u8]) -> Result<Option<usize>, crate::Failure> {
-    Ok(framing::length(bytes, MESSAGE_BYTES_MAX)?.filter(|&length| length <= bytes.len()))
+fn whole_length(bytes: &[u8]) -> Result<Option<usize>, String> {
+    let length = framing::length(bytes, MESSAGE_BYTES_MAX).map_err(|failure| failure.message)?;
+    Ok(length.filter(|&length| length <= bytes.len()))
 }
 
 fn decode(Answers { answers, connected, log_round_trip_us, oldest_wait_us, .. }: Answers) -> Event {

@@ -7,18 +7,18 @@
 //! A request that is too costly to be taken whole goes in pieces, one after another. Their ids are derived from the
 //! request's, as in every client, so whoever sends it again finds the pieces that were applied.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
-};
+mod table;
+
+use std::time::{Duration, Instant};
 
 use keelhaul_clearing::Noted;
 use sha2::{Digest, Sha256};
 
+use self::table::{State, Table, Turn};
 use crate::{
     Code, Failure, OnRefusal, Progress, RequestId, Results, new_id,
     pipeline::{BACKLOG_PAUSE, retry_pause},
-    queue::{CallersId, Label, Queue, Transmit},
+    queue::{CallersId, Label, LastTrouble, Queue, Transmit},
     split_request::Done,
 };
 
@@ -37,8 +37,6 @@ struct Request {
     piece: Noted,
     /// How many copies were sent under the piece's id and not refused.
     copies: u32,
-    /// The copy whose answer is awaited.
-    attempt: Option<u64>,
     /// How many gateways' refusals were passed over.
     diversions: usize,
     deadline: Instant,
@@ -91,38 +89,18 @@ pub struct Unordered {
     /// Each piece has this long, so that a request in many can finish.
     timeout: Duration,
     /// In the order of their deadlines.
-    requests: BTreeMap<u64, Request>,
+    requests: Table<Request>,
     next_key: u64,
-    /// The requests that await no answer: those that go at once, and those that wait for `retry_at` and the window.
-    unsent: Vec<u64>,
-    held: BTreeSet<u64>,
-    /// Those that were asked to wait long, and until when. The cause may be their own, so they hold up no others.
-    postponed: BTreeMap<u64, Instant>,
+    /// Until then the window has no room.
     retry_at: Option<Instant>,
     window: usize,
-    /// The latest refusal, which explains a request that times out.
-    refusal: Option<Failure>,
+    trouble: LastTrouble,
 }
 
 impl Unordered {
     pub fn new(on_refusal: OnRefusal, timeout: Duration) -> Self {
-        let (requests, unsent, held, postponed) = Default::default();
-        Self {
-            on_refusal,
-            timeout,
-            requests,
-            next_key: 0,
-            unsent,
-            held,
-            postponed,
-            retry_at: None,
-            window: usize::MAX,
-            refusal: None,
-        }
-    }
-
-    fn in_flight(&self) -> usize {
-        self.requests.len() - self.unsent.len() - self.held.len() - self.postponed.len()
+        let (requests, trouble) = (Table::new(), LastTrouble::default());
+        Self { on_refusal, timeout, requests, next_key: 0, retry_at: None, window: usize::MAX, trouble }
     }
 
     fn new_key(&mut self) -> u64 {
@@ -132,7 +110,7 @@ impl Unordered {
 
     fn succeed(&mut self, key: u64, results: Results, now: Instant) {
         self.window = self.window.saturating_add(1);
-        let mut request = self.take(key);
+        let mut request = self.requests.remove(key);
         request.results.append(results, request.copies == 1);
         let size = request.piece.len();
         if size == request.rest.len() {
@@ -144,17 +122,13 @@ impl Unordered {
         self.hold(key, Request { copies: 0, deadline: now + self.timeout, ..request });
     }
 
-    fn hold(&mut self, key: u64, request: Request) {
-        self.requests.insert(key, Request { attempt: None, ..request });
-        self.held.insert(key);
+    fn take_oldest_if(&mut self, is_due: impl Fn(&Request) -> bool) -> Option<Request> {
+        let (key, _) = self.requests.iter().next().filter(|(_, oldest)| is_due(oldest))?;
+        Some(self.requests.remove(key))
     }
 
-    fn take(&mut self, key: u64) -> Request {
-        let request = self.requests.remove(&key).expect("it was just found");
-        if request.attempt.is_none() && !self.held.remove(&key) && self.postponed.remove(&key).is_none() {
-            self.unsent.retain(|&other| other != key);
-        }
-        request
+    fn hold(&mut self, key: u64, request: Request) {
+        self.requests.insert(key, request, Turn::InWindow);
     }
 }
 
@@ -168,25 +142,21 @@ impl Queue for Unordered {
             rest: transactions.clone(),
             piece: transactions,
             copies: 0,
-            attempt: None,
             diversions: 0,
             deadline,
             done,
         };
         let key = self.new_key();
-        self.requests.insert(key, request);
-        match self.on_refusal {
-            OnRefusal::Report => self.unsent.push(key),
-            OnRefusal::Retry => _ = self.held.insert(key),
-        }
+        let turn = if self.on_refusal == OnRefusal::Report { Turn::AtOnce } else { Turn::InWindow };
+        self.requests.insert(key, request, turn);
     }
 
     fn awaits(&self, key: u64) -> bool {
-        self.requests.contains_key(&key)
+        self.requests.contains(key)
     }
 
     fn is_drained(&self) -> bool {
-        self.in_flight() == 0
+        self.requests.in_flight() == 0
     }
 
     fn is_awaited(&self) -> bool {
@@ -194,22 +164,24 @@ impl Queue for Unordered {
     }
 
     fn is_holding_back(&self) -> bool {
-        !self.held.is_empty()
+        self.requests.awaits_the_window()
     }
 
     fn poll(&mut self, now: Instant, send: Transmit<'_>) {
         self.retry_at.take_if(|retry_at| *retry_at <= now);
-        let room = if self.retry_at.is_some() { 0 } else { self.window.saturating_sub(self.in_flight()) };
-        for key in std::iter::from_fn(|| self.held.pop_first()).take(room).chain(self.unsent.drain(..)) {
-            let request = self.requests.get_mut(&key).expect("a request that ends leaves the queues");
-            request.copies += 1;
-            let (label, transactions) = request.message();
-            request.attempt = Some(send(key, Some(label), transactions));
+        let room =
+            if self.retry_at.is_some() { 0 } else { self.window.saturating_sub(self.requests.in_flight()) };
+        for (turn, count_max) in [(Turn::InWindow, room), (Turn::AtOnce, usize::MAX)] {
+            self.requests.send(turn, count_max, |key, request| {
+                request.copies += 1;
+                let (label, transactions) = request.message();
+                send(key, Some(label), transactions)
+            });
         }
     }
 
     fn answer(&mut self, key: u64, attempt: u64, result: Result<Results, Failure>, now: Instant) {
-        let Some(request) = self.requests.get_mut(&key) else { return };
+        let Some((state, request)) = self.requests.get_mut(key) else { return };
         let failure = match result {
             Ok(results) => return self.succeed(key, results, now),
             Err(failure) => failure,
@@ -218,7 +190,7 @@ impl Queue for Unordered {
             request.copies = request.copies.saturating_sub(1);
         }
         let is_final = failure.holds_for_every_copy();
-        if request.attempt != Some(attempt) && request.copies > 0 && !is_final {
+        if state != State::Sent(attempt) && request.copies > 0 && !is_final {
             return;
         }
         let is_another_cut =
@@ -229,12 +201,12 @@ impl Queue for Unordered {
             // If another copy was cut elsewhere, its cut stands, and its sender may have gone on.
             request.was_sent |= failure.code == Code::IdConflict;
             request.cut(fits);
-            let request = self.take(key);
+            let request = self.requests.remove(key);
             self.hold(key + 1, request);
         } else if let Some(made_at) = request.made_at.filter(|_| failure.code == Code::Expired)
             && request.results.is_empty()
         {
-            let request = self.take(key);
+            let request = self.requests.remove(key);
             // If the id has not grown old by waiting, a new one would do no better.
             if now < made_at + RequestId::AGE_MAX / 2 {
                 return request.fail(
@@ -243,56 +215,54 @@ impl Queue for Unordered {
             }
             self.hold(key + 1, Request { id: new_id(), made_at: Some(now), copies: 0, ..request });
         } else if retries && failure.code.is_retryable() {
-            request.attempt = None;
             let pause = retry_pause(&failure);
             if pause > BACKLOG_PAUSE {
-                self.held.remove(&key);
-                self.postponed.insert(key, now + pause);
-            } else if !self.postponed.contains_key(&key) {
-                self.held.insert(key);
+                self.requests.wait(key, Turn::NotBefore(now + pause));
+            } else if !matches!(state, State::Waiting(Turn::NotBefore(_))) {
+                self.requests.wait(key, Turn::InWindow);
             }
             self.retry_at = self.retry_at.max(Some(now + pause.min(BACKLOG_PAUSE)));
             if matches!(failure.code, Code::Overloaded | Code::Unavailable) {
-                self.window = self.window.min(self.in_flight().max(1));
+                self.window = self.window.min(self.requests.in_flight().max(1));
             }
-            self.refusal = Some(failure);
+            self.note_trouble(failure);
         } else {
-            self.take(key).fail(&failure);
+            self.requests.remove(key).fail(&failure);
         }
     }
 
-    fn divert(&mut self, key: u64, attempt: u64, times_max: usize) -> bool {
+    fn divert(&mut self, key: u64, attempt: u64, times_max: usize, _: Instant) -> bool {
+        let Some((state, request)) = self.requests.get_mut(key) else { return false };
         // One that has been abandoned is about to be sent again anyway.
-        let is_latest = |it: &Request| it.attempt.is_none_or(|latest| latest == attempt);
-        let request = self.requests.get_mut(&key).filter(|it| is_latest(it) && it.diversions < times_max);
-        let Some(request) = request else { return false };
+        let is_sent = matches!(state, State::Sent(_));
+        if request.diversions >= times_max || is_sent && state != State::Sent(attempt) {
+            return false;
+        }
         (request.copies, request.diversions) = (request.copies.saturating_sub(1), request.diversions + 1);
-        self.unsent.extend(request.attempt.take().map(|_| key));
+        if is_sent {
+            self.requests.wait(key, Turn::AtOnce);
+        }
         true
     }
 
     fn abandon(&mut self, _: Instant) {
-        let in_flight =
-            self.requests.iter_mut().filter_map(|(key, request)| request.attempt.take().and(Some(*key)));
-        self.held.extend(in_flight);
+        self.requests.recall_all();
+    }
+
+    fn note_trouble(&mut self, failure: Failure) {
+        self.trouble.note(failure, self.requests.iter().next_back().map(|(_, newest)| newest.deadline));
     }
 
     fn expire(&mut self, now: Instant, outage: Option<&Failure>) {
-        self.held.extend(self.postponed.extract_if(.., |_, until| *until <= now).map(|(key, _)| key));
-        while let Some((&key, _)) = self.requests.first_key_value().filter(|(_, it)| it.deadline <= now) {
-            let failure = outage
-                .or(self.refusal.as_ref())
-                .cloned()
-                .unwrap_or_else(|| Code::Unavailable.because("no gateway answers"));
-            self.take(key).fail(&failure);
+        self.requests.end_postponements(now);
+        while let Some(request) = self.take_oldest_if(|it| it.deadline <= now) {
+            let failure = self.trouble.explain(request.deadline, outage);
+            request.fail(&failure);
         }
     }
 
     fn fail_all(&mut self, failure: &Failure) {
-        self.unsent.clear();
-        self.held.clear();
-        self.postponed.clear();
-        std::mem::take(&mut self.requests).into_values().for_each(|request| request.fail(failure));
+        std::iter::from_fn(|| self.take_oldest_if(|_| true)).for_each(|request| request.fail(failure));
     }
 }
 

@@ -27,7 +27,6 @@ use keelhaul_protocol::{
 };
 use keelhaul_runtime::Runtime;
 use keelhaul_store::SharedStore;
-use proxied::OwnAddress;
 use tokio::sync::oneshot;
 use tower_service::Service as _;
 
@@ -59,7 +58,6 @@ pub struct Api {
     service: Service,
     /// All but the calls of gRPC that need a key.
     router: Router,
-    address: Option<OwnAddress>,
     gateway: Mutex<Option<BoxFuture<'static, ()>>>,
 }
 
@@ -128,13 +126,7 @@ impl Api {
             .merge(console::routes())
             .merge(more_routes);
         let gateway = node.run(runtime).map(|ending| drop(stopped.send(ending))).boxed();
-        Self { service, router: router.with_state(()), address: None, gateway: Some(gateway).into() }
-    }
-
-    /// Clients that dialed any other host or port will be told that they came through a proxy.
-    #[must_use]
-    pub fn listed_at(self, host: &str, port: u16) -> Self {
-        Self { address: Some(OwnAddress(host.to_owned(), port)), ..self }
+        Self { service, router: router.with_state(()), gateway: Some(gateway).into() }
     }
 
     async fn identify(
@@ -291,8 +283,7 @@ impl Routes for Api {
         // HAProxy passes gRPC on as HTTP/1.1 unless told otherwise, and there only trailers that were announced are sent.
         let must_announce =
             request.version() == hyper::Version::HTTP_11 && request.uri().path().starts_with(grpc::PREFIX);
-        let is_proxied = self.address.as_ref().is_some_and(|own| own.is_proxied(request.headers()));
-        let mark = is_proxied.then(|| proxied::mark(request.headers(), connection.ends()));
+        let mark = proxied::mark(request.headers(), connection.ends());
         // This is large, and a submission is done with it in one step. So the next call finds that memory in the cache.
         let beginning = self.begin(request, connection).boxed();
         let answer = async {

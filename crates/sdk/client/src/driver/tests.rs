@@ -2,7 +2,9 @@
 
 use std::sync::Mutex;
 
-use keelhaul_clearing::{AssetId, BrokerId, Operation, Packed, Price, Transaction};
+use keelhaul_clearing::{
+    Amount, AssetId, BrokerId, Operation, Outcome, Packed, Price, Seq, Status, Transaction,
+};
 
 use super::*;
 use crate::link::Pong;
@@ -170,8 +172,12 @@ fn requests_share_messages_while_the_venue_is_slower_than_it_can_be_and_not_when
 
 #[test]
 fn requests_that_a_gateway_finds_unavailable_are_refused_only_once_the_others_have_said_so_too() {
-    for cut_off_count in 0..=3 {
+    for (cut_off_count, queue) in (0..=3).flat_map(|count| [(count, 0), (count, 1)]) {
         let mut scene = Scene::new(&[NEAR; 3]);
+        let stream =
+            StreamStart { name: "desk".into(), owner: None, next: 1, may_repeat: false, is_serial: false };
+        let open = Command::Open { queue: 1, home: 0, key: "".into(), stream: Some(stream) };
+        scene.driver.handle_command(open, scene.start);
         let (now, outcomes) =
             (scene.start + Duration::from_millis(scene.now), Arc::new(Mutex::new(Vec::new())));
         scene.answers.drain(..).for_each(|(_, link, event)| scene.driver.handle_event(link, event, now));
@@ -179,9 +185,7 @@ fn requests_that_a_gateway_finds_unavailable_are_refused_only_once_the_others_ha
             let done = Box::new(move |result: Result<_, Failure>| {
                 noted.lock().unwrap().push(result.map(drop).map_err(|failure| failure.code));
             });
-            scene
-                .driver
-                .handle_command(Command::Submit { queue: 0, id: None, transactions: one(), done }, now);
+            scene.driver.handle_command(Command::Submit { queue, id: None, transactions: one(), done }, now);
         }
         let mut tried = Vec::new();
         for _ in 0..10 {
@@ -189,7 +193,9 @@ fn requests_that_a_gateway_finds_unavailable_are_refused_only_once_the_others_ha
             scene.driver.advance(now, |link, it| sent.extend(it.submissions.iter().map(|it| (link, it.id))));
             for (link, attempt) in sent {
                 let refusal = (link < cut_off_count).then(|| Code::Unavailable.because("it is cut off"));
-                let answers = vec![(attempt, refusal.map_or(Ok(Results::default()), Err))];
+                let outcome = Outcome { status: Status::Ok, amount: Amount(0) };
+                let results = Results { outcomes: vec![(Seq(1), outcome)], ..Results::default() };
+                let answers = vec![(attempt, refusal.map_or(Ok(results), Err))];
                 scene.driver.handle_event(link, Event::Heard { answers, pong: None }, now);
                 tried.push(link);
             }
@@ -197,6 +203,45 @@ fn requests_that_a_gateway_finds_unavailable_are_refused_only_once_the_others_ha
         assert_eq!(tried, Vec::from_iter((0..=cut_off_count.min(2)).flat_map(|link| [link; 2])));
         let expected = if cut_off_count == 3 { Err(Code::Unavailable) } else { Ok(()) };
         assert_eq!(*outcomes.lock().unwrap(), [expected; 2]);
+    }
+}
+
+#[test]
+fn unavailable_counts_only_once_the_gateway_without_a_session_has_been_dialed() {
+    let dials = [(Event::Opened, Ok(())), (Event::Unreachable("down".into()), Err(Code::Unavailable))];
+    for (dial, due) in dials {
+        let mut scene = Scene::new(&[NEAR; 2]);
+        let (mut now, (done, told)) =
+            (scene.start + Duration::from_millis(scene.now), std::sync::mpsc::channel());
+        scene.answers.drain(..).for_each(|(_, link, event)| scene.driver.handle_event(link, event, now));
+        let driver = &mut scene.driver;
+        driver.handle_event(1, Event::Closed("it restarts".into()), now);
+        driver.handle_event(1, Event::Unreachable("it is not back yet".into()), now);
+        let done =
+            Box::new(move |result: Result<_, Failure>| _ = done.send(result.map(drop).map_err(|it| it.code)));
+        driver.handle_command(Command::Submit { queue: 0, id: None, transactions: one(), done }, now);
+        // The first gateway is cut off.
+        let mut run = |driver: &mut Driver| {
+            for _ in 0..30 {
+                now += TICK;
+                let mut sent = Vec::new();
+                driver.advance(now, |link, message| sent.push((link, message)));
+                for (link, Submissions { submissions, ping, .. }) in sent {
+                    let answer = || {
+                        if link == 0 { Err(Code::Unavailable.because("")) } else { Ok(Results::default()) }
+                    };
+                    let answers = submissions.iter().map(|it| (it.id, answer())).collect();
+                    let pong = Pong { connected: link != 0, log_round_trip: TICK, oldest_wait: TICK };
+                    driver.handle_event(link, Event::Heard { answers, pong: ping.then_some(pong) }, now);
+                }
+            }
+            now
+        };
+        let dialed_at = run(driver);
+        assert!(told.try_recv().is_err() && !driver.is_served(dialed_at));
+        driver.handle_event(1, dial, dialed_at);
+        run(driver);
+        assert_eq!(told.try_recv(), Ok(due));
     }
 }
 

@@ -1,6 +1,9 @@
 //! Requests against a venue that loses, delays, reorders and refuses their copies, lets ids expire, and has some split.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
 use keelhaul_clearing::{
     Amount, AssetId, BrokerId, Noted, Operation, Outcome, Packed, Price, Seq, Status, Transaction,
@@ -199,4 +202,72 @@ fn a_request_waits_as_long_as_it_is_asked_to_and_holds_up_no_other() {
     assert_eq!(other, [first + KEYS_PER_PIECE]);
     requests.answer(other[0], other[0], Ok(Results::default()), began);
     assert!(sent_after(&mut requests, 60).contains(&first));
+}
+
+/// Gives each copy's key and attempt.
+fn poll(requests: &mut Unordered, attempts: &mut u64, now: Instant) -> Vec<(u64, u64)> {
+    let mut sent = Vec::new();
+    requests.poll(now, &mut |key, _, _| {
+        *attempts += 1;
+        sent.push((key, *attempts));
+        *attempts
+    });
+    sent
+}
+
+fn push(requests: &mut Unordered, now: Instant) -> std::sync::mpsc::Receiver<Result<Results, Failure>> {
+    let (done, told) = std::sync::mpsc::channel();
+    let (transactions, deadline) = (Packed::from_iter([marked(1)]).into(), now + requests.timeout);
+    requests.push(None, transactions, Box::new(move |result| _ = done.send(result)), deadline);
+    told
+}
+
+#[test]
+fn whatever_answers_and_diversions_meet_in_a_turn_every_request_ends_and_later_ones_are_sent() {
+    for seed in 0..2_000 {
+        let (mut rng, mut now, attempts) = (StdRng::seed_from_u64(seed), Instant::now(), &mut 0);
+        let on_refusal = [OnRefusal::Report, OnRefusal::Retry][seed as usize % 2];
+        let (requests, mut network) =
+            (&mut Unordered::new(on_refusal, Duration::from_secs(3_600)), Vec::new());
+        let mut told = Vec::from_iter((0..2).map(|_| push(requests, now)));
+        for _ in 0..40 {
+            match rng.random_range(0..8) {
+                0 | 1 => network.extend(poll(requests, attempts, now)),
+                2 => requests.abandon(now),
+                3 => now += Duration::from_millis(20),
+                choice if !network.is_empty() => {
+                    let (key, attempt) = network.remove(rng.random_range(0..network.len()));
+                    let retry_after = rng.random_bool(0.2).then_some(Duration::from_secs(1));
+                    let refusal = Failure { retry_after, ..Code::Unavailable.because("") };
+                    if choice == 4 {
+                        requests.answer(key, attempt, Ok(Results::default()), now);
+                    } else if choice == 5 || !requests.divert(key, attempt, 1, now) {
+                        requests.answer(key, attempt, Err(refusal), now);
+                    }
+                }
+                _ => {}
+            }
+        }
+        told.push(push(requests, now));
+        for _ in 0..4 {
+            now += Duration::from_secs(2);
+            requests.expire(now, None);
+            network.extend(poll(requests, attempts, now));
+            network.drain(..).for_each(|(key, it)| requests.answer(key, it, Ok(Results::default()), now));
+        }
+        assert!(told.iter().all(|it| it.try_recv().is_ok()) && requests.is_drained(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_timeout_is_not_blamed_on_a_refusal_from_before_its_request() {
+    let (start, timeout) = (Instant::now(), Duration::from_secs(10));
+    let requests = &mut Unordered::new(OnRefusal::Retry, timeout);
+    let earlier = push(requests, start);
+    let (key, attempt) = poll(requests, &mut 0, start)[0];
+    requests.answer(key, attempt, Err(Code::StorageFull.because("")), start);
+    let later = push(requests, start + timeout / 2);
+    requests.expire(start + 2 * timeout, None);
+    let codes = [earlier, later].map(|it| it.try_recv().unwrap().unwrap_err().code);
+    assert_eq!(codes, [Code::StorageFull, Code::Unavailable]);
 }

@@ -1,74 +1,35 @@
-//! Telling a client that its call came through a proxy.
+//! Letting a client find out whether its call came through a proxy.
 //!
 //! A proxy may send a call twice, and pass on only the second answer. A refusal then says nothing of the first copy.
+//! It may stand at any address and add no header, so only the client can tell, by whether the connection is its own.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
-use axum::http::{HeaderMap, HeaderValue, Uri};
+use axum::http::{HeaderMap, HeaderValue};
+use keelhaul_api_types::connection_mark;
 use keelhaul_protocol::api::URL_HEADER;
-use sha2::{Digest, Sha256};
 
-/// These give away a proxy that stands at the gateway's own address, as a service mesh's does.
+/// These give away even a proxy that takes on the addresses of both ends.
 const PROXY_HEADERS: [&str; 4] = ["via", "forwarded", "x-forwarded-for", "x-forwarded-proto"];
 
-/// The host and port under which `cluster.json` lists this gateway.
-pub struct OwnAddress(pub String, pub u16);
-
-impl OwnAddress {
-    /// Only a call that names the URL which its client dialed is judged. `Host` would not do, as nginx rewrites it.
-    pub fn is_proxied(&self, headers: &HeaderMap) -> bool {
-        headers.get(URL_HEADER).is_some_and(|dialed| {
-            !Uri::try_from(dialed.as_bytes()).is_ok_and(|url| self.is_in(&url)) || names_a_proxy(headers)
-        })
-    }
-
-    fn is_in(&self, url: &Uri) -> bool {
-        let port = url.port_u16().unwrap_or(if url.scheme_str() == Some("https") { 443 } else { 80 });
-        port == self.1 && url.host().is_some_and(|host| plain(host).eq_ignore_ascii_case(plain(&self.0)))
-    }
-}
-
-/// Unless a proxy has given itself away, it is a digest of the connection's two ends, which no other connection shares. A
-/// client that finds its own connection there has one with the gateway itself, under another name.
-pub fn mark(headers: &HeaderMap, ends: Option<[SocketAddr; 2]>) -> HeaderValue {
-    let Some(ends) = ends.filter(|_| !names_a_proxy(headers)) else {
-        return HeaderValue::from_static("true");
-    };
-    let mut digest = Sha256::new();
-    for end in ends {
-        digest.update(match end.ip() {
-            IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
-            IpAddr::V6(address) => address.octets(),
-        });
-        digest.update(end.port().to_be_bytes());
-    }
-    hex::encode(digest.finalize()).try_into().expect("hex digits are ASCII")
-}
-
-fn names_a_proxy(headers: &HeaderMap) -> bool {
-    PROXY_HEADERS.iter().any(|&name| headers.contains_key(name))
-}
-
-fn plain(host: &str) -> &str {
-    if host == "localhost" { "127.0.0.1" } else { host.trim_matches(['[', ']']) }
+/// For a call that asks, by naming the URL that it dialed: the connection that it came by, unless a proxy has given itself away.
+pub fn mark(headers: &HeaderMap, ends: Option<[SocketAddr; 2]>) -> Option<HeaderValue> {
+    headers.contains_key(URL_HEADER).then(|| {
+        match ends.filter(|_| !PROXY_HEADERS.iter().any(|&name| headers.contains_key(name))) {
+            Some(ends) => connection_mark(ends).try_into().expect("hex digits are ASCII"),
+            None => HeaderValue::from_static("true"),
+        }
+    })
 }
 
 #[test]
-fn a_call_is_direct_only_if_it_was_made_to_the_gateways_own_address() {
-    let is_proxied = |host: &str, port, headers: &[(&'static str, &str)]| {
-        let headers = headers.iter().map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
-        OwnAddress(host.to_owned(), port).is_proxied(&headers.collect())
+fn only_a_call_that_asks_is_marked_and_a_proxys_header_outweighs_the_connection() {
+    let ends = ["10.0.0.1:50000", "10.0.0.2:7400"].map(|end| end.parse().unwrap());
+    let mark = |names: &[&'static str]| {
+        let headers = names.iter().map(|name| (name.parse().unwrap(), HeaderValue::from_static("any")));
+        mark(&headers.collect(), Some(ends))
     };
-    for (host, port, url, due) in [
-        ("gate", 7400, "https://Gate:7400/", false),
-        ("gate", 443, "https://gate", false),
-        ("127.0.0.1", 7400, "https://localhost:7400", false),
-        ("[fd00::7]", 7400, "https://[fd00::7]:7400", false),
-        ("gate", 7400, "https://gate", true),
-        ("gate", 7400, "https://front:7400", true),
-        ("gate", 7400, "no URL", true),
-    ] {
-        assert_eq!(is_proxied(host, port, &[(URL_HEADER, url)]), due, "{url}");
-    }
-    assert!(is_proxied("gate", 443, &[(URL_HEADER, "https://gate"), ("via", "1.1 mesh")]));
+    assert_eq!(mark(&["via"]), None);
+    assert_eq!(mark(&[URL_HEADER]).unwrap(), connection_mark(ends));
+    assert_eq!(mark(&[URL_HEADER, "via"]).unwrap(), "true");
 }

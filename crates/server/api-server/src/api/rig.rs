@@ -50,7 +50,7 @@ impl Rig {
             Stopping::new(),
         );
         let (router, gateway) = (http::routes(service.clone()), Some(resident).into());
-        let api = Api { service: service.clone(), router, address: None, gateway };
+        let api = Api { service: service.clone(), router, gateway };
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(serve(listener, || None, api, Budgets::default(), Stopping::new()));

@@ -28,7 +28,6 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
         Role::Gateway => {
             let store = config.open_public_store()?;
             let gateway = Gateway::new(id, &topology, config.settings()?, config.keys()?);
-            let host = config.nodes.get(&id).and_then(|it| it.rsplit_once(':')).map_or("", |(host, _)| host);
             process.serve(|runtime, stopped, _, routes| {
                 Ok(Api::new(
                     gateway,
@@ -38,8 +37,7 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                     config.recoveries.clone(),
                     process.stopping.clone(),
                     routes,
-                )
-                .listed_at(host, config.http_port))
+                ))
             })
         }
         Role::Sequencer => {
