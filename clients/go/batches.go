@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"keelhaul.example/keelhaul/pb"
 )
@@ -31,7 +30,7 @@ type payment struct {
 }
 
 // asPayment gives nil for a request that may be slow, and would hold the others up, or that must not wait, as a freeze.
-func asPayment(c *call, outcomes chan<- outcome) *payment {
+func asPayment(c *call, encoded []byte, outcomes chan<- outcome) *payment {
 	request, _ := c.request.(*pb.SubmitRequest)
 	if !c.isSubmission() || c.inDoubt() || request.GetLegs() || len(request.Txs) > paymentTxsMax {
 		return nil
@@ -43,8 +42,7 @@ func asPayment(c *call, outcomes chan<- outcome) *payment {
 			return nil
 		}
 	}
-	encoded, err := proto.Marshal(request)
-	if err != nil || len(encoded) > messageBytesMax/batchMax/2 {
+	if len(encoded) > messageBytesMax/batchMax/2 {
 		return nil
 	}
 	return &payment{encoded: encoded, outcomes: outcomes}
@@ -98,7 +96,7 @@ func (b *batcher) send(batch []*payment) {
 		encoded = protowire.AppendBytes(protowire.AppendTag(encoded, requestsField, protowire.BytesType), p.encoded)
 	}
 	reply := &pb.SubmitEachReply{}
-	isProxied, failure := b.invoke(pb.Keelhaul_SubmitEach_FullMethodName, &pb.SubmitEachRequest{}, encoded, reply)
+	isProxied, failure := b.exchange(context.Background(), b.gateway, pb.Keelhaul_SubmitEach_FullMethodName, encoded, reply)
 	if failure == nil && len(reply.Answers) != len(batch) {
 		failure = unknown("the gateway did not answer each request")
 	}
@@ -121,11 +119,6 @@ func (b *batcher) send(batch []*payment) {
 
 func (b *batcher) sendAlone(p *payment) {
 	reply := &pb.SubmitReply{}
-	_, failure := b.invoke(pb.Keelhaul_Submit_FullMethodName, &pb.SubmitRequest{}, p.encoded, reply)
+	_, failure := b.exchange(context.Background(), b.gateway, pb.Keelhaul_Submit_FullMethodName, p.encoded, reply)
 	p.outcomes <- outcome{b.gateway, reply, failure}
-}
-
-func (b *batcher) invoke(method string, request proto.Message, encoded []byte, reply proto.Message) (bool, *Error) {
-	request.ProtoReflect().SetUnknown(encoded)
-	return b.exchange(context.Background(), b.gateway, &call{method: method, request: request}, reply)
 }

@@ -68,7 +68,9 @@ func (e *Error) isFault() bool { return e.kind == ErrOutcomeUnknown || e.Code ==
 
 // isFinal reports whether a refusal holds for every copy of the request, and not only for the one that was refused.
 func (e *Error) isFinal() bool {
-	return e.final || e.Code == "expired" || e.Code == "id_conflict"
+	// A gateway of 0.5.0 says "final" of passing refusals too.
+	mayBeFinal := e.Code == "malformed" || e.Code == "too_large" || e.Code == "forbidden"
+	return e.final && mayBeFinal || e.Code == "expired" || e.Code == "id_conflict"
 }
 
 // blamesCall reports whether a call of several requests was refused for its own form, which says nothing of any of them.

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"keelhaul.example/keelhaul/pb"
 )
@@ -34,7 +35,7 @@ const (
 	// Every answer names the venue's generation in this header. In a call it names that of From or MinSeq.
 	generationHeader = "keelhaul-generation"
 	cannotConnect    = "cannot connect to "
-	// A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy.
+	// A call names the URL that was dialed. Its answer names the connection that it came by, which may be a proxy's.
 	urlHeader, proxiedHeader = "keelhaul-url", "keelhaul-proxied"
 )
 
@@ -76,7 +77,12 @@ type outcome struct {
 // do sends copies of a request until one is answered, it fails for good, or time ends. It returns the last failure,
 // and leaves it to the caller to ask whether the call is in doubt.
 func (g *gateways) do(callers context.Context, c *call) *Error {
-	// The copies that lose are cancelled, and have let go of the caller's request before this returns.
+	// gRPC would report a failure to encode as it does a broken call. But no copy of such a request can ever have left.
+	encoded, err := proto.Marshal(c.request)
+	if err != nil {
+		return &Error{kind: ErrRefused, Code: "malformed", Message: "it cannot be encoded: " + err.Error(), final: true}
+	}
+	// The copies that lose are cancelled before this returns.
 	var copies sync.WaitGroup
 	defer copies.Wait()
 	ctx, cancel := context.WithTimeout(callers, g.options.Timeout)
@@ -85,7 +91,7 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 	outcomes, sentAt := make(chan outcome, len(g.conns)), map[int]time.Time{}
 	tried := make([]bool, len(g.conns))
 	place, wait, last := g.first(), backoff{gateways: len(g.conns)}, unknown("no gateway answered in time")
-	payment := asPayment(c, outcomes)
+	payment := asPayment(c, encoded, outcomes)
 	if payment != nil {
 		defer payment.isOver.Store(true)
 	}
@@ -124,7 +130,7 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 			} else {
 				gateway, reply := place, c.reply.ProtoReflect().New().Interface()
 				copies.Go(func() {
-					_, failure := g.exchange(ctx, gateway, c, reply)
+					_, failure := g.exchange(ctx, gateway, c.method, encoded, reply)
 					outcomes <- outcome{gateway, reply, failure}
 				})
 			}
@@ -165,7 +171,9 @@ func (g *gateways) do(callers context.Context, c *call) *Error {
 }
 
 // exchange sends a request once, and reports whether a proxy, or gRPC itself, may have sent it more often.
-func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply proto.Message) (bool, *Error) {
+func (g *gateways) exchange(ctx context.Context, gateway int, method string, encoded []byte, reply proto.Message) (bool, *Error) {
+	request := &emptypb.Empty{}
+	request.ProtoReflect().SetUnknown(encoded)
 	if dialed, err := url.Parse(trimmed(g.options.Gateways[gateway])); err == nil {
 		ctx = metadata.AppendToOutgoingContext(ctx, urlHeader, dialed.String())
 	}
@@ -174,12 +182,12 @@ func (g *gateways) exchange(ctx context.Context, gateway int, c *call, reply pro
 	var header, trailer metadata.MD
 	ctx, departures := countingDepartures(ctx)
 	var ends peer.Peer
-	err := g.conns[gateway].Invoke(ctx, c.method, c.request, reply, grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&ends))
+	err := g.conns[gateway].Invoke(ctx, method, request, reply, grpc.Header(&header), grpc.Trailer(&trailer), grpc.Peer(&ends))
 	isProxied := marksProxy(metadata.Join(header, trailer), ends) || departures.Load() > 1
 	switch {
 	case err == nil || lacksTrailers(err) && proto.Size(reply) > 0:
 		// What a client has seen before it renews its key is not of the generation that renews it.
-		if c.method != pb.Keelhaul_RenewKey_FullMethodName {
+		if method != pb.Keelhaul_RenewKey_FullMethodName {
 			g.noteGeneration(header)
 		}
 		return isProxied, nil

@@ -33,8 +33,14 @@ type Reads interface {
 	GetProof(context.Context, *pb.ProofRequest, ...grpc.CallOption) (*pb.ProofReply, error)
 	ListInstructions(context.Context, *pb.InstructionsRequest, ...grpc.CallOption) (*pb.InstructionsReply, error)
 	GetInstruction(context.Context, *pb.InstructionRequest, ...grpc.CallOption) (*pb.InstructionRecord, error)
+	SummarizeInstructions(context.Context, *pb.InstructionSummaryRequest, ...grpc.CallOption) (*pb.InstructionSummary, error)
+	GetInstructionHistory(context.Context, *pb.InstructionHistoryRequest, ...grpc.CallOption) (*pb.InstructionHistory, error)
 	ListReservations(context.Context, *pb.AccountItemsRequest, ...grpc.CallOption) (*pb.ReservationsReply, error)
 	ListOrders(context.Context, *pb.AccountItemsRequest, ...grpc.CallOption) (*pb.OrdersReply, error)
+	GetStream(context.Context, *pb.StreamRequest, ...grpc.CallOption) (*pb.StreamReply, error)
+	GetStreamEntry(context.Context, *pb.ReferenceRequest, ...grpc.CallOption) (*pb.LogEntry, error)
+	GetState(context.Context, *pb.StateRequest, ...grpc.CallOption) (*pb.StateReply, error)
+	ListKeys(context.Context, *pb.ListKeysRequest, ...grpc.CallOption) (*pb.ListKeysReply, error)
 	GetStatus(context.Context, *pb.StatusRequest, ...grpc.CallOption) (*pb.StatusReply, error)
 }
 

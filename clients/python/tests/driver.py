@@ -50,6 +50,16 @@ def agree(account: int, count: int) -> str:
     return f"{instructed} {pledged} {ordered} {client.query([account]).reserved[account][1]} {first.waiting_for}"
 
 
+def transaction(giver: int, taker: int, word: str) -> tx.Transaction:
+    if word == "date":
+        return {"op": "set_date", "date": "2030-01-02"}
+    if word == "range":
+        return {"op": "fill_orders", "asset": 1, "first": 0, "count": 1000}
+    if word == "cut":
+        return tx.noted(tx.transfer(giver, taker, asset=1, amount=1), memo="a\ud83d")
+    return tx.transfer(giver, taker, asset=1, amount=int(word))
+
+
 def obey(command: str, *words: str) -> Iterator[str]:
     if command == "balance":
         yield str(client.query([int(words[0])])[int(words[0]), 1])
@@ -89,8 +99,8 @@ def obey(command: str, *words: str) -> Iterator[str]:
     elif command == "renew":
         yield client.renew_key(words[0])
     else:
-        id, (giver, taker, *amounts) = words[0], map(int, words[1:])
-        txs = [tx.transfer(giver, taker, asset=1, amount=amount) for amount in amounts]
+        id, giver, taker, *amounts = words
+        txs = [transaction(int(giver), int(taker), amount) for amount in amounts]
         if command == "try":
             yield from (f"{result.status} {result.reason}" for result in client.dry_run(txs))
             return

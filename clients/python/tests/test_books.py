@@ -39,6 +39,7 @@ class Books(ClusterTest):
         first, second = self.client().statement(13)
         self.assertEqual((first.last + 1, first.closing), (second.first, second.opening))
         self.assertEqual((len(first.lines) + len(second.lines), second.closing), (12_001, {1: FUNDS + 12_000}))
+        self.assertEqual([len(it.lines) for it in self.client().statement(13, limit=5_000)], [5_000, 5_000, 2_001])
 
 
 class WithAsyncio(ClusterTest):

@@ -3,7 +3,11 @@
 import asyncio
 import gc
 import os
+import sys
+import threading
 import unittest
+import warnings
+from contextlib import suppress
 from datetime import date
 from decimal import Decimal, localcontext
 from fractions import Fraction
@@ -13,6 +17,7 @@ from unittest.mock import patch
 import numpy
 from cluster import FUNDS, TIMEOUT_SECONDS, ClusterTest
 from keelhaul import AsyncClient, Refused, minor_units, tx
+from keelhaul.blocking import _run
 from keelhaul.proxies import proxy_for
 
 
@@ -38,6 +43,33 @@ class Settings(unittest.TestCase):
                 self.assertEqual(proxy_for(url), "http://proxy.test:3128")
             for url in ("http://out.test", "https://a.in.test:7400", "https://10.1.2.3", "https://[::1]:7400"):
                 self.assertIsNone(proxy_for(url))
+
+
+class Interrupts(unittest.TestCase):
+    def test_the_shared_thread_goes_on_wherever_a_call_is_interrupted(self) -> None:
+        steps = steps_left = 0
+
+        def interrupt(*_: object) -> None:
+            nonlocal steps_left
+            if (steps_left := steps_left - 1) == 0:
+                raise KeyboardInterrupt
+
+        _run(asyncio.sleep(0))
+        # The interrupt comes one call or return later each time, until it is too late.
+        while steps_left <= 0:
+            steps = steps_left = steps + 1
+            with warnings.catch_warnings(), suppress(KeyboardInterrupt, RuntimeError):
+                warnings.simplefilter("ignore")
+                try:
+                    sys.setprofile(interrupt)
+                    _run(asyncio.sleep(0.001))
+                finally:
+                    sys.setprofile(None)
+            later = threading.Thread(target=lambda: _run(asyncio.sleep(0.002)), daemon=True)
+            later.start()
+            later.join(TIMEOUT_SECONDS)
+            self.assertFalse(later.is_alive(), f"it hangs after an interrupt at step {steps}")
+        self.assertGreater(steps, 10)
 
 
 class Habits(ClusterTest):

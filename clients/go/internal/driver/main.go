@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"reflect"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,6 +29,21 @@ func must[T any](value T, err error) T {
 }
 
 func number(word string) uint64 { return must(strconv.ParseUint(word, 10, 64)) }
+
+func transaction(from, to uint32, word string) *pb.Transaction {
+	switch word {
+	case "date":
+		return keelhaul.Tx(&pb.SetDate{Date: "2030-01-02"})
+	case "range":
+		return keelhaul.Tx(&pb.FillOrders{Asset: 1, Count: proto.Uint32(1000)})
+	case "cut":
+		payment := keelhaul.Transfer(from, to, 1, 1)
+		payment.Memo = proto.String("für"[:2])
+		return payment
+	default:
+		return keelhaul.Transfer(from, to, 1, number(word))
+	}
+}
 
 func main() {
 	options := must(keelhaul.ReadClusterFile(os.Args[1], 1))
@@ -127,6 +143,13 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 		}
 	case "book":
 		return readBook(ctx, client, uint64(number(words[0])), words[1], say)
+	case "unread":
+		for _, method := range pb.Keelhaul_ServiceDesc.Methods {
+			if _, isRead := reflect.TypeFor[keelhaul.Reads]().MethodByName(method.MethodName); !isRead {
+				words = append(words, method.MethodName)
+			}
+		}
+		say(strings.Join(words, " "))
 	case "generation":
 		say(client.Generation())
 	case "note":
@@ -149,8 +172,7 @@ func obey(client *keelhaul.Client, command string, words []string, say func(...a
 	default:
 		request, send := keelhaul.Request{ID: strings.TrimPrefix(words[0], "-")}, client.Submit
 		for _, amount := range words[3:] {
-			transfer := keelhaul.Transfer(uint32(number(words[1])), uint32(number(words[2])), 1, number(amount))
-			request.Txs = append(request.Txs, transfer)
+			request.Txs = append(request.Txs, transaction(uint32(number(words[1])), uint32(number(words[2])), amount))
 		}
 		if command == "try" {
 			reply, err := client.DryRun(ctx, request.Txs...)

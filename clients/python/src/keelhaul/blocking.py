@@ -8,6 +8,7 @@ import weakref
 from collections.abc import AsyncGenerator, Coroutine, Iterable, Iterator, Sequence
 from datetime import date
 from itertools import chain
+from queue import SimpleQueue
 from typing import Any, TypeVar
 from uuid import UUID
 
@@ -32,20 +33,37 @@ def _loop() -> asyncio.AbstractEventLoop:
         can_poll = hasattr(selectors, "PollSelector")
         loop = asyncio.SelectorEventLoop(selectors.PollSelector()) if can_poll else asyncio.new_event_loop()
         thread = threading.Thread(target=loop.run_forever, name="keelhaul", daemon=True)
-        if _loops.setdefault(os.getpid(), (loop, thread))[0] is loop:
-            thread.start()
-        else:
+        # It runs before it is listed, so that an interrupt leaves no loop that nobody turns.
+        thread.start()
+        if _loops.setdefault(os.getpid(), (loop, thread))[0] is not loop:
+            loop.call_soon_threadsafe(loop.stop)
+            thread.join()
             loop.close()
     return _loops[os.getpid()][0]
 
 
 def _run(call: Coroutine[Any, Any, T]) -> T:
-    future = asyncio.run_coroutine_threadsafe(call, _loop())
+    """An interrupt can leave any lock held, even a `Future`'s. So the loop's thread takes none of the caller's."""
+    loop, begun = _loop(), list[asyncio.Task[T]]()
+    ended = SimpleQueue[asyncio.Task[T]]()
+
+    def begin() -> None:
+        begun.append(loop.create_task(call))
+        begun[0].add_done_callback(ended.put)
+
+    def give_up() -> None:
+        for task in begun:
+            # A failure that nobody looks at would be logged.
+            task.add_done_callback(lambda it: it.cancelled() or it.exception())
+            task.cancel()
+
     try:
-        return future.result()
-    finally:
-        # This ends a call that was interrupted, as by Ctrl-C.
-        future.cancel()
+        loop.call_soon_threadsafe(begin)
+        task = ended.get()
+    except BaseException:
+        loop.call_soon_threadsafe(give_up)
+        raise
+    return task.result()
 
 
 async def _next_of(items: AsyncGenerator[T, None]) -> T | None:
@@ -56,9 +74,10 @@ def _clean_up(client: AsyncClient) -> None:
     """Closes a client that its owner did not. That may happen on the loop's thread, which must not wait for itself."""
     if os.getpid() in _loops:
         loop, thread = _loops[os.getpid()]
-        closing = asyncio.run_coroutine_threadsafe(client.close(), loop)
-        if threading.current_thread() is not thread:
-            closing.result()
+        if threading.current_thread() is thread:
+            asyncio.run_coroutine_threadsafe(client.close(), loop)
+        else:
+            _run(client.close())
 
 
 class Stream:
@@ -181,9 +200,11 @@ class Client(BaseClient):
         last: int | None = None,
         day: date | None = None,
         generation: str | None = None,
+        limit: int | None = None,
     ) -> Iterator[Statement]:
         """The pages of an account's statement: from `first` to `last`, or for one business `day`."""
-        return self._each(self._inner.statement(account, first=first, last=last, day=day, generation=generation))
+        pages = self._inner.statement(account, first=first, last=last, day=day, generation=generation, limit=limit)
+        return self._each(pages)
 
     def account(self, account: int) -> Account:
         """An account's record, with its authorities and its balances."""

@@ -135,16 +135,18 @@ class AsyncClient(BaseClient):
         last: int | None = None,
         day: date | None = None,
         generation: str | None = None,
+        limit: int | None = None,
     ) -> AsyncGenerator[Statement, None]:
         """The pages of an account's statement: from `first` to `last`, or for one business `day`.
 
         Each page opens with the balances that the one before closed with, unless the account was with another broker
-        in between. `generation` is as for `log`.
+        in between. `generation` is as for `log`. A page has up to `limit` lines, or else 10,000, and must cross the
+        line within 6 s.
         """
         returns_at: int | None = None
         while True:
             to = last if returns_at is None else returns_at - 1
-            given = {"from": None if first == 1 else first, "to": to, "date": day}
+            given = {"from": None if first == 1 else first, "to": to, "date": day, "limit": limit}
             parameters = urlencode({name: value for name, value in given.items() if value is not None})
             try:
                 page = await self._read(f"/v1/accounts/{account:d}/statement?{parameters}", None, generation)

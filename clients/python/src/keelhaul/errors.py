@@ -11,6 +11,8 @@ OVERLOAD = frozenset({"overloaded", "settlement_backlog", "storage_full"})
 PASSING = OVERLOAD | {"unavailable"}
 # Refusals that hold for every copy of a request, and not only for the one that was refused.
 FINAL = frozenset({"expired", "id_conflict", "stream_conflict"})
+# These do if the gateway says `final`. One of 0.5.0 says that of passing refusals too.
+MAY_BE_FINAL = frozenset({"malformed", "too_large", "forbidden"})
 LASTING = FINAL | set(
     "malformed too_large unauthenticated forbidden not_found pruned out_of_order halted recovered".split()
 )
@@ -111,7 +113,7 @@ def from_body(error: dict[str, Any], retry_after_header: str) -> Error:
     failure.fits, failure.share = error.get("fits"), error.get("share")
     if code == "recovered":
         failure.generation, failure.kept_through = error["generation"], int(error["kept_through"])
-    failure.is_final |= error.get("final", False)
+    failure.is_final |= code in MAY_BE_FINAL and error.get("final", False)
     # The header is the same advice, rounded up to whole seconds.
     failure.retry_after = error["retry_after_ms"] / 1000 if "retry_after_ms" in error else float(retry_after_header)
     return failure

@@ -44,7 +44,7 @@ CONNECTIONS_MAX = 256
 BLAME_THE_CALL = ("malformed", "too_large", "not_found")
 # Every answer names the venue's generation in this header. In a request it names that of `from` or `min_seq`.
 GENERATION = "Keelhaul-Generation"
-# A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy.
+# A call names the URL that was dialed. Its answer names the connection that it came by, which may be a proxy's.
 URL, PROXIED = "Keelhaul-Url", "Keelhaul-Proxied"
 # A submission may name the highest feature level that it may use. Its answer says if the call sequenced nothing.
 LEVEL, REPLAYED = "Keelhaul-Level", "Keelhaul-Replayed"

@@ -18,8 +18,12 @@
 //! | `generation` | the name of the generation that last answered |
 //! | `note REFERENCE COUNT`: COUNT transfers with that reference, each with its place as its memo | the memos of the entries that then have it |
 //! | `agree ACCOUNT COUNT`: an order of 7 units, and COUNT instructions of 2 and reservations of 3 for account 0 | the sums of what is then instructed, pledged, ordered and reserved, and what the first instruction waits for |
+//! | `unread` | the API's single calls that it does not offer as reads; Go and Java only |
 //! | `renew GENERATION` | the key that replaces the client's |
 //! | `why COMMAND...` | the message of that command's failure |
+//!
+//! In place of an amount, `date` is a `set_date`, and `range` a `fill_orders` of 1,000 accounts. `cut` is a payment whose memo
+//! ends within a letter, which Rust cannot hold.
 //!
 //! Any command may also answer `refused CODE`, or `refused recovered GENERATION KEPT_THROUGH`.
 

@@ -1,6 +1,7 @@
 //! The conformance suite: what every client must do, shown for each language against clusters of real processes.
 
 mod crowds;
+mod dead_ends;
 mod driver;
 mod middlemen;
 mod moments;

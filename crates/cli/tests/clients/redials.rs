@@ -9,6 +9,7 @@ use std::{
 };
 
 use futures_util::future::join_all;
+use keelhaul_client::Code;
 use keelhaul_manifest::Manifest;
 use tokio::{
     io::copy_bidirectional,
@@ -19,8 +20,9 @@ use tokio::{
 
 use crate::{
     driver::{Driver, Language},
+    relay::Relay,
     seqs,
-    venue::Venue,
+    venue::{TIMEOUT, Venue},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -122,6 +124,29 @@ async fn a_lost_gateway_is_dialed_at_once_when_the_other_dies_or_falls_silent() 
             sleep(Duration::from_millis(300)).await;
             both.reverse();
         }
+    }))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_has_come_back_is_dialed_before_anothers_unavailable_counts() {
+    let (languages, venue) = (Language::all(), Venue::start(1, false));
+    join_all(languages.iter().map(async |&language| {
+        let (mut first, second) =
+            (Relay::start(&venue.manifest, 1).await, Forwarder::start(&venue, State::Down).await);
+        let gateways = vec![first.manifest.gateways[0].clone(), second.url.clone()];
+        let client =
+            Driver::start(language, &Manifest { gateways, ..venue.manifest.clone() }, TIMEOUT, false);
+        seqs(&tokio::select! { it = client.ask("submit - 1 2 1") => it, never = first.pass_all() => never });
+        second.state.send_replace(State::Up);
+        let cut_off = async {
+            loop {
+                let copy = first.next().await;
+                first.is_connected.store(false, Relaxed);
+                copy.refuse(Code::Unavailable.because("it is cut off"));
+            }
+        };
+        seqs(&tokio::select! { it = client.ask("submit - 1 2 1") => it, never = cut_off => never });
     }))
     .await;
 }

@@ -2,7 +2,16 @@
 //!
 //! A session's submissions are handed over one by one, as plain calls.
 
-use std::{error::Error, future::poll_fn, io, time::Duration};
+use std::{
+    error::Error,
+    future::poll_fn,
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Json, Router,
@@ -33,6 +42,8 @@ const FRAME_HEAD_BYTES: usize = 5;
 pub struct Relay {
     /// The cluster, with the stand-ins as its gateways.
     pub manifest: Manifest,
+    /// What its sessions say to a ping.
+    pub is_connected: Arc<AtomicBool>,
     copies: mpsc::UnboundedReceiver<HeldCopy>,
 }
 
@@ -54,10 +65,14 @@ impl Relay {
     pub async fn start(real: &Manifest, count: usize) -> Self {
         let (held, copies) = mpsc::unbounded_channel();
         let gateway = real.gateways[0].clone();
+        let is_connected = Arc::new(AtomicBool::new(true));
+        let says_so = is_connected.clone();
         let router = Router::new().fallback(async move |request: Request| {
-            let (head, body) = request.into_parts();
+            let (mut head, body) = request.into_parts();
+            // It is as if it stood at the gateway's own address, and it adds no header.
+            head.headers.get_mut("keelhaul-url").into_iter().for_each(|url| *url = gateway.parse().unwrap());
             if head.uri.path().ends_with("/Session") {
-                return session(Call { gateway, head, body: Bytes::new() }, body, held);
+                return session(Call { gateway, head, body: Bytes::new() }, body, held, says_so);
             }
             let Ok(body) = to_bytes(body, usize::MAX).await else {
                 return StatusCode::BAD_REQUEST.into_response();
@@ -76,7 +91,7 @@ impl Relay {
             gateways.push(format!("http://{}", listener.local_addr().unwrap()));
             tokio::spawn(axum::serve(listener, router.clone()).into_future());
         }
-        Self { manifest: Manifest { gateways, ..real.clone() }, copies }
+        Self { manifest: Manifest { gateways, ..real.clone() }, is_connected, copies }
     }
 
     pub async fn next(&mut self) -> HeldCopy {
@@ -91,7 +106,12 @@ impl Relay {
     }
 }
 
-fn session(mut call: Call, body: Body, held: mpsc::UnboundedSender<HeldCopy>) -> Response {
+fn session(
+    mut call: Call,
+    body: Body,
+    held: mpsc::UnboundedSender<HeldCopy>,
+    is_connected: Arc<AtomicBool>,
+) -> Response {
     call.head.uri = format!("{}{SUBMIT}", call.gateway).parse().unwrap();
     let (outbox, mut answers) = mpsc::unbounded_channel();
     tokio::spawn(async move {
@@ -99,7 +119,10 @@ fn session(mut call: Call, body: Body, held: mpsc::UnboundedSender<HeldCopy>) ->
         while let Some(Ok(piece)) = pieces.next().await {
             unread.extend(piece);
             while let Some(rpc::Submissions { submissions, ping, .. }) = take_frame(&mut unread) {
-                _ = outbox.send(rpc::Answers { connected: ping.then_some(true), ..Default::default() });
+                _ = outbox.send(rpc::Answers {
+                    connected: ping.then(|| is_connected.load(Relaxed)),
+                    ..Default::default()
+                });
                 for rpc::Submission { id, request, .. } in submissions {
                     let ((answer, answered), outbox) = (oneshot::channel(), outbox.clone());
                     _ = held.send(HeldCopy {

@@ -141,7 +141,11 @@ async fn obey(client: &Client, words: &[&str], say: impl Fn(String)) -> Result<(
 }
 
 fn transfer(from: &str, to: &str, amount: &str) -> Transaction {
-    let fields = json!({"op": "transfer", "by": 1, "from": from, "to": to, "asset": 1, "amount": amount});
+    let fields = match amount {
+        "date" => json!({"op": "set_date", "by": 0, "date": "2030-01-02"}),
+        "range" => json!({"op": "fill_orders", "by": 0, "asset": 1, "first": 0, "count": 1_000}),
+        _ => json!({"op": "transfer", "by": 1, "from": from, "to": to, "asset": 1, "amount": amount}),
+    };
     serde_json::from_str::<Draft>(&fields.to_string()).unwrap().unchecked(None).unwrap()
 }
 

@@ -63,7 +63,10 @@ async fn each_client_says_refused_only_if_no_copy_can_be_applied() {
         let mut relay = Relay::start(&venue.manifest, 1).await;
         let client = Driver::start(language, &relay.manifest, TIMEOUT, false);
         client.ask("balance 1").await;
-        let cases = CASES.iter().map(|&(code, due)| (code, false, due));
+        // A gateway of 0.5.0 says `final` of refusals that pass.
+        let miscalled =
+            CASES.iter().filter(|(code, _)| !code.may_be_final()).map(|&(code, due)| (code, true, due));
+        let cases = CASES.iter().map(|&(code, due)| (code, false, due)).chain(miscalled);
         let refusals = REFUSALS.map(|(code, is_final)| (code, is_final, Verdict::Refused));
         let (mut paid, mut wrong) = (0, Vec::new());
         let mut check = |case: &str, answer: String, due| {

@@ -1,4 +1,6 @@
+import io.grpc.MethodDescriptor;
 import java.io.BufferedReader;
+import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -16,10 +18,13 @@ import keelhaul.Client;
 import keelhaul.KeelhaulException;
 import keelhaul.Options;
 import keelhaul.Request;
+import keelhaul.v1.FillOrders;
 import keelhaul.v1.KeelhaulGrpc;
 import keelhaul.v1.QueryRequest;
+import keelhaul.v1.SetDate;
 import keelhaul.v1.Statement;
 import keelhaul.v1.StatementRequest;
+import keelhaul.v1.Transaction;
 
 /** Lets the conformance suite work the client. crates/cli/tests/clients/driver.rs describes the commands. */
 public class Driver {
@@ -45,6 +50,26 @@ public class Driver {
             }
         }));
         System.exit(0);
+    }
+
+    static Transaction transaction(int from, int to, String word) {
+        return switch (word) {
+            case "date" -> Transaction.newBuilder().setSetDate(SetDate.newBuilder().setDate("2030-01-02")).build();
+            case "range" -> Transaction.newBuilder().setFillOrders(FillOrders.newBuilder().setAsset(1).setCount(1000)).build();
+            case "cut" -> Request.transfer(from, to, 1, 1).toBuilder().setMemo("a\ud83d").build();
+            default -> Request.transfer(from, to, 1, Long.parseLong(word));
+        };
+    }
+
+    static <Q> boolean isRead(Client client, MethodDescriptor<Q, ?> method) {
+        try {
+            client.read(method, method.parseRequest(InputStream.nullInputStream()));
+        } catch (IllegalArgumentException noRead) {
+            return false;
+        } catch (KeelhaulException.Refused refusal) {
+            // The call was made, but its request is empty.
+        }
+        return true;
     }
 
     static String crowd(Client client, int[] numbers) throws InterruptedException {
@@ -102,6 +127,9 @@ public class Driver {
             }
             case "cents" -> say.accept(Amounts.minorUnits(new BigDecimal(words[2]), 2));
             case "book" -> say.accept(BookReader.read(client, Long.parseLong(words[2]), words[3]));
+            case "unread" -> say.accept(KeelhaulGrpc.getServiceDescriptor().getMethods().stream()
+                    .filter(it -> it.getType() == MethodDescriptor.MethodType.UNARY && !isRead(client, it))
+                    .map(MethodDescriptor::getBareMethodName).collect(Collectors.joining(" ")));
             case "generation" -> say.accept(client.generation());
             case "renew" -> say.accept(client.renewKey(words[2]));
             case "note" -> say.accept(Noting.note(client, words[2], Integer.parseInt(words[3])));
@@ -115,7 +143,7 @@ public class Driver {
             }
             default -> {
                 int from = Integer.parseInt(words[3]), to = Integer.parseInt(words[4]);
-                var txs = Arrays.stream(words).skip(5).map(it -> Request.transfer(from, to, 1, Long.parseLong(it))).toList();
+                var txs = Arrays.stream(words).skip(5).map(it -> transaction(from, to, it)).toList();
                 if (words[1].equals("try")) {
                     client.dryRun(txs).getResultsList().forEach(it -> say.accept(it.getStatus() + " " + it.getReason()));
                     return;

@@ -13,6 +13,7 @@ import keelhaul.Gateways.Event;
 import keelhaul.v1.KeelhaulGrpc;
 import keelhaul.v1.SubmitReply;
 import keelhaul.v1.SubmitRequest;
+import keelhaul.v1.Transaction;
 
 /** Gets one request answered, by whichever gateway can. clients/README.md gives the rules. Times are in nanoseconds. */
 final class Call<Q, A> {
@@ -66,6 +67,10 @@ final class Call<Q, A> {
             failure = new Failure("too_large", "a request holds at most 8 MiB", Duration.ZERO, 0, true, null);
             return null;
         }
+        if (request instanceof SubmitRequest it && it.getTxsList().stream().anyMatch(Call::hasHalfACharacter)) {
+            failure = new Failure("malformed", "a reference or a memo has half of a surrogate pair", Duration.ZERO, 0, true, null);
+            return null;
+        }
         try {
             return race(deadline);
         } catch (InterruptedException interruption) {
@@ -75,6 +80,15 @@ final class Call<Q, A> {
         } finally {
             underWay.values().forEach(copy -> copy.cancel().run());
         }
+    }
+
+    /** Protobuf would send a question mark in its place. */
+    private static boolean hasHalfACharacter(Transaction tx) {
+        return tx.hasMemo() && !isUnicode(tx.getMemo()) || tx.hasReference() && !isUnicode(tx.getReference());
+    }
+
+    private static boolean isUnicode(String text) {
+        return text.codePoints().noneMatch(it -> Character.getType(it) == Character.SURROGATE);
     }
 
     private A race(long deadline) throws InterruptedException {

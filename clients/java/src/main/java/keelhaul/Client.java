@@ -187,7 +187,7 @@ public final class Client implements AutoCloseable {
 
     /** Makes any of the API's reading calls, such as {@link KeelhaulGrpc#getGetAccountMethod}, at whichever gateway answers. */
     public <Q, A> A read(MethodDescriptor<Q, A> method, Q request) throws Refused {
-        if (!String.valueOf(method.getBareMethodName()).matches("Query|(Get|List|Find).*")) {
+        if (!String.valueOf(method.getBareMethodName()).matches("Query|(Get|List|Find|Summarize).*")) {
             throw new IllegalArgumentException(method.getFullMethodName() + " is not a read");
         }
         return ask(method, request);

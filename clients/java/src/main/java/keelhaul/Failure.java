@@ -101,6 +101,8 @@ record Failure(
 
     /** Whether it holds for every copy of the request, and not only for the one that was refused. */
     boolean isFinal() {
-        return blamesContents || code.equals("expired") || code.equals("id_conflict");
+        // A gateway of 0.5.0 says `final` of passing refusals too.
+        boolean mayBeFinal = code.equals("malformed") || code.equals("too_large") || code.equals("forbidden");
+        return blamesContents && mayBeFinal || code.equals("expired") || code.equals("id_conflict");
     }
 }

@@ -49,7 +49,7 @@ final class Gateways {
     /** Every answer names the venue's generation in this header. In a call it names that of a position in the sequence. */
     static final Metadata.Key<String> GENERATION = Failure.key("keelhaul-generation");
 
-    /** A call names the URL that was dialed. If that is not the gateway's own, the answer says that it came through a proxy. */
+    /** A call names the URL that was dialed. Its answer names the connection that it came by, which may be a proxy's. */
     private static final Metadata.Key<String> URL = Failure.key("keelhaul-url"), PROXIED = Failure.key("keelhaul-proxied");
 
     /** A message, or the failure that ended the call. A proxy may have sent a copy before the one that this answers. */
