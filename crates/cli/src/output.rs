@@ -129,6 +129,15 @@ pub fn open_output(path: &Path) -> anyhow::Result<File> {
         .with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// How many lines [`open_output`] would wipe out.
+pub fn lines_at_stake(path: &Path) -> u64 {
+    let is_emptied = path.is_file() && descriptor_at(path).is_none() && standard_stream_at(path).is_none();
+    let file = is_emptied.then(|| File::open(path).ok()).flatten();
+    file.map_or(0, |file| {
+        io::BufRead::split(BufReader::new(file), b'\n').map_while(Result::ok).count() as u64
+    })
+}
+
 /// A file whose errors name it.
 pub struct Output<'a> {
     path: &'a Path,

@@ -106,6 +106,35 @@ async fn under_one_name_a_file_may_grow_but_its_applied_lines_may_not_change() {
     assert_eq!(venue.broker(1, 0).balance(10).await, "986");
 }
 
+/// Submits these lines through a pipe, which must fail, and gives what the command said.
+fn refusal_of_pipe(venue: &Venue, lines: &[String]) -> String {
+    let mut command = venue.command(&submit("/dev/stdin --as 1 --stream desk --results told"));
+    let mut piped = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    piped.stdin.take().unwrap().write_all((lines.join("\n") + "\n").as_bytes()).unwrap();
+    let output = piped.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1), "{output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn a_pipe_that_lacks_applied_lines_keeps_the_file_of_results() {
+    let venue = Venue::funded().await;
+    venue.write_payments(&[1, 2, 3]);
+    venue.run(&submit("file --as 1 --stream desk --results told"));
+    let told = venue.read("told");
+    assert!(refusal_of_pipe(&venue, &[payment(1, 1), payment(1, 2)]).contains("has only 2"));
+    assert_eq!(venue.read("told"), told);
+}
+
+#[tokio::test]
+async fn a_pipe_is_sent_up_to_a_line_that_is_beyond_the_feature_level() {
+    let venue = Venue::funded().await;
+    let order = json!({"op": "order", "by": 1, "account": 10, "asset": 1, "units": 7}).to_string();
+    let said = refusal_of_pipe(&venue, &[vec![payment(1, 1); 30], vec![order, payment(1, 100)]].concat());
+    assert!(said.contains("line 31: malformed"), "{said}");
+    assert_eq!(venue.paid().await, 30);
+}
+
 #[tokio::test]
 async fn each_line_of_a_pipe_gets_its_result_before_the_next_is_written() {
     let venue = Venue::funded().await;

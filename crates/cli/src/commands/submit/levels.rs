@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use keelhaul_clearing::{FeatureLevel, Operation, Transaction};
-use keelhaul_client::{Client, Code, rpc::StatusReply};
+use keelhaul_client::{Client, Code, Failure, rpc::StatusReply};
 
 use super::input::Survey;
 
@@ -40,13 +40,25 @@ pub async fn ensure_usable(
     let Levels { presumed, set, .. } = &survey.levels;
     let doubtful = presumed.iter().filter(|(level, ..)| u32::from(level.0) > status.feature_level);
     for (_, number, transaction) in doubtful.chain(set) {
-        match client.dry_run(&[transaction].into_iter().collect()).await {
-            // Only a line that is taken can run for too long.
-            Err(failure) if failure.code != Code::TooLarge => {
-                return Err(failure).with_context(|| format!("{}: line {number}", path.display()));
-            }
-            _ => {}
-        }
+        ensure_taken(client, transaction)
+            .await
+            .with_context(|| format!("{}: line {number}", path.display()))?;
     }
     Ok(())
+}
+
+/// The level that a transaction sets, or else needs.
+pub fn asked_by(transaction: &Transaction) -> FeatureLevel {
+    match transaction.operation {
+        Operation::SetFeatureLevel { level } => level,
+        ref operation => operation.level(),
+    }
+}
+
+pub async fn ensure_taken(client: &Client, transaction: &Transaction) -> Result<(), Failure> {
+    match client.dry_run(&[transaction].into_iter().collect()).await {
+        // Only a line that is taken can run for too long.
+        Err(failure) if failure.code != Code::TooLarge => Err(failure),
+        _ => Ok(()),
+    }
 }

@@ -12,19 +12,20 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_clearing::{Noted, NotesPacker, Operation, Outcome, Packer, Seq, Status, files};
+use keelhaul_clearing::{FeatureLevel, Noted, NotesPacker, Operation, Outcome, Packer, Seq, Status, files};
 use keelhaul_client::{Client, Code, Failure};
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
 
 use super::{
     applied_lines,
     input::Line,
+    levels,
     pipe::Pipe,
     request_size,
     target::{Reach, Target},
 };
 use crate::{
-    output::{Output, progress_bar},
+    output::{Output, lines_at_stake, progress_bar},
     sheet::{Names, Report, is_csv},
     unsettled::explain_mismatch,
 };
@@ -167,14 +168,18 @@ impl Sender<'_> {
     /// Gets the results of lines that the stream has applied, and fails if it has applied others.
     async fn compare(&mut self, mut lines: impl Iterator<Item = Line>) -> anyhow::Result<()> {
         let (Target { client, stream, .. }, mut held) = (self.target, Vec::new());
+        let earlier_results = self
+            .pipe
+            .and(self.path)
+            .map_or(0, |path| lines_at_stake(path).saturating_sub(is_csv(path).into()));
         loop {
             while held.len() < REQUEST_TRANSACTIONS_MAX {
                 if self.pipe.is_some_and(Pipe::is_dry) {
                     if !held.is_empty() {
                         break;
                     }
-                    // The pipe's writer may be waiting for these results.
-                    if !self.unwritten.is_empty() {
+                    // The pipe's writer may be waiting for these results, unless an earlier run has left more.
+                    if !self.unwritten.is_empty() && self.progress.position() >= earlier_results {
                         self.open_output()?;
                     }
                 }
@@ -204,17 +209,26 @@ impl Sender<'_> {
     ) -> anyhow::Result<()> {
         let (pipe, mut size) = (self.pipe, request_size::FIRST);
         let stream = self.target.client.serial_stream(&self.target.stream.name, self.progress.position() + 1);
+        // A file's levels have been checked beforehand.
+        let mut level = if pipe.is_some() { FeatureLevel::FIRST } else { FeatureLevel(u16::MAX) };
         let (is_dry, mut ready) = (|| pipe.is_some_and(Pipe::is_dry), None);
         loop {
             if ready.is_none() {
-                ready = next_request(&mut lines, size, is_dry).transpose();
+                ready = next_request(&mut lines, size, level, is_dry).transpose();
             }
             let Some((numbers, request)) = ready.take().transpose()? else { return Ok(()) };
+            if let Some(first) = request.transactions.iter().next().filter(|it| levels::asked_by(it) > level)
+            {
+                levels::ensure_taken(&self.target.client, &first)
+                    .await
+                    .with_context(|| format!("line {}", numbers.start()))?;
+                level = levels::asked_by(&first);
+            }
             let last_number = self.progress.position() + request.len() as u64;
             let (sent_at, results) = (Instant::now(), stream.submit_noted(request));
             // No result waits for a line that has yet to be written, and a bad line stops the run only after these results.
             if !is_dry() {
-                ready = next_request(&mut lines, size, is_dry).transpose();
+                ready = next_request(&mut lines, size, level, is_dry).transpose();
             }
             let results = match results.await {
                 Ok(results) => results,
@@ -300,13 +314,18 @@ fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
 fn next_request(
     lines: &mut Peekable<impl Iterator<Item = Line>>,
     size: usize,
+    level: FeatureLevel,
     is_dry: impl Fn() -> bool,
 ) -> anyhow::Result<Option<(RangeInclusive<u64>, Noted)>> {
     let Some(mut line) = lines.next().transpose()? else { return Ok(None) };
     let (mut packer, mut notes, first) = (Packer::default(), NotesPacker::default(), line.number);
-    // At level 4 a `set_date` must be first in its request.
+    // At level 4 a `set_date` must be first in its request. So is a line that may be refused for its level.
+    let level = level.max(levels::asked_by(&line.transaction));
     let may_follow = |line: &Line| {
-        line.as_ref().is_ok_and(|it| !matches!(it.transaction.operation, Operation::SetDate { .. }))
+        line.as_ref().is_ok_and(|it| {
+            !matches!(it.transaction.operation, Operation::SetDate { .. })
+                && levels::asked_by(&it.transaction) <= level
+        })
     };
     loop {
         packer.push(&line.transaction);

@@ -103,13 +103,19 @@ impl Target {
     async fn await_backup(&self, deadline: Instant) -> anyhow::Result<()> {
         let mut status = self.client.status().await?;
         let last = Seq(status.sequenced);
-        while Seq(status.backed_up) < last {
+        while backup_end(&status) < last {
             ensure!(Instant::now() < deadline, "the store's backup has yet to reach transaction {last}");
             tokio::time::sleep(BACKUP_POLL_PERIOD).await;
             status = self.client.status().await?;
         }
         Ok(())
     }
+}
+
+/// All archives write to one backup, so the word of any will do. `backed_up` waits for each, even one that is ill.
+fn backup_end(status: &StatusReply) -> Seq {
+    let seen = status.nodes.iter().filter_map(|node| node.metrics.get("backup_seq"));
+    Seq(seen.fold(status.backed_up, |end, &seq| end.max(seq as u64)))
 }
 
 impl fmt::Display for Target {
@@ -119,4 +125,14 @@ impl fmt::Display for Target {
             broker => write!(formatter, "broker {broker}'s stream {}", self.stream.name),
         }
     }
+}
+
+#[test]
+fn an_archive_that_cannot_follow_the_backup_does_not_hold_a_closing_up() {
+    let archive = |seq| keelhaul_client::rpc::NodeStatus {
+        metrics: [("backup_seq".into(), seq)].into(),
+        ..Default::default()
+    };
+    let nodes = vec![archive(3.0), archive(9.0), Default::default()];
+    assert_eq!(backup_end(&StatusReply { backed_up: 3, nodes, ..Default::default() }), Seq(9));
 }
