@@ -31,14 +31,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             None => client.query_at(&[], None).await?.seq + 1,
         };
         let mut feed = client.saved_in(args.generation.clone()).feed(Seq(from)).with_marks(args.marks);
-        while feed.position().0 <= last {
+        // The venue is asked even for an empty range, since a recovery may be what has put its end before its start.
+        loop {
             let mut text = String::new();
             for entry in feed.next_entries().await?.iter().filter(|entry| entry.seq <= last) {
                 text += &serde_json::to_string(entry)?;
                 text.push('\n');
             }
             print(&text);
+            if feed.position().0 > last {
+                return Ok(());
+            }
         }
-        Ok(())
     })
 }

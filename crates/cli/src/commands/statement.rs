@@ -12,9 +12,13 @@ use self::file::StatementFile;
 use crate::{
     amounts::{Catalog, Measure},
     cluster::ClusterArgs,
+    commands::export::PageSize,
     output::{ensure_apart, print},
     sheet::SheetArgs,
 };
+
+/// A longer page gains nothing, and takes more of the broker's memory at the gateway.
+const PAGE_LINES_MAX: u64 = 10_000;
 
 /// Show an account's balances before and after a range of transactions, and every leg in between
 #[derive(clap::Args)]
@@ -76,8 +80,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         // Where the next statement begins, if the account leaves this broker and comes back.
         let mut returns_at = None;
         let mut provisional = None;
+        let mut size = PageSize::new();
         loop {
-            let mut page = match client.statement(request.clone()).await {
+            let read = |limit| client.statement(StatementRequest { limit: Some(limit), ..request.clone() });
+            let mut page = match size.read(PAGE_LINES_MAX, read).await {
                 Err(Failure { code: Code::Forbidden, next: Some(next), .. }) if returns_at.is_none() => {
                     (request.to, request.generation, returns_at) = (Some(next - 1), None, Some(next));
                     continue;

@@ -102,7 +102,8 @@ async fn a_new_feed_gives_what_was_acknowledged_before_it_says_that_it_has_caugh
 }
 
 #[tokio::test]
-async fn a_feed_that_is_behind_gets_large_batches_with_each_of_its_entries_and_none_of_anothers() {
+async fn a_feed_that_is_behind_gets_large_batches_in_small_messages_with_each_of_its_entries_and_none_of_anothers()
+ {
     let (venue, mut due) = (Venue::funded().await, Vec::new());
     for number in 1..=6 {
         for (broker, first) in [(1, 10), (2, 20)] {
@@ -125,10 +126,19 @@ async fn a_feed_that_is_behind_gets_large_batches_with_each_of_its_entries_and_n
     let request = || broker.grpc(FeedRequest { from: due[0], ..Default::default() });
     let (mut feed, mut batches) =
         (until(async || client.feed(request()).await.ok()).await.into_inner(), Vec::new());
+    let mut is_full = false;
     while batches.iter().map(Vec::len).sum::<usize>() < due.len() {
-        batches.push(Vec::from_iter(
-            feed.message().await.unwrap().unwrap().entries.iter().map(|entry| entry.seq),
-        ));
+        let message = feed.message().await.unwrap().unwrap();
+        let bytes = prost::Message::encoded_len(&message);
+        assert!(bytes < 33 << 10, "on a slow line, {bytes} bytes would look like silence");
+        let seqs = Vec::from_iter(message.entries.iter().map(|entry| entry.seq));
+        // Only a batch's last message is short.
+        if !std::mem::replace(&mut is_full, bytes > 32 << 10) {
+            batches.push(Vec::new());
+        }
+        batches.last_mut().unwrap().extend(seqs);
+        let passed = due.partition_point(|&seq| seq < message.next);
+        assert_eq!(batches.iter().map(Vec::len).sum::<usize>(), passed, "a client goes on from `next`");
     }
     assert_eq!(batches.concat(), due);
     assert!(

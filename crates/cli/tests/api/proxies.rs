@@ -100,3 +100,28 @@ async fn a_revocation_whose_answer_is_lost_is_not_said_to_have_failed() {
     let gateways = [vec!["http://127.0.0.1:1".into(); 20], venue.manifest.gateways[..1].to_vec()].concat();
     assert_eq!(revoke(gateways).await, Err(Code::NotFound));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_long_statement_begins_with_a_page_that_crosses_a_slow_line_in_time() {
+    let (venue, (listener, url)) = (Venue::funded().await, listen().await);
+    let mut payment = transfer(10, 11, 1);
+    payment["memo"] = "m".repeat(100).into();
+    let mut refund = transfer(11, 10, 1);
+    refund["memo"] = payment["memo"].clone();
+    venue.broker(1, 0).submit("desk", 1, json!(vec![[payment, refund]; 2_500].concat())).await.unwrap();
+    let gateway = venue.manifest.gateways[0].trim_start_matches("http://").to_owned();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let ((mut asked, mut told), (answers, mut requests)) =
+                (client.into_split(), TcpStream::connect(&gateway).await.unwrap().into_split());
+            tokio::spawn(async move { tokio::io::copy(&mut asked, &mut requests).await });
+            // That is what 0.25 Mbit/s bring in the time that a call has.
+            tokio::spawn(async move { tokio::io::copy(&mut answers.take(180_000), &mut told).await });
+        }
+    });
+    let slow = keelhaul_manifest::Manifest { gateways: vec![url], ..venue.manifest.clone() };
+    std::fs::write(venue.dir.path().join("slow.json"), serde_json::to_vec(&slow).unwrap()).unwrap();
+    let mut command = tokio::process::Command::from(venue.command("statement 10 --as 1 --cluster slow.json"));
+    let mut running = command.stdout(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    assert!(running.stdout.take().unwrap().read_u8().await.is_ok(), "it printed nothing");
+}

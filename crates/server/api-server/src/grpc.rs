@@ -118,7 +118,7 @@ pub async fn call(caller: &Arc<Caller>, request: Request<Incoming>) -> Result<Re
     let reply = match method {
         "Feed" => {
             let batches =
-                handlers::feed::open::<handlers::feed::Message>(caller, decode(caller, bytes).await?);
+                handlers::feed::open::<handlers::feed::Messages>(caller, decode(caller, bytes).await?);
             return Ok(respond_each(batches.boxed().await?.map(|it| it.map(Bytes::from)), caller.clone()));
         }
         "SubmitEach" => {

@@ -263,7 +263,12 @@ fn while_the_store_is_away_no_revocation_is_confirmed_and_positions_from_then_ge
         let feed = feed.bearer_auth(&key).header("Last-Event-ID", last_event);
         assert_eq!(api.connection.threads.block_on(async { feed.send().await.unwrap().status() }), status);
     }
-    for command in ["feed --from 3002", "statement 1 --from 3002", "balance 1 --min-seq 3001"] {
+    for command in [
+        "feed --from 3002",
+        "feed --from 3002 --to 3000",
+        "statement 1 --from 3002",
+        "balance 1 --min-seq 3001",
+    ] {
         let words = format!("{command} --generation {first} --cluster cluster.json");
         let said = failure(Command::new(PROGRAM).args(words.split(' ')).current_dir(&venue.dir));
         assert!(said.contains(&present) && said.contains("up to 3000"), "{said}");

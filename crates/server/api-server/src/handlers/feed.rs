@@ -27,6 +27,9 @@ const BATCH_BYTES_MAX: usize = 256 << 10;
 /// A feed that has filled a batch makes larger ones, and encodes them, away from the threads that serve everybody. There it would
 /// get one small batch in each pass through all their connections, which is less than the largest broker's traffic.
 const BULK_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
+/// A client of gRPC sees only whole messages, and takes 2.5 s without one for silence. So a batch is cut into messages of about
+/// this size, which cross a line of 128 kbit/s in time.
+const MESSAGE_BYTES: usize = 32 << 10;
 /// The directory is let go of after so much of a batch, as others may be waiting to add to it.
 const STEP_BYTES: usize = 32 << 10;
 /// A write costs as much as several entries, so a feed that has caught up makes them no more often than this.
@@ -56,26 +59,42 @@ impl Batch for rpc::LogReply {
     }
 }
 
-/// A message of gRPC, with its head.
+/// Messages of gRPC, each with its head.
 #[derive(smart_default::SmartDefault)]
-pub struct Message(#[default(vec![0; framing::HEAD_BYTES])] Vec<u8>);
+pub struct Messages {
+    #[default(vec![0; framing::HEAD_BYTES])]
+    bytes: Vec<u8>,
+    last_begins_at: usize,
+}
 
-impl Batch for Message {
+impl Messages {
+    fn end_last(&mut self, next: Seq, caught_up: Option<bool>) {
+        self.bytes.extend(prost::Message::encode_to_vec(&rpc::LogReply::default().end(next, caught_up)));
+        let last = &mut self.bytes[self.last_begins_at..];
+        let head = framing::head(last.len() - framing::HEAD_BYTES);
+        last[..head.len()].copy_from_slice(&head);
+    }
+}
+
+impl Batch for Messages {
     fn push(&mut self, entry: &rpc::LogEntry) {
         const ENTRIES_TAG: u32 = 1;
-        prost::encoding::message::encode(ENTRIES_TAG, entry, &mut self.0);
+        if self.bytes.len() - self.last_begins_at > MESSAGE_BYTES {
+            self.end_last(Seq(entry.seq), None);
+            self.last_begins_at = self.bytes.len();
+            self.bytes.extend([0; framing::HEAD_BYTES]);
+        }
+        prost::encoding::message::encode(ENTRIES_TAG, entry, &mut self.bytes);
     }
 
     fn end(mut self, next: Seq, caught_up: Option<bool>) -> Self {
-        self.0.extend(prost::Message::encode_to_vec(&rpc::LogReply::default().end(next, caught_up)));
-        let head = framing::head(self.0.len() - framing::HEAD_BYTES);
-        self.0[..head.len()].copy_from_slice(&head);
+        self.end_last(next, caught_up);
         self
     }
 }
 
-impl From<Message> for Bytes {
-    fn from(Message(mut bytes): Message) -> Self {
+impl From<Messages> for Bytes {
+    fn from(Messages { mut bytes, .. }: Messages) -> Self {
         // Only its length counts against the listener's memory.
         bytes.shrink_to_fit();
         bytes.into()
