@@ -110,6 +110,32 @@ async fn a_rerun_sends_few_of_the_applied_lines_again_and_still_finds_any_change
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn applied_lines_that_must_be_sent_again_go_in_requests_that_grow_as_slowly_as_new_ones() {
+    let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
+    let client =
+        Client::new(Options { on_refusal: OnRefusal::Retry, ..Options::of(&venue.manifest) }).unwrap();
+    // Too few of them lie together for the log to be of use.
+    let stream = client.fresh_stream("day", 1);
+    for _ in 0..20 {
+        stream.submit(vec![line(1); 50].iter().collect()).await.unwrap();
+        client.submit([line(2)].iter().collect()).await.unwrap();
+    }
+    let mut relay = Relay::start(&venue.manifest, 1).await;
+    let (mut command, mut sizes) = (submit_through(&relay, &dir, &vec![line(1); 1_000]), Vec::new());
+    let measure = async {
+        loop {
+            let copy = relay.next().await;
+            sizes.push(copy.size_bytes());
+            copy.pass().await;
+        }
+    };
+    let output =
+        tokio::select! { output = command.output() => output.unwrap(), _ = measure => unreachable!() };
+    assert!(output.status.success(), "{output:?}");
+    assert!(sizes.iter().all(|size| 3 * size < sizes.iter().sum()), "{sizes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_run_whose_own_copy_went_unanswered_does_not_call_anothers_work_confirmed() {
     let (venue, dir) = (Venue::start(1, false), TempDir::new().unwrap());
     let client =

@@ -8,6 +8,7 @@ use keelhaul_clearing::{Outcome, Seq, files::Line};
 use keelhaul_client::Client;
 
 use super::request_size;
+use crate::commands::export::PageSize;
 
 /// The lines can still be sent again while the log cannot be read.
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
@@ -19,6 +20,7 @@ pub async fn results(
     stream: &str,
     number: u64,
     lines: &[Line],
+    page_size: &mut PageSize,
 ) -> Option<Vec<(Seq, Outcome)>> {
     if lines.len() < request_size::FIRST {
         return None;
@@ -29,7 +31,8 @@ pub async fn results(
         Some(repeat.submit_noted([(transaction, note)].into_iter().collect()).await.ok()?.first()?.0)
     };
     let first = seq_of(0).await?;
-    let page = tokio::time::timeout(READ_TIMEOUT, client.log(first, lines.len() as u64)).await.ok()?.ok()?;
+    let read = |limit| tokio::time::timeout(READ_TIMEOUT, client.log(first, limit));
+    let page = page_size.read(lines.len() as u64, read).await.ok()?.ok()?;
     let results =
         Vec::from_iter(page.entries.iter().zip(lines).zip(first.0..).map_while(|((entry, line), seq)| {
             (entry.seq.0 == seq && entry.transaction == line.transaction && entry.note == line.note)

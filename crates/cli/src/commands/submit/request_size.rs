@@ -1,4 +1,4 @@
-//! How many new lines go in one request.
+//! How many lines go in one request.
 
 use std::time::Duration;
 

@@ -25,6 +25,7 @@ use super::{
     target::{Reach, Target},
 };
 use crate::{
+    commands::export::PageSize,
     output::{Output, lines_at_stake, progress_bar},
     sheet::{Names, Report, is_csv},
     unsettled::explain_mismatch,
@@ -85,6 +86,7 @@ pub async fn apply(
         tally: Tally::default(),
         mismatches: Vec::new(),
         has_surely_added: false,
+        request_size: request_size::FIRST,
     };
     let sent = async {
         sender.compare(lines.by_ref().take(applied as usize)).await?;
@@ -97,7 +99,9 @@ pub async fn apply(
         if is_closed && let Some(next) = lines.next() {
             bail!("{}. They begin at line {} of this file", closed(applied), next?.number);
         }
-        sender.send(lines, request_size::next).await
+        // A new line can cost the venue far more than a repeat.
+        sender.request_size = request_size::FIRST;
+        sender.send(lines).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
@@ -162,12 +166,14 @@ struct Sender<'a> {
     mismatches: Vec<(u64, Seq)>,
     /// Whether the venue took any request for new. One whose answer was lost may have been another run's.
     has_surely_added: bool,
+    request_size: usize,
 }
 
 impl Sender<'_> {
     /// Gets the results of lines that the stream has applied, and fails if it has applied others.
     async fn compare(&mut self, mut lines: impl Iterator<Item = Line>) -> anyhow::Result<()> {
-        let (Target { client, stream, .. }, mut held) = (self.target, Vec::new());
+        let (Target { client, stream, .. }, mut held, mut page_size) =
+            (self.target, Vec::new(), PageSize::new());
         let earlier_results = self
             .pipe
             .and(self.path)
@@ -189,32 +195,34 @@ impl Sender<'_> {
             if held.is_empty() {
                 return Ok(());
             }
-            match applied_lines::results(client, &stream.name, self.progress.position() + 1, &held).await {
+            match applied_lines::results(
+                client,
+                &stream.name,
+                self.progress.position() + 1,
+                &held,
+                &mut page_size,
+            )
+            .await
+            {
                 Some(results) => {
                     held.drain(..results.len());
                     self.take_results(&results)?;
                 }
-                None => {
-                    self.send(held.drain(..).map(Ok).peekable(), |_, _, _| REQUEST_TRANSACTIONS_MAX).await?
-                }
+                None => self.send(held.drain(..).map(Ok).peekable()).await?,
             }
         }
     }
 
     /// Sends the stream's next transactions, and waits for all their results.
-    async fn send(
-        &mut self,
-        mut lines: Peekable<impl Iterator<Item = Line>>,
-        next_size: impl Fn(usize, usize, Duration) -> usize,
-    ) -> anyhow::Result<()> {
-        let (pipe, mut size) = (self.pipe, request_size::FIRST);
+    async fn send(&mut self, mut lines: Peekable<impl Iterator<Item = Line>>) -> anyhow::Result<()> {
+        let pipe = self.pipe;
         let stream = self.target.client.serial_stream(&self.target.stream.name, self.progress.position() + 1);
         // A file's levels have been checked beforehand.
         let mut level = if pipe.is_some() { FeatureLevel::FIRST } else { FeatureLevel(u16::MAX) };
         let (is_dry, mut ready) = (|| pipe.is_some_and(Pipe::is_dry), None);
         loop {
             if ready.is_none() {
-                ready = next_request(&mut lines, size, level, is_dry).transpose();
+                ready = next_request(&mut lines, self.request_size, level, is_dry).transpose();
             }
             let Some((numbers, request)) = ready.take().transpose()? else { return Ok(()) };
             if let Some(first) = request.transactions.iter().next().filter(|it| levels::asked_by(it) > level)
@@ -228,13 +236,13 @@ impl Sender<'_> {
             let (sent_at, results) = (Instant::now(), stream.submit_noted(request));
             // No result waits for a line that has yet to be written, and a bad line stops the run only after these results.
             if !is_dry() {
-                ready = next_request(&mut lines, size, level, is_dry).transpose();
+                ready = next_request(&mut lines, self.request_size, level, is_dry).transpose();
             }
             let results = match results.await {
                 Ok(results) => results,
                 Err(failure) => return Err(self.explain(failure, numbers, last_number).await),
             };
-            size = next_size(size, results.len(), sent_at.elapsed());
+            self.request_size = request_size::next(self.request_size, results.len(), sent_at.elapsed());
             self.has_surely_added |= !results.replayed && !results.maybe_replayed;
             self.take_results(&results)?;
         }
