@@ -243,3 +243,15 @@ async fn a_claim_is_seen_only_by_its_two_sides_and_a_closed_day_hides_no_other_w
     let last = day["lines"].as_array().unwrap().last().unwrap();
     assert_eq!(json!([last["kind"], last["amount"], day["closing"]["1"]]), json!(["claim", "825", "925"]));
 }
+
+#[tokio::test]
+#[should_panic(expected = "the stream stays in doubt")]
+async fn known_issue_a_reopened_rust_stream_is_refused_a_request_beyond_the_feature_level() {
+    use keelhaul_client::{Client, Code, Options};
+    let venue = Venue::funded().await;
+    let order = br#"{"op":"order","by":1,"account":10,"asset":1,"units":7}"#;
+    let order = [keelhaul_clearing::json::parse(order, None).unwrap()];
+    let client = Client::new(Options { timeout: crate::TIMEOUT, ..Options::of(&venue.manifest) }).unwrap();
+    let failure = client.stream("desk", 1).submit(order.iter().collect()).await.unwrap_err();
+    assert_eq!(failure.code, Code::Malformed, "the stream stays in doubt: {failure}");
+}
