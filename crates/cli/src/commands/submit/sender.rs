@@ -12,19 +12,21 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, bail, ensure};
-use keelhaul_clearing::{Noted, NotesPacker, Operation, Outcome, Packer, Seq, Status, files};
+use keelhaul_clearing::{FeatureLevel, Noted, NotesPacker, Operation, Outcome, Packer, Seq, Status, files};
 use keelhaul_client::{Client, Code, Failure};
 use keelhaul_protocol::api::REQUEST_TRANSACTIONS_MAX;
 
 use super::{
     applied_lines,
     input::Line,
+    levels,
     pipe::Pipe,
     request_size,
     target::{Reach, Target},
 };
 use crate::{
-    output::{Output, progress_bar},
+    commands::export::PageSize,
+    output::{Output, lines_at_stake, progress_bar},
     sheet::{Names, Report, is_csv},
     unsettled::explain_mismatch,
 };
@@ -84,6 +86,7 @@ pub async fn apply(
         tally: Tally::default(),
         mismatches: Vec::new(),
         has_surely_added: false,
+        request_size: request_size::FIRST,
     };
     let sent = async {
         sender.compare(lines.by_ref().take(applied as usize)).await?;
@@ -96,7 +99,9 @@ pub async fn apply(
         if is_closed && let Some(next) = lines.next() {
             bail!("{}. They begin at line {} of this file", closed(applied), next?.number);
         }
-        sender.send(lines, request_size::next).await
+        // A new line can cost the venue far more than a repeat.
+        sender.request_size = request_size::FIRST;
+        sender.send(lines).await
     };
     let (sent, confirmed) = (sent.await, sender.progress.position());
     sender.progress.finish_and_clear();
@@ -161,20 +166,26 @@ struct Sender<'a> {
     mismatches: Vec<(u64, Seq)>,
     /// Whether the venue took any request for new. One whose answer was lost may have been another run's.
     has_surely_added: bool,
+    request_size: usize,
 }
 
 impl Sender<'_> {
     /// Gets the results of lines that the stream has applied, and fails if it has applied others.
     async fn compare(&mut self, mut lines: impl Iterator<Item = Line>) -> anyhow::Result<()> {
-        let (Target { client, stream, .. }, mut held) = (self.target, Vec::new());
+        let (Target { client, stream, .. }, mut held, mut page_size) =
+            (self.target, Vec::new(), PageSize::new());
+        let earlier_results = self
+            .pipe
+            .and(self.path)
+            .map_or(0, |path| lines_at_stake(path).saturating_sub(is_csv(path).into()));
         loop {
             while held.len() < REQUEST_TRANSACTIONS_MAX {
                 if self.pipe.is_some_and(Pipe::is_dry) {
                     if !held.is_empty() {
                         break;
                     }
-                    // The pipe's writer may be waiting for these results.
-                    if !self.unwritten.is_empty() {
+                    // The pipe's writer may be waiting for these results, unless an earlier run has left more.
+                    if !self.unwritten.is_empty() && self.progress.position() >= earlier_results {
                         self.open_output()?;
                     }
                 }
@@ -184,43 +195,54 @@ impl Sender<'_> {
             if held.is_empty() {
                 return Ok(());
             }
-            match applied_lines::results(client, &stream.name, self.progress.position() + 1, &held).await {
+            match applied_lines::results(
+                client,
+                &stream.name,
+                self.progress.position() + 1,
+                &held,
+                &mut page_size,
+            )
+            .await
+            {
                 Some(results) => {
                     held.drain(..results.len());
                     self.take_results(&results)?;
                 }
-                None => {
-                    self.send(held.drain(..).map(Ok).peekable(), |_, _, _| REQUEST_TRANSACTIONS_MAX).await?
-                }
+                None => self.send(held.drain(..).map(Ok).peekable()).await?,
             }
         }
     }
 
     /// Sends the stream's next transactions, and waits for all their results.
-    async fn send(
-        &mut self,
-        mut lines: Peekable<impl Iterator<Item = Line>>,
-        next_size: impl Fn(usize, usize, Duration) -> usize,
-    ) -> anyhow::Result<()> {
-        let (pipe, mut size) = (self.pipe, request_size::FIRST);
+    async fn send(&mut self, mut lines: Peekable<impl Iterator<Item = Line>>) -> anyhow::Result<()> {
+        let pipe = self.pipe;
         let stream = self.target.client.serial_stream(&self.target.stream.name, self.progress.position() + 1);
+        // A file's levels have been checked beforehand.
+        let mut level = if pipe.is_some() { FeatureLevel::FIRST } else { FeatureLevel(u16::MAX) };
         let (is_dry, mut ready) = (|| pipe.is_some_and(Pipe::is_dry), None);
         loop {
             if ready.is_none() {
-                ready = next_request(&mut lines, size, is_dry).transpose();
+                ready = next_request(&mut lines, self.request_size, level, is_dry).transpose();
             }
             let Some((numbers, request)) = ready.take().transpose()? else { return Ok(()) };
+            if let Some(first) = request.transactions.iter().next().filter(|it| levels::asked_by(it) > level)
+            {
+                levels::ensure_taken(&self.target.client, &first)
+                    .await
+                    .with_context(|| format!("line {}", numbers.start()))?;
+                level = levels::asked_by(&first);
+            }
             let last_number = self.progress.position() + request.len() as u64;
             let (sent_at, results) = (Instant::now(), stream.submit_noted(request));
             // No result waits for a line that has yet to be written, and a bad line stops the run only after these results.
             if !is_dry() {
-                ready = next_request(&mut lines, size, is_dry).transpose();
+                ready = next_request(&mut lines, self.request_size, level, is_dry).transpose();
             }
             let results = match results.await {
                 Ok(results) => results,
                 Err(failure) => return Err(self.explain(failure, numbers, last_number).await),
             };
-            size = next_size(size, results.len(), sent_at.elapsed());
+            self.request_size = request_size::next(self.request_size, results.len(), sent_at.elapsed());
             self.has_surely_added |= !results.replayed && !results.maybe_replayed;
             self.take_results(&results)?;
         }
@@ -300,13 +322,18 @@ fn warn_of_uncapped_rule() -> impl FnMut(&Line) {
 fn next_request(
     lines: &mut Peekable<impl Iterator<Item = Line>>,
     size: usize,
+    level: FeatureLevel,
     is_dry: impl Fn() -> bool,
 ) -> anyhow::Result<Option<(RangeInclusive<u64>, Noted)>> {
     let Some(mut line) = lines.next().transpose()? else { return Ok(None) };
     let (mut packer, mut notes, first) = (Packer::default(), NotesPacker::default(), line.number);
-    // At level 4 a `set_date` must be first in its request.
+    // At level 4 a `set_date` must be first in its request. So is a line that may be refused for its level.
+    let level = level.max(levels::asked_by(&line.transaction));
     let may_follow = |line: &Line| {
-        line.as_ref().is_ok_and(|it| !matches!(it.transaction.operation, Operation::SetDate { .. }))
+        line.as_ref().is_ok_and(|it| {
+            !matches!(it.transaction.operation, Operation::SetDate { .. })
+                && levels::asked_by(&it.transaction) <= level
+        })
     };
     loop {
         packer.push(&line.transaction);
