@@ -372,7 +372,7 @@ pub enum OutageKind {
     Clocks(ClockDoubt),
     /// A recovery may have replaced its generation.
     #[display(
-        "holds no lease, as neither the base ledger nor the store confirms that no recovery has replaced it"
+        "holds no lease, as neither the store nor the base ledger and every site confirm that no recovery has replaced it"
     )]
     NoLease,
 }

@@ -2,12 +2,14 @@
 //!
 //! A sequencer holds it for one [term](keelhaul_protocol::timing::lease_term) of uptime after it *asked* the base ledger and
 //! was told that the chain is still its generation's. Only while the ledger is silent does the store's word serve instead,
-//! since an old venue may have a copy of the store to itself. A recovery takes both, and waits out a term.
+//! since an old venue may have a copy of the store to itself. A recovery takes both, and waits out a term. In a venue with
+//! several sites, the ledger's word counts only beside the store's or [every site's](site_check).
 //!
 //! A sequencer without the lease goes on replicating, but no gateway or resolver hears of any entry from it. That is
 //! checked as each message is sent, so it also holds for entries that were appended in time and committed late.
 
 mod ledger_check;
+mod site_check;
 mod store_check;
 #[cfg(test)]
 mod tests;
@@ -19,7 +21,7 @@ use keelhaul_protocol::{
     Fatal, Io, Message, Node, NodeId, Report, Role, Time, Timestamp, Topology,
     clocks::StoreTime,
     lease::LeaseMessage,
-    ledger::LedgerMessage,
+    ledger::{LedgerMessage, Request},
     log::{LogMessage, OutageKind},
     timing::{LEASE_RENEWAL_PERIOD, Periodic, lease_term},
 };
@@ -29,6 +31,7 @@ use keelhaul_store::{Standing, VenueStore};
 pub use self::store_check::Leases;
 use self::{
     ledger_check::{LedgerCheck, LedgerWord},
+    site_check::SiteCheck,
     store_check::StoreCheck,
 };
 
@@ -58,6 +61,9 @@ pub struct Leaseholder<N> {
 /// Each `Time` here is an uptime.
 struct Lease {
     ledger: LedgerCheck,
+    sites: SiteCheck,
+    /// When the ledger's last word runs out.
+    ledger_end: Time,
     /// When it ends by what the ledger or the store has told this sequencer. Only this is passed on, so that no
     /// confirmation can circle.
     own_end: Time,
@@ -82,7 +88,16 @@ impl Lease {
         !self.left(self.end, now).is_zero()
     }
 
-    fn extend(&mut self, end: Time) {
+    fn asked_at(&self, id: u64) -> Option<Time> {
+        self.questions.iter().find(|question| question.0 == id).map(|&(_, asked_at)| asked_at)
+    }
+
+    /// Extends it as far as all that has been heard allows.
+    fn extend(&mut self, term: Duration) {
+        let sites_end =
+            self.sites.all_ran_after().map_or(Time::ZERO, |asked_at| asked_at.saturating_add(term));
+        let by_ledger = self.ledger_end.min(self.store_end.max(sites_end));
+        let end = if self.ledger.is_silent() { by_ledger.max(self.store_end) } else { by_ledger };
         (self.own_end, self.end) = (self.own_end.max(end), self.end.max(end));
     }
 
@@ -93,12 +108,10 @@ impl Lease {
         Ok(())
     }
 
-    fn advance(&mut self, others: impl Iterator<Item = NodeId>, io: &mut dyn Io) {
+    fn advance(&mut self, others: impl Iterator<Item = NodeId>, term: Duration, io: &mut dyn Io) {
         self.ledger.advance(io);
         let now = io.uptime();
-        if self.ledger.is_silent() {
-            self.extend(self.store_end);
-        }
+        self.extend(term);
         let is_held = self.is_held(now);
         match (std::mem::replace(&mut self.was_held, is_held), is_held) {
             (false, true) => tracing::info!("this sequencer holds the lease"),
@@ -111,6 +124,8 @@ impl Lease {
             self.questions.retain(|&(_, asked_at)| now < asked_at + LEASE_RENEWAL_PERIOD);
             self.questions.push((id, now));
             io.send_each(others, LeaseMessage::Ask(id));
+            let read = LeaseMessage::ReadLedger { id, request: Request::Head };
+            io.send_each(self.sites.lone_ledgers.iter().copied(), read);
         }
     }
 }
@@ -127,8 +142,12 @@ impl Leaseholder<Sequencer> {
         // A note that cannot be read counts, until the ledger takes it back.
         let note =
             record::read(&mut *disk, DENIAL_FILE, 0).map(|note| !note.is_ok_and(|note| note[..] == [0]));
+        let mut sites = SiteCheck::default();
+        sites.reconfigure(id, topology);
         let lease = Lease {
             ledger: LedgerCheck::new(id, topology),
+            sites,
+            ledger_end: Time::ZERO,
             own_end: Time::ZERO,
             end: Time::ZERO,
             store_end: Time::ZERO,
@@ -195,9 +214,8 @@ impl<N> Leaseholder<N> {
                 io.send(from, LeaseMessage::Answer { id, left, store_time }.into());
             }
             (LeaseMessage::Answer { id, left, store_time }, Some(lease)) => {
-                let Some(&(_, asked_at)) = lease.questions.iter().find(|question| question.0 == id) else {
-                    return;
-                };
+                let Some(asked_at) = lease.asked_at(id) else { return };
+                lease.sites.hear(self.topology.site_of(from), asked_at);
                 let known = if from.role == Role::Sequencer { &mut lease.end } else { &mut lease.store_end };
                 *known = (asked_at + left.min(term)).max(*known);
                 if from.role == Role::Archive {
@@ -221,10 +239,14 @@ impl<N: Node> Node for Leaseholder<N> {
             (Message::Superseded(_), _) => self.stop(from)?,
             (Message::Lease(message), _) => self.on_lease_message(from, message, io),
             (Message::Ledger(LedgerMessage::Response { id, response }), Some(lease)) => {
+                if let Some(asked_at) = lease.asked_at(id) {
+                    lease.sites.hear(self.topology.site_of(from), asked_at);
+                }
                 match lease.ledger.receive(id, &response, io) {
                     Some(LedgerWord::Ours { asked_at }) => {
                         lease.set_denied(false)?;
-                        lease.extend(asked_at + term);
+                        lease.ledger_end = lease.ledger_end.max(asked_at + term);
+                        lease.extend(term);
                     }
                     Some(LedgerWord::SuccessionPending) => lease.set_denied(true)?,
                     Some(LedgerWord::Superseded) => self.stop("the base ledger")?,
@@ -253,10 +275,10 @@ impl<N: Node> Node for Leaseholder<N> {
             }
             return Ok(timer.next());
         }
-        let store_end = self.store_end();
+        let (store_end, term) = (self.store_end(), self.term());
         if let Some(lease) = &mut self.lease {
             lease.store_end = lease.store_end.max(store_end);
-            lease.advance(others, io);
+            lease.advance(others, term, io);
             if let Some(shown) = self.store.clock(io.uptime()) {
                 (self.hear_store_clock)(&mut self.node, shown, io);
             }
@@ -266,7 +288,10 @@ impl<N: Node> Node for Leaseholder<N> {
 
     fn reconfigure(&mut self, topology: &Topology) {
         self.topology = topology.clone();
-        self.lease.iter_mut().for_each(|lease| lease.ledger.reconfigure(topology));
+        if let Some(lease) = &mut self.lease {
+            lease.ledger.reconfigure(topology);
+            lease.sites.reconfigure(self.id, topology);
+        }
         self.node.reconfigure(topology);
     }
 

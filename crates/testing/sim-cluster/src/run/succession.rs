@@ -5,7 +5,8 @@ use keelhaul_clearing::{BrokerId, Notes, json};
 use keelhaul_gateway::Submission;
 use keelhaul_ledger_format::{BatchEnd, Succession};
 use keelhaul_protocol::{
-    NodeId, RequestId, Time, ledger::Rewrite, log::Reference, settlement::GenerationName, timing::lease_term,
+    NodeId, RequestId, Site, Time, ledger::Rewrite, log::Reference, settlement::GenerationName,
+    timing::lease_term,
 };
 use keelhaul_recovery::{BaseLedger, Recovered, Rehearsal};
 use keelhaul_store::{Condition, MemoryStore};
@@ -26,8 +27,13 @@ struct Venue {
 impl Venue {
     /// Its posters are down, since a recovery refuses to drop what is anchored.
     fn new(slot: Duration) -> Self {
+        Self::in_sites(slot, |_| Site(0))
+    }
+
+    fn in_sites(slot: Duration, site_of: fn(NodeId) -> Site) -> Self {
         let mut run = Run::new(0);
         let scenario = &mut run.cluster.scenario;
+        scenario.topology.sites = scenario.topology.nodes.iter().map(|&id| (id, site_of(id))).collect();
         scenario.topology.slot = slot;
         (scenario.gateway, scenario.sequencer, scenario.archive) = Default::default();
         scenario.ledger.rewrite_one_in = 0;
@@ -330,6 +336,33 @@ fn trading_goes_on_without_the_store_or_the_ledger_and_pauses_only_without_both(
             true => venue.run.cluster.store.set_condition(Condition::Healthy),
             false => venue.run.cluster.world.heal(),
         }
+        venue.run.cluster.pause(3 * SECOND);
+        venue.assert_trades_for(term);
+    }
+}
+
+/// To the near sites, a take-over from the far one looks like the loss of both that site and the store.
+#[test]
+fn near_sites_that_hear_neither_the_far_one_nor_the_store_stop_though_they_have_most_ledgers() {
+    const FAR: Site = Site(2);
+    let whole_site = |id: NodeId| match id.role {
+        Role::Sequencer | Role::Archive | Role::Ledger if id.index == 2 => FAR,
+        _ => Site(id.index % 2),
+    };
+    let lone_ledger = |id: NodeId| if (id.role, id.index) == (Role::Ledger, 2) { FAR } else { Site(0) };
+    let term = lease_term(SLOT);
+    for site_of in [whole_site, lone_ledger] {
+        let mut venue = Venue::in_sites(SLOT, site_of);
+        let far = Vec::from_iter(venue.run.cluster.nodes().into_iter().filter(|&id| site_of(id) == FAR));
+        venue.run.cluster.store.set_condition(Condition::Away);
+        venue.assert_trades_for(2 * term);
+        venue.run.cluster.store.set_condition(Condition::Healthy);
+        far.iter().for_each(|&id| venue.run.cluster.kill(id));
+        venue.assert_trades_for(2 * term);
+
+        venue.run.cluster.store.set_condition(Condition::Away);
+        venue.assert_was_silent_from(venue.run.cluster.world.now() + term + PAYMENT_PERIOD);
+        venue.run.cluster.start(far[0]);
         venue.run.cluster.pause(3 * SECOND);
         venue.assert_trades_for(term);
     }
