@@ -124,11 +124,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     warn_of_unmarked(plan.unmarked_stores());
-    if plan.is_mode_unrecorded {
-        remark!(
-            "keelhaul: warning: the store has not recorded --publish, so it cannot stop an older plan.json from undoing that. Run `init` again where it can write to the store"
-        );
-    }
     if let Err(weakness) = plan.check_sites() {
         remark!("keelhaul: warning: {weakness:#}");
     }

@@ -49,8 +49,9 @@ pub struct Args {
     /// Do not make again a lost file of transactions/ that is older than the backup. Its transactions stay unreadable
     #[arg(long)]
     accept_lost_tables: bool,
-    /// Go on from ledgers whose disks are old, and give up the final entries and notes that they lack. The batches are posted again
-    #[arg(long, conflicts_with = "new_ledger")]
+    /// Go on from ledgers whose disks are old, and give up the final entries and notes that they lack. The batches are posted again.
+    /// With --new-ledger, give up the batches that only the mirrors have
+    #[arg(long)]
     accept_lost_ledger_entries: bool,
     /// Believe what the store's replaced keys prove, as in a copy from before a `rotate`. Their thief could have forged that
     #[arg(long)]

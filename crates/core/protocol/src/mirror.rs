@@ -17,7 +17,9 @@ pub fn signatures_needed(mirror_count: usize) -> usize {
 ///
 /// The other modes free a day's volume from the ledger's throughput, and `Never` keeps trades private. They are off because
 /// an audit then depends on the mirrors. Choose one when the daily average outgrows the ledger. See journal/mirrors.md.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, derive_more::Display,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Publish {
     /// All of them.
@@ -46,6 +48,15 @@ impl std::str::FromStr for Publish {
         let mut modes = [Self::Always, Self::Overflow, Self::Never].into_iter();
         modes.find(|mode| mode.to_string() == name).ok_or("it must be always, overflow or never")
     }
+}
+
+/// A mode that the operator has chosen. Of two, the later one is the greater, or else the one that publishes less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Choice {
+    /// It is above that of each choice before.
+    pub number: u64,
+    /// What was chosen.
+    pub mode: Publish,
 }
 
 /// The two halves of an Ed25519 signature.
@@ -94,4 +105,6 @@ pub enum MirrorMessage {
         /// The first that is wanted.
         first: Seq,
     },
+    /// From an archive to a mirror, for each receipt: the newest that the venue has run with.
+    Choice(Choice),
 }

@@ -251,7 +251,9 @@ fn permits_archive(message: &ArchiveMessage, link: Link) -> bool {
 fn permits_mirror(message: &MirrorMessage, link: Link) -> bool {
     match message {
         MirrorMessage::Overflowing => link.is(&[Gateway], &[Archive]),
-        MirrorMessage::Ask(_) | MirrorMessage::Auditors(_) => link.is(&[Archive], &[Mirror]),
+        MirrorMessage::Ask(_) | MirrorMessage::Auditors(_) | MirrorMessage::Choice(_) => {
+            link.is(&[Archive], &[Mirror])
+        }
         MirrorMessage::GetTransactions { .. } => link.is(&[Referee], &[Mirror]),
         MirrorMessage::Receipt(_) => link.is(&[Mirror], &[Archive]),
     }

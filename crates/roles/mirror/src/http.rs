@@ -119,8 +119,8 @@ impl Server {
         match self.admit(headers).await {
             // Strangers share a small budget at the port, and must not be able to crowd auditors out.
             Ok(()) => _ = connection.identify(Owner::Broker(0)),
-            Err(refusal) if !self.is_public => return Err(refusal),
-            Err(_) => {}
+            Err(_) if self.is_public && self.is_venue_public().await? => {}
+            Err(refusal) => return Err(refusal),
         }
         let batch = BatchNumber(batch.map_err(|error| Code::Malformed.because(error.body_text()))?.0);
         let hash =
@@ -144,6 +144,10 @@ impl Server {
             .await?
         });
         Ok((length, [(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(pieces)).into_response())
+    }
+
+    async fn is_venue_public(&self) -> Result<bool, Failure> {
+        self.mirror.call(|mirror, _| mirror.openness.is_venue_public()).await.map_err(unavailable)
     }
 
     async fn admit(&self, headers: &HeaderMap) -> Result<(), Failure> {

@@ -9,6 +9,7 @@
 //! | `storage` | keeps them |
 //! | `scrubber` | reads them again, to find damage |
 //! | `auditors` | knows whose keys may read what is not public |
+//! | `openness` | knows whether the venue is private |
 //! | `pages` | reads them for the referee |
 //! | `node` | joins those, and signs |
 //! | [`http`] | serves bodies |
@@ -17,6 +18,7 @@ mod auditors;
 mod fetcher;
 pub mod http;
 mod node;
+mod openness;
 mod pages;
 mod pieces;
 mod scrubber;

@@ -17,6 +17,7 @@ use crate::{
     Storage,
     auditors::AuditorKeys,
     fetcher::{Fetcher, HEADERS_MAX},
+    openness::Openness,
     pages::read_page,
     scrubber::{Damage, Scrubber},
     storage::{self, parse, read_file},
@@ -31,6 +32,7 @@ pub struct Mirror {
     key: SigningKey,
     pub(crate) storage: Storage,
     pub(crate) auditors: AuditorKeys,
+    pub(crate) openness: Openness,
     fetcher: Fetcher,
     /// It gives the batches that it has synced.
     writer: Worker<io::Result<Vec<BatchNumber>>>,
@@ -60,6 +62,7 @@ impl Mirror {
         }
         let key = SigningKey::from_seed(&saved.unwrap_or(seed));
         let auditors = AuditorKeys::open(&mut *disk, topology.generation_name, epoch)?;
+        let openness = Openness::open(&mut *disk)?;
         let (is_simulated, mut storage) = (disk.is_simulated(), Storage::survey(disk)?);
         storage.cut_from(BatchNumber(storage.end.0 + 1))?;
         let (public, is_new) = (hex::encode(key.public().0), saved.is_none());
@@ -69,6 +72,7 @@ impl Mirror {
             newest: storage.end,
             storage,
             auditors,
+            openness,
             fetcher: Fetcher::new(id, topology),
             writer: Worker::new("body-writer", is_simulated),
             reader: Worker::new("body-reader", is_simulated),
@@ -235,6 +239,7 @@ impl Node for Mirror {
                 });
             }
             Message::Mirror(MirrorMessage::Auditors(list)) => self.auditors.update(list),
+            Message::Mirror(MirrorMessage::Choice(choice)) => self.openness.hear(choice),
             _ => {}
         }
         Ok(())
@@ -248,6 +253,7 @@ impl Node for Mirror {
             io.send(referee, answer.into());
         }
         self.auditors.save(&*self.storage.disk)?;
+        self.openness.save(&*self.storage.disk)?;
         match self.scrubber.advance(&mut self.storage, io)? {
             Some(Damage::Header(batch)) => self.lose_header(batch),
             Some(Damage::Body(header)) => self.lose_body(header.number, &header.transactions_hash)?,

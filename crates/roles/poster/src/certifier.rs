@@ -43,6 +43,8 @@ pub(crate) struct Certifier {
     /// The newest certificate, where it ends, and until when it may be used.
     newest: Option<(Certificate, BatchEnd, Time)>,
     overflows_until: Time,
+    /// Whether private batches wait, which need a certificate in any mode.
+    pub has_private_batches: bool,
 }
 
 impl Certifier {
@@ -138,6 +140,7 @@ impl Certifier {
     /// Whether the mode calls for a certificate just now.
     pub fn is_wanted(&self, now: Time) -> bool {
         match self.publish {
+            _ if self.has_private_batches => true,
             Publish::Always => false,
             Publish::Overflow => now < self.overflows_until,
             Publish::Never => true,

@@ -20,6 +20,7 @@ use crate::{
     certifier::Certifier,
     feeds::{BodyFeed, HeaderFeed},
     ledger_watcher::LedgerView,
+    recorder::Restraint,
     schedule::{Action, SlotState, next_action},
     voucher::Voucher,
 };
@@ -66,6 +67,7 @@ pub(crate) type Draft = (Payload, Option<Certificate>);
 pub(crate) struct Composer {
     slot: Duration,
     publish: Publish,
+    pub restraint: Restraint,
     pub certifier: Certifier,
     headers: HeaderFeed,
     /// The last batch that another archive has said to be in the backup, and so could anchor.
@@ -85,6 +87,7 @@ impl Composer {
         Self {
             slot: topology.slot,
             publish: topology.publish,
+            restraint: Restraint::None,
             certifier: Certifier::new(id, topology),
             headers: HeaderFeed::new(id, topology),
             bodies: BodyFeed::new(id, topology, compression),
@@ -118,8 +121,14 @@ impl Composer {
         let Some(view) = &watcher.view else { return (None, Time::MAX) };
         let tip = &view.standing.tip.watermarks;
         let (mut payload, mut wake) = (None, self.headers.advance(tip, io));
-        let newest = self.newest_batch(tip);
-        wake = wake.min(self.certifier.advance(newest, io));
+        let mut certifiable = self.newest_batch(tip);
+        self.certifier.has_private_batches = matches!(self.restraint, Restraint::Private(_));
+        if let Restraint::Private(last) = self.restraint
+            && self.publish != Publish::Never
+        {
+            certifiable = certifiable.min(last);
+        }
+        wake = wake.min(self.certifier.advance(certifiable, io));
         self.bodies.collect(&vouched.map(|it| it.finalized.watermarks).unwrap_or_default(), now);
         *vouched =
             self.voucher.review(&view.standing, self.bodies.encoder.as_deref(), self.trusts_certificates);
@@ -148,7 +157,7 @@ impl Composer {
     }
 
     fn publishes(&self) -> bool {
-        self.publish != Publish::Never
+        self.publish != Publish::Never && !matches!(self.restraint, Restraint::Private(_))
     }
 
     fn certificate(&self, tip: &ChainState, now: Time) -> Option<(&Certificate, BatchEnd)> {
@@ -206,6 +215,7 @@ impl Composer {
             slot_is_free: standing.head.next_slot_is_free() && now <= *slot_end + self.slot / 12,
             body_is_ready: match wants_certificate {
                 true => self.certificate(&standing.tip, now).is_some(),
+                false if self.restraint == Restraint::Unread => false,
                 false => !self.status.has_diverged && (fills_entry || encoder.done().batch >= newest),
             },
             lacks_headers: newest < self.anchorable_elsewhere,
@@ -227,7 +237,7 @@ impl Composer {
             payload.watermarks = payload.watermarks.certifying(end);
             certificate.clone()
         });
-        if certificate.is_none() && self.publishes() {
+        if certificate.is_none() && self.publishes() && self.restraint == Restraint::None {
             payload = compose(&watermarks, self.headers.waiting(), self.bodies.encoder.as_ref()?)
                 .unwrap_or(payload);
         }

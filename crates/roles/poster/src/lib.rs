@@ -1,7 +1,7 @@
 //! The way from the archives to the base ledger, on which each batch goes exactly once.
 //!
 //! Each archive is wrapped in [`Signing`], which composes the venue's next entry and signs it. A [`Poster`] only carries
-//! that to the ledger, so nothing that it says is believed. Neither keeps anything on disk: each reads from the ledger how
+//! that to the ledger, so nothing that it says is believed. Neither keeps its place on disk: each reads from the ledger how
 //! far posting has come.
 //!
 //! | module | does |
@@ -14,6 +14,7 @@
 //! | `schedule` | decides when in a slot to post |
 //! | `certifier` | gathers the mirrors' signatures |
 //! | `composer` | joins those four, and makes the next entry |
+//! | `records`, `recorder` | keep what no older plan may undo, and withhold the bodies that are private |
 //! | `expiries` | keeps an id from being called expired before the ledger knows |
 //! | `postscripts` | tells the ledger of revocations, and of other closures that no batch follows |
 //! | `warm_up` | keeps a restarted archive unhealthy until it can offer bodies |
@@ -29,6 +30,8 @@ mod observer;
 mod pace;
 mod poster;
 mod postscripts;
+mod recorder;
+mod records;
 mod schedule;
 mod signing;
 mod voucher;
@@ -37,4 +40,6 @@ mod warm_up;
 pub use composer::Compression;
 pub use observer::Observer;
 pub use poster::Poster;
+pub use recorder::Recorder;
+pub use records::{LedgerHistory, Publishing, RECORD_FILE_PREFIX, Record};
 pub use signing::{Signer, Signing};

@@ -18,7 +18,7 @@ use keelhaul_protocol::{
 use keelhaul_sequencing::{AnnexKeys, Registry};
 
 use crate::{
-    Compression, Observer,
+    Compression, Observer, Recorder,
     composer::{Composer, Draft},
     postscripts::Postscripts,
     warm_up::WarmUp,
@@ -48,6 +48,7 @@ pub struct Signing<N> {
     /// Why it last found that it may not sign.
     objection: Option<&'static str>,
     postscripts: Option<Postscripts<N>>,
+    recorder: Option<Recorder>,
     read_keys: Option<ReadKeys>,
     registry_of: Option<fn(&N) -> &Registry>,
     admits_head: fn(&mut N, &Head) -> bool,
@@ -110,6 +111,7 @@ impl<N: Node> Signing<N> {
             warm_up: Some(WarmUp::default()),
             objection: None,
             postscripts: None,
+            recorder: None,
             read_keys: None,
             registry_of: None,
             admits_head: |_, _| true,
@@ -123,6 +125,12 @@ impl<N: Node> Signing<N> {
     #[must_use]
     pub fn with_postscripts(self, keys: AnnexKeys, registry_of: fn(&N) -> &Registry) -> Self {
         Self { postscripts: Some(Postscripts::new(keys, registry_of, self.topology.slot)), ..self }
+    }
+
+    /// Has it keep the venue's records, and publish no more than those allow.
+    #[must_use]
+    pub fn with_recorder(self, recorder: Recorder) -> Self {
+        Self { recorder: Some(recorder), ..self }
     }
 
     /// Has it also tell the mirrors of the auditors' keys.
@@ -161,6 +169,9 @@ impl<N: Node> Signing<N> {
             MirrorMessage::Overflowing => certifier.on_overflowing(io.now()),
             MirrorMessage::Receipt(receipt) => {
                 certifier.on_receipt(from, receipt, io.now());
+                if let Some(choice) = self.recorder.as_ref().and_then(Recorder::newest_choice) {
+                    io.send(from, MirrorMessage::Choice(choice).into());
+                }
                 let registry = self.registry_of.map(|registry_of| registry_of(&self.archive));
                 if let Some(registry) = registry.filter(|it| Some(it.keys_version()) > receipt.keys_version) {
                     io.send(from, MirrorMessage::Auditors(auditors(registry)).into());
@@ -221,7 +232,14 @@ impl<N: Node> Signing<N> {
         {
             tracing::error!("signing nothing: {objection}");
         }
+        let mut recorder_due = Time::MAX;
+        if let Some(recorder) = &mut self.recorder {
+            let tip = observer.watcher.view.as_ref().map(|view| &view.standing.tip.watermarks);
+            recorder_due = recorder.advance(tip, observer.watcher.key(), io.now());
+            tip.into_iter().for_each(|tip| composer.restraint = recorder.restraint(tip));
+        }
         let (payload, wake) = composer.advance(observer, io);
+        let wake = wake.min(recorder_due);
         self.warm_up.take_if(|_| observer.watcher.view.as_ref().is_some_and(|it| composer.has_caught_up(it)));
         self.warm_up.iter_mut().for_each(|it| it.review(composer.is_compressing(), io.now()));
         if let Some(append) = payload.filter(|_| objection.is_none()).and_then(|it| signer.sign(it, observer))

@@ -67,6 +67,8 @@ pub struct Config {
     /// Which bodies go to the base ledger.
     #[serde(default, skip_serializing_if = "Publish::is_always")]
     pub publish: Publish,
+    /// For an archive: the number that ranks that choice among those of other copies of the plan.
+    pub publish_number: Option<u64>,
     /// Whether the last mirror was once taken away.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub had_mirrors: bool,

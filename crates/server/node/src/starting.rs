@@ -235,11 +235,17 @@ fn describe(surveys: &Surveys, report: &mut String) -> std::fmt::Result {
     })
 }
 
+/// Leaves out the silent replicas that are off the list. A log that begins from nothing has no need of them.
+pub(crate) fn without_lost_leavers(plan: &Plan, mut surveys: Surveys) -> Surveys {
+    surveys.retain(|id, survey| survey.is_some() || !plan.leaving().contains(id));
+    surveys
+}
+
 /// Lets ledgers that all run on empty folders begin from nothing, and waits until they have.
 pub(crate) fn bootstrap_ledgers(plan: &Plan) -> anyhow::Result<()> {
     let voters = Vec::from_iter(plan.nodes(Role::Ledger).filter(|id| !plan.leaving().contains(id)));
-    let mut orders =
-        decide(START_TIMEOUT, || operator::bootstrap_among(&survey(plan, Role::Ledger), &voters))?;
+    let surveys = || without_lost_leavers(plan, survey(plan, Role::Ledger));
+    let mut orders = decide(START_TIMEOUT, || operator::bootstrap_among(&surveys(), &voters))?;
     give(plan, &orders)?;
     orders.retain(|(id, _)| voters.contains(id));
     await_leaders(plan, &orders)

@@ -18,6 +18,7 @@
 //! | `gaps`, `annexes` | how it keeps the registry right where the log is lost |
 //! | `closes` | how it records the fails of the days that it executes |
 //! | `correction` | how it lifts a halt |
+//! | `records` | what the archives have recorded, and a new generation must know |
 //! | `keys` | whether the API keys stay, and the new ones if not |
 //! | `assurances` | what no source can show, so that the operator must say it |
 //! | `report` | what the operator is told |
@@ -34,6 +35,7 @@ mod ledger;
 mod lineage;
 mod logs;
 mod mirrors;
+mod records;
 mod replay;
 mod report;
 mod rulings;
@@ -63,6 +65,7 @@ pub use crate::{
     lease::{Leaseholder, Leases},
     logs::write_log,
     mirrors::{MirrorSource, ReadBodyFile},
+    records::Records,
     report::{Bridged, ChangedResult, Condition, Corrected, Kept, LeftOut, Report, Source, Stretch, Wrong},
     stopped_ledger::StoppedLedger,
     succession::BaseLedger,
@@ -71,7 +74,7 @@ use crate::{
     lineage::Lineage,
     replay::Rebuilt,
     succession::{Predecessor, Successor},
-    survey::Survey,
+    survey::{OldGap, Survey},
 };
 
 /// The disk of an archive or a sequencer that is not running. It is only read.
@@ -195,23 +198,33 @@ pub fn rehearse(sources: &mut Sources) -> Rehearsal {
 
 /// It also says whether it failed for what the ledger did not serve.
 fn rehearse_once(sources: &mut Sources) -> (Rehearsal, bool) {
-    let (mut needs_deletes, mut suspect) = (false, None);
+    let (mut needs_deletes, mut suspect, mut cannot_settle) = (false, None, false);
     let mut found = Predecessor::find(sources);
     let (rebuilt, mut report) = loop {
-        let (mut report, mut overlooked) = (Report::default(), None);
+        let (mut report, mut overlooked) = (Report { cannot_settle, ..Report::default() }, None);
         let rebuilt = Survey::take(sources, suspect, &mut report).and_then(|mut survey| {
+            if cannot_settle {
+                survey.give_up_unposted();
+            }
             let rebuilt = survey.rebuild(None, None);
             overlooked = survey.doubt.as_ref().and_then(|doubt| doubt.overlooked);
             let rebuilt = rebuilt?;
+            if survey.assurances.has_lost_ledger && !survey.assurances.accepts_lost_ledger_entries {
+                mirrors::ensure_none_is_ahead(survey.mirrors, rebuilt.headers.len())?;
+            }
             needs_deletes = survey
                 .tables
                 .need_deletes(survey.needed_after(), survey.unindexed_through())
                 .context("cannot read the store")?;
             Ok((survey.lineage, rebuilt))
         });
-        // Each pass doubts from an earlier batch than the one before.
+        let has_old_gap = rebuilt.as_ref().is_err_and(|error| error.is::<OldGap>());
+        // Each pass doubts from an earlier batch than the one before, or needs less.
         match overlooked {
             Some(batch) => suspect = Some(batch),
+            None if has_old_gap && sources.assurances.accepts_lost_tables && !cannot_settle => {
+                cannot_settle = true
+            }
             None => break (rebuilt, report),
         }
     };
@@ -254,9 +267,12 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     store.take_over().context("cannot take the store over")?;
     let store_taken_at = predecessor.store_taken_at(sources)?;
 
-    let mut report = Report::default();
-    let successor = Successor::of(sources);
+    let mut report = Report { cannot_settle: rehearsal.report.cannot_settle, ..Report::default() };
+    let (successor, records) = (Successor::of(sources), Records::gather(sources)?);
     let mut survey = Survey::take(sources, rehearsal.suspect, &mut report)?;
+    if rehearsal.report.cannot_settle {
+        survey.give_up_unposted();
+    }
     let earlier =
         (survey.lineage.generation == rehearsed.generation && survey.doubt.is_none()).then_some(earlier);
     survey.closes_kept_through = earlier.as_ref().map_or(Seq(0), |earlier| {
@@ -270,6 +286,7 @@ pub fn recover(sources: &mut Sources, rehearsal: Rehearsal) -> anyhow::Result<(R
     survey.assurances.ensure_cover(&rebuilt.kept)?;
     predecessor.qualify(&mut rebuilt.kept);
     report.kept = Some(survey.lineage.with_unfinished(&rebuilt.kept));
+    records.pass_on(rebuilt.headers.len(), survey.assurances, &store)?;
     (survey.progress)(Stage::Succeeding);
     if predecessor.is_newest && survey.lineage.generation == rehearsed.generation {
         heirs::begin(&store, rehearsed.generation).context("cannot write to the store")?;

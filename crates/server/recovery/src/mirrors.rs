@@ -56,6 +56,19 @@ impl MirrorSource {
     }
 }
 
+/// Fails if a mirror has more than so many batches. It is given only those that are in the backup, and so may be final.
+pub(crate) fn ensure_none_is_ahead(mirrors: &[MirrorSource], kept: usize) -> anyhow::Result<()> {
+    let held = mirrors.iter().filter_map(|mirror| Some((mirror.held.as_ref().ok()?.0, &mirror.name)));
+    match held.max().filter(|&(batch, _)| batch > kept as u64) {
+        Some((batch, name)) => bail!(
+            "{name} has the batches up to {batch}, but only those up to {kept} can be had, so this store is an old copy or has \
+             lost its newest objects. The others may have been final: use the current store, or give \
+             --accept-lost-ledger-entries to lose them"
+        ),
+        None => Ok(()),
+    }
+}
+
 /// A batch's annex and transactions, from any mirror that has them. No header covers an annex, so one mirror's may be false.
 ///
 /// It fails if either is lacking, and a mirror that may have it cannot be read.

@@ -27,6 +27,9 @@ pub struct Report {
     /// Whether the base ledger was lost, so that the batches go onto a new one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_ledger_new: bool,
+    /// Whether the base ledger lacks transactions that are lost, so that nothing after those becomes final.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_settle: bool,
     /// What stands in the way of `--confirm`, though nothing is wrong with the sources.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<String>,
@@ -272,6 +275,13 @@ impl fmt::Display for Report {
                  new one, which each auditor must accept."
             )?;
         }
+        if self.cannot_settle && self.kept.is_some() {
+            writeln!(
+                formatter,
+                "The base ledger needs the lost file of transactions/. The venue will trade and anchor its headers until its \
+                 backlog is full, but nothing becomes final until you put that file back and recover again."
+            )?;
+        }
         if let Some(batch) = self.halted_at {
             writeln!(
                 formatter,
@@ -330,6 +340,10 @@ impl fmt::Display for Kept {
             }
         }
         let keys = match self.may_have_lost {
+            Loss::Nothing if self.lost().next().is_some() => {
+                "As the folders are current, this recovery keeps every transaction, and voids no API key. So no broker is \
+                 warned of what is lost below: tell them."
+            }
             Loss::Nothing => {
                 "As the folders are current, this recovery loses nothing, and voids no API key. Keys that an earlier one voided stay void, even if that was interrupted."
             }
@@ -358,7 +372,8 @@ impl fmt::Display for Kept {
             let source = match from_ledger {
                 false => "the Parquet tables",
                 true => {
-                    "the base ledger, which has no ids. An id of their time gets `unavailable`, and its broker must look in the log"
+                    "the base ledger or a mirror, so their ids, references, memos and exact times are lost. An id of their time and \
+                     a reference that is not found get `unavailable`, and their broker must look in the log"
                 }
             };
             writeln!(formatter, "Transactions {first} to {last} came from {source}.")?;

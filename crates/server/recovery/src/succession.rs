@@ -17,7 +17,7 @@ use keelhaul_protocol::{
 };
 
 use crate::{
-    Kept, Report, Sources,
+    Kept, Records, Report, Sources,
     correction::{Doubt, Halts},
     heirs,
     lease::Leases,
@@ -94,6 +94,7 @@ impl Predecessor {
         let key = sources.ledger.published_key()?;
         // A new ledger knows none of the lost one's keys.
         let is_retired = sources.has_missed_rotation
+            || Records::gather(sources)?.ledger.replaced_keys.contains(&sources.signing_key.public())
             || key.as_ref().is_some_and(|key| key.has_retired(sources.signing_key.public()));
         let correction_count = key.as_ref().map_or(0, |key| key.corrections.len());
         let standing = sources.ledger.standing()?;

@@ -31,6 +31,10 @@ const UNREAD_LEDGER: &str = "cannot read the base ledger; start the ledgers, and
      --confirm --accept-lost-ledger-entries`. If most of their disks are lost, give --new-ledger";
 const WAY_OUT: &str = "take that source away only if you accept the loss";
 
+/// Why a pass has failed, if what it lacks is older than the backup, and so than a snapshot.
+#[derive(Debug, derive_more::Display)]
+pub(crate) struct OldGap(String);
+
 /// The sources of one generation, opened.
 pub(crate) struct Survey<'a> {
     pub lineage: Lineage,
@@ -243,6 +247,11 @@ impl<'a> Survey<'a> {
         self.anchors.needed_after.min(whole).min(self.tables.sound_through(held_after))
     }
 
+    /// Does without the transactions that only the base ledger needs. Posting then waits at the first that is lost.
+    pub fn give_up_unposted(&mut self) {
+        self.anchors.needed_after = Seq(u64::MAX);
+    }
+
     /// Sets aside what the new archives must store again. The index goes back to a hole, or they might prune the history
     /// that fills it before their checks came round. In long tables a run can take hours, so recent holes are left to those.
     pub fn trim_tables(&self, store: &VenueStore) -> io::Result<()> {
@@ -341,9 +350,10 @@ impl<'a> Survey<'a> {
         } else {
             ""
         };
-        anyhow!(
+        let text = format!(
             "there are transactions up to {shown} in {name}, but only those up to {seq} can be had without a gap{signs}{advice}{way_on}"
-        )
+        );
+        if is_old { anyhow!(OldGap(text)) } else { anyhow!(text) }
     }
 
     /// Fails if another generation shows a later transaction than the last that is kept.

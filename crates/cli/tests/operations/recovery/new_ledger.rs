@@ -91,6 +91,30 @@ fn a_saved_audit_shows_that_the_new_ledger_was_made_from_an_old_copy_of_the_stor
 }
 
 #[test]
+fn a_mirror_shows_that_a_new_ledger_would_be_made_from_an_old_copy_of_the_store() {
+    let venue = Venue::new();
+    let trade = || {
+        let publish = Some(keelhaul_protocol::mirror::Publish::Never);
+        let cluster = start(
+            &venue.dir,
+            Options { mirrors: Some(2), publish, slot_ms: Some(SLOT_MS), ..Options::default() },
+        );
+        let connection = Connection::new(&cluster.manifest());
+        await_settlement(&connection, venue.submit(&connection, 100));
+    };
+    trade();
+    copy(&venue.path("store"), &venue.path("earlier"));
+    trade();
+    venue.destroy(&[SEQUENCERS, ARCHIVES, LEDGERS].concat());
+    assert_eq!(kept(&recover(&venue.dir, " --new-ledger")), 200);
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    fs::rename(venue.path("earlier"), venue.path("store")).unwrap();
+    let said = failure(&mut recover_command(&venue.dir, " --new-ledger --confirm"));
+    assert!(said.contains("this store is an old copy"), "{said}");
+    assert_eq!(kept(&recover(&venue.dir, " --new-ledger --accept-lost-ledger-entries --confirm")), 100);
+}
+
+#[test]
 fn a_plan_that_accepts_replaced_secrets_is_refused_though_the_ledger_that_knew_of_it_is_lost() {
     let venue = Venue::new();
     let plan = || fs::read(venue.path("plan.json")).unwrap();
@@ -311,17 +335,31 @@ mod small {
         comes_back(after_shrinking(), false);
     }
 
-    #[test]
-    fn a_new_ledger_begins_without_the_founders_that_were_leaving_and_each_host_gets_its_file() {
+    fn comes_back_without_the_leavers(do_ledgers_run: bool) {
         let mut machines = Machines::begin(FOUNDERS_THAT_LEAVE);
         let last = machines.trade(100);
         machines.lose(|_| true);
         assert!(machines.init("").contains("ledger-0 is leaving"));
         fs::remove_dir_all(machines.venue.path("machines")).unwrap();
+        if do_ledgers_run {
+            machines.start("ledger");
+            machines.await_ports("ledger");
+        }
         assert_eq!(kept(&recover(&machines.venue.dir, " --new-ledger --confirm")), last);
         assert!(machines.venue.path(&format!("machines/{}.1.toml", machines.network)).exists());
+        machines.running.clear();
         machines.start("");
         machines.await_ports("");
         assert_eq!(machines.trade(10), last + 10);
+    }
+
+    #[test]
+    fn a_new_ledger_begins_on_running_ledgers_without_the_lost_ones_that_are_off_the_list() {
+        comes_back_without_the_leavers(true);
+    }
+
+    #[test]
+    fn a_new_ledger_begins_without_the_founders_that_were_leaving_and_each_host_gets_its_file() {
+        comes_back_without_the_leavers(false);
     }
 }

@@ -80,7 +80,11 @@ impl LocalCluster {
         let store_before = plan.store();
         options.apply(&mut plan, &mut ports)?;
         plan.take_up_store(&store_before, &options)?;
-        crate::recovery::ensure_store_is_ours(&plan)?;
+        // `recover` asks for these, if the plan is older than they are.
+        let mends_plan = options.publish.is_some() || options.store.is_some() || options.mirrors.is_some();
+        crate::recovery::ensure_store_is_ours(&plan, || {
+            if mends_plan { plan_lock.write(&plan) } else { Ok(()) }
+        })?;
         plan.leave_stores()?;
         plan_lock.write(&plan)?;
         for folder in ["logs", LOCKS_FOLDER] {

@@ -103,9 +103,6 @@ pub struct Plan {
     /// What `init` has just done to the hosts' files.
     #[serde(skip)]
     pub machine_changes: MachineChanges,
-    /// Whether the store could not be told of the `--publish` that has just been given.
-    #[serde(skip)]
-    pub is_mode_unrecorded: bool,
     format: u32,
     /// Those with which this generation of the venue began.
     pub(crate) formats: Formats,
@@ -117,6 +114,9 @@ pub struct Plan {
     slot_ms: Option<u64>,
     #[serde(default, skip_serializing_if = "Publish::is_always")]
     publish: Publish,
+    /// It ranks that choice among those of other copies of the plan.
+    #[serde(default)]
+    publish_number: u64,
     /// How many mirrors `init` was told to have, whether or not its list names them.
     #[serde(skip_serializing_if = "Option::is_none")]
     mirrors: Option<u16>,
@@ -412,6 +412,8 @@ impl Plan {
             tables_kept: self.tables_kept.clone(),
             formats: self.formats,
             publish: self.publish,
+            publish_number: Some(self.publish_number)
+                .filter(|&number| number > 0 && id.role == Role::Archive),
             had_mirrors: self.had_mirrors,
             store: self.store(),
             store_id: self.store_id.clone().filter(|_| uses_store),

@@ -78,7 +78,9 @@ impl Plan {
         options.brokers.into_iter().try_for_each(|brokers| self.begin_with_brokers(brokers))?;
         self.base_port = options.base_port.or(self.base_port);
         self.slot_ms = options.slot_ms.or(self.slot_ms);
-        self.publish = options.publish.unwrap_or(self.publish);
+        if let Some(mode) = options.publish.filter(|&mode| mode != self.publish) {
+            self.choose(mode, 0);
+        }
         self.tls |= options.tls;
         if let Some(certificate) = &options.public_certificate {
             self.public_certificate = Some(certificate.clone());

@@ -1,61 +1,87 @@
-//! Keeping a venue's `--publish` in its store too.
+//! Choosing a venue's `--publish`, and telling the operator of a plan that is older than that choice.
 //!
-//! A body that has been published cannot be taken back. So a copy of the plan from before the mode was chosen must not
-//! undo that choice unasked. A venue that has only ever published everything has no such record.
+//! The archives keep [the record](Publishing), and withhold bodies whatever their files say. But an older plan may lack the
+//! mirrors, without which a private venue settles nothing.
 
-use std::io;
+use std::time::SystemTime;
 
-use anyhow::{Context, ensure};
-use keelhaul_protocol::mirror::Publish;
-use keelhaul_store::{VenueStore, if_intact};
+use anyhow::{Context, bail, ensure};
+use keelhaul_poster::{LedgerHistory, Publishing, Record};
+use keelhaul_protocol::mirror::{Choice, Publish};
+use keelhaul_store::VenueStore;
 
 use super::Plan;
 
-const FOLDER: &str = "plan";
-const KEY: &str = "plan/publish";
+const ADVICE: &str = "and what is published cannot be taken back. Use the newest plan.json. If that is lost, give `init` or \
+                      `up` the venue's --mirrors and --publish again, and its other later options";
 
-/// The mode that the store names, or nothing if its record is damaged.
-fn recorded(store: &VenueStore) -> io::Result<Option<Publish>> {
-    let objects = store.for_reading(0).private();
-    if objects.list(FOLDER)?.iter().all(|object| object.key != KEY) {
-        return Ok(Some(Publish::Always));
+/// What one of the venue's stores holds of the archives' records.
+pub(super) struct Records {
+    /// It is absent if it is damaged.
+    publishing: Option<Publishing>,
+    ledger: LedgerHistory,
+}
+
+impl Records {
+    /// Nothing if the store is away, empty or another venue's. A change to the plan does not need it.
+    pub fn read(store: &VenueStore) -> Option<Self> {
+        let store = store.for_reading(0);
+        store.keys_marked().ok()?.proving.first()?;
+        let ledger = LedgerHistory::read(&store).ok().flatten().unwrap_or_default();
+        Some(Self { publishing: Publishing::read(&store).ok()?, ledger })
     }
-    Ok(if_intact(objects.get(KEY))?.and_then(|name| str::from_utf8(&name).ok()?.parse().ok()))
 }
 
 impl Plan {
+    fn choice(&self) -> Choice {
+        Choice { number: self.publish_number, mode: self.publish }
+    }
+
+    /// Makes a choice that outranks this plan's and the one numbered `after`. The clock puts it above those that are out of
+    /// reach too, as a rule. Where it does not, the venue only stays private.
+    pub(super) fn choose(&mut self, mode: Publish, after: u64) {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        (self.publish, self.publish_number) = (mode, now.max(self.publish_number.max(after) + 1));
+    }
+
     /// Fails if this plan would publish bodies that the venue was last told to hold back.
     pub(crate) fn ensure_publishes_no_more(&self, store: &VenueStore) -> anyhow::Result<()> {
-        self.ensure_is_within(recorded(store).context("cannot read the store")?)
+        self.ensure_is_within(Publishing::read(&store.for_reading(0)).context("cannot read the store")?)
     }
 
-    /// The same, before a change to the plan, which does not need a store that cannot be read or is another venue's.
-    pub(super) fn ensure_may_keep_mode(&self, store: &VenueStore) -> anyhow::Result<()> {
-        if store.keys_marked().unwrap_or_default().proving.is_empty() {
-            return Ok(());
+    /// The same for what could be read, unless the operator has just given the mode. That is then the newest choice.
+    pub(super) fn heed_records(&mut self, records: &Records, is_mode_given: bool) -> anyhow::Result<()> {
+        if !is_mode_given {
+            return self.ensure_is_within(records.publishing);
         }
-        recorded(store).map_or(Ok(()), |recorded| self.ensure_is_within(recorded))
-    }
-
-    fn ensure_is_within(&self, recorded: Option<Publish>) -> anyhow::Result<()> {
-        let own = self.publish;
-        let sign = recorded.map_or(format!("{KEY} in the store is damaged"), |mode| {
-            format!("the store says that the venue was given `--publish {mode}`")
-        });
-        ensure!(
-            own == Publish::Never || recorded == Some(own) || recorded == Some(Publish::Always),
-            "this plan.json has `--publish {own}`, but {sign}, and what is published cannot be taken back. Use the newest \
-             plan.json. If that is lost, give `init` or `up` the venue's --mirrors and --publish again, and its other later \
-             options"
-        );
+        if records.publishing.is_none_or(|it| it.choice > self.choice()) {
+            self.choose(self.publish, records.publishing.map_or(0, |it| it.choice.number));
+        }
         Ok(())
     }
 
-    /// Brings the store's record up to date.
-    pub(super) fn record_mode(&self, store: &VenueStore) -> io::Result<()> {
-        if recorded(store)? == Some(self.publish) {
-            return Ok(());
+    fn ensure_is_within(&self, record: Option<Publishing>) -> anyhow::Result<()> {
+        let own = self.publish;
+        match record {
+            _ if own == Publish::Never => {}
+            None => bail!(
+                "this plan.json has `--publish {own}`, but plan/publish in the store is damaged, {ADVICE}"
+            ),
+            Some(Publishing { choice, .. }) => ensure!(
+                choice <= self.choice() || choice.mode <= own,
+                "this plan.json has `--publish {own}`, but the store says that the venue was given `--publish {}`, {ADVICE}",
+                choice.mode
+            ),
         }
-        store.as_newest()?.private().put(KEY, self.publish.to_string().into())
+        Ok(())
+    }
+
+    /// Gives the plan's store the records of one that the venue moves from, or mends its own.
+    pub(super) fn carry_over(&self, mut records: Records, store: &VenueStore) -> std::io::Result<()> {
+        // A damaged record may have been that of a private venue.
+        let before = Choice { number: self.publish_number.saturating_sub(1), mode: Publish::Never };
+        let store = store.as_newest()?;
+        records.publishing.unwrap_or(Publishing { choice: before, ..Publishing::default() }).share(&store)?;
+        records.ledger.share(&store)
     }
 }

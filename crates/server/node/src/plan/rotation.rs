@@ -51,6 +51,7 @@ pub fn rotate(
 ) -> anyhow::Result<Option<anyhow::Error>> {
     let mut lock = PlanLock::take(dir)?;
     let mut plan = Plan::open_existing(dir)?;
+    plan.ensure_may_keep_mode()?;
     let step = match plan.unfinished_step {
         _ if certificates_only => RotationStep::Renewed,
         Some(step) => step,

@@ -10,7 +10,7 @@ use keelhaul_protocol::{
 use keelhaul_recovery::Leases;
 use keelhaul_store::{Standing, VenueStore};
 
-use super::{DRAFT, Options, Plan};
+use super::{DRAFT, Options, Plan, publishing::Records};
 use crate::Config;
 
 /// Why `init` or `up` is given another store than the plan's.
@@ -27,23 +27,28 @@ impl Plan {
     pub(crate) fn take_up_store(&mut self, before: &str, options: &Options) -> anyhow::Result<()> {
         // A store that is away is not needed.
         let is_in_reach = !self.is_new() && self.follow_store_key().is_ok();
-        if is_in_reach && options.publish.is_none() {
-            self.ensure_may_keep_mode(&self.store_at(&self.store())?)?;
-        }
-        let id_before = self.store_id.clone();
+        let after = self.store();
+        let read = |url: &str| Records::read(&self.store_at(url).ok()?);
+        let own = is_in_reach.then(|| read(&after)).flatten();
+        let is_moving = options.store_change == Some(StoreChange::Move) && after != before;
+        let left = is_moving.then(|| read(before)).flatten();
+        own.iter().chain(&left).try_for_each(|it| self.heed_records(it, options.publish.is_some()))?;
         if self.is_new() {
-            self.found_store()?;
-        } else {
-            self.change_store(before, options.store_change, is_in_reach)?;
+            return self.found_store();
         }
-        let is_founded = self.store_id != id_before;
-        let store = self.store_at(&self.store()).ok().filter(|_| is_in_reach || is_founded);
-        // A record that could not be read before must not give way to an older plan's mode now.
-        let is_due =
-            |store: &VenueStore| options.publish.is_some() || self.ensure_publishes_no_more(store).is_ok();
-        let is_recorded = store.filter(is_due).is_some_and(|store| self.record_mode(&store).is_ok());
-        self.is_mode_unrecorded = !is_recorded && options.publish.is_some_and(|mode| !mode.is_always());
+        self.change_store(before, options.store_change, is_in_reach)?;
+        for records in own.filter(|_| options.publish.is_some()).into_iter().chain(left) {
+            // The archives do the same from their disks, so a store that takes no write need not stop this.
+            _ = self.carry_over(records, &self.store_at(&after)?);
+        }
         Ok(())
+    }
+
+    /// Fails if the store is in reach, and shows that this plan would publish too much.
+    pub(super) fn ensure_may_keep_mode(&self) -> anyhow::Result<()> {
+        let mut plan = self.clone();
+        let store = plan.follow_store_key().and_then(|()| plan.store_at(&plan.store()));
+        store.ok().and_then(|store| Records::read(&store)).map_or(Ok(()), |it| plan.heed_records(&it, false))
     }
 
     fn change_store(

@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_disk::{Disk, FileDisk};
+use keelhaul_poster::RECORD_FILE_PREFIX;
 use keelhaul_protocol::{NodeId, Role, settlement::GenerationName};
 use keelhaul_replicated_log::StoppedLog;
 use rustix::fs::{Mode, OFlags, openat};
@@ -194,7 +195,7 @@ fn is_unused(path: &Path) -> io::Result<bool> {
     };
     let files = files_on_disk(path)?;
     Ok(match id.role {
-        Role::Archive => files == ["floors"],
+        Role::Archive => files.iter().filter(|it| !it.starts_with(RECORD_FILE_PREFIX)).eq(["floors"]),
         Role::Sequencer | Role::Ledger => {
             (files == ["head-1"] || files == ["head-0", "head-1"]) && {
                 let log = StoppedLog::open(Box::new(FileDisk::inspect(&disk)?));

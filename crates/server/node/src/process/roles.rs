@@ -9,7 +9,7 @@ use keelhaul_clerk::Clerk;
 use keelhaul_executor::Executor;
 use keelhaul_gateway::Gateway;
 use keelhaul_mirror::Mirror;
-use keelhaul_poster::{Compression, Poster, Signer, Signing};
+use keelhaul_poster::{Compression, Poster, Recorder, Signer, Signing};
 use keelhaul_protocol::Role;
 use keelhaul_recovery::Leaseholder;
 use keelhaul_resolver::Resolver;
@@ -80,11 +80,14 @@ pub(super) fn start(process: &Process) -> anyhow::Result<()> {
                 has_unsigned_past: config.formats.is_old() || config.generation > 0,
                 compression: COMPRESSION,
             };
+            let number = config.publish_number.unwrap_or(0);
+            let recorder = Recorder::new(&topology, number, config.ledger_name, &store, &*disk);
             let start = move || {
                 let archive = Archive::new(id, &topology, settings, disk, store.clone())?;
                 let signing = Signing::new(archive, id, &topology, signer)
                     .with_keys(Box::new(move || keys.borrow().clone()))
                     .with_postscripts(keelhaul_archive::annex_keys(&store), Archive::registry)
+                    .with_recorder(recorder)
                     .with_floor(Archive::admits_head)
                     .with_claims(Archive::hear_claims)
                     .with_settlement(Archive::settlement)

@@ -19,7 +19,9 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use keelhaul_manifest::Manifest;
 use keelhaul_protocol::{Role, settlement::GenerationName};
-use keelhaul_recovery::{Assurances, BaseLedger, Folder, KeyPlan, Recovered, Report, Sources, Stage};
+use keelhaul_recovery::{
+    Assurances, BaseLedger, Folder, KeyPlan, Records, Recovered, Report, Sources, Stage,
+};
 use keelhaul_store::Standing;
 
 use self::folders::Survivors;
@@ -140,12 +142,19 @@ fn ensure_ledger_can_record(plan: &Plan, sources: &Sources) -> anyhow::Result<()
     Ok(())
 }
 
-/// Fails if the store is in reach but is not the plan's, as the venue could then never start.
-pub(crate) fn ensure_store_is_ours(plan: &Plan) -> anyhow::Result<()> {
+/// Fails if the store is in reach but is not the plan's, as the venue could then never start. If only a recovery can help,
+/// it first calls `prepare`.
+pub(crate) fn ensure_store_is_ours(
+    plan: &Plan,
+    prepare: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     match archive_config(plan)?.open_store()?.standing() {
         Ok(Standing::Ours) | Err(_) => Ok(()),
         Ok(standing @ Standing::Superseded(_)) => {
-            bail!("{standing}. If that recovery is unfinished, run `keelhaul recover --confirm` again")
+            prepare()?;
+            bail!(
+                "{standing}. If that recovery is unfinished, or its plan.json is lost, run `keelhaul recover --confirm` again"
+            )
         }
         Ok(standing) => bail!("{}: {standing}", plan.store()),
     }
@@ -159,7 +168,11 @@ fn archive_config(plan: &Plan) -> anyhow::Result<Config> {
 /// Nor can it tell damage from the objects of a later key, unless it `has_followed` the store's.
 fn heed_plan(plan: &Plan, has_followed: anyhow::Result<()>, sources: &mut Sources, report: &mut Report) {
     let config = plan.store_config().context("the nodes' files cannot be made from plan.json");
-    let is_usable = config.and(has_followed).and_then(|()| new_ledger::ensure_not_replaced(plan, sources));
+    let is_usable = config.and(has_followed).and_then(|()| {
+        let records = Records::gather(sources)?;
+        new_ledger::ensure_not_replaced(plan, &records.ledger, sources)?;
+        new_ledger::ensure_can_certify(plan, records.publishing, sources)
+    });
     if let Err(error) = is_usable.and_then(|()| plan.ensure_publishes_no_more(&sources.store)) {
         report.kept = None;
         report.refusal.get_or_insert(format!("{error:#}"));

@@ -10,8 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use keelhaul_protocol::{Role, settlement::GenerationName};
-use keelhaul_recovery::Sources;
+use keelhaul_poster::{LedgerHistory, Publishing};
+use keelhaul_protocol::{Role, mirror::signatures_needed, settlement::GenerationName};
+use keelhaul_recovery::{Assurances, Sources};
 
 use super::{folders, living};
 use crate::{
@@ -23,8 +24,8 @@ use crate::{
 /// Whether a ledger can be asked what it holds. It fails if none can, and a replica runs that may hold entries.
 pub fn is_any_at_work(plan: &Plan) -> anyhow::Result<bool> {
     let surveys = starting::survey(plan, Role::Ledger);
-    let is_at_work =
-        2 * surveys.values().flatten().filter(|survey| survey.outage.is_none()).count() > surveys.len();
+    let at_work = surveys.values().flatten().filter(|survey| survey.outage.is_none()).count();
+    let is_at_work = 2 * at_work > starting::without_lost_leavers(plan, surveys.clone()).len();
     for (&id, survey) in &surveys {
         match survey {
             Some(survey) if survey.holds_history && !is_at_work => bail!(
@@ -43,18 +44,40 @@ pub fn is_any_at_work(plan: &Plan) -> anyhow::Result<bool> {
 }
 
 /// Fails if the ledger among the sources is one that was lost, and has turned up again. It knows nothing of what became final
-/// on the plan's, so an old copy of the store would agree with it.
-pub fn ensure_not_replaced(plan: &Plan, sources: &mut Sources) -> anyhow::Result<()> {
-    if plan.ledger_name.is_none() || sources.assurances.has_lost_ledger {
+/// on the one that the plan or the archives' record names, so an old copy of the store would agree with it.
+pub fn ensure_not_replaced(
+    plan: &Plan,
+    history: &LedgerHistory,
+    sources: &mut Sources,
+) -> anyhow::Result<()> {
+    let known = Vec::from_iter(plan.ledger_name.into_iter().chain(history.name.map(|(_, name)| name)));
+    if known.is_empty() || sources.assurances.has_lost_ledger {
         return Ok(());
     }
     let names = sources.store.for_reading(0).names().context("cannot read the store")?;
     // A generation that the store lacks is later than all that it has.
     let number_of = |name: GenerationName| names.iter().find(|it| it.1 == name.0).map_or(u32::MAX, |it| it.0);
     ensure!(
-        sources.ledger.new_ledger()?.map(|it| number_of(it.generation)) >= plan.ledger_name.map(number_of),
+        sources.ledger.new_ledger()?.map(|it| number_of(it.generation))
+            >= known.into_iter().map(number_of).max(),
         "this is the base ledger that `keelhaul recover --new-ledger` has replaced: stop it, and start the one that took its \
          place. If that is lost too, move the ledgers' folders away and give --new-ledger"
+    );
+    Ok(())
+}
+
+/// Fails if the ledger lacks private batches, and too few mirrors are left to certify them. Nothing would become final.
+pub fn ensure_can_certify(plan: &Plan, publishing: Publishing, sources: &mut Sources) -> anyhow::Result<()> {
+    let mirrors = plan.nodes(Role::Mirror).count();
+    if mirrors >= signatures_needed(mirrors) || publishing == Publishing::default() {
+        return Ok(());
+    }
+    let Assurances { has_lost_ledger, accepts_lost_ledger_entries, .. } = sources.assurances;
+    ensure!(
+        !(publishing.is_private() && (has_lost_ledger || accepts_lost_ledger_entries))
+            && publishing.private_through <= sources.ledger.standing()?.tip.watermarks.published.batch,
+        "the base ledger lacks batches from the time of `--publish never`. They are not published, so mirrors must certify \
+         them again: give `init` or `up` --mirrors 3 first"
     );
     Ok(())
 }
@@ -66,15 +89,17 @@ pub fn does_any_run(plan: &Plan) -> bool {
 
 /// Has every running ledger stamp its folder.
 pub fn stamp_running(plan: &Plan, name: GenerationName) -> anyhow::Result<()> {
-    plan.nodes(Role::Ledger).try_for_each(|id| {
-        let token = plan.operator_token(id);
-        let answer = probe::ask(&plan.config(id), |client, url| {
-            client.post(url + LEDGER_NAME_PATH).bearer_auth(token).json(&name)
-        });
-        answer
-            .map(drop)
-            .with_context(|| format!("{id} does not answer: run every ledger on an empty folder, or none"))
-    })
+    starting::without_lost_leavers(plan, starting::survey(plan, Role::Ledger)).into_keys().try_for_each(
+        |id| {
+            let token = plan.operator_token(id);
+            let answer = probe::ask(&plan.config(id), |client, url| {
+                client.post(url + LEDGER_NAME_PATH).bearer_auth(token).json(&name)
+            });
+            answer.map(drop).with_context(|| {
+                format!("{id} does not answer: run every ledger on an empty folder, or none")
+            })
+        },
+    )
 }
 
 /// Copies each folder that the new ledger began in to the other places where its node may look for it. What
