@@ -50,12 +50,16 @@ pub struct Recovery {
     pub loss: Loss,
     /// The keys that it made for `cluster.json`.
     pub first_keys: Vec<FirstKey>,
+    /// The first and last transaction of each stretch that it kept without its references and memos.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub without_notes: Vec<(u64, u64)>,
 }
 
 impl Recovery {
     /// One of which it is known only that it kept at least so much.
     pub fn unknown(kept_through: u64) -> Self {
-        Self { generation: None, kept_through, loss: Loss::Revocations, first_keys: Vec::new() }
+        let (first_keys, without_notes) = Default::default();
+        Self { generation: None, kept_through, loss: Loss::Revocations, first_keys, without_notes }
     }
 }
 
@@ -128,6 +132,13 @@ impl Recoveries {
         let mut names =
             [Some(GenerationName::default())].into_iter().chain(self.0.iter().map(|it| it.generation));
         Some(self.kept_since_epoch(Epoch(names.position(|name| name == Some(generation))? as u16)))
+    }
+
+    /// The first and the last of the transactions from one on whose references and memos are lost.
+    pub fn lost_notes_from(&self, from: u64) -> Option<(u64, u64)> {
+        let stretches = self.0.iter().flat_map(|it| &it.without_notes).filter(|stretch| stretch.1 >= from);
+        let cut = stretches.map(|&(first, last)| (first.max(from), last));
+        cut.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
     }
 
     /// The key that replaces an older one. It is the same whether or not that was renewed in the epochs between.

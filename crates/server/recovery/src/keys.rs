@@ -112,6 +112,7 @@ impl OldKeys {
             kept_through,
             loss: kept.may_have_lost,
             first_keys: FirstKey::of_each(&secrets),
+            without_notes: kept.lost().collect(),
         });
         NewKeys { recoveries: Recoveries(list), secrets }
     }

@@ -9,7 +9,7 @@ use crate::process::paths_under;
 
 /// A running venue, in which the brokers 1 and 2 have money.
 pub(super) struct Desk {
-    cluster: LocalCluster,
+    pub(super) cluster: LocalCluster,
     pub(super) connection: Connection,
 }
 
@@ -27,7 +27,10 @@ impl Desk {
     }
 
     pub(super) fn resume(venue: &Venue) -> Self {
-        let cluster = venue.start();
+        Self::of(venue.start())
+    }
+
+    pub(super) fn of(cluster: LocalCluster) -> Self {
         Self { connection: Connection::new(&cluster.manifest()), cluster }
     }
 
@@ -155,6 +158,27 @@ fn a_reference_from_a_gap_is_not_denied_and_to_ask_for_it_harms_no_archive() {
     for archive in ARCHIVES {
         assert_eq!(desk.cluster.metric(crate::node(archive), "damaged_files_total").unwrap(), 0.0);
     }
+}
+
+#[test]
+fn a_reference_that_a_gap_has_lost_is_not_called_unused() {
+    let venue = Venue::new();
+    let pay = |desk: &Desk, reference: &str| {
+        let mut request = payments(1, json!({"id": new_id()}), &[3]);
+        request["txs"][0]["reference"] = reference.into();
+        desk.insist(1, "transactions", Some(request))
+    };
+    let desk = with_gap(&venue, |it| pay(it, "before"), |it| pay(it, "lost"), |it| pay(it, "after"));
+    for reference in ["before", "after"] {
+        assert_eq!(
+            desk.insist(1, &format!("references/{reference}"), None)["entries"][0]["tx"]["reference"],
+            reference
+        );
+    }
+    ["references/lost", "references/lost?from=6"]
+        .into_iter()
+        .for_each(|path| desk.assert_unknown(path, None));
+    assert_eq!(desk.insist(1, "references/lost?from=7", None)["entries"], json!([]));
 }
 
 #[test]
@@ -316,8 +340,10 @@ fn the_base_ledger_never_ends_within_a_request_that_sets_the_date() {
     assert!(ends.iter().all(|end| end % 3 == 0), "{ends:?}");
 }
 
-/// A venue that publishes nothing, recovered without its mirrors and an old file, and its last transaction.
-fn with_a_file_given_up() -> (Venue, u64) {
+type Copies = Vec<(PathBuf, Vec<u8>)>;
+
+/// A venue that publishes nothing and has lost its mirrors and an old file, its last transaction, and what that file held.
+fn with_a_file_lost() -> (Venue, u64, Copies) {
     let venue = Venue::new();
     let (mirrors, publish) = (Some(2), Some(keelhaul_protocol::mirror::Publish::Never));
     drop(start(&venue.dir, Options { mirrors, publish, slot_ms: Some(SLOT_MS), ..Options::default() }));
@@ -327,8 +353,14 @@ fn with_a_file_given_up() -> (Venue, u64) {
     drop(desk);
     // The backup then begins after that file.
     venue.recover();
+    let copies = Vec::from_iter(lost.iter().map(|path| (path.clone(), fs::read(path).unwrap())));
     lost.iter().try_for_each(fs::remove_file).unwrap();
     venue.destroy(&["mirror-0", "mirror-1"]);
+    (venue, last, copies)
+}
+
+fn with_a_file_given_up() -> (Venue, u64) {
+    let (venue, last, _) = with_a_file_lost();
     assert!(venue.recovery_fails().contains("--accept-lost-tables"));
 
     let report = recover(&venue.dir, " --accept-lost-tables --confirm --take-over");
@@ -344,6 +376,41 @@ fn known_issue_mirrors_certify_again_after_a_file_was_given_up() {
     desk.pay(1, on("desk", 4), &[5]);
     thread::sleep(Duration::from_millis(50 * SLOT_MS));
     assert!(desk.connection.status().r#final() > last, "nothing more becomes final");
+}
+
+fn on_a_new_ledger_without_a_file() -> (Venue, u64, Copies) {
+    let (venue, last, copies) = with_a_file_lost();
+    fs::remove_dir_all(venue.path("data")).unwrap();
+    assert!(failure(&mut recover_command(&venue.dir, " --new-ledger")).contains("--accept-lost-tables"));
+    let report = recover(&venue.dir, " --new-ledger --accept-lost-tables --confirm");
+    assert_eq!((kept(&report), &report["cannot_settle"]), (last, &json!(true)));
+    (venue, last, copies)
+}
+
+#[test]
+fn a_new_ledger_begins_without_an_old_file_and_all_settles_once_that_is_found() {
+    let (venue, last, copies) = on_a_new_ledger_without_a_file();
+    let desk = Desk::resume(&venue);
+    desk.pay(1, on("desk", 4), &[5]);
+    until("the new payment is anchored", || desk.connection.status().anchored() == last + 1);
+    assert!(desk.connection.status().r#final() < last - 2);
+    drop(desk);
+    assert_eq!(recover(&venue.dir, " --accept-lost-tables")["kept_through"], last + 1);
+
+    copies.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let report = recover(&venue.dir, " --accept-lost-tables --folders current --confirm");
+    assert!(report["cannot_settle"].is_null(), "{report}");
+    let desk = Desk::resume(&venue);
+    assert_eq!(desk.settle(&desk.pay(1, on("desk", 5), &[6])), last + 2);
+}
+
+#[test]
+#[should_panic(expected = "nothing more becomes final")]
+fn known_issue_a_new_ledger_settles_past_a_file_that_was_given_up() {
+    let (venue, last, _) = on_a_new_ledger_without_a_file();
+    let desk = Desk::resume(&venue);
+    thread::sleep(Duration::from_millis(50 * SLOT_MS));
+    assert!(desk.connection.status().r#final() == last, "nothing more becomes final");
 }
 
 #[test]

@@ -43,6 +43,14 @@ pub async fn entries(
     };
     let found = service.look_up(Lookup::ByReference(query)).await?.unwrap_by_reference();
     let (entries, next) = page(service, caller, &found, limit, Some(&reference)).await?;
+    let lost = service.generation().recoveries.lost_notes_from(from.0);
+    if let Some((first, last)) = lost.filter(|_| entries.is_empty() && next.is_none()) {
+        return Err(Code::Unavailable.because(format_args!(
+            "no entry is known to have this reference, but the venue was recovered without those of transactions {first} to \
+             {last}: look for it in the log there, or give `from` {} to ask only about later ones",
+            last + 1
+        )));
+    }
     Ok(rpc::ReferenceEntries { entries, next })
 }
 
