@@ -23,6 +23,10 @@ impl Venue {
             Ok(serde_json::from_slice(&output.stdout).map(|it| report = it)?)
         };
         self.cluster.stop_for(recover).unwrap();
+        // The sequencers may elect their leader before the ledgers do, and a request is refused until then.
+        for id in self.cluster.topology().of(Role::Sequencer) {
+            until("it holds the lease", || self.cluster.metric(id, "lease_held") == Some(1.0));
+        }
         report
     }
 
