@@ -12,6 +12,7 @@ mod losses;
 mod new_ledger;
 mod older_plans;
 mod refusals;
+mod sequences;
 mod store_key;
 mod survivors;
 mod upgraded;
