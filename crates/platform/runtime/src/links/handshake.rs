@@ -17,7 +17,7 @@ use crate::{
 
 /// Raise it whenever a message changes. A node runs only beside its own, so messages may change freely, but for the start of a [`Hello`].
 /// 0.5 spoke 8, and took 9 too.
-const WIRE_VERSION: u32 = 12;
+const WIRE_VERSION: u32 = 13;
 /// The only terms that count on a link with a ledger. The base ledger outlives every generation of the venue, and an old
 /// one must still reach it, to learn that it has been replaced. But no node may hear a lost ledger once another has its place.
 const LEDGER_TERMS: [&str; 4] = ["venue", "slot_ms", "nodes", "ledger_name"];
@@ -128,5 +128,5 @@ fn the_wire_version_is_raised_whenever_a_message_changes() {
         include_str!("../../../../../tests/golden/consensus.schema")
     );
     let hash = blake3::hash(schemas.as_bytes()).to_hex();
-    assert_eq!((WIRE_VERSION, &hash[..8]), (12, "af3ca24e"), "raise the version, and then note both here");
+    assert_eq!((WIRE_VERSION, &hash[..8]), (13, "b6b1b93f"), "raise the version, and then note both here");
 }
