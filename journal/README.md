@@ -19,16 +19,19 @@ If you read only a few, read these, in this order:
 
 **The repairs of version 0.6**
 
+- [A revoked key behind a cut](a-revoked-key-behind-a-cut.md)
 - [Carrying the minute](carrying-the-minute.md)
 - [Copying blocks](copying-blocks.md)
 - [Dry runs that resume](dry-runs-that-resume.md)
 - [What executors do beside their rules](executors-beside-their-rules.md)
 - [Keeping a close](keeping-a-close.md)
 - [Less for the archives to do](less-for-the-archives.md)
+- [Feature level 5](level-5.md)
 - [Marks in the ISO 20022 stream](marks-in-the-iso-stream.md)
 - [One rule for CSV](one-rule-for-csv.md)
 - [Other allocators](other-allocators.md)
 - [Past the library](past-the-library.md)
+- [Records that only grow](records-that-only-grow.md)
 - [Searching past removed keys](searching-past-removed-keys.md)
 - [Skipping a rule's loops](skipping-loops.md)
 - [Splitting the book by trial](splitting-by-trial.md)
@@ -37,6 +40,7 @@ If you read only a few, read these, in this order:
 - [Taking `iso20022` out](taking-iso-20022-out.md)
 - [Testing the first repairs of 0.6](testing-the-first-repairs-of-0.6.md)
 - [Tests that disturb each other](tests-that-disturb-each-other.md)
+- [The full book under faults](the-full-book-under-faults.md)
 - [What holds the executors in a surge, and whom admission blames](what-holds-a-surge.md)
 - [What reads cost](what-reads-cost.md)
 - [What the first repairs of 0.6 cost](what-the-repairs-of-0.6-cost.md)

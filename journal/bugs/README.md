@@ -6,13 +6,26 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 
 ## Found in 0.6
 
+- [A `capture` moved a wrongly scaled amount of another asset](capture-moves-another-asset.md)
+- [A younger purchase took the cash for an older sale's charge](clerk-younger-purchase-takes-a-charges-cash.md)
+- [The clients believed a `final` on a refusal that passes](clients-believe-any-final.md)
+- [A memo that was cut within a letter stayed in doubt in Go, and was changed in Java](clients-cut-memo-stays-in-doubt.md)
+- [Java and Go could not read the summary of instructions](clients-java-cannot-read-the-summary.md)
 - [Go and Java repeated and dropped lines of a statement that was newest first](clients-newest-first-statement-repeats-lines.md)
+- [A proxy at a gateway's own address could get a paid request called refused](clients-proxy-at-the-listed-address.md)
+- [Python's blocking client hung after an interrupt](clients-python-hangs-after-an-interrupt.md)
+- [The Rust client stopped sending for good](clients-rust-client-stops-sending.md)
+- [The Rust client never got requests with long memos through](clients-rust-long-memos-are-never-taken.md)
+- [The Rust client reported `unavailable` beside a healthy gateway](clients-rust-refused-beside-a-healthy-gateway.md)
+- [Two unread feeds blocked the Rust client's answers](clients-rust-unread-feeds-block-answers.md)
+- [On a slow line, feeds starved, a statement never came, and a file could not be finished](clients-starve-on-a-slow-line.md)
 - [A damaged record of a close passed for none](closes-damage-passes-for-no-record.md)
 - [The venue's fails lacked its own reference](closes-lack-the-venues-own-reference.md)
 - [A recovery that lost nothing disowned the fails of earlier days](closes-recovery-disowns-a-record.md)
 - [A recovery still lost a day's fails, in four ways](closes-recovery-leaves-a-record-unmade.md)
 - [A day's fails were lost if the archives restarted while the store was away](closes-restart-in-a-store-outage.md)
 - [A rotation during an outage of the store ended the record of every later close](closes-rotation-ends-the-records.md)
+- [The console showed wrong amounts and states, and missed references](console-misleads-or-leaves-things-out.md)
 - [A dry run passed a request that was too large](core-dry-run-passes-a-request-that-is-too-large.md)
 - [One dry run stopped both resolvers](core-dry-run-stops-both-resolvers.md)
 - [A dry run within its limits was refused](core-dry-run-within-its-limits-is-refused.md)
@@ -20,11 +33,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A mirror with slow syncs kept up, but was mostly unhealthy](core-mirror-with-slow-syncs-is-unhealthy.md)
 - [A second payout stalled a split book](core-second-payout-stalls-a-split-book.md)
 - [An unquoted `1,250.00 €` paid 1.00](csv-amount-with-a-currency-sign-is-paid-short.md)
+- [A calendar lost the day under `until`, and `TARGET2 closing days` was refused](csv-calendar-drops-a-last-day.md)
 - [A calendar dropped holidays that it could not read](csv-calendar-drops-holidays.md)
 - [A file that was still being copied paid 12.00 for 1250.00](csv-cut-file-pays-part-of-an-amount.md)
 - [Reading CSV took time in proportion to the assets](csv-is-slow-with-many-assets.md)
+- [A log that was exported as CSV did not replay](csv-log-does-not-replay.md)
 - [`500;2027.01` was refused](csv-ordinary-references-are-refused.md)
 - [A spreadsheet turned the reference `000417` into 417](csv-references-become-numbers.md)
+- [`1,250,Smith` and `12;50.00` were paid short](csv-row-with-two-faults-is-paid-short.md)
 - [Payments above the header were dropped, and a title was taken for the header](csv-rows-above-the-header-are-dropped.md)
 - [Rows before a second header were dropped](csv-rows-before-a-second-header-are-dropped.md)
 - [`1,250,000.00` and `12,50 € net` were paid short](csv-split-amount-is-still-paid-short.md)
@@ -36,8 +52,13 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [A rule that turns slow stalls the venue for seconds (open)](exec-sleeper-stalls-for-seconds.md)
 - [A node that woke was healthy while far behind](exec-woken-node-is-healthy.md)
 - [A rule's native code could take far longer than its cost allows, unwatched](exec-work-sinks-into-an-unwatched-loop.md)
+- [`feed --generation` missed a recovery](feed-command-misses-a-recovery.md)
+- [A frozen issuer's broker saw the totals of others' orders](frozen-issuers-broker-sees-others-orders.md)
 - [When its loops are no longer skipped, an honest broker stalls the venue and is throttled](gateway-end-of-skipping-gets-a-broker-throttled.md)
+- [A request with a late `set_date` was partly applied, or left its stream in doubt](gateway-late-set-date-is-partly-applied.md)
 - [A layer beneath h2 hung sessions](gateway-layer-beneath-h2-hangs-sessions.md)
+- [An id never expired while the gateway itself refused its request](gateway-refused-id-never-expires.md)
+- [Repeated reads kept a slow resolver slow](gateway-repeats-keep-a-slow-resolver-slow.md)
 - [Answers that `iso20022` wrote again had other names](iso-answers-come-again-under-other-names.md)
 - [`iso20022` confirmed a cancelled instruction with another's settlement](iso-confirms-a-trade-that-took-anothers-place.md)
 - [A resend by a hard link stopped `iso20022`](iso-hard-link-stops-the-inbox.md)
@@ -50,31 +71,56 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Slow disks bring copies and elections](log-slow-disks-bring-copies-and-elections.md)
 - [Slow followers take 256 KiB a sync](log-slow-followers-take-256-kib-a-sync.md)
 - [Looking ahead stopped at the end of each batch](looking-ahead-stopped-at-each-batch.md)
+- [`machine` started nodes from a file that it had refused](machine-starts-nodes-from-a-refused-file.md)
+- [`machine` vouched for a node that it did not run](machine-vouches-for-another-process.md)
 - [`open-day` showed one bond as unfunded, and left another unpaid](open-day-previews-the-wrong-bond-as-short.md)
+- [A kill lost both versions of an output](output-in-place-loses-both-versions.md)
+- [`systemctl reload keelhaul` failed on a minimal host](package-lacks-kill.md)
 - [Each statement stopped the resolver](reads-each-statement-stopped-the-resolver.md)
 - [Feeds that caught up delayed the live ones](reads-feeds-that-catch-up-delay-live-feeds.md)
 - [Statements were refused while merging lagged](reads-statements-were-refused-while-merging-lagged.md)
 - [Every trade with a fee went to every gateway](reads-trades-with-a-fee-went-to-every-gateway.md)
+- [`recover` asked for what could not be given](recovery-asks-for-what-cannot-be-given.md)
+- [A paid reference was called unused after a recovery that "loses nothing"](recovery-denies-a-lost-reference.md)
 - [A halted venue that had lost its ledger had no way back](recovery-halted-venue-without-its-ledger.md)
 - [An interrupted recovery voided every key](recovery-interrupted-voids-the-keys.md)
+- [Two venues acknowledged at once after a take-over from the far site](recovery-near-sites-acknowledge-after-a-far-take-over.md)
 - [`recover --new-ledger` did not ask the mirrors](recovery-new-ledger-ignores-the-mirrors.md)
+- [One lost old file left no way onto a new ledger](recovery-new-ledger-needs-every-file.md)
+- [A new ledger got the bodies of a private past](recovery-new-ledger-publishes-a-private-past.md)
 - [`recover --new-ledger` brought replaced secrets back](recovery-new-ledger-revives-replaced-secrets.md)
+- [A new ledger was made from an old store, though the mirrors knew better](recovery-new-ledger-takes-an-old-store-beside-mirrors.md)
 - [`recover --new-ledger` refused for ever once a founding ledger had been removed](recovery-new-ledger-waits-for-founders.md)
 - [After a move to an empty store, an old plan brought replaced secrets back](recovery-old-plan-passes-after-a-move.md)
+- [An older plan passed for the newest, where only the ledger knew better](recovery-older-plan-passes-without-the-ledger.md)
 - [A recovery from an older plan published a private venue's trades](recovery-older-plan-publishes-private-trades.md)
+- [An older plan still published private trades](recovery-older-plan-still-publishes-private-trades.md)
 - [A second new ledger passed for the first](recovery-second-new-ledger-passes-for-the-first.md)
 - [A recovery from `plan.json` alone wrote no files for the hosts](recovery-writes-no-host-files.md)
+- [A past day's report changed when an asset got its decimals](report-changes-with-decimals.md)
 - [`report` deleted the only copy of a day's fails, and its exit code could hide that](report-deletes-a-good-file.md)
 - [A holiday's report had a fail that was not due](report-holiday-has-a-fail-that-was-not-due.md)
 - [`rotate` left the store's old key valid after 1.5 s of SlowDown, and said that the old secrets were gone](rotate-gives-up-at-slowdown.md)
+- [A false entry that came during `recover` was believed](settle-false-entry-comes-during-a-recovery.md)
+- [Ledgers on old disks took back final entries unnoticed](settle-old-ledgers-outrun-the-floor.md)
+- [Ledgers without the last recovery stopped the venue](settle-predecessor-passes-for-a-successor.md)
+- [Readers kept a lost ledger's revision](settle-revision-without-its-epoch.md)
+- [A stolen archive can stop the base ledger](settle-stolen-archive-stops-the-ledger.md)
+- [A thief with a poster's file stopped settlement](settle-thief-fills-the-ledgers-queue.md)
+- [Stages fell back while archives started](settle-unread-figures-count-as-zero.md)
 - [A killed archive took a minute to die](store-killed-archive-cannot-die.md)
 - [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
 - [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
+- [A snapshot lacked parts](store-snapshot-is-thinned-out-as-it-is-written.md)
 - [Trading stopped while all archives refilled](store-trading-stops-for-a-refill.md)
+- [`submit --close` failed beside one full archive](submit-close-fails-beside-one-full-archive.md)
 - [A used-up pledge stopped the repeat of its `capture`](submit-lookup-stands-before-a-repeat.md)
+- [A pipe's good lines were refused with one beyond the feature level](submit-pipe-beyond-the-level.md)
+- [A pipe that lacked applied lines cut the file of results](submit-pipe-loses-the-results.md)
 - [The venue's key paid a broker's CSV file a second time](submit-venues-key-pays-a-brokers-csv-again.md)
 - [The test of 2,400 batches outlasted its wait](tests-many-batches-outlast-a-wait.md)
+- [A coupon was paid twice if an agent declared it before `track.jsonl` was submitted](track-pays-a-declared-coupon-again.md)
 - [A node of aaf7d2d3 was not refused by its successor](upgrade-forgotten-node-is-not-refused.md)
 
 ## The log and the clocks
