@@ -121,8 +121,7 @@ fn plan(catalog: &Catalog, tail: &Tail, end: Seq, weight_max: u64) -> (Catalog, 
             }
             run.opened.extend(Opening::of(&entry));
             let had_room = weight < weight_max;
-            weight +=
-                tail::weight(&entry.transaction) + entry.detail.as_ref().map_or(0, tail::recorded_weight);
+            weight += tail::weight(&entry.transaction, entry.detail.as_ref(), entry.note);
             if had_room && weight >= weight_max {
                 span.last = span.last.min(tail.request_end(entry.seq).expect("the tail holds the entry"));
             }

@@ -14,8 +14,8 @@ use keelhaul_store::{Fault, VenueStore, damaged};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    instructions,
     moment::Budget,
+    own_references::{self, Use},
     parquet_file::{decode, encode},
     view::HistoryView,
 };
@@ -140,13 +140,13 @@ pub(crate) fn page(view: &HistoryView, query: PageQuery) -> io::Result<Option<In
         let rest = &rows[page.rows.len()..];
         let some = &rest[..rest.len().min(page.rows.len().max(FIRST_LOOKUPS))];
         // The venue has a reference of its own only where it made the instruction, or may have matched it.
-        let own = some.iter().filter(|Unsettled { instruction, .. }| {
+        let may_have = |Unsettled { instruction, .. }: &&Unsettled| {
             carrier != BrokerId::VENUE || instruction.maker == carrier || instruction.agreed == Sides::BOTH
-        });
-        let lives = instructions::lives(view, own.map(|it| (it.account, it.id)), at)?;
-        let reference =
-            |it: &Unsettled| instructions::own_reference(lives.get(&it.id)?, Seq(at.0 + 1), carrier);
-        page.rows.extend(some.iter().map(|it| (*it, reference(it))));
+        };
+        let used = |it: &Unsettled| Use { id: it.id, side: it.account, before: Seq(at.0 + 1) };
+        let uses = Vec::from_iter(some.iter().filter(may_have).map(used));
+        let mut references = own_references::find(view, &uses, carrier)?.into_iter();
+        page.rows.extend(some.iter().map(|it| (*it, may_have(&it).then(|| references.next()?).flatten())));
     }
     let end = first + page.rows.len() as u64;
     page.next = (end < list.end).then(|| end - list.start);

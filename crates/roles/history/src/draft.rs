@@ -14,7 +14,7 @@ use crate::{
         brokers::{Brokers, Gatherer},
         catalog::Catalog,
         holdings::{Holdings, UnsortedHoldings},
-        instructions::{Instructions, UnsortedSteps},
+        instructions::{Instructions, SECRET_KEYS, UnsortedSteps},
         lines::{self, Lines, UnsortedLines},
         listings::RecentTerms,
         marks::{self, Marks},
@@ -91,7 +91,7 @@ pub(crate) fn encode(
     annexes: impl Fn(Span) -> Vec<Bytes>,
 ) -> Draft {
     let mut run = Manifest::clone(catalog.runs.last().expect("a run was planned"));
-    let (span, (references, marks, holdings, notes, readers, steps)) = (run.span, Default::default());
+    let (span, (references, marks, holdings, notes, readers)) = (run.span, Default::default());
     let mut gathered = Gathered {
         catalog,
         recent_terms: RecentTerms::default(),
@@ -104,7 +104,7 @@ pub(crate) fn encode(
         holdings,
         notes,
         readers,
-        steps,
+        steps: UnsortedSteps::new(store, formats),
     };
     for unstored in tail.bundles(span) {
         let mut named = unstored.bundle.brokers.iter();
@@ -122,10 +122,11 @@ pub(crate) fn encode(
         Box::new(move || encode_table::<Lines, _>(store, span, lines.sorted())),
         Box::new(move || encode_table::<References, _>(store, span, sorted(references))),
         Box::new(move || encode_table::<LineNotes, _>(store, span, notes.sorted())),
-        Box::new(move || encode_table::<NoteReaders, _>(store, span, sorted(readers))),
+        Box::new(move || encode_table::<NoteReaders, _>(store, span, note_readers::sorted(readers))),
         Box::new(move || encode_table::<Instructions, _>(store, span, steps.into_sorted())),
     ];
     if !formats.is_old() {
+        run.set_parts(SECRET_KEYS, Some(Vec::new()));
         jobs.push(Box::new(move || encode_table::<Marks, _>(store, span, sorted(marks))));
         jobs.push(Box::new(move || encode_table::<Holdings, _>(store, span, holdings.into_sorted())));
     }

@@ -32,6 +32,7 @@ mod index;
 mod instructions;
 mod merger;
 mod moment;
+mod own_references;
 mod parquet_file;
 mod readers;
 mod salvage;

@@ -22,6 +22,8 @@ use crate::{
 
 /// A page ends early with the transaction that gives its lines so many bytes of notes.
 const NOTE_BYTES_MAX: usize = 2 << 20;
+/// Each row group of shared notes counts as so many, since it takes a call to the store.
+const SHARED_GROUP_BYTES: usize = NOTE_BYTES_MAX / 32;
 
 /// A page that is being filled with lines, which come in order.
 struct Page {
@@ -80,16 +82,18 @@ impl Page {
     /// Finds the notes on its lines, and ends it sooner if those are too large.
     fn find_notes(&mut self, view: &HistoryView, account: AccountId) -> io::Result<Vec<LineNote>> {
         let span_of = |lines: &[Line]| Some(Span { first: lines.first()?.seq, last: lines.last()?.seq });
-        let size = |LineNote { seq, note, .. }: &LineNote| {
+        let size = |(LineNote { seq, note, .. }, group_count): &(LineNote, usize)| {
             let text_bytes: usize = note.borrowed().fields().map(|(_, text)| text.len()).sum();
             text_bytes * self.lines_in(Span { first: *seq, last: *seq }).len()
+                + group_count * SHARED_GROUP_BYTES
         };
         let runs = view.catalog.runs.iter().filter(|run| !self.lines_in(run.span).is_empty());
         let runs = runs_with::<LineNotes, _>(&view.files, runs, account.0.into());
         let in_runs = view.files.read_each(&runs, |run| {
             let (mut found, mut bytes) = (Vec::new(), 0);
             let span = span_of(self.lines_in(run.span)).expect("the page has lines in it");
-            let take = |note| {
+            let take = |note, group_count| {
+                let note = (note, group_count);
                 bytes += size(&note);
                 found.push(note);
                 bytes < NOTE_BYTES_MAX
@@ -110,18 +114,19 @@ impl Page {
                     notes::is_on_lines(entry)
                         && lines.binary_search_by_key(&entry.seq, |line| line.seq).is_ok()
                 });
-                io::Result::Ok(Vec::from_iter(own.map(|entry| LineNote {
+                let own = own.map(|entry| LineNote {
                     seq: entry.seq,
                     note: entry.note.owned(),
                     only_for: notes::only_for(&entry, account),
-                })))
+                });
+                io::Result::Ok(Vec::from_iter(own.map(|note| (note, 0))))
             });
         let (mut found, mut bytes, mut end) = (Vec::new(), 0, self.to);
         'all: for some in in_runs.chain(in_tail) {
             for note in some? {
-                let seq = note.seq;
+                let seq = note.0.seq;
                 bytes += size(&note);
-                found.push(note);
+                found.push(note.0);
                 if bytes >= NOTE_BYTES_MAX {
                     end = seq;
                     break 'all;
@@ -140,12 +145,17 @@ pub(crate) fn statement(view: &HistoryView, query: StatementQuery) -> io::Result
     if !query.is_from_end {
         return complete(view, query, first_page(view, query)?);
     }
-    let mut found = complete(view, query, last_page(view, query)?)?;
-    // Its notes have ended it early.
-    while found.has_more {
-        found =
-            complete(view, query, first_page(view, StatementQuery { from: Seq(found.to.0 + 1), ..query })?)?;
-    }
+    let mut page = last_page(view, query)?;
+    let found = loop {
+        let seqs = Vec::from_iter(page.lines.iter().map(|line| line.seq));
+        let found = complete(view, query, page)?;
+        if !found.has_more {
+            break found;
+        }
+        // Its notes have ended it early, so about as many lines will fit at its end.
+        let from = seqs[seqs.len() - found.lines.len()].max(Seq(found.to.0 + 1));
+        page = first_page(view, StatementQuery { from, ..query })?;
+    };
     Ok(Statement { has_more: found.from > query.from, ..found })
 }
 

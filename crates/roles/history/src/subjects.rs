@@ -10,7 +10,7 @@ use keelhaul_protocol::history::{
 
 use crate::{
     index::{Span, instructions as table, lines},
-    instructions,
+    own_references::{self, Use},
     view::HistoryView,
 };
 
@@ -29,8 +29,15 @@ pub(crate) fn find(
     if let Some(first) = settled.next() {
         let (span, key) =
             (Span { first, last: settled.next_back().unwrap_or(first) }, table::key_of_lines(account));
-        let runs = view.catalog.runs_in(span);
-        for found in view.files.read_each(runs, |run| table::find(&view.files, run, &[key], span)) {
+        let in_runs = view.files.read_each(view.catalog.runs_in(span), |run| {
+            let mut found = Vec::new();
+            let take = |(seq, id, _)| {
+                found.push((seq, id));
+                true
+            };
+            table::read(&view.files, run, (key, span), take).map(|()| found)
+        });
+        for found in in_runs {
             ids.extend(found?);
         }
     }
@@ -69,12 +76,14 @@ pub(crate) fn find(
         }
     }
 
-    let to = page.last().map_or(Seq(0), |line| line.seq);
-    let lives =
-        instructions::lives(view, subjects.iter().filter_map(|it| Some((account, it.instruction?))), to)?;
-    for (line, subject) in page.iter().zip(&mut subjects) {
+    let used = |(line, subject): (&Line, &Subject)| {
+        Some(Use { id: subject.instruction?, side: account, before: line.seq })
+    };
+    let uses = Vec::from_iter(page.iter().zip(&subjects).filter_map(used));
+    let mut references = own_references::find(view, &uses, reader)?.into_iter();
+    for subject in &mut subjects {
         match subject.instruction {
-            Some(id) => subject.reference = instructions::own_reference(&lives[&id], line.seq, reader),
+            Some(_) => subject.reference = references.next().flatten(),
             // Whoever only gets a fee or a charge does not see the item.
             None if is_settled(&subject.cause) => subject.cause.security = None,
             None => {}

@@ -6,14 +6,14 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use keelhaul_clearing::{AccountId, AssetId, Detail, Operation, Seq, Terms, Transaction};
+use keelhaul_clearing::{AccountId, AssetId, Detail, Note, Operation, Seq, Terms, Transaction};
 use keelhaul_protocol::{
     RequestId,
     history::{Entry, ExecutedBundle},
 };
 
 use crate::{
-    index::{Span, marks},
+    index::{Span, marks, notes},
     tail_legs::LegsByAccount,
     tail_parties::Parties,
     tail_view::{GROUP_BUNDLES, Group, TailView},
@@ -42,22 +42,21 @@ struct Digest {
     parties: Parties,
 }
 
-/// About how many legs a transaction has, if it records none. It needs no terms, and is at least half of the truth.
-pub(crate) fn weight(transaction: &Transaction) -> u64 {
-    match transaction.operation {
+/// About how much memory it takes to store a transaction, in legs. It needs no terms, and is at least half of the truth.
+#[inline]
+pub(crate) fn weight(transaction: &Transaction, detail: Option<&Detail>, note: Note<&str>) -> u64 {
+    let stated = match transaction.operation {
         Operation::Issue { count, .. } => count.into(),
         _ => 2 * transaction.movements().len() as u64,
-    }
-}
-
-pub(crate) fn recorded_weight(detail: &Detail) -> u64 {
-    if let Detail::Recorded(recorded) = detail { recorded.legs.len() as u64 } else { 0 }
+    };
+    let recorded = if let Some(Detail::Recorded(it)) = detail { it.legs.len() as u64 } else { 0 };
+    stated + recorded + notes::weight(note, transaction, stated + recorded)
 }
 
 impl Unstored {
     fn digest(&self) -> &Digest {
         self.digest.get_or_init(|| {
-            let mut digest = Digest::default();
+            let (mut digest, mut notes) = (Digest::default(), self.bundle.notes.iter());
             let parties = Parties::of(&self.bundle, |transaction, detail| {
                 digest.is_administrative |= transaction.operation.is_venue_only()
                     && !matches!(transaction.operation, Operation::SetPrice { .. });
@@ -69,7 +68,7 @@ impl Unstored {
                         | Operation::Settle { .. }
                 );
                 digest.sets_marks |= marks::set_by(transaction, self.bundle.first).is_some();
-                digest.weight += weight(transaction) + detail.map_or(0, recorded_weight);
+                digest.weight += weight(transaction, detail, notes.next().unwrap_or_default());
             });
             Digest { parties, ..digest }
         })
@@ -80,7 +79,7 @@ impl Unstored {
         self.digest().is_administrative
     }
 
-    /// About how many legs it has.
+    /// The [`weight`] of its entries.
     pub fn weight(&self) -> u64 {
         self.digest().weight
     }

@@ -52,6 +52,15 @@ impl HistoryView {
         bundles.flat_map(|unstored| unstored.bundle.entries()).filter(move |entry| entry.seq > stored)
     }
 
+    /// The entries of a span that are not stored, for each bundle that may change an instruction.
+    pub fn instructing(&self, span: Span) -> impl DoubleEndedIterator<Item = impl Iterator<Item = Entry<'_>>> {
+        let (first, last) = (span.first.max(Seq(self.catalog.stored().0 + 1)), span.last);
+        let bundles = self.tail.iter().filter(move |it| {
+            first <= it.bundle.last() && it.bundle.first <= last && it.has_instructions()
+        });
+        bundles.map(move |it| it.bundle.entries().filter(move |entry| (first..=last).contains(&entry.seq)))
+    }
+
     /// The bonds and funds that were listed in the tail, and perhaps a few that are stored already.
     pub fn unstored_listings(&self) -> Listings {
         self.tail.among(Group::is_administrative).flat_map(|it| it.parties().listed.iter().copied()).collect()

@@ -81,6 +81,8 @@ pub(crate) async fn merge(files: ParquetFiles, runs: Vec<Arc<Manifest>>) -> io::
         Instructions::NUMBER,
         Some(merge_table::<Instructions, _>(&files, &runs, stand_ins).await?),
     );
+    let has_secret_keys = runs.iter().all(|run| run.has(instructions::SECRET_KEYS));
+    merged.set_parts(instructions::SECRET_KEYS, has_secret_keys.then(Vec::new));
     Ok(merged)
 }
 

@@ -32,7 +32,7 @@ use crate::parquet_file::Key;
 
 pub(crate) const FOLDER: &str = "index";
 pub(crate) const MANIFESTS: &str = "index/manifests";
-const TABLES: [&str; 10] = [
+const TABLES: [&str; 11] = [
     "lines",
     "references",
     "brokers",
@@ -43,6 +43,7 @@ const TABLES: [&str; 10] = [
     "notes",
     "note_readers",
     "instructions",
+    "secret_keys",
 ];
 /// Stored manifests may name this one, which is neither read nor written.
 const UNUSED_TABLE: usize = 6;

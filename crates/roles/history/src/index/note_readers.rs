@@ -48,13 +48,18 @@ pub(crate) fn readers_of(
 #[inline]
 pub(crate) fn add_rows(entry: &Entry, carrier: impl Fn(AccountId) -> Option<BrokerId>, rows: &mut Vec<Row>) {
     let Some(key_of) = entry.note.reference().map(keys_of) else { return };
-    let start = rows.len();
     for reader in readers_of(entry, carrier) {
         let row = [key_of(reader), entry.seq.0.cast_signed()];
-        if !rows[start..].contains(&row) {
+        if rows.last() != Some(&row) {
             rows.push(row);
         }
     }
+}
+
+pub(crate) fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort_unstable();
+    rows.dedup();
+    rows
 }
 
 /// The first transactions of a run that have a key and lie within a span.

@@ -1,6 +1,6 @@
 //! A run's table of rows in order of key: written as a stream, and read from any key on, in bounded memory.
 
-use std::{collections::VecDeque, io, marker::PhantomData, sync::Arc};
+use std::{collections::VecDeque, io, marker::PhantomData, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use keelhaul_store::VenueStore;
@@ -187,6 +187,41 @@ impl Located {
     /// The columns with these names. The others stay empty.
     pub fn columns<const WIDTH: usize>(&self, names: &[&str]) -> io::Result<[Vec<i64>; WIDTH]> {
         Ok(self.file.read_columns::<WIDTH, 0>(self.number, names)?.numbers)
+    }
+}
+
+/// Finds the rows near many keys. It keeps the last row group, so keys that come in order share their reads.
+pub(crate) struct Seeker<'a, T, const WIDTH: usize> {
+    files: &'a ParquetFiles,
+    run: &'a Manifest,
+    table: PhantomData<T>,
+    group: Rows<WIDTH, 0>,
+    /// The keys that are known to lead to that group.
+    keys: Range<Key>,
+    pub read_count: usize,
+}
+
+impl<'a, T: Table<WIDTH>, const WIDTH: usize> Seeker<'a, T, WIDTH> {
+    pub fn new(files: &'a ParquetFiles, run: &'a Manifest) -> Self {
+        Self { files, run, table: PhantomData, group: Rows::default(), keys: Range::default(), read_count: 0 }
+    }
+
+    /// The rows of the last key up to this one, if that has the same first column.
+    pub fn last_through(&mut self, key: Key) -> io::Result<Vec<[i64; WIDTH]>> {
+        if !self.keys.contains(&key) {
+            let Some(found) = Located::find::<T, WIDTH>(self.files, self.run, key)? else {
+                return Ok(Vec::new());
+            };
+            self.group = found.file.read_group(found.number)?;
+            self.keys = key.min(found.file.first_key(found.number))..found.next_key.unwrap_or((i64::MAX, 0));
+            self.read_count += 1;
+        }
+        let firsts = &self.group.numbers[0];
+        let start = firsts.partition_point(|&it| it < key.0);
+        let seconds = &self.group.numbers[1][start..firsts.partition_point(|&it| it <= key.0)];
+        let seconds = &seconds[..seconds.partition_point(|&it| it <= key.1)];
+        let earlier = seconds.partition_point(|it| Some(it) < seconds.last());
+        Ok((earlier..seconds.len()).map(|row| self.group.numbers_at(start + row)).collect())
     }
 }
 

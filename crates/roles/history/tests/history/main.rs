@@ -3,6 +3,8 @@
 mod book;
 mod damage;
 mod feeds;
+mod growth;
+mod instructions;
 mod merging;
 mod moments;
 mod notes;
