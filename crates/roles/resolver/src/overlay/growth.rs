@@ -1,5 +1,7 @@
 //! How many of the state's rows and authorities a request passes, at two sizes, wherever it can be executed.
 
+pub(crate) mod operations;
+
 use keelhaul_clearing::{Seq, Status, Transaction, execute};
 use keelhaul_engine::{Book, Engine, Waiting, Workers};
 use keelhaul_rule_engine::Runner;
@@ -19,6 +21,8 @@ pub(crate) enum Order {
 }
 
 impl Order {
+    pub const ALL: [Self; 3] = [Self::Ascending, Self::Descending, Self::Random];
+
     /// Every other number from the first on.
     fn every_other(self, first: u32, count: u32) -> impl Iterator<Item = u32> {
         let mut all = Vec::from_iter((0..count).map(|place| first + 2 * place));
@@ -121,14 +125,14 @@ enum Place {
     Split,
 }
 
-/// Executes a request, which must come to what it does one transaction at a time.
-fn count_visits(place: Place, before: &State, request: &[Transaction], after: &State) -> u64 {
+/// Executes a request, which must come to what it does one transaction at a time. It also says how much of it was leased.
+fn count_visits(place: Place, before: &State, request: &[Transaction], after: &State) -> (u64, usize) {
     let (mut book, mut waiting) = (Book::new(before.clone()), Waiting::after(Seq(0)));
     let began = visits();
     if let Place::DryRun = place {
         let (mut view, mut runner) = (Overlay::new(before, Changes::default()), Runner::new());
         assert!(request.iter().all(|it| execute(it, &mut view, &mut runner).status == Status::Ok));
-        return visits() - began;
+        return (visits() - began, 0);
     }
     // Simulated workers do their jobs on this thread.
     let mut engine = Engine::new(Workers::simulated(9.try_into().unwrap(), 0));
@@ -143,20 +147,22 @@ fn count_visits(place: Place, before: &State, request: &[Transaction], after: &S
         waiting.pass(Seq(first.0 + executed - 1), &mut Vec::new());
     }
     let count = visits() - began;
-    assert_eq!(engine.totals().leased as usize, if let Place::Split = place { request.len() } else { 0 });
     assert!(book.whole_mut().writes().eq(after.writes()));
-    count
+    (count, engine.totals().leased as usize)
 }
 
 fn assert_linear(scene: fn(u32, Order) -> Scene) {
     let (mut counts, mut is_linear) = (String::new(), true);
-    for order in [Order::Ascending, Order::Descending, Order::Random] {
+    for order in Order::ALL {
         let [small, large] = [100, 1_000].map(|size| {
             let (mut serial, request) = scene(size, order);
             let before = serial.state().clone();
             assert!(serial.execute_all(&request).iter().all(|outcome| outcome.status == Status::Ok));
-            [Place::DryRun, Place::Whole, Place::Split]
-                .map(|place| (place, count_visits(place, &before, &request, serial.state())))
+            [Place::DryRun, Place::Whole, Place::Split].map(|place| {
+                let (count, leased) = count_visits(place, &before, &request, serial.state());
+                assert_eq!(leased, if let Place::Split = place { request.len() } else { 0 });
+                (place, count)
+            })
         });
         for ((place, small), (_, large)) in small.into_iter().zip(large) {
             counts += &format!("{order:?}, {place:?}: {small}, then {large}\n");

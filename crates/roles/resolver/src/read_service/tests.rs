@@ -1,3 +1,5 @@
+mod growth;
+
 use keelhaul_clearing::{Account, AccountId, Amount, AssetId, Packed, Shard, Write};
 use keelhaul_protocol::{Message, Role, Timestamp, keys::KeyGrant};
 use keelhaul_sequencing::Registry;
