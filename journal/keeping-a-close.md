@@ -43,6 +43,6 @@ The lineages of 0.6.0 hold all that is needed, so no format changed. But a corre
 - A page of a close that lies past the tables' end at a recovery reads one more object for each recovery since, for its directory and again for its part.
 - A recovery that lacks a record executes twice what follows its checkpoint, and holds the record in memory beside the state.
 
-## What is left
+## What was left
 
-Nothing makes a record again in a running venue. So one is still lost with `closes/`, or after three restarts in the middle of its work on every archive. One that is damaged stays `unavailable` until it is put back or deleted.
+Nothing made a record again in a running venue, and an archive gave one up after three restarts in the middle of its work. [Making a close again](making-a-close-again.md) ended both.

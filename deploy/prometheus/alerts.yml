@@ -121,10 +121,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Transactions wait for the object store, and none has been stored for five minutes." }
 
-      - alert: KeelhaulCloseGivenUp
-        expr: max by (node) (increase(keelhaul_closes_given_up_total[15m])) > 0 or max by (node) (keelhaul_closes_given_up_total and keelhaul_uptime_seconds < 900) > 0
+      - alert: KeelhaulCloseMissing
+        expr: max by (node) (keelhaul_closes_missing) > 0
+        for: 1h
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.node }} could not record the fails of a day's close." }
+        annotations: { summary: "{{ $labels.node }} has yet to make the record of a day's close again." }
 
       - alert: KeelhaulClerksStuck
         expr: min(keelhaul_clerk_stuck_seconds) > 30

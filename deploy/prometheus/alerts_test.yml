@@ -224,24 +224,17 @@ tests:
           - exp_labels: { node: archive-1, severity: page }
             exp_annotations: { summary: "archive-1 cannot mend what is missing or damaged in the store." }
 
-  # An archive that gives up as it starts is never seen at 0.
-  - interval: 15s
+  # A record that is soon made again raises nothing.
+  - interval: 1m
     input_series:
-      - { series: 'keelhaul_closes_given_up_total{node="archive-0"}', values: 1x120 }
-      - { series: 'keelhaul_uptime_seconds{node="archive-0"}', values: 0+15x120 }
-      - { series: 'keelhaul_closes_given_up_total{node="archive-1"}', values: 0x80 1x40 }
-      - { series: 'keelhaul_uptime_seconds{node="archive-1"}', values: 0+15x120 }
+      - { series: 'keelhaul_closes_missing{node="archive-0"}', values: 1x70 }
+      - { series: 'keelhaul_closes_missing{node="archive-1"}', values: 1x40 0x5 1x25 }
     alert_rule_test:
-      - eval_time: 5m
-        alertname: KeelhaulCloseGivenUp
+      - eval_time: 65m
+        alertname: KeelhaulCloseMissing
         exp_alerts:
           - exp_labels: { node: archive-0, severity: ticket }
-            exp_annotations: { summary: "archive-0 could not record the fails of a day's close." }
-      - eval_time: 25m
-        alertname: KeelhaulCloseGivenUp
-        exp_alerts:
-          - exp_labels: { node: archive-1, severity: ticket }
-            exp_annotations: { summary: "archive-1 could not record the fails of a day's close." }
+            exp_annotations: { summary: "archive-0 has yet to make the record of a day's close again." }
 
   - interval: 15s
     input_series:

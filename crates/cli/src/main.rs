@@ -36,6 +36,7 @@ fn main() -> ExitCode {
     keep_exit_statuses();
     _ = keelhaul_node::client_cryptography().install_default();
     keelhaul_rule_engine::compile_in_children("compile-rule");
+    keelhaul_node::record_closes_in_children("record-closes");
     match Program::try_parse() {
         Ok(program) => program.command.run(),
         // A usage error exits with 2, by which `open-day` would say that the day is open.

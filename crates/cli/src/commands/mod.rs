@@ -28,6 +28,7 @@ mod order;
 mod positions;
 mod prove;
 mod reap;
+mod record_closes;
 mod recover;
 mod replay;
 mod report;
@@ -116,5 +117,6 @@ commands! {
     Completions: completions,
     Reap: reap,
     CompileRule: compile_rule,
+    RecordCloses: record_closes,
     #[command(hide = true)] OneCore: one_core,
 }

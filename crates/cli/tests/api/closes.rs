@@ -1,6 +1,7 @@
 //! The end of a day: closing it, opening the next by a calendar, and what was unsettled then.
 
 mod recoveries;
+mod remaking;
 mod reports;
 
 use std::collections::BTreeMap;
@@ -21,7 +22,10 @@ use crate::{
 
 /// At level 4 on 2027-01-04, when broker 2's account 20 lacks 100 of the fund that it has sold.
 async fn with_a_fail() -> Venue {
-    let (venue, [operator, one, two, ..]) = depository().await;
+    add_a_fail(depository().await).await
+}
+
+async fn add_a_fail((venue, [operator, one, two, ..]): (Venue, [Caller; 5])) -> Venue {
     operator.settles(json!([{"op": "set_feature_level", "level": 4}])).await;
     for broker in [one, two] {
         broker.settles(json!([instruct(20, 10, 1, 600, 5)])).await;

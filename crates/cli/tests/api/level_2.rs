@@ -36,7 +36,10 @@ pub(crate) fn column(list: &Value, field: &str) -> Value {
 
 /// At level 2, with the fund 2, which broker 3's account 30 issues, and of which accounts 19 and 20 hold 500 each.
 pub(crate) async fn depository() -> (Venue, [Caller; 5]) {
-    let venue = without_clerks().fund().await;
+    as_depository(without_clerks().fund().await).await
+}
+
+pub(crate) async fn as_depository(venue: Venue) -> (Venue, [Caller; 5]) {
     let callers = [0, 1, 2, 3, 4].map(|id| venue.broker(id, usize::from(id % 2)));
     let setup = json!([
         {"op": "set_feature_level", "level": 2},

@@ -21,7 +21,7 @@ use std::io;
 pub use accounts::writes_in;
 pub use builder::Builder;
 pub use keelhaul_protocol::checkpoint::{Census, Piece, Section};
-pub use memory::memory_shortage;
+pub use memory::{free_memory_bytes, memory_shortage};
 pub use merge::{in_pieces, merge, pieces_of};
 pub use replaced::append_unreplaced;
 pub use sift::sift_accounts;

@@ -19,7 +19,7 @@ use keelhaul_clearing::{Packed, Write};
 use keelhaul_image::{Census, Piece, Section};
 pub use manifest::{Manifest, Part};
 use serde::{Deserialize, Serialize};
-pub use source::{SnapshotSource, delete, read_chunks, read_state, retain};
+pub use source::{SnapshotSource, batches_through, delete, read_chunks, read_state, retain};
 pub use writer::Writer;
 
 /// A part ends with the chunk that takes it past this size before compression.

@@ -26,23 +26,31 @@ pub trait SnapshotSource: Send + Sync {
 
 impl SnapshotSource for SharedStore {
     fn newest_through(&self, last: BatchNumber) -> io::Result<Option<Manifest>> {
-        for folder in manifest_folders(last) {
-            let objects = self.list(&folder)?;
-            let mut batches = objects.iter().filter_map(|object| batch_of(&object.key));
-            if let Some(batch) = batches.rfind(|&batch| (1..=last.0).contains(&batch.0)) {
-                let manifest = Manifest::decode(&self.get(&manifest_key(batch))?)?;
-                if manifest.batch() != batch {
-                    return Err(invalid(format!("the manifest of batch {} describes another", batch.0)));
-                }
-                return Ok(Some(manifest));
-            }
+        let Some(batch) = batches_through(&**self, last).next().transpose()? else { return Ok(None) };
+        let manifest = Manifest::decode(&self.get(&manifest_key(batch))?)?;
+        if manifest.batch() != batch {
+            return Err(invalid(format!("the manifest of batch {} describes another", batch.0)));
         }
-        Ok(None)
+        Ok(Some(manifest))
     }
 
     fn part(&self, batch: BatchNumber, part: &Part) -> io::Result<Bytes> {
         self.get(&part_key(batch, part))
     }
+}
+
+/// The batches up to one that manifests are named after, the newest first.
+pub fn batches_through(
+    store: &dyn Store,
+    last: BatchNumber,
+) -> impl Iterator<Item = io::Result<BatchNumber>> {
+    manifest_folders(last).flat_map(move |folder| match store.list(&folder) {
+        Ok(objects) => {
+            let batches = objects.iter().rev().filter_map(|object| batch_of(&object.key));
+            batches.filter(|batch| (1..=last.0).contains(&batch.0)).map(Ok).collect()
+        }
+        Err(error) => vec![Err(error)],
+    })
 }
 
 /// The chunks in one part of a snapshot. Their writes have not been decoded, so they may yet be malformed.

@@ -53,7 +53,7 @@ pub use keelhaul_history::{annex_keys, proofs_in};
 
 pub use archive::Archive;
 pub use backup::{NewBackup, check_snapshots};
-pub use closes::record_of_close;
+pub use closes::{record_closes_in_children, record_of_close, serve_closes};
 pub use floors::{Finality, known_finality, save_succession};
 pub use salvage::Remains;
 pub use settings::Settings;

@@ -1,18 +1,20 @@
 //! The instructions that were open at each day's close, and why, under `closes/` in the store.
 //!
-//! That depends on the whole state, so unlike the index it cannot be made again from the tables. A close has a list for
+//! That depends on the whole state, so only execution can make it again, which is the archive's job. A close has a list for
 //! each broker and one for the venue. They lie end to end in *parts*, and the *directory*, which is written last, says where.
 
 mod lineage;
+mod stored;
 
 use std::{collections::BTreeMap, io, ops::Range};
 
 use bytes::Bytes;
 use keelhaul_clearing::{BrokerId, Packed, Seq, Sides};
 use keelhaul_protocol::history::moment::{InstructionPage, PageQuery, Unsettled};
-use keelhaul_store::{Fault, VenueStore, damaged};
-use serde::{Serialize, de::DeserializeOwned};
+use keelhaul_store::{Fault, VenueStore, damaged, is_damage};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub use self::stored::{BadCloses, StoredCloses};
 use crate::{
     moment::Budget,
     own_references::{self, Use},
@@ -28,6 +30,7 @@ const FIRST_LOOKUPS: usize = 128;
 type Directory = BTreeMap<BrokerId, Range<u64>>;
 
 /// A close's record. It has no proof until it is stored, so it outlasts any change of the store's key.
+#[derive(Serialize, Deserialize)]
 pub struct CloseRecord {
     /// The day's last transaction.
     pub at: Seq,
@@ -117,8 +120,22 @@ fn read_directory(store: &VenueStore, at: Seq) -> io::Result<Option<Directory>> 
     if at == Seq(0) { Ok(Some(Directory::new())) } else { read(store, &directory_key(at), at) }
 }
 
-/// A page of a carrier's list, from the row that the query's `from` counts. There is none if the store lacks it.
+/// A page of a carrier's list, from the row that the query's `from` counts. There is none if the store lacks both the record
+/// and the transactions to make it from. Any other that cannot be read is an error, until it has been made again.
 pub(crate) fn page(view: &HistoryView, query: PageQuery) -> io::Result<Option<InstructionPage>> {
+    let found = read_page(view, query);
+    if found.as_ref().map_or_else(is_damage, Option::is_none) {
+        view.bad_closes.note_wanted(query.at);
+    }
+    match found? {
+        None if !view.bad_closes.is_lost(query.at) => {
+            Err(io::Error::other(format!("{} is yet to be made again", directory_key(query.at))))
+        }
+        page => Ok(page),
+    }
+}
+
+fn read_page(view: &HistoryView, query: PageQuery) -> io::Result<Option<InstructionPage>> {
     let (store, PageQuery { at, carrier, .. }) = (&view.files.store, query);
     let budget = Budget::new(&view.files);
     let Some(list) = read_directory(store, at)?.map(|it| it.get(&carrier).cloned().unwrap_or_default())

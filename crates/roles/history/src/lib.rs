@@ -52,7 +52,7 @@ use std::{io, ops::Range, time::Duration};
 
 pub use annexes::{FileAnnexes, annex_keys};
 use bytes::Bytes;
-pub use closes::CloseRecord;
+pub use closes::{BadCloses, CloseRecord, StoredCloses};
 pub use feeds::Feeds;
 use keelhaul_clearing::Seq;
 use keelhaul_protocol::{
@@ -95,6 +95,8 @@ pub struct Historian {
     held: Range<Seq>,
     /// The last stored transaction that was found in the archive, and its fingerprint.
     confirmed: Option<(Seq, Hash)>,
+    /// The closes whose records its readers need made again.
+    pub bad_closes: BadCloses,
 }
 
 impl Historian {
@@ -109,6 +111,7 @@ impl Historian {
             scanners: Readers::new("history-scanner", &files.store, true),
             held: Seq(1)..Seq(u64::MAX),
             confirmed: None,
+            bad_closes: BadCloses::default(),
             tail: Tail::default(),
             annexes: Annexes::default(),
             files,
@@ -133,6 +136,11 @@ impl Historian {
     pub fn stored_moves(&self, through: Seq) -> Option<Vec<Move>> {
         let catalog = self.confirmed_catalog().filter(|it| it.stored() >= through)?;
         Some(catalog.carriers.moves().filter(|moved| moved.seq <= through).collect())
+    }
+
+    /// The closes that are stored, once that is known to be the archive's own history. It makes no call to the store.
+    pub fn stored_closes(&self) -> Option<StoredCloses> {
+        Some(StoredCloses::new(&self.files, self.confirmed_catalog()?))
     }
 
     /// What the store holds, if that is known to be the archive's own history.
@@ -291,6 +299,7 @@ impl Historian {
                 files: self.files.clone(),
                 catalog: catalog.clone(),
                 tail: self.tail.through(last),
+                bad_closes: self.bad_closes.clone(),
                 kept_after_loss: (last < self.held.start
                     && self.checker.may_have_lost(catalog, last.max(Seq(1))))
                 .then_some(self.held.start),

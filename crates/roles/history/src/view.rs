@@ -13,6 +13,7 @@ use keelhaul_protocol::{
 use keelhaul_store::if_intact;
 
 use crate::{
+    closes::BadCloses,
     index::{
         Span,
         brokers::{self, Carriers, Opening},
@@ -40,6 +41,7 @@ pub(crate) struct HistoryView {
     pub files: ParquetFiles,
     pub catalog: Catalog,
     pub tail: TailView,
+    pub bad_closes: BadCloses,
     /// If the file with its last transaction may be lost for good, the first transaction that the archive holds.
     pub kept_after_loss: Option<Seq>,
 }
@@ -53,11 +55,15 @@ impl HistoryView {
     }
 
     /// The entries of a span that are not stored, for each bundle that may change an instruction.
-    pub fn instructing(&self, span: Span) -> impl DoubleEndedIterator<Item = impl Iterator<Item = Entry<'_>>> {
+    pub fn instructing(
+        &self,
+        span: Span,
+    ) -> impl DoubleEndedIterator<Item = impl Iterator<Item = Entry<'_>>> {
         let (first, last) = (span.first.max(Seq(self.catalog.stored().0 + 1)), span.last);
-        let bundles = self.tail.iter().filter(move |it| {
-            first <= it.bundle.last() && it.bundle.first <= last && it.has_instructions()
-        });
+        let bundles = self
+            .tail
+            .iter()
+            .filter(move |it| first <= it.bundle.last() && it.bundle.first <= last && it.has_instructions());
         bundles.map(move |it| it.bundle.entries().filter(move |entry| (first..=last).contains(&entry.seq)))
     }
 

@@ -16,6 +16,7 @@ mod starting;
 
 pub use config::{Certificates, Config, End, PublicCertificate, SiteMembers};
 pub use files::allow_many_open_files;
+pub use keelhaul_archive::{record_closes_in_children, serve_closes};
 pub use keelhaul_recovery::{Assurances, Stage};
 pub use keelhaul_runtime::{Cut, Faults, client_cryptography, cryptography};
 pub use local::{LocalCluster, hold_lock, interrupt_flag, reap};

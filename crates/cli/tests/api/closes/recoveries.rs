@@ -32,7 +32,7 @@ impl Venue {
     }
 
     /// Stops the venue, does something to its store, and recovers it from its folders.
-    fn recover_after(&mut self, flags: &[&str], change: impl FnOnce(&Path)) {
+    pub(super) fn recover_after(&mut self, flags: &[&str], change: impl FnOnce(&Path)) {
         let recover = |program: &Path, dir: &Path| {
             change(&dir.join("store"));
             let output = recovery(program, dir).args(flags).output()?;
@@ -45,14 +45,14 @@ impl Venue {
     }
 
     /// The objects of `closes/`, in order.
-    fn records(&self) -> Vec<Vec<u8>> {
+    pub(super) fn records(&self) -> Vec<Vec<u8>> {
         let entries = fs::read_dir(self.dir.path().join("store/closes")).unwrap();
         let paths = std::collections::BTreeSet::from_iter(entries.map(|it| it.unwrap().path()));
         paths.iter().filter_map(|path| fs::read(path).ok()).collect()
     }
 
     /// The first closes by `close_day`, and the second because the date moves.
-    async fn close_two_days(&self) -> u64 {
+    pub(super) async fn close_two_days(&self) -> u64 {
         let operator = self.broker(0, 0);
         let close = json!({"op": "close_day", "date": "2027-01-04"});
         let open = |date| json!({"op": "set_date", "date": date});
@@ -71,7 +71,7 @@ impl Venue {
         last - 3
     }
 
-    async fn assert_both_days_have_their_fail(&self) {
+    pub(super) async fn assert_both_days_have_their_fail(&self) {
         for (date, shortfall) in [("2027-01-04", "100"), ("2027-01-05", "90")] {
             assert_eq!(
                 column(&json!(open_at(&self.broker(2, 0), date).await), "shortfall"),

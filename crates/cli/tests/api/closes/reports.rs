@@ -1,7 +1,5 @@
 //! What `report` writes of a day's fails, and what it does without them.
 
-use std::fs;
-
 use super::*;
 
 impl Venue {
@@ -14,7 +12,7 @@ impl Venue {
     }
 
     /// Waits until no archive will write to `closes/` again.
-    async fn await_records(&self, date: &str) {
+    pub(super) async fn await_records(&self, date: &str) {
         open_at(&self.broker(0, 0), date).await;
         let last = self.broker(0, 0).stage("sequenced").await as f64;
         let is_done = |id| {
@@ -27,7 +25,7 @@ impl Venue {
 
 #[tokio::test]
 async fn without_a_record_no_earlier_file_is_deleted_or_passes_for_another_days_and_breaks_hide_nothing() {
-    let venue = with_a_fail().await;
+    let mut venue = remaking::with_a_fail_after_its_first_file().await;
     venue
         .broker(0, 0)
         .settles(json!([{"op": "set_date", "date": "2027-01-05"}, {"op": "close_day", "date": "2027-01-05"}]))
@@ -37,7 +35,9 @@ async fn without_a_record_no_earlier_file_is_deleted_or_passes_for_another_days_
     let [fails, breaks] = ["day/fails.csv", "day/breaks.csv"].map(|it| venue.text(it));
     assert!(fails.contains("20/10/1,"));
     venue.await_records("2027-01-05").await;
-    fs::remove_dir_all(venue.dir.path().join("store/closes")).unwrap();
+    venue.prune_by_recovering().await;
+    venue.lose_first_file();
+    venue.lose_records();
 
     for words in ["2027-01-04 --books books.csv", "2027-01-04"] {
         assert_eq!(venue.report(words), 2);
@@ -47,27 +47,6 @@ async fn without_a_record_no_earlier_file_is_deleted_or_passes_for_another_days_
     venue.put("day/fails.csv.1", "older");
     assert_eq!(venue.report("2027-01-05"), 2);
     assert_eq!(["", ".1", ".2"].map(|it| venue.text(&format!("day/fails.csv{it}"))), ["", "older", &fails]);
-}
-
-#[tokio::test]
-async fn a_damaged_record_or_a_missing_part_is_unavailable_until_it_is_put_back() {
-    let venue = with_a_fail().await;
-    let at = venue.broker(0, 0).settles(json!([{"op": "close_day", "date": "2027-01-04"}])).await;
-    venue.await_records("2027-01-04").await;
-    let [directory, part] =
-        ["", "-000000"].map(|it| venue.dir.path().join(format!("store/closes/{at:016}{it}")));
-    for (path, is_deleted) in [(&directory, false), (&part, false), (&part, true)] {
-        let intact = fs::read(path).unwrap();
-        if is_deleted { fs::remove_file(path) } else { fs::write(path, &intact[1..]) }.unwrap();
-        let (broker, query) = (venue.broker(2, 0), "/v1/instructions?date=2027-01-04");
-        let answer = until(async || {
-            Some(broker.call_once(reqwest::Method::GET, query, String::new()).await)
-                .filter(|it| !matches!(it, Err(crate::Refused(429, ..))))
-        });
-        assert_refused(answer.await, 503, "unavailable");
-        fs::write(path, intact).unwrap();
-    }
-    assert_eq!(open_at(&venue.broker(2, 0), "2027-01-04").await.len(), 1);
 }
 
 #[tokio::test]

@@ -29,7 +29,7 @@ use keelhaul_store::VenueStore;
 use crate::{
     backup::{Backup, Refill},
     block_fetcher::BlockFetcher,
-    closes::CloseRecorder,
+    closes::{CloseRecorder, Surroundings},
     compaction::{Compactor, Needs},
     files::Files,
     floors::FloorKeeper,
@@ -534,7 +534,14 @@ impl Archive {
     fn record_closes(&mut self, now: Time) -> io::Result<Time> {
         let is_pressed = self.is_pressed(now);
         let advanced = self.closes.advance(&mut self.storage, &mut self.files, is_pressed, now);
-        self.tolerate(advanced).map(|_| self.closes.due(now))
+        self.tolerate(advanced)?;
+        let around = Surroundings {
+            historian: &self.historian,
+            rank: self.backup.uploader.rank(&self.peers),
+            rooted: self.storage.batches.rooted(),
+            pruned: self.storage.floor().seq,
+        };
+        Ok(self.closes.mend(&around, &self.storage, &self.files, now).min(self.closes.due(now)))
     }
 
     /// Works towards the next checkpoint, and says when to look again.

@@ -1,12 +1,18 @@
 //! Recording which instructions were open at each day's close, and why.
 //!
-//! The reasons depend on the state at that moment, which no node keeps. So a worker makes as much of it as they need from
-//! the checkpoint before the close and the blocks since. That checkpoint stays until the record is on the disk, and the
-//! record until the store has it. Later checkpoints wait for neither. journal/keeping-a-close.md has the other designs.
+//! The reasons depend on the state at that moment, which no node keeps. So a `child` process makes as much of it as they need
+//! from the checkpoint before the close and the blocks since. That checkpoint stays until the record is on the disk, and the
+//! record until the store has it. Later checkpoints wait for neither. Whatever is lost all the same is left to `remaking`,
+//! which takes the whole state. journal/keeping-a-close.md has the other designs.
 
+mod child;
+mod inputs;
+mod job;
 pub(crate) mod outbox;
 mod pending;
 mod recording;
+mod remaking;
+mod replaying;
 mod sparse;
 
 use std::{collections::BTreeSet, io, time::Duration};
@@ -20,12 +26,33 @@ use keelhaul_protocol::{
 };
 use keelhaul_store::VenueStore;
 
-pub(crate) use self::pending::{Closes, may_close_by_date};
-pub use self::recording::record_of_close;
-use self::{pending::Close, recording::Failure, sparse::SparseState};
+pub use self::{
+    child::{record_closes_in_children, serve_closes},
+    recording::record_of_close,
+};
+use self::{
+    inputs::Inputs,
+    job::{Call, Job, Reply},
+    pending::Close,
+    remaking::Remaker,
+};
+pub(crate) use self::{
+    pending::{Closes, may_close_by_date},
+    remaking::Surroundings,
+};
 use crate::{files::Files, reader, records::ReadError, storage::Storage};
 
 const RETRY_PERIOD: Duration = Duration::from_secs(1);
+/// Work that keeps failing for this long is left to the remaker, as it holds back snapshots and pruning.
+const FAILING_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// Why there is no record.
+#[derive(Debug, derive_more::Display, derive_more::From)]
+enum Failure {
+    #[display("{_0:?}")]
+    Read(ReadError),
+    Job(job::Failure),
+}
 
 /// Records one close after another, and stores the records.
 pub(crate) struct CloseRecorder {
@@ -35,6 +62,8 @@ pub(crate) struct CloseRecorder {
     /// The close that the maker is at, and the checkpoint that it reads.
     making: Option<(Seq, LogIndex)>,
     make_at: Time,
+    /// When the maker first failed since it last succeeded.
+    failing_since: Option<Time>,
     /// The closes whose records are on the disk.
     unstored: BTreeSet<Seq>,
     /// It says of a close whether its file was intact.
@@ -43,7 +72,9 @@ pub(crate) struct CloseRecorder {
     /// The close that is timed. The next is the newest one by then, so that slow progress shows as well as none.
     awaited: Option<Seq>,
     stall: Stall<Option<Seq>>,
-    given_up_count: u64,
+    /// The closes that it has let go of without a record, until the remaker has them.
+    dropped: Vec<Seq>,
+    remaker: Remaker,
 }
 
 impl CloseRecorder {
@@ -52,12 +83,14 @@ impl CloseRecorder {
             maker: Task::new("closes", files.disk.is_simulated()),
             making: None,
             make_at: Time::ZERO,
+            failing_since: None,
             unstored: outbox::list(&*files.disk)?,
             uploader: Task::new("closes-upload", files.disk.is_simulated()),
             upload_at: Time::ZERO,
             awaited: None,
             stall: Stall::new(slot),
-            given_up_count: 0,
+            dropped: Vec::new(),
+            remaker: Remaker::new(store.clone(), files),
             store,
         })
     }
@@ -100,6 +133,14 @@ impl CloseRecorder {
         made
     }
 
+    /// Keeps the making again of lost records going, and says when to be called again.
+    pub fn mend(&mut self, around: &Surroundings, storage: &Storage, files: &Files, now: Time) -> Time {
+        self.dropped.drain(..).for_each(|at| self.remaker.doubt(at, around.rank, now));
+        let is_pending =
+            |at| self.unstored.contains(&at) || storage.closes.pending.iter().any(|close| close.at == at);
+        self.remaker.advance(around, is_pending, files, now)
+    }
+
     /// When it should next be advanced.
     pub fn due(&self, now: Time) -> Time {
         let retries = [self.make_at, self.upload_at].into_iter().filter(|&it| it > now);
@@ -125,22 +166,29 @@ impl CloseRecorder {
         };
         // No payment can be waiting for its core while the day is closed, but reports are.
         self.maker.set_late(close.is_by_close_day || is_pressed || self.stall.is_stalled());
+        // The maker reads past the close, and would take what is still queued for damage.
+        files.block_writer.catch_up(files.disk.as_mut())?;
         self.start(close, storage, files)
             .or_else(|error| self.conclude(close.at, Err(error.into()), storage, is_pressed, now))
     }
 
     fn start(&mut self, close: Close, storage: &Storage, files: &mut Files) -> Result<(), ReadError> {
         let block = reader::bundles(storage, files, close.cause(), 1)?.swap_remove(0);
-        let checkpoint = close.base(&storage.checkpoints).clone();
-        let later = storage.segments().filter(|it| it.end.position.index > checkpoint.position.index);
-        let segments = Vec::from_iter(later.take_while(|it| it.start.index <= close.after).cloned());
-        let (mut files, store) = (files.share(), self.store.clone());
-        self.making = Some((close.at, checkpoint.position.index));
+        let job = Job::Record { block, at: close.at, generation: self.store.generation() };
+        let (mut inputs, mut files, store) = (Inputs::of(close, storage), files.share(), self.store.clone());
+        self.making = Some((close.at, close.base(&storage.checkpoints).position.index));
         self.maker.start(async move {
-            let record = recording::guarded(close.at, files.share(), |files| {
-                let state = SparseState::read(&checkpoint, &segments, close.after, files)?;
-                recording::record(state, &block, close.at, store.generation())
+            let mut record = None;
+            child::run::<Failure>(job, |call| match call {
+                Call::Changes => Ok(inputs.next_changes(&mut files)?),
+                Call::Section { section, with_accounts } => Ok(inputs.section(section, with_accounts, &mut files)?),
+                Call::Keep(made) => {
+                    record = Some(made);
+                    Ok(Reply::Kept)
+                }
+                Call::Part | Call::Transactions(_) | Call::End(_) => unreachable!("it makes no such call"),
             })?;
+            let record = record.expect("a job that succeeds has made its record");
             // While the store is away nothing could be pruned anyway.
             while !outbox::has_room(&*files.disk, &record) {
                 let Err(error) = record.store(&store) else { return Ok(false) };
@@ -153,7 +201,7 @@ impl CloseRecorder {
         Ok(())
     }
 
-    /// A failed read is tried again for as long as there is room for what the close keeps from being pruned.
+    /// A failure is tried again for a while, unless a disk lacks room for what the close keeps from being pruned.
     fn conclude(
         &mut self,
         at: Seq,
@@ -162,15 +210,21 @@ impl CloseRecorder {
         is_pressed: bool,
         now: Time,
     ) -> Result<(), ReadError> {
+        self.failing_since = made.is_err().then(|| self.failing_since.unwrap_or(now));
+        let is_worth_repeating = self.failing_since.is_some_and(|since| now < since + FAILING_TIME_MAX);
         match made {
             Ok(is_on_disk) => self.unstored.extend(is_on_disk.then_some(at)),
-            Err(Failure::Read(error)) if !is_pressed => {
-                log_limited!(warn, seq = at.0, ?error, "cannot work out a day's open instructions yet");
+            Err(failure) if is_worth_repeating && !is_pressed => {
+                log_limited!(warn, seq = at.0, %failure, "cannot work out a day's open instructions yet");
                 self.make_at = now + RETRY_PERIOD;
                 // Every archive might meet any other error, so none may stop for it.
-                return if matches!(error, ReadError::Damaged(_)) { Err(error) } else { Ok(()) };
+                return if let Failure::Read(error @ ReadError::Damaged(_)) = failure {
+                    Err(error)
+                } else {
+                    Ok(())
+                };
             }
-            Err(failure) => self.give_up(at, &failure.to_string()),
+            Err(failure) => self.leave_for_later(at, &failure.to_string()),
         }
         storage.closes.pending.retain(|close| close.at != at);
         Ok(())
@@ -181,7 +235,7 @@ impl CloseRecorder {
             Some(Ok((at, is_intact))) => {
                 self.unstored.remove(&at);
                 if !is_intact {
-                    self.give_up(at, "the file of its record is damaged");
+                    self.leave_for_later(at, "the file of its record is damaged");
                 }
             }
             Some(Err(error)) => {
@@ -202,9 +256,9 @@ impl CloseRecorder {
         }
     }
 
-    fn give_up(&mut self, at: Seq, cause: &str) {
-        tracing::error!(seq = at.0, cause, "giving up on a day's open instructions");
-        self.given_up_count += 1;
+    fn leave_for_later(&mut self, at: Seq, cause: &str) {
+        tracing::warn!(seq = at.0, cause, "a day's open instructions will be worked out from the store");
+        self.dropped.push(at);
     }
 
     pub fn report(&self, storage: &Storage, report: Report) -> Report {
@@ -215,12 +269,12 @@ impl CloseRecorder {
         } else {
             "it is still being worked out, and no later history is pruned meanwhile"
         };
-        report
+        self.remaker
+            .report(report)
             .not_ready_if(
                 self.stall.is_stalled(),
                 format_args!("the record of the close at transaction {oldest} is overdue: {cause}"),
             )
             .gauge("closes_unstored", "Closes whose fails it is yet to store.", outstanding.len())
-            .counter("closes_given_up_total", "Closes whose fails it could not record.", self.given_up_count)
     }
 }

@@ -9,49 +9,11 @@ use keelhaul_protocol::history::{ExecutedBundle, moment::Unsettled};
 use keelhaul_rule_engine::Runner;
 use keelhaul_state::State;
 
-use super::sparse::SparseState;
-use crate::{files::Files, records::ReadError};
-
-/// The file that names the close which is being worked out, and how often that was begun.
-const ATTEMPTS: &str = "closing";
-const ATTEMPTS_MAX: u8 = 3;
-
-/// Why there is no record. Only a failed read is worth another attempt.
-#[derive(Debug, derive_more::Display, derive_more::From)]
-pub(super) enum Failure {
-    #[display("{_0:?}")]
-    #[from]
-    Read(ReadError),
-    #[display("transaction {_0} has another result when it is executed again")]
-    Mismatch(Seq),
-    #[display("each attempt ended with the process")]
-    Crashes,
-}
-
-/// Does a close's work, unless the process has ended in it too often. A restart meets the same close again, so one that
-/// takes too much memory would otherwise stop every archive for good.
-pub(super) fn guarded<T>(
-    at: Seq,
-    mut files: Files,
-    work: impl FnOnce(Files) -> Result<T, Failure>,
-) -> Result<T, Failure> {
-    let count = match files.load::<(Seq, u8)>(ATTEMPTS).map_err(ReadError::Fatal)? {
-        Some((later, _)) if later > at => return work(files),
-        Some((same, count)) if same == at => count,
-        _ => 0,
-    };
-    if count >= ATTEMPTS_MAX {
-        return Err(Failure::Crashes);
-    }
-    files.save(ATTEMPTS, &(at, count + 1)).map_err(ReadError::Fatal)?;
-    let done = work(files.share());
-    files.disk.remove(ATTEMPTS).map_err(ReadError::Fatal)?;
-    done
-}
+use super::{job::Failure, sparse::SparseState};
 
 /// Executes the close's own block up to the close, and tries each instruction that is then open.
 pub(super) fn record(
-    mut state: SparseState,
+    mut state: SparseState<'_>,
     block: &ExecutedBundle,
     at: Seq,
     generation: u32,
@@ -123,19 +85,4 @@ fn instruction_keys() -> [RowKey; 2] {
 
 fn id_in(key: RowKey) -> InstructionId {
     InstructionId { seller: key.home(), buyer: AccountId(key.minor), reference: Ref(key.major) }
-}
-
-#[test]
-fn a_close_that_ends_the_process_is_given_up_and_the_others_are_not() {
-    let files = Files::new(Box::new(keelhaul_disk::SimulatedDisk::new()));
-    let attempt = |at, is_fatal: bool| {
-        let work = || guarded(Seq(at), files.share(), |_| if is_fatal { panic!("the end") } else { Ok(()) });
-        let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).ok()?;
-        assert!(matches!(done, Ok(()) | Err(Failure::Crashes)));
-        Some(done.is_ok())
-    };
-    for _ in 0..ATTEMPTS_MAX {
-        assert_eq!([attempt(5, false), attempt(7, true)], [Some(true), None]);
-    }
-    assert_eq!([attempt(7, true), attempt(9, false)], [Some(false), Some(true)]);
 }

@@ -3,6 +3,7 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, HashSet},
+    io,
 };
 
 use keelhaul_clearing::{
@@ -10,66 +11,43 @@ use keelhaul_clearing::{
     Packer, RowKey, RowValue, RuleId, Shard, View, Write,
 };
 use keelhaul_image::{Piece, Section, Split, sift_accounts, writes_in};
-use keelhaul_protocol::log::LogIndex;
 use keelhaul_rules::Module;
 use keelhaul_state::State;
 
-use crate::{
-    files::Files,
-    records::ReadError,
-    storage::{
-        checkpoint::{Contents, Located, Manifest},
-        segment::Segment,
-    },
-};
+use super::job::{Call, Host};
 
-pub(super) struct SparseState {
+pub(super) struct SparseState<'a> {
     /// It has no accounts.
     pub catalog: State,
     pub rows: BTreeMap<RowKey, RowValue>,
-    accounts: RefCell<Accounts>,
+    accounts: RefCell<Accounts<'a>>,
 }
 
-struct Accounts {
+struct Accounts<'a> {
     state: State,
     loaded: HashSet<AccountId>,
-    /// Each section's chunks in the checkpoint, and its writes since.
-    sections: BTreeMap<Section, (Vec<Located>, Piece)>,
-    files: Files,
+    /// Each section's writes since the checkpoint.
+    later: BTreeMap<Section, Piece>,
+    host: Host<'a>,
     /// A view cannot fail, so this spoils all that was read.
-    error: Option<ReadError>,
+    error: Option<io::Error>,
 }
 
-impl SparseState {
-    /// `segments` lead from the checkpoint to the entry `through`, or further.
-    pub fn read(
-        checkpoint: &Manifest,
-        segments: &[Segment],
-        through: LogIndex,
-        mut files: Files,
-    ) -> Result<Self, ReadError> {
-        let mut later = Vec::from_iter(checkpoint.sections().into_iter().map(|it| (it, Packer::default())));
-        let mut after = checkpoint.position.index;
-        for segment in segments {
-            while after < through.min(segment.end.position.index) {
-                let mut changes = segment.changes_after(&mut files, after)?;
-                changes.retain(|it| it.end.index <= through);
-                after = changes.last().expect("the segment's end lies ahead").end.index;
-                let split = Split::new(changes.iter().map(|it| (&it.writes, &it.runs)), PARTITIONS);
-                later.iter_mut().for_each(|((section, _), writes)| writes.append(split.of(*section)));
-            }
+impl<'a> SparseState<'a> {
+    pub fn read(host: Host<'a>) -> io::Result<Self> {
+        let mut later = Vec::from_iter(Section::of(Shard::WHOLE).map(|it| (it, Packer::default())));
+        while let changes = host(Call::Changes)?.unwrap_changes()
+            && !changes.is_empty()
+        {
+            let split = Split::new(changes.iter().map(|(writes, runs)| (writes, runs)), PARTITIONS);
+            later.iter_mut().for_each(|(section, writes)| writes.append(split.of(*section)));
         }
-        assert_eq!(after, through, "the segments reach the entry");
-        let sections =
-            later.into_iter().map(|((it, chunks), mut writes)| (it, (chunks, Piece::Writes(writes.take()))));
+        let later = later.into_iter().map(|(it, mut writes)| (it, Piece::Writes(writes.take()))).collect();
         let [catalog, state] = [(); 2].map(|()| State::genesis(Shard::WHOLE));
-        let accounts =
-            Accounts { state, loaded: HashSet::new(), sections: sections.collect(), files, error: None };
+        let accounts = Accounts { state, loaded: HashSet::new(), later, host, error: None };
         let mut sparse = Self { catalog, rows: BTreeMap::new(), accounts: accounts.into() };
         for section in Section::of(Shard::WHOLE) {
-            for piece in
-                sparse.accounts.get_mut().pieces(section, |it| !matches!(it, Contents::Accounts(..)))?
-            {
+            for piece in sparse.accounts.get_mut().pieces(section, false)? {
                 writes_in(&piece)?
                     .iter()
                     .filter(|it| accounts_of(it).is_none())
@@ -85,14 +63,14 @@ impl SparseState {
         let mut new = Vec::from_iter(wanted.into_iter().filter(|&it| accounts.loaded.insert(it)));
         new.sort_unstable_by_key(|&it| (it.partition(), it));
         for some in new.chunk_by(|a, b| a.partition() == b.partition()) {
-            let pieces = accounts.pieces(Section::Partition(some[0].partition()), |_| true);
-            let loaded = pieces.and_then(|pieces| Ok(sift_accounts(&mut accounts.state, &pieces, some)?));
+            let pieces = accounts.pieces(Section::Partition(some[0].partition()), true);
+            let loaded = pieces.and_then(|pieces| sift_accounts(&mut accounts.state, &pieces, some));
             accounts.error = accounts.error.take().or(loaded.err());
         }
     }
 
     /// Fails if any account could not be read.
-    pub fn check(&self) -> Result<(), ReadError> {
+    pub fn check(&self) -> io::Result<()> {
         self.accounts.borrow_mut().error.take().map_or(Ok(()), Err)
     }
 
@@ -102,12 +80,10 @@ impl SparseState {
     }
 }
 
-impl Accounts {
-    fn pieces(&mut self, section: Section, is_wanted: fn(Contents) -> bool) -> Result<Vec<Piece>, ReadError> {
-        let (chunks, later) = &self.sections[&section];
-        let stored =
-            chunks.iter().filter(|it| is_wanted(it.1.contents)).map(|it| it.read_piece(&mut self.files));
-        stored.chain([Ok(later.clone())]).collect()
+impl Accounts<'_> {
+    fn pieces(&mut self, section: Section, with_accounts: bool) -> io::Result<Vec<Piece>> {
+        let stored = (self.host)(Call::Section { section, with_accounts })?.unwrap_pieces();
+        Ok(stored.into_iter().map(|(_, piece)| piece).chain([self.later[&section].clone()]).collect())
     }
 }
 
@@ -119,7 +95,7 @@ macro_rules! from_catalog {
     };
 }
 
-impl View for SparseState {
+impl View for SparseState<'_> {
     from_catalog! {
         date() -> Date;
         is_day_closed() -> bool;

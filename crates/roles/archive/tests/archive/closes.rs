@@ -70,6 +70,7 @@ fn records_wait_on_the_disk_through_checkpoints_and_a_power_cut_and_are_overdue_
         let reason = rig.world.report(archive(index)).unwrap().not_ready.unwrap_or_default();
         assert!(reason.contains(&format!("transaction {first} is overdue: the store")), "{reason}");
         assert_eq!(rig.metric(index, "closes_unstored"), count);
+        assert_eq!(rig.metric(index, "damaged_files_total"), 0);
         assert!(rig.metric(index, "checkpoint_index") > 800 && !has_file(&rig, index, "unrecorded"));
     }
     cut_power(&mut rig);
@@ -123,7 +124,7 @@ fn no_snapshot_passes_a_close_that_is_not_stored_so_that_empty_archives_find_it_
 }
 
 #[test]
-fn a_close_whose_block_gives_other_results_is_given_up_and_stops_nothing() {
+fn a_close_whose_block_gives_other_results_is_left_for_later_and_stops_nothing() {
     // The script says of every transaction that it is `ok`.
     let mut rig = rig_of(600, |it| {
         let id = InstructionId { seller: AccountId(1), buyer: AccountId(2), reference: Ref(1) };
@@ -132,9 +133,10 @@ fn a_close_whose_block_gives_other_results_is_given_up_and_stops_nothing() {
         if it % 200 == 0 { CLOSE } else { Operation::Instruct { id, deal: Box::new(deal), held: false } }
     });
     rig.play_out();
-    rig.world.run_for(Duration::from_secs(5));
+    rig.world.run_for(Duration::from_secs(120));
+    assert!(closes(&rig).into_iter().any(|at| !CloseRecord::is_in(&rig.destination, at).unwrap()));
     for index in ARCHIVES {
-        assert!(rig.metric(index, "closes_given_up_total") > 0);
+        assert!(rig.metric(index, "closes_missing") > 0);
         assert_eq!(rig.metric(index, "closes_unstored"), 0);
     }
     assert!(!rig.store.list("snapshots").unwrap().is_empty());

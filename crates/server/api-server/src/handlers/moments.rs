@@ -264,7 +264,7 @@ pub(super) async fn instructions(
     let query = PageQuery { from: PositionKey(row), ..reading.page(false)? };
     let page = reading.ask(MomentQuery::Instructions(query)).await?.unwrap_instructions().ok_or_else(|| {
         Code::NotFound.because(
-            "the store has no record of the instructions at that close: an earlier release closed it, or the record was lost",
+            "the store has lost the record of the instructions at that close, and the history that it was made from",
         )
     })?;
     build(caller, page.rows.len(), move || {
