@@ -27,6 +27,7 @@ If you read only a few, read these, in this order:
 - [Keeping a close](keeping-a-close.md)
 - [Less for the archives to do](less-for-the-archives.md)
 - [Feature level 5](level-5.md)
+- [Making a close again](making-a-close-again.md)
 - [Marks in the ISO 20022 stream](marks-in-the-iso-stream.md)
 - [One rule for CSV](one-rule-for-csv.md)
 - [Other allocators](other-allocators.md)
@@ -41,6 +42,7 @@ If you read only a few, read these, in this order:
 - [Testing the first repairs of 0.6](testing-the-first-repairs-of-0.6.md)
 - [Tests that disturb each other](tests-that-disturb-each-other.md)
 - [The full book under faults](the-full-book-under-faults.md)
+- [What a page costs](what-a-page-costs.md)
 - [What holds the executors in a surge, and whom admission blames](what-holds-a-surge.md)
 - [What reads cost](what-reads-cost.md)
 - [What the first repairs of 0.6 cost](what-the-repairs-of-0.6-cost.md)

@@ -19,12 +19,14 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [The Rust client reported `unavailable` beside a healthy gateway](clients-rust-refused-beside-a-healthy-gateway.md)
 - [Two unread feeds blocked the Rust client's answers](clients-rust-unread-feeds-block-answers.md)
 - [On a slow line, feeds starved, a statement never came, and a file could not be finished](clients-starve-on-a-slow-line.md)
+- [A lost record of a close stayed lost, and making one could end every archive](closes-a-lost-record-stays-lost.md)
 - [A damaged record of a close passed for none](closes-damage-passes-for-no-record.md)
 - [The venue's fails lacked its own reference](closes-lack-the-venues-own-reference.md)
 - [A recovery that lost nothing disowned the fails of earlier days](closes-recovery-disowns-a-record.md)
 - [A recovery still lost a day's fails, in four ways](closes-recovery-leaves-a-record-unmade.md)
 - [A day's fails were lost if the archives restarted while the store was away](closes-restart-in-a-store-outage.md)
 - [A rotation during an outage of the store ended the record of every later close](closes-rotation-ends-the-records.md)
+- [A close made an archive take its own disk for damaged](closes-unwritten-blocks-pass-for-damage.md)
 - [The console showed wrong amounts and states, and missed references](console-misleads-or-leaves-things-out.md)
 - [A dry run passed a request that was too large](core-dry-run-passes-a-request-that-is-too-large.md)
 - [One dry run stopped both resolvers](core-dry-run-stops-both-resolvers.md)
@@ -78,6 +80,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [`systemctl reload keelhaul` failed on a minimal host](package-lacks-kill.md)
 - [Each statement stopped the resolver](reads-each-statement-stopped-the-resolver.md)
 - [Feeds that caught up delayed the live ones](reads-feeds-that-catch-up-delay-live-feeds.md)
+- [One broker's holds made another's list of fails `unavailable`](reads-holds-make-anothers-fails-unavailable.md)
 - [Statements were refused while merging lagged](reads-statements-were-refused-while-merging-lagged.md)
 - [Every trade with a fee went to every gateway](reads-trades-with-a-fee-went-to-every-gateway.md)
 - [`recover` asked for what could not be given](recovery-asks-for-what-cannot-be-given.md)
@@ -110,6 +113,7 @@ which test shows it and what the repair cost. Some are mended only in part, or n
 - [Stages fell back while archives started](settle-unread-figures-count-as-zero.md)
 - [A killed archive took a minute to die](store-killed-archive-cannot-die.md)
 - [Nothing mended the lists of a retired key](store-loss-of-keys-goes-unnoticed.md)
+- [Long memos took gigabytes of an archive and of the store](store-memos-take-gigabytes-of-an-archive.md)
 - [An older plan marked the current store as left](store-older-plan-shuts-out-the-current-store.md)
 - [A plan from before a recovery could not follow a move of the store](store-plan-from-before-a-recovery-cannot-follow-a-move.md)
 - [A snapshot lacked parts](store-snapshot-is-thinned-out-as-it-is-written.md)
