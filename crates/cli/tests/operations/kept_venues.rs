@@ -204,7 +204,12 @@ fn assert_opens_from_its_disks(archive: &str) {
     // The earlier releases refuse any other format than their own.
     for node in cluster.nodes() {
         let names = fs::read_dir(cluster.data_dir(node)).unwrap().map(|file| file.unwrap().file_name());
-        assert!(names.into_iter().all(|name| !name.to_string_lossy().ends_with(".format-4")), "{node}");
+        assert!(
+            names.into_iter().all(|name| {
+                [".format-4", ".format-5"].iter().all(|old| !name.to_string_lossy().ends_with(old))
+            }),
+            "{node}"
+        );
     }
     assert!(fs::read_to_string(dir.path().join("plan.json")).unwrap().contains(r#""format": 8"#));
 }

@@ -22,7 +22,9 @@ use crate::{Config, files::lock_folder, plan::VOTING_ROLES};
 /// The stamp is an empty file whose name says it all, so that no torn write can leave it half made.
 const STAMP_PREFIX: &str = "owner.";
 /// Change it whenever an earlier release would misread the files. That release then refuses every folder that this one has used.
-const FORMAT: &str = ".format-5";
+const FORMAT: &str = ".format-6";
+/// That of the build aaf7d2d3, whose folders are stamped anew.
+const LAST_FORMAT: &str = ".format-5";
 /// That of 0.4 and 0.5, whose folders are stamped anew.
 const EARLIER_FORMAT: &str = ".format-4";
 /// In a venue that 0.4 began, 0.5 left this in a sequencer's folder once its log had passed `activate 2`.
@@ -235,7 +237,7 @@ fn owner(config: &Config) -> String {
 
 /// The rest of such a name, if this release reads that format.
 fn without_format(stamp: &str) -> Option<&str> {
-    stamp.strip_suffix(FORMAT).or(stamp.strip_suffix(EARLIER_FORMAT))
+    [FORMAT, LAST_FORMAT, EARLIER_FORMAT].into_iter().find_map(|format| stamp.strip_suffix(format))
 }
 
 /// The name that a folder bears, if any. Several are joined into one that is no node's.
