@@ -65,20 +65,28 @@ fn no_stage_falls_while_all_archives_refill_beside_a_gateway_that_runs_on_or_res
     };
     broker.trade_during(|_| until("every stage has begun", || stages().iter().all(|&it| it > Some(0))));
     let archives = ["archive-0", "archive-1", "archive-2"].map(node);
+    let [store, away] = ["store", "away"].map(|name| dir.path().join(name));
     for restarts_gateway in [false, true] {
         let before = stages();
+        let are_all_known = || {
+            let now = stages();
+            let has_held =
+                |(now, before): (&Option<u64>, _)| now >= before || restarts_gateway && now.is_none();
+            assert!(now.iter().zip(&before).all(has_held), "from {before:?} to {now:?}");
+            !now.contains(&None)
+        };
+        let archives_up = || watcher.status().nodes.iter().filter(|it| it.up && it.role == "archive").count();
         archives.iter().for_each(|&id| cluster.wipe(id).unwrap());
+        until("the archives are gone", || archives_up() == 0);
+        // Without the store they stay as they start, so the gateway is sure to hear that.
+        std::fs::rename(&store, &away).unwrap();
         if restarts_gateway {
             cluster.restart(node("gateway-0")).unwrap();
         }
         archives.iter().for_each(|&id| cluster.restart(id).unwrap());
-        until("the archives are back", || {
-            let now = stages();
-            let has_held = |(now, before): (&Option<u64>, &Option<u64>)| {
-                now >= before || restarts_gateway && now.is_none()
-            };
-            assert!(now.iter().zip(&before).all(has_held), "from {before:?} to {now:?}");
-            !now.contains(&None) && archives.iter().all(|&id| cluster.is_ready(id))
-        });
+        until("the archives are heard", || archives_up() == archives.len());
+        assert_eq!(are_all_known(), !restarts_gateway);
+        std::fs::rename(&away, &store).unwrap();
+        until("they have refilled", || are_all_known() && archives.iter().all(|&id| cluster.is_ready(id)));
     }
 }

@@ -176,7 +176,7 @@ fn a_gateway_that_starts_during_a_refill_serves_up_to_the_bound_on_unrooted_tran
 
 #[test]
 fn the_backlogs_budget_holds_while_no_archive_is_up_and_the_gateways_restart() -> Result<(), Violation> {
-    const BUDGET_BYTES: u64 = 120 << 10;
+    const BUDGET_BYTES: u64 = 30 << 10;
     let (mut run, age) = old_venue()?;
     run.cluster.scenario.gateway.backlog_budget_bytes = BUDGET_BYTES;
     run.is_trading = false;
