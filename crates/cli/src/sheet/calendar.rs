@@ -51,7 +51,7 @@ impl Calendar {
             for (_, (column, cell)) in others.filter(|(_, it)| it.0 != COLUMN) {
                 ensure!(
                     !could_be_another_day(column, cell, weekday, holiday),
-                    "{}: could be a day: give each a row of its own, under `{COLUMN}`, and put any words under `name`",
+                    "{}: could be another day: give each its own row under `{COLUMN}`, and other numbers only in a holiday's `name`",
                     rows.describe(column)
                 );
             }

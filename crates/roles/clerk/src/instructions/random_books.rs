@@ -619,6 +619,26 @@ fn known_issue_each_of_many_deferred_sales_keeps_the_cash_for_its_unlimited_char
     book.rest();
 }
 
+#[test]
+#[should_panic(expected = "were overtaken")]
+fn known_issue_a_restarted_clerk_knows_the_order_of_instructions_from_below_level_4() {
+    let mut book = Book::new(Duration::ZERO);
+    book.send("issue asset=2 first=1 amount=1");
+    let ids =
+        [1, 2].map(|it| InstructionId { seller: AccountId(1), buyer: AccountId(4), reference: Ref(it) });
+    for id in ids.into_iter().rev() {
+        book.instruct_unjudged(1, 4, id.reference.0, "asset=2 quantity=1");
+        book.matched.push((id, false));
+    }
+    // A new clerk loads the rows in order of key.
+    (book.clerk, book.facts) = Default::default();
+    for id in ids {
+        book.clerk.set(&Instruction::read(&book.state, id).unwrap().to_row(id), Time::ZERO);
+    }
+    book.facts.learn(&[Fact::Date], book.state.writes());
+    book.rest();
+}
+
 /// Account 4 may hold 100 of asset 2, whose rule is costly. Accounts 1 and 3 have plenty to sell.
 fn book_with_a_cap(step: Duration) -> Book {
     let mut book = Book::new(step);
