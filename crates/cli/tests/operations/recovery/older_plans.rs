@@ -175,3 +175,21 @@ fn a_plan_from_before_a_new_ledger_does_not_take_the_lost_one_for_a_witness() {
     let said = failure(&mut recover_command(&venue.dir, " --confirm --accept-lost-ledger-entries"));
     assert!(said.contains("has replaced"), "{said}");
 }
+
+#[test]
+fn the_record_of_a_ledger_from_before_a_move_to_an_empty_store_does_not_refuse_a_later_one() {
+    let venue = Venue::new();
+    let replace_ledger = || {
+        fs::remove_dir_all(venue.path("data")).unwrap();
+        recover(&venue.dir, " --new-ledger --confirm");
+    };
+    trade(&venue, options(0, None));
+    replace_ledger();
+    // The new store has only the name of the generation that moves there.
+    recover(&venue.dir, " --confirm");
+    trade(&venue, options(0, None));
+    fs::remove_dir_all(venue.path("store")).unwrap();
+    trade(&venue, Options { store_change: Some(StoreChange::Move), ..options(0, None) });
+    replace_ledger();
+    assert_eq!(kept(&recover(&venue.dir, "")), 300);
+}

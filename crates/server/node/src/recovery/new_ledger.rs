@@ -50,16 +50,17 @@ pub fn ensure_not_replaced(
     history: &LedgerHistory,
     sources: &mut Sources,
 ) -> anyhow::Result<()> {
-    let known = Vec::from_iter(plan.ledger_name.into_iter().chain(history.name.map(|(_, name)| name)));
-    if known.is_empty() || sources.assurances.has_lost_ledger {
+    if plan.ledger_name.is_none() && history.name.is_none() || sources.assurances.has_lost_ledger {
         return Ok(());
     }
     let names = sources.store.for_reading(0).names().context("cannot read the store")?;
     // A generation that the store lacks is later than all that it has.
     let number_of = |name: GenerationName| names.iter().find(|it| it.1 == name.0).map_or(u32::MAX, |it| it.0);
+    // The record also outlasts a move to an empty store, and its ledger began no later than the generation that ran on it.
+    let recorded = history.name.map(|(generation, name)| number_of(name).min(generation));
     ensure!(
         sources.ledger.new_ledger()?.map(|it| number_of(it.generation))
-            >= known.into_iter().map(number_of).max(),
+            >= plan.ledger_name.map(number_of).max(recorded),
         "this is the base ledger that `keelhaul recover --new-ledger` has replaced: stop it, and start the one that took its \
          place. If that is lost too, move the ledgers' folders away and give --new-ledger"
     );
