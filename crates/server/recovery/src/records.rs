@@ -46,8 +46,8 @@ fn gather<R: Record>(sources: &Sources) -> anyhow::Result<R> {
     let mut record =
         R::read(&sources.store.for_reading(0)).context("cannot read the store")?.unwrap_or_default();
     for folder in sources.folders.iter().filter(|folder| folder.node.role == Role::Archive) {
-        // The survey reports a folder that cannot be read.
-        record.merge(R::read_file(&mut *folder.disk.share()).ok().flatten().unwrap_or_default());
+        let copy = R::read_file(&mut *folder.disk.share());
+        record.merge(copy.with_context(|| format!("cannot read {}", folder.name))?.unwrap_or_default());
     }
     Ok(record)
 }
