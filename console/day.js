@@ -1,16 +1,26 @@
 // The business day: whether it is closed, and which payments to holders it has not finished.
 
-import { call, page, session } from "./api.js";
+import { page, session } from "./api.js";
 import { grid, html, link, note, paced, whole } from "./page.js";
 
 const CLOSED_REST_TIMES = 10;
 const UNPAID_SHOWN_MAX = 100;
 
-// No read says so, but a closed day is the first thing that a transfer is checked for.
+// The last transaction and the date of which it is known.
+let knownAt;
+
+// Only a statement of the day says so to every key. The venue's fee account is always there.
 export const learnWhetherClosed = paced(async () => {
-  const txs = [{ op: "transfer", by: session.broker, from: 0, to: 1, asset: 0, amount: 1 }];
-  const answer = await call("v1/transactions", { dry_run: true, txs }).catch(() => null);
-  if (answer) session.isDayClosed = answer.results[0].status === "day_closed";
+  const { date, status, broker } = session;
+  const at = `${status.reached} ${date}`;
+  if (date === undefined || at === knownAt) return;
+  try {
+    const account = broker === 0 ? 0 : (await page("v1/accounts", { limit: 1 })).accounts[0]?.account;
+    session.isDayClosed = account !== undefined && !(await page(`v1/accounts/${account}/statement`, { date, limit: 1 })).provisional;
+    knownAt = at;
+  } catch {
+    // The header has whatever outage is behind this.
+  }
 }, CLOSED_REST_TIMES);
 
 // The same as `keelhaul close-day` lists. It reads every asset.

@@ -76,12 +76,14 @@ async function openAfter(name, life) {
   });
 }
 
-// What an instruction that has ended was for, by its latest `instruct` on this page.
+// What an instruction that has ended was for. Two halves may differ in their cash, and then only the `settle` shows what was paid.
 async function endedTerms({ entries }) {
-  const tx = entries.findLast((entry) => entry.tx.op === "instruct")?.tx;
+  const halves = entries.map(({ tx }) => tx).filter(({ op }) => op === "instruct");
+  const tx = halves.at(-1);
   if (!tx) return [];
   await learnSymbols([tx.asset]);
-  return [["asset", assetLink(tx.asset)], ["quantity", figure(tx.asset, tx.quantity)], ["cash", inWords(cashOf(tx.asset), tx.cash_amount ?? 0)]];
+  const cash = halves.every((it) => it.cash_amount === tx.cash_amount) ? [["cash", inWords(cashOf(tx.asset), tx.cash_amount ?? 0)]] : [];
+  return [["asset", assetLink(tx.asset)], ["quantity", figure(tx.asset, tx.quantity)], ...cash];
 }
 
 export async function instruction(name, from) {
@@ -93,7 +95,7 @@ export async function instruction(name, from) {
   const state = { settled: ["teal", "settled"], cancelled: ["red", "cancelled"], unknown: ["red", "not open, and not indexed"] }[life.state];
   const staysOpen = await openAfter(name, life);
   return [
-    ...(state ? [table([["state", html("b", { class: state[0] }, state[1])], ...(life.next ? [] : await endedTerms(life))])] : terms),
+    ...(state ? [table([["state", html("b", { class: state[0] }, state[1])], ...(life.next || from ? [] : await endedTerms(life))])] : terms),
     html("div", { class: "life" }, grid(["seq", "business day", "by", "step"], life.entries.map((entry, place) => stepRow(entry, staysOpen[place])), 0)),
     ...pager(`instruction ${name}`, from, life.next),
     ...(life.known_from ? [note(`What happened before transaction ${whole(life.known_from)} is not indexed.`)] : []),

@@ -12,3 +12,5 @@ To refuse every unknown column would be simpler, but refuses `system` and `no`. 
 **Test.** The test in [calendar.rs](../../crates/cli/src/sheet/calendar.rs).
 
 **Cost.** `Closes at 13:00` is refused in a column that is not called `name`, `note` or the like. A line above the header with neither a number nor an English weekday under `closed`, such as `Karfreitag`, is still a title: it would be no row under the header either.
+
+**Two more.** An independent test of this fix, by a model, had `1 May 2028` dropped beside `1 May 2027`, as a repeat's year was not compared, and `2` under a first column `days` taken for the row's number. That number now needs a heading such as `no`. Both are in the calendar's test.

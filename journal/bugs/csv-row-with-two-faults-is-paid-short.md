@@ -11,3 +11,5 @@
 **Test.** `an_amount_with_a_comma_and_no_quotes_is_refused_whatever_another_cell_holds` in [properties.rs](../../crates/cli/src/sheet/tests/properties.rs), and two tests of [cases.rs](../../crates/cli/src/sheet/tests/cases.rs), for what is refused and what is still read.
 
 **Cost.** `500,20,INV-17` under `amount,to,reference`, `1000,99,T-1` under `quantity,price,reference` and `500;2027.01` need `.00` on the first cell. Each has the very shape of a row that was paid short.
+
+**The fix's own bug.** An independent test, by a model, reserved 1.00 with `1,250,,7` under `amount,reference,ref,common_ref`. The spill moved the `ref` into `common_ref`, which counted as required too. Neither now vouches for a row if the header has both. The case is in the same test.

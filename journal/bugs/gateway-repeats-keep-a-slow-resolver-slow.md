@@ -10,7 +10,7 @@ The resolver made it worse. Every 8 ms it listed the queues of all 3,000 brokers
 
 **Fix.**
 
-- Each node is still asked once, 20 ms apart, so failover is as quick. All later copies share 500 a second at each gateway.
+- Each node is still asked once, 20 ms apart, so failover is as quick. Each read may then be repeated twice a second, and all earlier copies share 500 a second at each gateway.
 - Only the 64 longest queues are announced.
 - A read that waits for execution wakes nobody.
 
@@ -23,8 +23,10 @@ One resolver was paused, and the other got a third of its time for 6 s. Each bui
 
 **Wrong guesses.** We first suspected the gateways' requests for lost results, but a resolver that was still loading got as many messages, and the other sent few answers. To pause both resolvers for 3 s did not show it either: after a clean stop nothing is behind for long.
 
+**The first version,** which the table shows, had only the shared rate. An independent test, by a model, cut a gateway off from both resolvers for a second, and over a third of 3,000 open reads then failed beside idle resolvers. With two repeats a second, a lookup is sent three times and not nine.
+
 **Not chosen.** Never to repeat within 500 ms would be simpler, but one lost message would then cost that long on a quiet venue.
 
-**Tests.** `a_resolver_that_answers_nothing_gets_each_read_once_and_few_repeats_however_many_wait`, in [queued_reads.rs](../../crates/roles/gateway/tests/gateway/queued_reads.rs), and `reads_that_wait_for_execution_wake_nobody_and_only_the_longest_queues_are_announced`, in [tests.rs](../../crates/roles/resolver/src/read_service/tests.rs).
+**Tests.** `a_resolver_that_answers_nothing_gets_each_read_again_within_a_second_and_few_more`, in [queued_reads.rs](../../crates/roles/gateway/tests/gateway/queued_reads.rs), and `reads_that_wait_for_execution_wake_nobody_and_only_the_longest_queues_are_announced`, in [tests.rs](../../crates/roles/resolver/src/read_service/tests.rs).
 
-**Cost.** While thousands of reads wait, one whose copies were all lost may get `unavailable` in place of a late answer.
+**Cost.** While thousands of reads wait, one whose copies were all lost waits up to half a second longer.

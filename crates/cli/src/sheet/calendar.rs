@@ -17,6 +17,8 @@ const COLUMN: &str = "closed";
 const NO_WEEKEND: &str = "no weekend";
 /// The columns that hold words about a holiday. Nobody knows what any other means.
 const TEXT_COLUMNS: [&str; 6] = ["name", "holiday", "description", "note", "remark", "comment"];
+/// Those that may number the rows. The first is `#`.
+const NUMBER_COLUMNS: [&str; 6] = ["", "no", "nr", "number", "id", "row"];
 
 pub struct Calendar {
     weekend: Vec<Weekday>,
@@ -45,10 +47,11 @@ impl Calendar {
                         .map_err(|error| anyhow!("{}: is no weekday, and {error}", rows.describe(COLUMN)))?,
                 )
             };
-            // The first cell may number the row.
-            let is_number = |cell: &str| cell.parse().is_ok_and(|it: u64| it <= rows.line());
-            let others = rows.cells().enumerate().filter(|&(place, (_, cell))| place > 0 || !is_number(cell));
-            for (_, (column, cell)) in others.filter(|(_, it)| it.0 != COLUMN) {
+            let is_number = |(column, cell): (&str, &str)| {
+                NUMBER_COLUMNS.contains(&column.trim_matches(|it: char| !it.is_alphanumeric()))
+                    && cell.parse().is_ok_and(|it: u64| it <= rows.line())
+            };
+            for (column, cell) in rows.cells().filter(|&it| it.0 != COLUMN && !is_number(it)) {
                 ensure!(
                     !could_be_another_day(column, cell, weekday, holiday),
                     "{}: could be a day: give each a row of its own, under `{COLUMN}`, and put any words under `name`",
@@ -149,6 +152,8 @@ fn a_calendar_gives_the_next_business_day_or_names_what_is_wrong() {
         ("closed,until\nSunday\n2027-03-26,Easter Monday\n", "cell B3"),
         ("closed,days\nSunday\n2027-03-26,2\n", "cell B3"),
         ("closed,until\nSunday\n2027-03-26,\"Montag, 29. März\"\n", "cell B3"),
+        ("days,closed\n,Sunday\n2,2027-12-27\n", "cell A3"),
+        ("closed,next year\nSunday\n1 May 2027,1 May 2028\n", "cell B3"),
         ("day,closed\n,Sunday\n26,Friday\n", "cell A3"),
         ("closed\nSunday\n2027-03-2", "add a line end"),
         ("closed\n2027-03-26", "no weekend"),

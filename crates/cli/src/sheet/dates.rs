@@ -40,6 +40,7 @@ pub fn repeats(cell: &str, day: NaiveDate) -> bool {
     let is_its_month = |month: Month| month.number_from_month() == day.month();
     date(cell).is_ok_and(|it| it == day)
         || (days(cell).map(str::parse).eq([Ok(day.day())])
+            && numbers(cell).all(|(_, number)| !is_year(number) || number.parse() == Ok(day.year()))
             && words(cell).map(str::parse).map(|it| it.is_ok_and(is_its_month)).eq([true]))
 }
 

@@ -128,6 +128,10 @@ impl<'a> Rows<'a> {
         self.header.name(self.record.cells())
     }
 
+    pub fn has_column(&self, name: &str) -> bool {
+        self.header.columns.iter().any(|column| &**column == name)
+    }
+
     /// Fails if an amount could go on in the next cell. Every later cell would then be a column too far to the right, and
     /// could be wrong in its own column too. So only two things rule that out: a later cell that `is_anchor`, as it fits no
     /// column but its own, or that the row's last cell is in a column which `is_required`.

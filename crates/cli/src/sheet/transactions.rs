@@ -24,6 +24,7 @@ use crate::amounts::{Catalog, Measure, common_ref, parse_whole};
 
 /// The longest symbol, and the space before it.
 const SYMBOL_BYTES_MAX: usize = 33;
+const REFS: [&str; 2] = ["ref", COMMON_REF];
 
 pub fn read<'a>(
     file: impl Read + 'a,
@@ -57,7 +58,11 @@ pub fn read<'a>(
         rows.ensure_no_spill(
             |column, cells| reading.could_be_one(column, cells),
             |column, cell| reading.is_anchor(column, cell),
-            |column| reading.is_required(column),
+            // With both in the header, a cell could have moved from one to the other.
+            |column| {
+                reading.is_required(column)
+                    && !(REFS.contains(&column) && REFS.iter().all(|it| rows.has_column(it)))
+            },
         )?;
         rows.ensure_whole(|column, begun| reading.could_change(column, begun))?;
         if owner.is_none() && Fields(&cells).get("by").is_none() && !transaction.operation.is_venue_only() {

@@ -57,6 +57,21 @@ fn amounts_keep_their_units_and_their_digits_and_a_part_is_not_called_settled() 
 }
 
 #[test]
+fn a_settled_instruction_whose_halves_differ_shows_no_cash_that_was_not_paid() {
+    let Some(mut desk) = open_at_level_4() else { return };
+    let half = |by: u16, cash: u64| {
+        let mut half = instruct(10, 1, 4, 100_000, "2027-01-05");
+        (half["by"], half["cash_amount"]) = (by.into(), cash.into());
+        half
+    };
+    desk.submit(
+        json!([{"op": "set_tolerance", "asset": 2, "amount": 2_500}, half(1, 100_000), half(2, 98_000)]),
+    );
+    desk.find("10/200000000/1");
+    assert!(!desk.browser.see_text("#found", "state\nsettled").contains("980.00"));
+}
+
+#[test]
 fn a_reference_is_found_whatever_else_it_looks_like() {
     let Some(mut desk) = open_at_level_4() else { return };
     for reference in ["INV/2027/17", "20270104001", "A1001", "TX123", "10/11/12", "EUR"] {
@@ -96,6 +111,10 @@ fn an_unpaid_coupon_is_unsettled_and_a_closed_day_shows_to_every_key() {
     desk.submit(json!([{"op": "close_day", "date": "2027-01-06"}]));
     desk.browser.see_text("#health.amber", "The day is closed");
     desk.sign_in_as(1);
+    desk.browser.see_text("#health.amber", "The day is closed");
+    let key = desk.command("keys add 1 --read-only --cluster cluster.json");
+    desk.browser.click("#sign-out");
+    desk.browser.enter("#key", key.split_whitespace().last().unwrap());
     desk.browser.see_text("#health.amber", "The day is closed");
     desk.submit(json!([{"op": "set_date", "date": "2027-01-07"}]));
     desk.browser.see_text("#health.teal", "nodes healthy");

@@ -5,8 +5,8 @@
 //! queued, and those are not sent again while it keeps saying so: copies would add to the load that delays them. Likewise
 //! a question that an archive must search its store for is left with it for longer while its heartbeats come.
 //!
-//! Once every node has been asked, another copy helps only if one was lost. All such *repeats* share one small rate, so that
-//! a node which is slow does not get more to read the slower it is.
+//! Once every node has been asked, another copy helps only if one was lost. Each query may have two such *repeats* a
+//! second. Earlier ones all share one small rate, so that a node which is slow does not get much more to read for that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -31,7 +31,7 @@ const HEDGE_PAGE: Duration = Duration::from_millis(150);
 const ARCHIVE_SILENCE_MAX: Duration = ARCHIVE_HEARTBEAT_PERIOD.saturating_mul(3);
 /// The timers are looked through no more often than this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(4);
-/// Repeats are sent this far apart on average, and this many may go at once.
+/// Early repeats are sent this far apart on average, and this many may go at once.
 const REPEAT_PERIOD: Duration = Duration::from_millis(2);
 const REPEAT_BURST: u32 = 256;
 const PENDING_MAX: usize = 65_536;
@@ -143,17 +143,15 @@ pub(crate) struct HedgedRequests<Continuation> {
     queued: BTreeMap<NodeId, (QueuedReads, Time)>,
     /// When each archive last said that it keeps up, and whether it is in this gateway's site.
     current_at: BTreeMap<NodeId, (Time, bool)>,
-    /// When the repeats that were sent so far will have been earned.
+    /// When the early repeats that were sent so far will have been earned.
     repeats_earned_at: Time,
     #[default(Time::MAX)]
     due: Time,
 }
 
 impl<Continuation> Pending<Continuation> {
-    /// The venue's reads do not count, as the gateway's own of the keys are among them.
-    fn is_repeat(&self, topology: &Topology) -> bool {
-        self.tries >= topology.of(self.query.role()).count()
-            && !matches!(self.query, Query::Read { reader: BrokerId::VENUE, .. })
+    fn is_early_repeat(&self, topology: &Topology, now: Time) -> bool {
+        self.tries >= topology.of(self.query.role()).count() && now < self.sent_at + HEDGE_QUEUED
     }
 
     fn send(&mut self, id: u64, topology: &Topology, io: &mut dyn Io) {
@@ -307,11 +305,11 @@ impl<Continuation> HedgedRequests<Continuation> {
                 let silent_at = holders.map(|&(_, heard_at)| heard_at + QUERY_SILENCE_MAX).max();
                 pending.again_at = silent_at.unwrap_or(now).min(pending.sent_at + HEDGE_QUEUED);
             }
-            if pending.again_at <= now && pending.is_repeat(topology) {
+            if pending.again_at <= now && pending.is_early_repeat(topology, now) {
                 if self.repeats_earned_at < now + REPEAT_BURST * REPEAT_PERIOD {
                     self.repeats_earned_at = self.repeats_earned_at.max(now) + REPEAT_PERIOD;
                 } else {
-                    pending.again_at = now + pending.query.hedge();
+                    pending.again_at = (now + pending.query.hedge()).min(pending.sent_at + HEDGE_QUEUED);
                 }
             }
             if pending.again_at <= now {

@@ -91,6 +91,7 @@ fn an_amount_that_spills_is_refused_even_if_it_is_wrong_in_a_second_way() {
 fn an_amount_that_spills_is_refused_even_if_a_later_cell_is_wrong_too() {
     for text in [
         "op,from,asset,amount,to,reference\ntransfer,10,EUR,1,250,Smyth\n",
+        "op,account,to,asset,amount,reference,ref,common_ref\nreserve,10,20,EUR,1,250,,7\n",
         "op,from,asset,amount,to,reference,memo\ntransfer,10,EUR,1,250,,Rent\n",
         "op,buyer,seller,asset,quantity,price,reference\ntrade,11,10,B31,1,100.00,99.50 €\n",
         "op;from;to;asset;amount;reference;memo\ntransfer;10;20;EUR;12;50.00;INV-17\n",

@@ -67,7 +67,7 @@ fn a_busy_resolver_delays_no_copy_of_a_read_that_it_lacks_or_is_too_far_behind_f
 }
 
 #[test]
-fn a_resolver_that_answers_nothing_gets_each_read_once_and_few_repeats_however_many_wait() {
+fn a_resolver_that_answers_nothing_gets_each_read_again_within_a_second_and_few_more() {
     let mut scene = Scene::new(1, 100_000, Settings::default());
     scene.ask(0, submission(1, None, [1])).unwrap();
     let sent = Rc::new(RefCell::new(Vec::new()));
@@ -82,12 +82,13 @@ fn a_resolver_that_answers_nothing_gets_each_read_once_and_few_repeats_however_m
     for _ in 0..2_000 {
         scene.call(0, 0, Call::Read { reader: READER, read: Read::Keys, min_seq: Some(Seq(1)) });
     }
-    for _ in 0..1_000 {
+    for _ in 0..900 {
         scene.step();
     }
-    let sent = sent.take();
-    assert_eq!(std::collections::BTreeSet::from_iter(&sent).len(), 2_000);
-    assert!((2_500..2_800).contains(&sent.len()), "{}", sent.len());
+    let mut sent = sent.take();
+    sent.sort_unstable();
+    assert_eq!(sent.chunk_by(|a, b| a == b).filter(|copies| copies.len() > 1).count(), 2_000);
+    assert!(sent.len() < 4_800, "{}", sent.len());
 }
 
 /// The milliseconds at which a statement that nobody answers is sent in 1,200 ms. Archives are heard for the first `heard_ms`.

@@ -32,6 +32,8 @@ impl Accepted {
 
 #[cfg(target_os = "linux")]
 fn file_in_memory() -> io::Result<File> {
+    // A program with file capabilities starts out hidden in /proc. Only processes that have those too can then look.
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::Dumpable)?;
     Ok(rustix::fs::memfd_create("machine.toml", rustix::fs::MemfdFlags::CLOEXEC)?.into())
 }
 
