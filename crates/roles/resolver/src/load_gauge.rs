@@ -165,4 +165,9 @@ fn a_thread_gets_help_while_it_is_full_and_gives_it_up_once_it_has_slack() {
     assert_eq!(help_after(usual, 8, heavy), [0, 0, 1, 1, 1, 1, 1, 1, 1, 0]);
     assert_eq!(help_after(usual, 8, light), [0, 0, 0, 1, 1, 1, 1, 1, 0, 0]);
     assert_eq!(help_after(usual, 6, heavy), [0, 0, 0, 1, 1, 1, 1, 1, 0, 0]);
+    for (settings, is_busy) in [(usual, false), (Settings { sharded_bytes_min: 0, ..usual }, true)] {
+        let mut gauge = LoadGauge::new(&settings, 8);
+        (0..99).for_each(|_| gauge.end_window(heavy, 0.0));
+        assert_eq!(gauge.is_busy(), is_busy);
+    }
 }

@@ -25,3 +25,11 @@ async fn a_stated_length_counts_once_and_before_any_of_it_is_read() {
     assert!(!body.is_end_stream());
     assert!(read(&mut Body::from(vec![0; 1 << 20]), 32 << 20, &call).await.is_ok());
 }
+
+#[tokio::test]
+async fn a_body_that_is_discarded_is_read_to_its_end() {
+    let pieces = std::iter::repeat_n(Ok::<_, Failure>(Bytes::from_static(b"piece")), 100);
+    let mut body = Body::from_stream(stream::iter(pieces));
+    discard(&mut body).await;
+    assert!(next_piece(&mut body).await.unwrap().is_none());
+}
